@@ -1,0 +1,1 @@
+//! Save protocol, quorums, repair and membership.

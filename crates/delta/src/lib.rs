@@ -1,0 +1,1 @@
+//! Delta codec: encode, compose, apply and signatures.

@@ -1,0 +1,214 @@
+//! Catalog records: changes and the versions in them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::*;
+use crate::{
+    ChangeId, ContentHash, Error, ErrorCode, FilePath, IdempotencyKey, Name, Result, StorageKey,
+    VersionId,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Content {
+    pub hash: ContentHash,
+    pub size: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopySource {
+    pub path: FilePath,
+    pub id: VersionId,
+}
+
+/// The immutable fields that belong to one version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub path: FilePath,
+    pub parents: Vec<VersionId>,
+    /// `None` for a deletion.
+    pub content: Option<Content>,
+    pub storage_key: StorageKey,
+    pub copied_from: Option<CopySource>,
+    pub attributes: BTreeMap<String, String>,
+}
+
+/// The immutable fields that the versions of a change share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeHeader {
+    pub idempotency_key: IdempotencyKey,
+    pub author: Arc<str>,
+    pub message: Arc<str>,
+    /// The time that an import sets, in microseconds since the Unix epoch.
+    pub authored_time_us: Option<i64>,
+}
+
+/// When and where a change was saved. It is outside the id; replicas keep the smallest.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    pub time_us: u64,
+    pub site: Name,
+}
+
+/// The valid entries of one atomic save: one depot, in order of their distinct folded paths.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "UncheckedChange")]
+pub struct Change {
+    #[serde(skip_serializing)]
+    id: ChangeId,
+    header: ChangeHeader,
+    entries: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+struct UncheckedChange {
+    header: ChangeHeader,
+    entries: Vec<Entry>,
+}
+
+impl TryFrom<UncheckedChange> for Change {
+    type Error = Error;
+
+    fn try_from(change: UncheckedChange) -> Result<Self> {
+        Self::new(change.header, change.entries)
+    }
+}
+
+fn check_limit(name: &str, value: usize, limit: usize) -> Result<()> {
+    if value <= limit {
+        return Ok(());
+    }
+    Err(ErrorCode::TooLarge.with_message(format!("{name}={value} exceeds the limit of {limit}")))
+}
+
+impl ChangeHeader {
+    pub fn check_limits(&self) -> Result<()> {
+        check_limit("author_bytes", self.author.len(), AUTHOR_BYTES_MAX)?;
+        check_limit("message_bytes", self.message.len(), MESSAGE_BYTES_MAX)
+    }
+}
+
+impl Entry {
+    pub fn check_limits(&self) -> Result<()> {
+        check_limit("parent_count", self.parents.len(), PARENT_COUNT_MAX)?;
+        let attribute_bytes = self.attributes.iter().map(|(name, value)| name.len() + value.len());
+        check_limit("attribute_bytes", attribute_bytes.sum(), ATTRIBUTE_BYTES_MAX)?;
+        match (1..self.parents.len()).find(|&end| self.parents[..end].contains(&self.parents[end]))
+        {
+            None => Ok(()),
+            Some(index) => Err(ErrorCode::InvalidRequest.with_message(format!(
+                "parent={} of path={:?} is repeated; name it once",
+                self.parents[index], self.path
+            ))),
+        }
+    }
+}
+
+impl Change {
+    /// Sorts and validates `entries`, and computes the id.
+    pub fn new(header: ChangeHeader, mut entries: Vec<Entry>) -> Result<Self> {
+        let refuse = |message: String| Err(ErrorCode::InvalidRequest.with_message(message));
+        if entries.is_empty() {
+            return refuse("a change needs at least one entry".into());
+        }
+        header.check_limits()?;
+        check_limit("entry_count", entries.len(), CHANGE_ENTRY_COUNT_MAX)?;
+        entries.iter().try_for_each(Entry::check_limits)?;
+        entries.sort_by(|left, right| left.path.get_folded().cmp(right.path.get_folded()));
+        for pair in entries.windows(2) {
+            let (left, right) = (&pair[0].path, &pair[1].path);
+            if left.get_folded() == right.get_folded() {
+                return refuse(format!("paths {left:?} and {right:?} are one file; save it once"));
+            }
+            if left.get_depot() != right.get_depot() {
+                return refuse(format!(
+                    "paths {left:?} and {right:?} are in different depots; save them separately"
+                ));
+            }
+        }
+        // The author and the message enter through a digest, so they can be redacted.
+        let text_digest = blake3::hash(&encode_fields(&(&header.author, &header.message)));
+        let fields = (header.idempotency_key, text_digest.as_bytes(), header.authored_time_us);
+        let encoding = encode_fields(&(fields, &entries));
+        check_limit("change_bytes", encoding.len(), CHANGE_BYTES_MAX)?;
+        Ok(Self { id: blake3::hash(&encoding).into(), header, entries })
+    }
+
+    pub fn get_id(&self) -> ChangeId {
+        self.id
+    }
+
+    pub fn get_header(&self) -> &ChangeHeader {
+        &self.header
+    }
+
+    pub fn get_entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn get_depot(&self) -> &str {
+        self.entries[0].path.get_depot()
+    }
+}
+
+fn encode_fields(fields: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(fields, Vec::with_capacity(256)).expect("record fields are serializable")
+}
+
+/// The unit of catalog replication.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeRecord {
+    pub change: Arc<Change>,
+    pub stamp: Stamp,
+}
+
+impl ChangeRecord {
+    pub fn get_version(&self, entry_index: usize) -> Version {
+        Version {
+            id: self.change.id.get_version_id(entry_index),
+            change_id: self.change.id,
+            entry: self.change.entries[entry_index].clone(),
+            author: self.change.header.author.clone(),
+            message: self.change.header.message.clone(),
+            authored_time_us: self.change.header.authored_time_us,
+            stamp: self.stamp.clone(),
+        }
+    }
+}
+
+/// One entry with the fields of its change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub id: VersionId,
+    pub change_id: ChangeId,
+    pub entry: Entry,
+    pub author: Arc<str>,
+    pub message: Arc<str>,
+    pub authored_time_us: Option<i64>,
+    pub stamp: Stamp,
+}
+
+impl Version {
+    /// Returns the time that users see, in microseconds since the Unix epoch.
+    pub fn get_time_us(&self) -> i64 {
+        self.authored_time_us.unwrap_or(self.stamp.time_us as i64)
+    }
+}
+
+/// A file's heads in order of their ids; never empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileHeads(pub Vec<Version>);
+
+impl FileHeads {
+    /// Returns the spelling of the first head that is not a deletion, or else of the first head.
+    pub fn get_path(&self) -> &FilePath {
+        let head = self.0.iter().find(|head| head.entry.content.is_some());
+        &head.unwrap_or(&self.0[0]).entry.path
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.0.iter().all(|head| head.entry.content.is_none())
+    }
+}

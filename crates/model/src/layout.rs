@@ -1,0 +1,232 @@
+//! The sites and nodes of a cluster, and the placement of records and content on them.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{ErrorCode, Result, StorageKey};
+
+/// The name of a site or a node. Node names are unique in the cluster.
+pub type Name = Arc<str>;
+/// The index of a catalog partition.
+pub type Partition = u16;
+
+const REPLICA_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    #[default]
+    Active,
+    /// Owns nothing, and leaves the layout when it has handed off all content.
+    Draining,
+    /// Owns nothing, and leaves the layout when its catalog replicas are replaced.
+    Dead,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub name: Name,
+    /// `host:port` of the node-to-node listener.
+    pub peer_address: String,
+    /// The base URL of the HTTP API.
+    pub url: String,
+    /// The share of the site's content, in any unit that the site's nodes have in common.
+    pub capacity: u32,
+    /// Whether the node may hold catalog replicas.
+    pub holds_catalog: bool,
+    pub state: NodeState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SiteState {
+    Active,
+    /// In covering sets, but its acknowledgements do not count yet.
+    Joining,
+    /// In covering sets, but its acknowledgements no longer count.
+    Leaving,
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub name: Name,
+    pub state: SiteState,
+    pub nodes: Vec<NodeEntry>,
+    /// For each partition, the indexes in `nodes` of its replicas.
+    pub replicas: Vec<Vec<u16>>,
+    /// The successor of `replicas`. While it is set, a quorum is a majority of each.
+    pub next_replicas: Option<Vec<Vec<u16>>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub epoch: u64,
+    pub sites: Vec<Site>,
+}
+
+impl Site {
+    pub fn new(name: Name, nodes: Vec<NodeEntry>, partition_count: usize) -> Self {
+        let replicas = vec![Vec::new(); partition_count];
+        let mut site =
+            Self { name, state: SiteState::Active, nodes, replicas, next_replicas: None };
+        site.replicas = site.plan_replicas();
+        site
+    }
+
+    /// Returns the replicas that the active nodes should hold. Rendezvous hashing makes one added
+    /// or removed node replace at most one replica of a partition.
+    pub fn plan_replicas(&self) -> Vec<Vec<u16>> {
+        let mut candidates: Vec<u16> = (0..self.nodes.len() as u16).collect();
+        let get_node = |index: u16| &self.nodes[usize::from(index)];
+        candidates.retain(|&index| {
+            get_node(index).holds_catalog && get_node(index).state == NodeState::Active
+        });
+        let replica_count = if candidates.len() >= REPLICA_COUNT { REPLICA_COUNT } else { 1 };
+        let plan_partition = |partition: usize| {
+            let seed = !(partition as u64);
+            candidates.sort_by_cached_key(|&index| {
+                xxh3_64_with_seed(get_node(index).name.as_bytes(), seed)
+            });
+            candidates.iter().take(replica_count).copied().collect()
+        };
+        (0..self.replicas.len()).map(plan_partition).collect()
+    }
+
+    fn get_replica_sets(&self, partition: Partition) -> impl Iterator<Item = &Vec<u16>> {
+        let tables = std::iter::once(&self.replicas).chain(&self.next_replicas);
+        tables.filter_map(move |table| table.get(usize::from(partition)))
+    }
+
+    /// Returns the current and next replicas of `partition`.
+    pub fn get_replicas(&self, partition: Partition) -> Vec<&NodeEntry> {
+        let mut nodes: Vec<&NodeEntry> = Vec::with_capacity(REPLICA_COUNT);
+        for &index in self.get_replica_sets(partition).flatten() {
+            let node = &self.nodes[usize::from(index)];
+            if !nodes.iter().any(|other| std::ptr::eq(*other, node)) {
+                nodes.push(node);
+            }
+        }
+        nodes
+    }
+
+    pub fn is_replica(&self, partition: Partition, node_name: &str) -> bool {
+        let mut indexes = self.get_replica_sets(partition).flatten();
+        indexes.any(|&index| *self.nodes[usize::from(index)].name == *node_name)
+    }
+
+    /// Returns whether the nodes that satisfy `is_member` are a quorum of `partition`.
+    pub fn has_quorum(&self, partition: Partition, is_member: impl Fn(&Name) -> bool) -> bool {
+        self.get_replica_sets(partition).all(|indexes| {
+            let names = indexes.iter().map(|&index| &self.nodes[usize::from(index)].name);
+            2 * names.filter(|name| is_member(name)).count() > indexes.len()
+        })
+    }
+
+    /// Returns the active nodes with their weighted rendezvous ranks; the smallest is the owner.
+    fn rank_holders(&self, key: StorageKey) -> impl Iterator<Item = (u64, &NodeEntry)> {
+        self.nodes.iter().filter(|node| node.state == NodeState::Active).map(move |node| {
+            let hash = xxh3_64_with_seed(node.name.as_bytes(), key.get_slot().into());
+            let uniform = ((hash >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
+            // `libm` gives the same result on every platform, and positive floats order as bits.
+            ((-libm::log(uniform) / f64::from(node.capacity)).to_bits(), node)
+        })
+    }
+
+    pub fn get_owner(&self, key: StorageKey) -> &NodeEntry {
+        let owner = self.rank_holders(key).min_by_key(|(rank, _)| *rank);
+        owner.expect("a valid site has an active node").1
+    }
+
+    /// Returns the owner of `key`, then its fallback holders in order.
+    pub fn get_holders(&self, key: StorageKey) -> Vec<&NodeEntry> {
+        let mut holders: Vec<_> = self.rank_holders(key).collect();
+        holders.sort_by_key(|(rank, _)| *rank);
+        holders.into_iter().map(|(_, node)| node).collect()
+    }
+
+    pub fn find_node(&self, name: &str) -> Option<&NodeEntry> {
+        self.nodes.iter().find(|node| *node.name == *name)
+    }
+
+    fn find_problem(&self, partition_count: usize) -> Option<String> {
+        let name = &self.name;
+        if !self.nodes.iter().any(|node| node.holds_catalog && node.state == NodeState::Active) {
+            return Some(format!("site={name} needs an active node that holds the catalog"));
+        }
+        if let Some(node) = self.nodes.iter().find(|node| node.capacity == 0) {
+            return Some(format!("node={} has capacity=0; use at least 1", node.name));
+        }
+        let is_valid_set = |set: &Vec<u16>| {
+            !set.is_empty() && set.iter().all(|&index| usize::from(index) < self.nodes.len())
+        };
+        std::iter::once(&self.replicas)
+            .chain(&self.next_replicas)
+            .any(|table| table.len() != partition_count || !table.iter().all(is_valid_set))
+            .then(|| format!("site={name} has an invalid replica table"))
+    }
+}
+
+impl Layout {
+    pub const PARTITION_COUNT_DEFAULT: usize = 256;
+
+    /// Returns the first epoch of a cluster.
+    pub fn new(sites: Vec<Site>) -> Result<Self> {
+        let layout = Self { epoch: 1, sites };
+        layout.validate()?;
+        Ok(layout)
+    }
+
+    /// Checks what the other methods assume.
+    pub fn validate(&self) -> Result<()> {
+        match self.find_problem() {
+            None => Ok(()),
+            Some(message) => Err(ErrorCode::InvalidRequest.with_message(message)),
+        }
+    }
+
+    fn find_problem(&self) -> Option<String> {
+        if self.sites.len() < 2 {
+            return Some(format!("site_count={}, and a save needs two sites", self.sites.len()));
+        }
+        let partition_count = self.get_partition_count();
+        if !(1..=usize::from(Partition::MAX)).contains(&partition_count) {
+            return Some(format!("partition_count={partition_count} is out of range"));
+        }
+        let find_duplicate = |kind: &str, mut values: Vec<&str>| {
+            values.sort_unstable();
+            let pair = values.windows(2).find(|pair| pair[0] == pair[1])?;
+            Some(format!("{kind}={} appears twice; each must be unique", pair[0]))
+        };
+        let get_nodes = || self.sites.iter().flat_map(|site| &site.nodes);
+        find_duplicate("site", self.sites.iter().map(|site| &*site.name).collect())
+            .or_else(|| find_duplicate("node", get_nodes().map(|node| &*node.name).collect()))
+            .or_else(|| {
+                let addresses = get_nodes().map(|node| &*node.peer_address);
+                find_duplicate("peer_address", addresses.collect())
+            })
+            .or_else(|| self.sites.iter().find_map(|site| site.find_problem(partition_count)))
+    }
+
+    pub fn get_partition_count(&self) -> usize {
+        self.sites[0].replicas.len()
+    }
+
+    pub fn get_partition(&self, depot: &str) -> Partition {
+        Self::compute_partition(depot, self.get_partition_count())
+    }
+
+    pub fn compute_partition(depot: &str, partition_count: usize) -> Partition {
+        (xxh3_64(depot.as_bytes()) % partition_count as u64) as Partition
+    }
+
+    pub fn find_site(&self, name: &str) -> Option<&Site> {
+        self.sites.iter().find(|site| *site.name == *name)
+    }
+
+    pub fn find_node(&self, name: &str) -> Option<(&Site, &NodeEntry)> {
+        self.sites.iter().find_map(|site| Some((site, site.find_node(name)?)))
+    }
+}

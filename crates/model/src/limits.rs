@@ -1,0 +1,14 @@
+//! Stated limits. Input past one is refused with `too_large`.
+
+pub const PATH_BYTES_MAX: usize = 1024;
+pub const CONTENT_BYTES_MAX: u64 = 64 << 30;
+pub const CHAIN_DEPTH_MAX: u8 = 16;
+pub const PARENT_COUNT_MAX: usize = 64;
+pub const MESSAGE_BYTES_MAX: usize = 16 << 10;
+pub const AUTHOR_BYTES_MAX: usize = 256;
+/// The sum of the names and values of one version's attributes.
+pub const ATTRIBUTE_BYTES_MAX: usize = 1024;
+pub const CHANGE_ENTRY_COUNT_MAX: usize = 100_000;
+/// The encoded size of the records of one change.
+pub const CHANGE_BYTES_MAX: usize = 48 << 20;
+pub const PAGE_ENTRY_COUNT_MAX: usize = 10_000;

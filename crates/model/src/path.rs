@@ -1,0 +1,189 @@
+//! File paths and their identity.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
+
+use crate::limits::PATH_BYTES_MAX;
+use crate::{Error, ErrorCode, Result, StorageKey};
+
+/// The depot of tags and revocations. Its control character makes it unreachable from user paths.
+const SYSTEM_DEPOT_PREFIX: &str = "\u{1}/";
+
+/// Returns `text` after NFC normalization and simple case folding, by Unicode 16.0.
+pub fn fold_path(text: &str) -> String {
+    if text.is_ascii() {
+        return text.to_ascii_lowercase();
+    }
+    let fold_character = |character| {
+        let folded = unicode_case_mapping::case_folded(character);
+        folded.and_then(|code| char::from_u32(code.get())).unwrap_or(character)
+    };
+    text.nfc().map(fold_character).collect()
+}
+
+fn find_syntax_error(text: &str) -> Option<String> {
+    if text.len() > PATH_BYTES_MAX {
+        return Some(format!("has {} bytes, and the limit is {PATH_BYTES_MAX}", text.len()));
+    }
+    if text.contains(|character: char| character == '\\' || character.is_control()) {
+        return Some("contains a backslash or a control character; separate with '/'".into());
+    }
+    let segment = text.split('/').find(|segment| matches!(*segment, "" | "." | ".."))?;
+    Some(format!("contains the segment {segment:?}; use a relative path without it"))
+}
+
+/// A valid path with its spelling. Equality compares spellings; identity is `get_folded`.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "Arc<str>")]
+pub struct FilePath {
+    spelling: Arc<str>,
+    folded: Arc<str>,
+}
+
+impl FilePath {
+    /// Parses a user's path.
+    pub fn parse(text: &str) -> Result<Self> {
+        match find_syntax_error(text) {
+            None => Ok(Self::from_valid_text(text)),
+            Some(cause) => {
+                Err(ErrorCode::InvalidPath.with_message(format!("path={text:?} {cause}")))
+            }
+        }
+    }
+
+    /// Returns the path `name` in the system depot, which listings of users' files omit.
+    pub fn create_system_path(name: &str) -> Result<Self> {
+        Self::parse(name)?;
+        Ok(Self::from_valid_text(&format!("{SYSTEM_DEPOT_PREFIX}{name}")))
+    }
+
+    fn from_valid_text(text: &str) -> Self {
+        let (spelling, folded) = (Arc::<str>::from(text), fold_path(text));
+        Self { folded: if folded == text { spelling.clone() } else { folded.into() }, spelling }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.spelling
+    }
+
+    pub fn get_folded(&self) -> &str {
+        &self.folded
+    }
+
+    /// Returns the folded first segment, or `""` for a path with one segment.
+    pub fn get_depot(&self) -> &str {
+        self.folded.split_once('/').map_or("", |(depot, _)| depot)
+    }
+
+    /// Returns the name within the system depot, or `None` for a user's path.
+    pub fn get_system_name(&self) -> Option<&str> {
+        self.spelling.strip_prefix(SYSTEM_DEPOT_PREFIX)
+    }
+
+    /// Returns the storage key of a lineage that begins at this path.
+    pub fn compute_storage_key(&self) -> StorageKey {
+        blake3::hash(self.folded.as_bytes()).into()
+    }
+}
+
+/// Accepts system paths too, so it is for stored and node-to-node data. Users' input goes through
+/// `FilePath::parse`.
+impl TryFrom<String> for FilePath {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        match text.strip_prefix(SYSTEM_DEPOT_PREFIX) {
+            Some(name) => Self::create_system_path(name),
+            None => Self::parse(&text),
+        }
+    }
+}
+
+impl From<FilePath> for Arc<str> {
+    fn from(path: FilePath) -> Self {
+        path.spelling
+    }
+}
+
+impl fmt::Display for FilePath {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.spelling)
+    }
+}
+
+impl fmt::Debug for FilePath {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.spelling.fmt(formatter)
+    }
+}
+
+/// A folded prefix of paths. It may be empty or end within a segment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PathPrefix(String);
+
+impl PathPrefix {
+    /// Parses a user's prefix.
+    pub fn parse(text: &str) -> Result<Self> {
+        let completion = if text.len() == PATH_BYTES_MAX { "" } else { "x" };
+        match find_syntax_error(&format!("{text}{completion}")) {
+            None => Ok(Self(fold_path(text))),
+            Some(cause) => {
+                Err(ErrorCode::InvalidPath.with_message(format!("prefix={text:?} {cause}")))
+            }
+        }
+    }
+
+    /// Returns the prefix `text` within the system depot.
+    pub fn create_system_prefix(text: &str) -> Result<Self> {
+        Ok(Self(format!("{SYSTEM_DEPOT_PREFIX}{}", Self::parse(text)?.0)))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Returns the depot of all matching paths, or `None` if they may be in several.
+    pub fn get_depot(&self) -> Option<&str> {
+        self.0.split_once('/').map(|(depot, _)| depot)
+    }
+
+    /// Returns whether `path` has this prefix. The empty prefix does not match system paths.
+    pub fn matches(&self, path: &FilePath) -> bool {
+        path.get_folded().starts_with(&self.0)
+            && (!self.0.is_empty() || path.get_system_name().is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unicode_tables_are_those_of_the_format() {
+        assert_eq!(unicode_case_mapping::UNICODE_VERSION, (16, 0, 0));
+        assert_eq!(unicode_normalization::UNICODE_VERSION, (16, 0, 0));
+    }
+
+    #[test]
+    fn folding_is_simple_and_follows_nfc() {
+        assert_eq!(fold_path("E\u{301}cole/ΟΔΟΣ"), fold_path("\u{e9}COLE/οδος"));
+        assert_ne!(fold_path("straße"), fold_path("strasse"));
+    }
+
+    #[test]
+    fn invalid_paths_are_refused() {
+        for text in ["", "/a", "a/", "a//b", "a/./b", "a/..", "a\\b", "a\nb", "\u{1}/tags/a"] {
+            assert_eq!(FilePath::parse(text).unwrap_err().code, ErrorCode::InvalidPath, "{text:?}");
+        }
+    }
+
+    #[test]
+    fn empty_prefix_omits_system_paths() {
+        let path = FilePath::create_system_path("tags/a").unwrap();
+        assert!(!PathPrefix::default().matches(&path));
+        assert!(PathPrefix::create_system_prefix("tags/").unwrap().matches(&path));
+    }
+}

@@ -1,0 +1,33 @@
+//! A flat directory of files.
+
+use std::io;
+use std::sync::Arc;
+
+/// A node's data directory. File names contain no separator.
+pub trait Disk: Send + Sync + 'static {
+    /// Opens `name`, creating it empty if it does not exist.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Creates an unnamed file that is removed when its last handle is dropped.
+    fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>>;
+    /// Returns all file names in ascending order.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Removes `name`. Open handles stay readable.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Atomically replaces `to` with `from`.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Makes earlier creations, removals and renames durable.
+    fn sync_directory(&self) -> io::Result<()>;
+    fn get_free_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file. A crash may drop or tear any write that no successful `sync` followed.
+pub trait DiskFile: Send + Sync + 'static {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Fails with `ErrorKind::StorageFull`, possibly after a partial write, on a full disk.
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// After a failure, unsynced writes may be lost although they are still readable and a later
+    /// call succeeds.
+    fn sync(&self) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+}

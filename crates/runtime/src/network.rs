@@ -1,0 +1,58 @@
+//! Request and reply between nodes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// The size limit of one request or reply.
+pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct PeerAddress<'a> {
+    /// `host:port` of the peer's node-to-node listener.
+    pub address: &'a str,
+    /// Whether the peer is at another site.
+    pub is_remote: bool,
+}
+
+/// The class of a request and its reply. A later class must not delay an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// Probes, commits and small saves.
+    Interactive,
+    /// Large transfers that a user waits for.
+    Bulk,
+    /// Repair and handoff.
+    Background,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum NetworkError {
+    /// The peer has not received the request and never will.
+    #[error("request was not sent: {0}")]
+    NotSent(String),
+    /// The peer may have received the request.
+    #[error("connection was lost: {0}")]
+    Disconnected(String),
+}
+
+/// The sending side. Messages may be lost, repeated or reordered, but never altered.
+pub trait Network: Send + Sync + 'static {
+    /// Sends `request` and waits for the reply, without a timeout. Dropping the future discards
+    /// the reply; the request may still be delivered.
+    fn call_peer<'a>(
+        &'a self,
+        peer: PeerAddress<'a>,
+        priority: Priority,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, NetworkError>>;
+
+    /// Returns the bytes of all requests and replies sent to other sites since start.
+    fn get_wan_bytes_sent(&self) -> u64;
+}
+
+/// The receiving side. Each returned future runs to completion, concurrently with the others.
+pub trait RequestHandler: Send + Sync + 'static {
+    fn handle_request(self: Arc<Self>, request: Bytes) -> BoxFuture<'static, Bytes>;
+}

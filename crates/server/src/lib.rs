@@ -1,0 +1,1 @@
+//! HTTP API, authentication, web page and node start-up.

@@ -1,0 +1,1 @@
+//! One node's segments, chains and catalog.
