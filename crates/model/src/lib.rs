@@ -1,5 +1,6 @@
 //! Paths, ids, records, layouts and API types.
 
+pub mod api;
 mod change;
 mod error;
 mod id;

@@ -1,0 +1,51 @@
+//! The requests and replies of the HTTP API. Each type names its method and path.
+//!
+//! Paths in requests are `String`s, because the server validates them with `FilePath::parse`.
+//! Requests carry `Authorization: Bearer TOKEN`, except `GET /healthz` and `GET /v1/openapi.json`.
+//! The body of an error is an [`ErrorReply`].
+//!
+//! | request without a type of its own | reply |
+//! |---|---|
+//! | `GET /v1/files/{path}[?version=ID]` | the content; `HEAD`, `Range` and `If-Range` work |
+//! | `GET /v1/signature/{path}?version=ID` | the rsync-style signature of the content |
+//! | `DELETE /v1/tokens/{id}` | 204 once the revocation is durable; needs the admin right |
+//! | `GET /healthz` | 200 if the node is ready, else 503 |
+//! | `GET /metrics` | Prometheus text |
+//! | `GET /v1/openapi.json` | the OpenAPI document |
+
+mod administration;
+mod files;
+mod frame;
+mod schema;
+mod tags;
+mod transfer;
+
+pub use administration::*;
+pub use files::*;
+pub use frame::*;
+pub use tags::*;
+pub use transfer::*;
+
+/// The names of the API's own headers.
+pub mod header {
+    pub const VERSION: &str = "deltastore-version";
+    /// The hash of the content, also where the body is an encoding of it.
+    pub const HASH: &str = "deltastore-hash";
+    pub const CHAIN_DEPTH: &str = "deltastore-chain-depth";
+    /// The [`BodyFormat`](super::BodyFormat) of a delta download.
+    pub const FORMAT: &str = "deltastore-format";
+    pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+}
+
+/// The `limit` of a page if the request has none. A larger one than `PAGE_ENTRY_COUNT_MAX` is
+/// lowered to it.
+pub const PAGE_ENTRY_COUNT_DEFAULT: usize = 1000;
+/// The entries of one request to `/v1/stage`, `/v1/read` or `/v1/verify`.
+pub const BATCH_ENTRY_COUNT_MAX: usize = 4096;
+/// The body of one request to `/v1/stage`.
+pub const STAGE_BODY_BYTES_MAX: usize = 16 << 20;
+/// The size of one content in `/v1/read`. Larger ones use `/v1/files` or `/v1/delta`.
+pub const BATCH_CONTENT_BYTES_MAX: u64 = 4 << 20;
+/// The body of one request to `/v1/changes` or `/v1/tags`.
+pub const JSON_BODY_BYTES_MAX: usize = 96 << 20;
+pub const TAG_ENTRY_COUNT_MAX: usize = 1_000_000;

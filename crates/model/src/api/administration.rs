@@ -1,0 +1,198 @@
+//! Status, layout, membership, tokens, inspection and verification.
+
+use jiff::Timestamp;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::{ErrorReply, VersionReference};
+use crate::{ContentHash, Layout, Name, NodeEntry, VersionId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Readiness {
+    Ready,
+    CatchingUp,
+}
+
+/// The reply of `GET /v1/status`, in any state. Counters start at 0 with the process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StatusReply {
+    pub name: Name,
+    pub site: Name,
+    pub state: Readiness,
+    /// The nodes that catch-up waits for.
+    pub blocked_on: Vec<Name>,
+    pub content_bytes: u64,
+    pub metadata_bytes: u64,
+    /// The size of the stored contents as full copies.
+    pub logical_bytes: u64,
+    pub free_bytes: u64,
+    pub wan_bytes_sent: u64,
+    pub pending_replication: u64,
+    pub epoch: u64,
+    /// The contents that failed verification and await repair.
+    pub damaged_count: u64,
+    /// The contents that this node should hold and has yet to fetch.
+    pub missing_count: u64,
+    pub fetched_count: u64,
+    pub fetched_bytes: u64,
+    /// The contents that this node has yet to hand to their owners.
+    pub handoff_count: u64,
+    pub rewritten_bytes: u64,
+    pub rebuilt_bytes: u64,
+    pub disk_read_bytes: u64,
+    /// The end of the last complete scrub.
+    pub last_scrub_time: Option<Timestamp>,
+    /// The replication lag: how long the oldest missing content has been known to be missing.
+    pub oldest_missing_age_ms: u64,
+    pub fetch_contents_per_s: u64,
+    pub uptime_ms: u64,
+}
+
+/// The reply of `GET /v1/layout` and `POST /v1/membership`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LayoutReply {
+    /// The node that replied.
+    pub name: Name,
+    pub site: Name,
+    /// The epoch, and each site's state, nodes and catalog replicas.
+    #[schemars(extend("type" = "object"), with = "serde_json::Value")]
+    pub layout: Layout,
+}
+
+/// The reply of `GET /v1/cluster`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ClusterReply {
+    #[schemars(extend("type" = "object"), with = "serde_json::Value")]
+    pub layout: Layout,
+    pub nodes: Vec<NodeReport>,
+}
+
+/// A node's status, or the reason why it gave none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct NodeReport {
+    pub name: Name,
+    pub status: Option<StatusReply>,
+    pub failure: Option<ErrorReply>,
+}
+
+/// The body of `POST /v1/membership`, which needs the admin right. The reply comes when the first
+/// epoch is chosen, and the rest runs in the background.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(tag = "operation", rename_all = "snake_case", deny_unknown_fields)]
+pub enum MembershipRequest {
+    AddNode {
+        site: Name,
+        #[schemars(extend("type" = "object"), with = "serde_json::Value")]
+        node: NodeEntry,
+    },
+    RemoveNode {
+        name: Name,
+        is_dead: bool,
+    },
+    AddSite {
+        name: Name,
+        #[schemars(with = "Vec<serde_json::Value>")]
+        nodes: Vec<NodeEntry>,
+    },
+    MarkLost {
+        site: Name,
+        force: bool,
+    },
+    Rejoin {
+        site: Name,
+    },
+}
+
+/// The body of `POST /v1/tokens`, which needs the admin right. The reply is 201 and a `TokenReply`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    pub user: String,
+    /// The prefixes that the user may read; `""` is everything.
+    #[serde(default)]
+    pub read: Vec<String>,
+    /// The prefixes that the user may read and write.
+    #[serde(default)]
+    pub write: Vec<String>,
+    /// Allows setting the author and time of a save.
+    #[serde(default)]
+    pub import: bool,
+    /// Allows token and membership changes.
+    #[serde(default)]
+    pub admin: bool,
+    /// Null for a token that does not expire.
+    pub expires: Option<Timestamp>,
+}
+
+/// The reply of `GET /v1/whoami`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Identity {
+    /// The id by which the token is revoked.
+    pub id: String,
+    pub grant: Grant,
+}
+
+/// The reply of `POST /v1/tokens`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct TokenReply {
+    pub token: String,
+    pub id: String,
+    pub grant: Grant,
+}
+
+/// The stored form of one content at one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StoredContent {
+    pub hash: ContentHash,
+    pub size: u64,
+    /// Null for a snapshot.
+    pub base: Option<ContentHash>,
+    pub depth: u8,
+    pub stored_bytes: u64,
+}
+
+/// The reply of `GET /v1/inspect/{path}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct InspectReply {
+    pub holders: Vec<HolderDocument>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct HolderDocument {
+    pub site: Name,
+    pub node: Name,
+    /// In insertion order.
+    pub contents: Vec<StoredContent>,
+}
+
+/// The body of `POST /v1/verify`, which rebuilds each version from disk at each site.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VerifyRequest {
+    pub versions: Vec<VersionReference>,
+}
+
+/// The reply of `POST /v1/verify`: one result for each version, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct VerifyReply {
+    pub results: Vec<VerifyResult>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct VerifyResult {
+    pub path: String,
+    pub id: VersionId,
+    /// The reason why the version could not be looked up.
+    pub failure: Option<ErrorReply>,
+    /// Empty for a deletion.
+    pub sites: Vec<SiteResult>,
+}
+
+/// The content as a site rebuilt it, or the reason why it could not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct SiteResult {
+    pub site: Name,
+    pub content: Option<StoredContent>,
+    pub failure: Option<ErrorReply>,
+}

@@ -1,0 +1,214 @@
+//! Versions, single-file saves, heads, logs, listings and the change feed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::BodyFormat;
+use crate::{
+    ChangeId, ContentHash, Error, ErrorCode, FileHeads, FilePath, Name, StorageKey, Version,
+    VersionId,
+};
+
+/// Converts microseconds since the Unix epoch, saturating at the ends of the calendar.
+pub fn convert_time(time_us: i64) -> Timestamp {
+    let nearest_end = if time_us < 0 { Timestamp::MIN } else { Timestamp::MAX };
+    Timestamp::from_microsecond(time_us).unwrap_or(nearest_end)
+}
+
+/// Names one version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct VersionReference {
+    pub path: String,
+    pub id: VersionId,
+}
+
+/// A version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct VersionDocument {
+    pub id: VersionId,
+    pub path: FilePath,
+    pub parents: Vec<VersionId>,
+    /// The BLAKE3 hash of the content; null for a deletion.
+    pub hash: Option<ContentHash>,
+    pub size: u64,
+    pub deleted: bool,
+    pub author: Arc<str>,
+    pub message: Arc<str>,
+    pub site: Name,
+    pub time: Timestamp,
+    pub change: ChangeId,
+    pub copied_from: Option<VersionReference>,
+    pub attributes: BTreeMap<String, String>,
+    /// Selects the node of each site that holds the content.
+    pub storage_key: StorageKey,
+}
+
+impl From<Version> for VersionDocument {
+    fn from(version: Version) -> Self {
+        let time = convert_time(version.get_time_us());
+        let Version { id, change_id, entry, author, message, stamp, .. } = version;
+        Self {
+            id,
+            path: entry.path,
+            parents: entry.parents,
+            hash: entry.content.map(|content| content.hash),
+            size: entry.content.map_or(0, |content| content.size),
+            deleted: entry.content.is_none(),
+            author,
+            message,
+            site: stamp.site,
+            time,
+            change: change_id,
+            copied_from: entry
+                .copied_from
+                .map(|source| VersionReference { path: source.path.to_string(), id: source.id }),
+            attributes: entry.attributes,
+            storage_key: entry.storage_key,
+        }
+    }
+}
+
+/// The query of `PUT /v1/files/{path}` and `DELETE /v1/files/{path}`. Optional headers:
+/// `Idempotency-Key` and `Deltastore-Hash`. The reply is 201 and a `SavedDocument`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct SaveQuery {
+    /// Repeated for a merge; absent for a new root.
+    pub parent: Vec<VersionId>,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub message: String,
+    /// `NAME=VALUE`, repeated.
+    pub attribute: Vec<String>,
+    /// With `copy_version`, the source of a copy. If `format` is present too, the body is the
+    /// content of a renamed and edited file, and the source takes the role of the first parent.
+    pub copy_path: Option<String>,
+    pub copy_version: Option<VersionId>,
+    /// The format of the body; `raw` by default. The base of a delta is the first parent's content.
+    pub format: Option<BodyFormat>,
+    /// The id of a resumable upload at this node, whose bytes replace the body.
+    pub upload: Option<String>,
+    /// Needs the import right.
+    pub author: Option<String>,
+    /// Needs the import right.
+    pub time: Option<Timestamp>,
+}
+
+/// An acknowledged version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct SavedDocument {
+    #[serde(flatten)]
+    pub version: VersionDocument,
+    /// The file's other heads known at this site.
+    pub other_heads: Vec<VersionId>,
+}
+
+/// The query of `GET /v1/files/{path}`, `GET /v1/signature/{path}` and `GET /v1/versions/{path}`.
+/// The reply of the last is a `VersionDocument`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct VersionQuery {
+    /// By default, the only head.
+    pub version: Option<VersionId>,
+}
+
+/// The reply of `GET /v1/heads/{path}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct HeadsReply {
+    pub heads: Vec<VersionDocument>,
+}
+
+/// The query of `GET /v1/log/{path}` and `GET /v1/tags`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PageQuery {
+    pub limit: Option<usize>,
+    pub cursor: Option<String>,
+}
+
+/// The reply of `GET /v1/log/{path}`: children before parents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LogReply {
+    pub versions: Vec<VersionDocument>,
+    pub next_cursor: Option<String>,
+}
+
+/// A file and its unmerged heads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct FileDocument {
+    pub path: FilePath,
+    pub heads: Vec<VersionDocument>,
+}
+
+impl From<FileHeads> for FileDocument {
+    fn from(heads: FileHeads) -> Self {
+        let path = heads.get_path().clone();
+        Self { path, heads: heads.0.into_iter().map(Into::into).collect() }
+    }
+}
+
+/// The query of `GET /v1/list`. All pages show one state of a depot, or fail with
+/// `cursor_expired`. Every page repeats the other parameters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListQuery {
+    pub prefix: String,
+    pub limit: Option<usize>,
+    pub cursor: Option<String>,
+    /// Includes the files whose heads are all deletions.
+    pub deleted: bool,
+    /// Lists the heads among the versions whose time is at most this.
+    pub at: Option<Timestamp>,
+}
+
+/// The reply of `GET /v1/list`. Only a null `next_cursor` ends the listing, not a short page.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ListReply {
+    pub files: Vec<FileDocument>,
+    pub next_cursor: Option<String>,
+    /// The position of this state in `GET /v1/feed`, if the prefix lies in one depot.
+    pub feed_cursor: Option<String>,
+}
+
+/// The query of `GET /v1/feed`. After `cursor_expired`, list the prefix again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FeedQuery {
+    pub prefix: String,
+    pub cursor: String,
+    pub limit: Option<usize>,
+}
+
+/// The reply of `GET /v1/feed`: the files that changed, deletions included. Files may repeat. The
+/// state is consistent once `has_more` is false.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct FeedReply {
+    pub files: Vec<FileDocument>,
+    pub cursor: String,
+    pub has_more: bool,
+}
+
+/// The body of every error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ErrorReply {
+    pub error: ErrorCode,
+    pub message: String,
+    /// The heads of the file, with `multiple_heads`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub heads: Vec<VersionDocument>,
+}
+
+impl From<Error> for ErrorReply {
+    fn from(error: Error) -> Self {
+        Self { error: error.code, message: error.message, heads: Vec::new() }
+    }
+}
+
+impl From<ErrorReply> for Error {
+    fn from(reply: ErrorReply) -> Self {
+        reply.error.with_message(reply.message)
+    }
+}

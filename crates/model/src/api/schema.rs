@@ -1,0 +1,32 @@
+//! The JSON schemas of the model's scalar types, for the OpenAPI document.
+
+use std::borrow::Cow;
+
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+
+use super::BodyFormat;
+use crate::{ChangeId, ContentHash, ErrorCode, FilePath, StorageKey, VersionId};
+
+macro_rules! define_string_schema {
+    ($($type:ident => $pattern:literal,)*) => {$(
+        impl JsonSchema for $type {
+            fn schema_name() -> Cow<'static, str> {
+                stringify!($type).into()
+            }
+
+            fn json_schema(_: &mut SchemaGenerator) -> Schema {
+                json_schema!({ "type": "string", "pattern": $pattern })
+            }
+        }
+    )*};
+}
+
+define_string_schema! {
+    VersionId => "^[0-9a-f]{32}$",
+    ChangeId => "^[0-9a-f]{32}$",
+    ContentHash => "^[0-9a-f]{64}$",
+    StorageKey => "^[0-9a-f]{16}$",
+    FilePath => "^[^/]+(/[^/]+)*$",
+    ErrorCode => "^[a-z_]+$",
+    BodyFormat => "^(raw|snapshot|delta:[0-9a-f]{64})$",
+}

@@ -1,0 +1,213 @@
+//! Staging, atomic changes, resumable uploads, batched reads and delta downloads.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use jiff::Timestamp;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::{ErrorReply, SavedDocument, VersionReference};
+use crate::{ChangeId, ContentHash, VersionId};
+
+/// How bytes represent a content. As text: `raw`, `snapshot` or `delta:BASE_HASH`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum BodyFormat {
+    #[default]
+    Raw,
+    /// An encoding without a base.
+    Snapshot,
+    /// An encoding against the content with this hash.
+    Delta(ContentHash),
+}
+
+impl fmt::Display for BodyFormat {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Raw => formatter.write_str("raw"),
+            Self::Snapshot => formatter.write_str("snapshot"),
+            Self::Delta(base) => write!(formatter, "delta:{base}"),
+        }
+    }
+}
+
+impl FromStr for BodyFormat {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match (text, text.strip_prefix("delta:").map(str::parse)) {
+            ("raw", _) => Ok(Self::Raw),
+            ("snapshot", _) => Ok(Self::Snapshot),
+            (_, Some(Ok(base))) => Ok(Self::Delta(base)),
+            _ => Err("format is not raw, snapshot or delta:BASE_HASH".into()),
+        }
+    }
+}
+
+impl TryFrom<String> for BodyFormat {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<BodyFormat> for String {
+    fn from(format: BodyFormat) -> Self {
+        format.to_string()
+    }
+}
+
+/// The header of one frame in the body of `POST /v1/stage`; the payload is the content in `format`.
+/// Any node accepts it, and the owner of the storage key saves a hop. The reply is a `StageReply`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StageHeader {
+    pub path: String,
+    /// The first parent. The base of a delta is its content.
+    pub parent: Option<VersionId>,
+    /// The source of a renamed and edited file, which takes the role of the first parent.
+    pub copied_from: Option<VersionReference>,
+    /// Checked against the content.
+    pub hash: Option<ContentHash>,
+    #[serde(default)]
+    pub format: BodyFormat,
+    /// The id of a resumable upload at this node, whose bytes replace the empty payload.
+    pub upload: Option<String>,
+}
+
+/// The reply of `POST /v1/stage`: one result for each frame, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StageReply {
+    pub results: Vec<StageResult>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StageResult {
+    /// Valid at every node of this site, for this user and path.
+    Receipt(String),
+    Failure(ErrorReply),
+}
+
+/// The body of `POST /v1/changes`: an atomic save in one depot. Optional header:
+/// `Idempotency-Key`. The reply is 201 and a `ChangeReply`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeRequest {
+    #[serde(default)]
+    pub message: String,
+    /// Needs the import right.
+    pub author: Option<String>,
+    /// Needs the import right.
+    pub time: Option<Timestamp>,
+    pub entries: Vec<ChangeEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeEntry {
+    pub path: String,
+    #[serde(default)]
+    pub parents: Vec<VersionId>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub attributes: BTreeMap<String, String>,
+    pub source: ChangeSource,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeSource {
+    Deletion,
+    Copy(VersionReference),
+    /// From `POST /v1/stage`, with the same path and first parent.
+    Receipt(String),
+}
+
+/// The reply of `POST /v1/changes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ChangeReply {
+    /// In order of their folded paths.
+    pub versions: Vec<SavedDocument>,
+    pub change: ChangeId,
+}
+
+/// The query of `PUT /v1/uploads/{id}`, which creates a resumable upload at this node, or returns
+/// the one that exists. The client chooses the id: 1 to 128 of `A-Z a-z 0-9 _ -`, private to the
+/// user. `GET` returns the upload, and `DELETE` discards it. An idle upload expires, and a restart
+/// of the node discards it: both give `not_found`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateUploadQuery {
+    /// The file that the upload is for.
+    pub path: String,
+}
+
+/// The query of `PATCH /v1/uploads/{id}`, which appends the body. If the request is cut, the bytes
+/// that arrived stay. A newer append interrupts an older one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AppendUploadQuery {
+    /// The position of the body's first byte; at most the upload's offset. Bytes below the
+    /// upload's offset are skipped.
+    pub offset: u64,
+}
+
+/// The reply of `PUT`, `GET` and `PATCH /v1/uploads/{id}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct UploadReply {
+    /// The number of bytes received.
+    pub offset: u64,
+    /// Whether a save or a staging has named the upload. Then it accepts no more bytes.
+    pub is_sealed: bool,
+}
+
+/// The body of `POST /v1/read`. The reply is one frame for each entry, in any order, with a
+/// `ReadHeader`. The client checks the hashes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReadRequest {
+    pub entries: Vec<ReadEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReadEntry {
+    pub path: String,
+    pub id: VersionId,
+    /// A version of the same file that the client has. The payload may then be an encoding.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub base: Option<VersionId>,
+}
+
+/// The header of one frame in the reply of `POST /v1/read`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ReadHeader {
+    /// The index of the entry in the request.
+    pub index: usize,
+    pub result: ReadResult,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadResult {
+    /// The payload is the content in `format`.
+    Content { hash: ContentHash, size: u64, format: BodyFormat },
+    /// The payload is empty.
+    Failure(ErrorReply),
+}
+
+/// The query of `GET /v1/delta/{path}`. The reply is an encoding of the version, with the headers
+/// `Deltastore-Format` (`snapshot` or `delta:BASE_HASH`), `Deltastore-Hash` and `ETag`. To resume,
+/// send `Range` and `If-Range: ETAG`; a 200 in place of a 206 starts another encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DeltaQuery {
+    pub version: VersionId,
+    /// A version that the client has.
+    pub base: Option<VersionId>,
+    /// The path of `base`, if it is another file.
+    pub base_path: Option<String>,
+}
