@@ -1,1 +1,3 @@
-//! Workloads, benchmarks and the fault harness.
+//! Workloads, benchmarks and the fault harness. They use only the public interface.
+
+pub mod workload;
