@@ -4,10 +4,20 @@
 
 mod disk;
 mod host;
+#[cfg(feature = "simulation")]
+mod memory_disk;
+#[cfg(feature = "simulation")]
+mod memory_file;
 mod network;
+mod system_disk;
+mod system_host;
 
 pub use disk::{Disk, DiskFile};
 pub use host::{Host, run_blocking};
+#[cfg(feature = "simulation")]
+pub use memory_disk::{DiskSnapshot, MemoryDisk};
 pub use network::{
     MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority, RequestHandler,
 };
+pub use system_disk::SystemDisk;
+pub use system_host::SystemHost;

@@ -1,0 +1,351 @@
+//! An in-memory disk with seeded fault injection.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::memory_file::FileState;
+use crate::{Disk, DiskFile};
+
+const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
+
+type Inode = Arc<Mutex<FileState>>;
+type Directory = BTreeMap<String, Inode>;
+
+/// A creation, a removal or, with both fields, a rename.
+struct DirectoryUpdate {
+    removed: Option<String>,
+    added: Option<(String, Inode)>,
+}
+
+impl DirectoryUpdate {
+    fn apply(&self, directory: &mut Directory) {
+        if let Some(name) = &self.removed {
+            directory.remove(name);
+        }
+        directory.extend(self.added.clone());
+    }
+}
+
+struct DiskState {
+    random: SmallRng,
+    /// A handle of an earlier boot fails every call.
+    boot_number: u64,
+    directory: Directory,
+    durable_directory: Directory,
+    unsynced: Vec<DirectoryUpdate>,
+    capacity_bytes: Option<u64>,
+    failing_sync_count: u32,
+    operations_until_crash: Option<u64>,
+    operation_count: u64,
+}
+
+impl DiskState {
+    fn crash(&mut self) {
+        self.boot_number += 1;
+        self.operations_until_crash = None;
+        let probability = [0.0, 0.5, 1.0][self.random.random_range(0..3)];
+        for update in std::mem::take(&mut self.unsynced) {
+            if self.random.random_bool(probability) {
+                update.apply(&mut self.durable_directory);
+            }
+        }
+        self.directory = self.durable_directory.clone();
+        for inode in self.directory.values() {
+            inode.lock().crash(&mut self.random);
+        }
+    }
+
+    /// Counts one mutating call, and crashes instead of it if a crash is scheduled for it.
+    fn begin_operation(&mut self) -> io::Result<()> {
+        self.operation_count += 1;
+        match &mut self.operations_until_crash {
+            Some(0) => {
+                self.crash();
+                return Err(create_crash_error());
+            }
+            Some(count) => *count -= 1,
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn update_directory(&mut self, update: DirectoryUpdate) -> io::Result<()> {
+        self.begin_operation()?;
+        update.apply(&mut self.directory);
+        self.unsynced.push(update);
+        Ok(())
+    }
+
+    fn get_inode(&self, name: &str) -> io::Result<Inode> {
+        let inode = self.directory.get(name).cloned();
+        inode.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("no file {name:?}")))
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.directory.values().map(|inode| inode.lock().cached.len() as u64).sum()
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        self.capacity_bytes.unwrap_or(DEFAULT_CAPACITY_BYTES).saturating_sub(self.get_used_bytes())
+    }
+}
+
+fn create_crash_error() -> io::Error {
+    io::Error::other("the simulated disk has crashed")
+}
+
+/// The durable files of a disk at one moment, by name.
+pub type DiskSnapshot = BTreeMap<String, Vec<u8>>;
+
+/// Controls one simulated disk. `mount` gives the `Disk` that the code under test uses.
+#[derive(Clone)]
+pub struct MemoryDisk {
+    state: Arc<Mutex<DiskState>>,
+}
+
+impl MemoryDisk {
+    /// Creates an empty disk whose faults are determined by `seed`.
+    pub fn new(seed: u64) -> Self {
+        let state = DiskState {
+            random: SmallRng::seed_from_u64(seed),
+            boot_number: 0,
+            directory: Directory::new(),
+            durable_directory: Directory::new(),
+            unsynced: Vec::new(),
+            capacity_bytes: None,
+            failing_sync_count: 0,
+            operations_until_crash: None,
+            operation_count: 0,
+        };
+        Self { state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Returns a handle that, like its files, fails every call after the next crash.
+    pub fn mount(&self) -> Arc<dyn Disk> {
+        Arc::new(Mount { state: self.state.clone(), boot_number: self.get_crash_count() })
+    }
+
+    /// Cuts the power: drops or tears unsynced writes and directory operations.
+    pub fn crash(&self) {
+        self.state.lock().crash();
+    }
+
+    /// Ends the process without a power cut: handles fail, and unsynced writes stay readable and
+    /// unsynced.
+    pub fn close_handles(&self) {
+        let mut state = self.state.lock();
+        state.boot_number += 1;
+        state.operations_until_crash = None;
+    }
+
+    /// Lets `operation_count` more mutating calls succeed and crashes at the next one.
+    pub fn schedule_crash(&self, operation_count: u64) {
+        self.state.lock().operations_until_crash = Some(operation_count);
+    }
+
+    /// Returns how often handles were invalidated.
+    pub fn get_crash_count(&self) -> u64 {
+        self.state.lock().boot_number
+    }
+
+    /// Returns the number of mutating calls so far.
+    pub fn get_operation_count(&self) -> u64 {
+        self.state.lock().operation_count
+    }
+
+    /// Returns what a crash that drops everything unsynced would leave.
+    pub fn take_snapshot(&self) -> DiskSnapshot {
+        let state = self.state.lock();
+        let files = state.durable_directory.iter();
+        files.map(|(name, inode)| (name.clone(), inode.lock().durable.clone())).collect()
+    }
+
+    /// Crashes and replaces all files with those of `snapshot`.
+    pub fn restore_snapshot(&self, snapshot: &DiskSnapshot) {
+        let mut state = self.state.lock();
+        state.crash();
+        let create_inode = |bytes: &Vec<u8>| Arc::new(FileState::from_bytes(bytes.clone()).into());
+        state.directory =
+            snapshot.iter().map(|(name, bytes)| (name.clone(), create_inode(bytes))).collect();
+        state.durable_directory = state.directory.clone();
+    }
+
+    /// Crashes and removes all files.
+    pub fn erase(&self) {
+        self.restore_snapshot(&DiskSnapshot::new());
+    }
+
+    /// Inverts one bit of the byte at `offset` of `name`, also for open handles.
+    ///
+    /// # Panics
+    /// If there is no such byte.
+    pub fn flip_byte(&self, name: &str, offset: u64) {
+        let mut state = self.state.lock();
+        let mask = 1 << state.random.random_range(0..8);
+        let mut file = state.directory[name].lock();
+        file.cached[offset as usize] ^= mask;
+        if let Some(byte) = file.durable.get_mut(offset as usize) {
+            *byte ^= mask;
+        }
+    }
+
+    /// Flips a random byte of a random nonempty file that `is_selected` accepts, and returns the
+    /// name and the offset.
+    pub fn flip_random_byte(&self, is_selected: impl Fn(&str) -> bool) -> Option<(String, u64)> {
+        let mut state = self.state.lock();
+        let mut files: Vec<_> = (state.directory.iter())
+            .map(|(name, inode)| (name.clone(), inode.lock().cached.len() as u64))
+            .filter(|(name, length)| *length > 0 && is_selected(name))
+            .collect();
+        if files.is_empty() {
+            return None;
+        }
+        let (name, length) = files.swap_remove(state.random.random_range(0..files.len()));
+        let offset = state.random.random_range(0..length);
+        drop(state);
+        self.flip_byte(&name, offset);
+        Some((name, offset))
+    }
+
+    /// Limits the total length of the named files; `None` removes the limit.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        self.state.lock().capacity_bytes = capacity_bytes;
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.state.lock().get_used_bytes()
+    }
+
+    /// Makes the next `sync_count` file syncs fail. Their writes stay readable until
+    /// `evict_cache` or a crash, and no later sync makes them durable.
+    pub fn fail_syncs(&self, sync_count: u32) {
+        self.state.lock().failing_sync_count = sync_count;
+    }
+
+    /// Returns how many of the failures requested by `fail_syncs` have yet to happen.
+    pub fn get_failing_sync_count(&self) -> u32 {
+        self.state.lock().failing_sync_count
+    }
+
+    /// Makes the writes that failed syncs lost unreadable.
+    pub fn evict_cache(&self) {
+        for inode in self.state.lock().directory.values() {
+            inode.lock().evict_clean_pages();
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Mount {
+    state: Arc<Mutex<DiskState>>,
+    boot_number: u64,
+}
+
+impl Mount {
+    fn lock_state(&self) -> io::Result<MutexGuard<'_, DiskState>> {
+        let state = self.state.lock();
+        if state.boot_number == self.boot_number { Ok(state) } else { Err(create_crash_error()) }
+    }
+
+    fn create_handle(&self, inode: Inode) -> Arc<dyn DiskFile> {
+        Arc::new(MemoryFile { mount: self.clone(), inode })
+    }
+}
+
+impl Disk for Mount {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let mut state = self.lock_state()?;
+        if !state.directory.contains_key(name) {
+            let added = Some((name.to_owned(), Inode::default()));
+            state.update_directory(DirectoryUpdate { removed: None, added })?;
+        }
+        Ok(self.create_handle(state.get_inode(name)?))
+    }
+
+    fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>> {
+        self.lock_state().map(|_| self.create_handle(Inode::default()))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        Ok(self.lock_state()?.directory.keys().cloned().collect())
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let mut state = self.lock_state()?;
+        state.get_inode(name)?;
+        state.update_directory(DirectoryUpdate { removed: Some(name.to_owned()), added: None })
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.lock_state()?;
+        let added = Some((to.to_owned(), state.get_inode(from)?));
+        state.update_directory(DirectoryUpdate { removed: Some(from.to_owned()), added })
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        let mut state = self.lock_state()?;
+        state.begin_operation()?;
+        for update in std::mem::take(&mut state.unsynced) {
+            update.apply(&mut state.durable_directory);
+        }
+        Ok(())
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        Ok(self.lock_state()?.get_free_bytes())
+    }
+}
+
+struct MemoryFile {
+    mount: Mount,
+    inode: Inode,
+}
+
+impl DiskFile for MemoryFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let _state = self.mount.lock_state()?;
+        let file = self.inode.lock();
+        let rest = file.cached.get(offset as usize..).unwrap_or_default();
+        buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let mut state = self.mount.lock_state()?;
+        state.begin_operation()?;
+        let free_bytes = state.capacity_bytes.map(|_| state.get_free_bytes());
+        let mut file = self.inode.lock();
+        let end_max = free_bytes.map_or(u64::MAX, |free| file.cached.len() as u64 + free);
+        let written_bytes = end_max.saturating_sub(offset).min(bytes.len() as u64) as usize;
+        file.write_bytes(offset as usize, &bytes[..written_bytes]);
+        if written_bytes < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.mount.lock_state()?;
+        state.begin_operation()?;
+        if state.failing_sync_count > 0 {
+            state.failing_sync_count -= 1;
+            self.inode.lock().fail_sync(&mut state.random);
+            return Err(io::Error::other("simulated fsync failure"));
+        }
+        self.inode.lock().sync();
+        Ok(())
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.mount.lock_state().map(|_state| self.inode.lock().cached.len() as u64)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        let mut state = self.mount.lock_state()?;
+        state.begin_operation()?;
+        self.inode.lock().set_length(length as usize);
+        Ok(())
+    }
+}

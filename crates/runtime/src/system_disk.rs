@@ -1,0 +1,185 @@
+//! A data directory on the operating system's file system.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::{Disk, DiskFile};
+
+const LOCK_FILE_NAME: &str = "LOCK";
+
+pub struct SystemDisk {
+    path: PathBuf,
+    /// The operating system releases the lock when this handle closes or the process ends.
+    _lock: File,
+}
+
+impl SystemDisk {
+    /// Creates the directory `path` if necessary and locks it against other processes.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let lock =
+            create_directory(&path).and_then(|()| lock_directory(&path)).map_err(|error| {
+                let message = format!("cannot open data directory {}: {error}", path.display());
+                io::Error::new(error.kind(), message)
+            })?;
+        Ok(Self { path, _lock: lock })
+    }
+}
+
+/// Creates `path` and its missing ancestors durably.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(platform::sync_directory)
+}
+
+fn lock_directory(path: &Path) -> io::Result<File> {
+    let lock = open_or_create(&path.join(LOCK_FILE_NAME))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => Err(io::Error::new(
+            io::ErrorKind::ResourceBusy,
+            "another process holds its lock; stop that node first",
+        )),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+fn open_or_create(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+/// Reports an exceeded quota as `StorageFull`, because callers handle both alike.
+fn normalize_error(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::QuotaExceeded => io::Error::new(io::ErrorKind::StorageFull, error),
+        _ => error,
+    }
+}
+
+impl Disk for SystemDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(SystemFile(open_or_create(&self.path.join(name)).map_err(normalize_error)?)))
+    }
+
+    fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(SystemFile(tempfile::tempfile_in(&self.path).map_err(normalize_error)?)))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            // A mount point holds `lost+found`.
+            if !entry.file_type()?.is_dir()
+                && let Ok(name) = entry.file_name().into_string()
+                && name != LOCK_FILE_NAME
+            {
+                names.push(name);
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        platform::sync_directory(&self.path)
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        fs4::available_space(&self.path)
+    }
+}
+
+struct SystemFile(File);
+
+impl DiskFile for SystemFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        platform::read_exact_at(&self.0, buffer, offset)
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        platform::write_all_at(&self.0, bytes, offset).map_err(normalize_error)
+    }
+
+    /// `fdatasync` also persists a changed file length.
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length).map_err(normalize_error)
+    }
+}
+
+#[cfg(unix)]
+mod platform {
+    use std::fs::File;
+    use std::io;
+    use std::os::unix::fs::FileExt;
+    use std::path::Path;
+
+    pub fn read_exact_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        file.read_exact_at(buffer, offset)
+    }
+
+    pub fn write_all_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        file.write_all_at(bytes, offset)
+    }
+
+    pub fn sync_directory(path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_all()
+    }
+}
+
+#[cfg(windows)]
+mod platform {
+    use std::fs::{File, OpenOptions};
+    use std::io;
+    use std::os::windows::fs::{FileExt, OpenOptionsExt};
+    use std::path::Path;
+
+    /// Required to open a directory.
+    const FILE_FLAG_BACKUP_SEMANTICS: u32 = 0x0200_0000;
+
+    pub fn read_exact_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let mut done = 0;
+        while done < buffer.len() {
+            match file.seek_read(&mut buffer[done..], offset + done as u64)? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                count => done += count,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write_all_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let mut done = 0;
+        while done < bytes.len() {
+            match file.seek_write(&bytes[done..], offset + done as u64)? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                count => done += count,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn sync_directory(path: &Path) -> io::Result<()> {
+        let mut options = OpenOptions::new();
+        options.write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)?.sync_all()
+    }
+}
