@@ -1,1 +1,51 @@
-//! Delta codec: encode, compose, apply and signatures.
+//! The delta codec: encode, compose, apply and signatures.
+//!
+//! An *encoding* is a self-contained byte string: a delta against one base, or a snapshot.
+//! `docs/delta-format.md` specifies it. A [`Chain`] of encodings is a random-access view of the
+//! target of its first link, and verifies the checksum of every stored byte that it uses.
+//!
+//! All functions block. Memory use does not depend on the size of the input, and only inputs
+//! larger than [`PART_BYTES`] use the rayon thread pool.
+//!
+//! ```
+//! use deltastore_delta::{Chain, EncodeOptions, Encoding, encode_delta};
+//! use std::sync::Arc;
+//!
+//! let base = b"position: 1 2 3; rotation: 0 0 0; scale: 1 1 1; material: stone".to_vec();
+//! let target = b"position: 7 2 3; rotation: 0 0 0; scale: 1 1 1; material: stone".to_vec();
+//! let mut delta = Vec::new();
+//! encode_delta(&base, &target, &EncodeOptions::default(), &mut delta)?;
+//!
+//! let link = Arc::new(Encoding::open(Arc::new(delta))?);
+//! let chain = Chain::new(vec![link], Some(Arc::new(base)))?;
+//! let mut rebuilt = vec![0; target.len()];
+//! chain.read_range(0, &mut rebuilt)?;
+//! assert_eq!(rebuilt, target);
+//! # Ok::<(), deltastore_delta::DeltaError>(())
+//! ```
+
+mod cache;
+mod chain;
+mod compose;
+mod compression;
+mod encode;
+mod encoding;
+mod error;
+mod fold;
+mod frame;
+mod hash;
+mod instruction;
+mod matcher;
+mod parallel;
+mod signature;
+mod source;
+mod varint;
+mod window;
+
+pub use chain::Chain;
+pub use encode::{EncodeOptions, EncodeSummary, encode_delta, encode_snapshot};
+pub use encoding::Encoding;
+pub use error::{DeltaError, Result};
+pub use hash::{PART_BYTES, PartHasher, compute_hash, copy_and_hash, hash_part};
+pub use signature::{MAX_SIGNATURE_BYTES, Signature, encode_from_signature, write_signature};
+pub use source::{FileSource, ReadAt};

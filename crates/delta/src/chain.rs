@@ -1,0 +1,180 @@
+//! A chain of encodings as one random-access content.
+
+use crate::cache::Cache;
+use crate::encoding::Encoding;
+use crate::error::{DeltaError, Result, ensure_valid};
+use crate::fold::Reader;
+use crate::frame::{Unit, decode_units};
+use crate::source::ReadAt;
+use crate::window::{WINDOW_BYTES, Window};
+use rayon::prelude::*;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Bounds the recursion depth of a read.
+const MAX_LINK_COUNT: usize = 64;
+const WINDOW_CACHE_BYTES: usize = 4 << 20;
+const FRAME_CACHE_BYTES: usize = 12 << 20;
+/// The default of [`Chain::with_switch_threshold`]; see `journal/folded-reads.md`.
+const DEFAULT_SWITCH_THRESHOLD_BYTES: usize = 512;
+
+/// The target of the first of a list of encodings, each of which is a delta against the next.
+///
+/// A read folds the links, so it decodes only the frames that its range needs. Parsed windows and
+/// partly used frames are cached, up to [`Chain::MAX_CACHED_BYTES`].
+pub struct Chain {
+    pub(crate) links: Vec<Arc<Encoding>>,
+    pub(crate) base: Option<Arc<dyn ReadAt>>,
+    pub(crate) switch_threshold_bytes: usize,
+    /// Keyed by link index and window index.
+    windows: Cache<(usize, usize), Window>,
+    /// Keyed by link index and stored offset.
+    frames: Cache<(usize, u64), Vec<u8>>,
+    decoded_bytes: AtomicU64,
+    max_decoded_bytes: u64,
+}
+
+impl Chain {
+    pub const MAX_CACHED_BYTES: usize = WINDOW_CACHE_BYTES + FRAME_CACHE_BYTES;
+
+    /// `links` starts with the encoding of the target. `base` is the base of the last link, and is
+    /// not needed if that link is a snapshot.
+    pub fn new(links: Vec<Arc<Encoding>>, base: Option<Arc<dyn ReadAt>>) -> Result<Self> {
+        let link_count = links.len();
+        if !(1..=MAX_LINK_COUNT).contains(&link_count) {
+            let message = format!("link count is {link_count}, expected 1 to {MAX_LINK_COUNT}");
+            return Err(DeltaError::InvalidInput(message));
+        }
+        if base.is_none() && !links[link_count - 1].is_snapshot() {
+            let error = DeltaError::corrupt("the last link is a delta, but the chain has no base");
+            return Err(error.attribute_to_link(link_count - 1));
+        }
+        Ok(Self {
+            links,
+            base,
+            switch_threshold_bytes: DEFAULT_SWITCH_THRESHOLD_BYTES,
+            windows: Cache::new(WINDOW_CACHE_BYTES),
+            frames: Cache::new(FRAME_CACHE_BYTES),
+            decoded_bytes: AtomicU64::new(0),
+            max_decoded_bytes: u64::MAX,
+        })
+    }
+
+    /// Makes reads fail with [`DeltaError::InvalidInput`] once [`Chain::get_decoded_bytes`] exceeds
+    /// `max_decoded_bytes`. Use it to verify an untrusted delta, whose scattered copies could
+    /// otherwise decode the whole base for each window.
+    pub fn with_work_limit(self, max_decoded_bytes: u64) -> Self {
+        Self { max_decoded_bytes, ..self }
+    }
+
+    /// Sets the mean fragment length below which a read stops folding, and instead rebuilds the
+    /// range of the intermediate version. 0 always folds.
+    pub fn with_switch_threshold(self, switch_threshold_bytes: usize) -> Self {
+        Self { switch_threshold_bytes, ..self }
+    }
+
+    pub fn get_target_size(&self) -> u64 {
+        self.links[0].get_target_size()
+    }
+
+    /// Returns the total of the frames, instructions and base ranges that reads have decoded.
+    pub fn get_decoded_bytes(&self) -> u64 {
+        self.decoded_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_cached_bytes(&self) -> usize {
+        self.windows.get_used_bytes() + self.frames.get_used_bytes()
+    }
+
+    /// Fills `buffer` with the target from `offset`. After an error its contents are unspecified.
+    pub fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let (length, size) = (buffer.len() as u64, self.get_target_size());
+        if offset > size || length > size - offset {
+            let message = format!("read of {length} bytes at offset {offset} exceeds size {size}");
+            return Err(std::io::Error::new(std::io::ErrorKind::UnexpectedEof, message).into());
+        }
+        if buffer.len() <= WINDOW_BYTES {
+            return Reader::new(self, length < size).read_link(0, offset, buffer);
+        }
+        buffer.par_chunks_mut(WINDOW_BYTES).enumerate().try_for_each(|(index, part)| {
+            Reader::new(self, true).read_link(0, offset + (index * WINDOW_BYTES) as u64, part)
+        })
+    }
+
+    pub(crate) fn record_work(&self, byte_count: usize) -> Result<()> {
+        let previous = self.decoded_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+        if previous + byte_count as u64 > self.max_decoded_bytes {
+            return Err(DeltaError::InvalidInput(format!(
+                "the delta is too fragmented: a read decodes more than {} bytes",
+                self.max_decoded_bytes
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_window(&self, link_index: usize, window_index: usize) -> Result<Arc<Window>> {
+        self.windows.get_or_load((link_index, window_index), || {
+            let window = self.links[link_index].read_window(window_index)?;
+            let (required, actual) =
+                (window.instructions.min_base_size, self.get_base_size(link_index));
+            ensure_valid!(
+                required <= actual,
+                "a copy ends at offset {required} in a base of {actual} bytes"
+            );
+            let weight = window.get_memory_bytes();
+            self.record_work(weight)?;
+            Ok((window, weight))
+        })
+    }
+
+    fn get_base_size(&self, link_index: usize) -> u64 {
+        match self.links.get(link_index + 1) {
+            Some(next) => next.get_target_size(),
+            None => self.base.as_ref().map_or(0, |base| base.get_length()),
+        }
+    }
+
+    pub(crate) fn decode_units(
+        &self,
+        link_index: usize,
+        units: &[Unit],
+        output: &mut [u8],
+    ) -> Result<()> {
+        self.record_work(output.len())?;
+        decode_units(self.links[link_index].get_source(), units, output)
+    }
+
+    pub(crate) fn get_unit(
+        &self,
+        link_index: usize,
+        unit: &Unit,
+        uses_cache: bool,
+    ) -> Result<Arc<Vec<u8>>> {
+        let load = || {
+            let mut plain = vec![0; unit.plain.len()];
+            self.decode_units(link_index, std::slice::from_ref(unit), &mut plain)?;
+            Ok((plain, unit.plain.len()))
+        };
+        if uses_cache && unit.is_compressed() {
+            self.frames.get_or_load((link_index, unit.stored.start), load)
+        } else {
+            load().map(|(plain, _)| Arc::new(plain))
+        }
+    }
+}
+
+impl ReadAt for Chain {
+    fn get_length(&self) -> u64 {
+        self.get_target_size()
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> std::io::Result<()> {
+        Ok(self.read_range(offset, buffer)?)
+    }
+}
+
+impl std::fmt::Debug for Chain {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Chain").field("links", &self.links).finish_non_exhaustive()
+    }
+}

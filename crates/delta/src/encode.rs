@@ -1,0 +1,64 @@
+//! Encoding of a snapshot, or of a delta against a readable base.
+
+use crate::encoding::{Header, check_content_size, write_encoding};
+use crate::error::Result;
+use crate::matcher::Matcher;
+use crate::source::{ReadAt, read_range};
+use crate::window::{WindowContents, get_window_range};
+use std::io::Write;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EncodeOptions {
+    /// The Zstandard level of instructions, literals and differences.
+    pub compression_level: i32,
+}
+
+impl EncodeOptions {
+    /// For the save path.
+    pub const FAST: Self = Self { compression_level: 3 };
+    /// For background recompression.
+    pub const COLD: Self = Self { compression_level: 19 };
+}
+
+impl Default for EncodeOptions {
+    fn default() -> Self {
+        Self::FAST
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EncodeSummary {
+    /// The length of the encoding.
+    pub encoded_bytes: u64,
+    /// The bytes of the target that derive from the base.
+    pub copied_bytes: u64,
+}
+
+pub fn encode_snapshot(
+    target: &dyn ReadAt,
+    options: &EncodeOptions,
+    output: &mut dyn Write,
+) -> Result<EncodeSummary> {
+    let header = Header { is_snapshot: true, target_size: target.get_length() };
+    write_encoding(header, options, output, |index| {
+        let bytes = read_range(target, get_window_range(header.target_size, index))?;
+        Ok(WindowContents::new(&bytes, Vec::new(), Vec::new()).serialize(header, index, options))
+    })
+}
+
+/// Writes a delta. The output depends only on the two contents and `options`.
+pub fn encode_delta(
+    base: &dyn ReadAt,
+    target: &dyn ReadAt,
+    options: &EncodeOptions,
+    output: &mut dyn Write,
+) -> Result<EncodeSummary> {
+    check_content_size(base.get_length(), "base")?;
+    let header = Header { is_snapshot: false, target_size: target.get_length() };
+    let matcher = Matcher::new(base)?;
+    write_encoding(header, options, output, |index| {
+        let range = get_window_range(header.target_size, index);
+        let bytes = read_range(target, range.clone())?;
+        Ok(matcher.match_window(&bytes, range.start)?.serialize(header, index, options))
+    })
+}

@@ -1,0 +1,235 @@
+//! The container: header, windows and window table.
+//!
+//! ```text
+//! encoding = tag varint(target size) window+ [table]
+//! table    = u32(window length)+ crc32        present only with two or more windows
+//! ```
+
+use crate::compression::MAX_RETAINED_LEVEL;
+use crate::encode::{EncodeOptions, EncodeSummary};
+use crate::error::{DeltaError, Result, ensure_valid};
+use crate::parallel::map_in_order;
+use crate::source::{ReadAt, read_range};
+use crate::varint::{MAX_VARINT_BYTES, Parser, write_varint};
+use crate::window::{EncodedWindow, WINDOW_BYTES, Window, count_windows};
+use std::io::Write;
+use std::sync::Arc;
+
+const FORMAT_VERSION: u8 = 1;
+const SNAPSHOT_KIND: u8 = 0;
+const DELTA_KIND: u8 = 1;
+/// The limit on the size of a target or a base.
+pub(crate) const MAX_CONTENT_BYTES: u64 = 1 << 40;
+/// An encoding up to this length is read with one call when it is opened.
+const MAX_PRELOADED_BYTES: u64 = 32 << 10;
+
+pub(crate) fn check_content_size(size: u64, name: &str) -> Result<()> {
+    if size > MAX_CONTENT_BYTES {
+        let message = format!("{name} size {size} exceeds the limit of {MAX_CONTENT_BYTES} bytes");
+        return Err(DeltaError::InvalidInput(message));
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Header {
+    pub is_snapshot: bool,
+    pub target_size: u64,
+}
+
+impl Header {
+    fn get_tag(self) -> u8 {
+        FORMAT_VERSION << 4 | if self.is_snapshot { SNAPSHOT_KIND } else { DELTA_KIND }
+    }
+
+    fn parse(parser: &mut Parser) -> Result<Self> {
+        let [tag] = parser.read_array("tag")?;
+        let (version, kind) = (tag >> 4, tag & 0xf);
+        ensure_valid!(
+            version == FORMAT_VERSION,
+            "format version is {version}, expected {FORMAT_VERSION}"
+        );
+        ensure_valid!(
+            kind == SNAPSHOT_KIND || kind == DELTA_KIND,
+            "encoding kind {kind} is unknown"
+        );
+        let target_size = parser.read_varint("target size")?;
+        ensure_valid!(
+            target_size <= MAX_CONTENT_BYTES,
+            "target size {target_size} exceeds {MAX_CONTENT_BYTES}"
+        );
+        Ok(Self { is_snapshot: kind == SNAPSHOT_KIND, target_size })
+    }
+
+    /// Returns a checksum of `bytes` that also covers the header and the position `index`.
+    pub fn compute_checksum(self, index: usize, bytes: &[u8]) -> u32 {
+        let mut context = [self.get_tag(); 13];
+        context[1..9].copy_from_slice(&self.target_size.to_le_bytes());
+        context[9..].copy_from_slice(&(index as u32).to_le_bytes());
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&context);
+        hasher.update(bytes);
+        hasher.finalize()
+    }
+}
+
+/// Writes an encoding whose windows `encode_window` produces in parallel. Each window comes with
+/// a value that is passed to `consume_extra`, in window order.
+pub(crate) fn write_encoding_with<T: Send>(
+    header: Header,
+    options: &EncodeOptions,
+    output: &mut dyn Write,
+    encode_window: impl Fn(usize) -> Result<(EncodedWindow, T)> + Sync,
+    mut consume_extra: impl FnMut(T),
+) -> Result<EncodeSummary> {
+    check_content_size(header.target_size, "target")?;
+    let mut summary = EncodeSummary::default();
+    let mut write_bytes = |bytes: &[u8]| {
+        summary.encoded_bytes += bytes.len() as u64;
+        output.write_all(bytes)
+    };
+    let mut header_bytes = vec![header.get_tag()];
+    write_varint(&mut header_bytes, header.target_size);
+    write_bytes(&header_bytes)?;
+
+    let window_count = count_windows(header.target_size);
+    let mut table = Vec::new();
+    let get_batch_size = |previous: &[_]| choose_batch_size(previous, options);
+    map_in_order(window_count, get_batch_size, encode_window, |(window, extra)| {
+        write_bytes(&window.prefix)?;
+        write_bytes(&window.body)?;
+        table.extend_from_slice(&((window.prefix.len() + window.body.len()) as u32).to_le_bytes());
+        summary.copied_bytes += window.copied_bytes;
+        consume_extra(extra);
+        Ok(())
+    })?;
+    if window_count > 1 {
+        table.extend_from_slice(&header.compute_checksum(window_count, &table).to_le_bytes());
+        write_bytes(&table)?;
+    }
+    Ok(summary)
+}
+
+pub(crate) fn write_encoding(
+    header: Header,
+    options: &EncodeOptions,
+    output: &mut dyn Write,
+    encode_window: impl Fn(usize) -> Result<EncodedWindow> + Sync,
+) -> Result<EncodeSummary> {
+    write_encoding_with(header, options, output, |index| Ok((encode_window(index)?, ())), drop)
+}
+
+/// Limits the memory of the windows in flight: outputs, and contexts of high compression levels.
+fn choose_batch_size<T>(previous: &[(EncodedWindow, T)], options: &EncodeOptions) -> usize {
+    let previous_bytes: usize = previous.iter().map(|(window, _)| window.body.len()).sum();
+    if options.compression_level > MAX_RETAINED_LEVEL {
+        2
+    } else if previous_bytes < previous.len() * (WINDOW_BYTES / 8) {
+        64
+    } else {
+        16
+    }
+}
+
+/// An opened snapshot or delta. The source may be untrusted: `open` validates the header and the
+/// window table, and each window and frame is validated when a read first needs it.
+pub struct Encoding {
+    source: Arc<dyn ReadAt>,
+    header: Header,
+    /// The offset of each window, followed by the end of the last.
+    window_offsets: Vec<u64>,
+}
+
+impl Encoding {
+    pub fn open(mut source: Arc<dyn ReadAt>) -> Result<Self> {
+        let length = source.get_length();
+        if length <= MAX_PRELOADED_BYTES && source.as_slice().is_none() {
+            source = Arc::new(read_range(&source, 0..length)?.into_owned());
+        }
+        let bytes = read_range(&source, 0..length.min(1 + MAX_VARINT_BYTES as u64))?;
+        let mut parser = Parser::new(&bytes);
+        let header = Header::parse(&mut parser)?;
+        let start = (bytes.len() - parser.remaining.len()) as u64;
+        let window_offsets = match count_windows(header.target_size) {
+            1 => vec![start, length],
+            _ => read_window_table(&source, header, start)?,
+        };
+        let encoding = Self { source, header, window_offsets };
+        if header.target_size == 0 {
+            // No read visits the window, and only its checksum covers the header.
+            encoding.read_window(0)?;
+        }
+        Ok(encoding)
+    }
+
+    pub fn get_target_size(&self) -> u64 {
+        self.header.target_size
+    }
+
+    pub fn is_snapshot(&self) -> bool {
+        self.header.is_snapshot
+    }
+
+    pub fn get_encoded_size(&self) -> u64 {
+        self.source.get_length()
+    }
+
+    /// Verifies every checksum and instruction, without the base and without decompressing frames.
+    pub fn verify_checksums(&self) -> Result<()> {
+        (0..self.window_offsets.len() - 1).try_for_each(|index| {
+            let window = self.read_window(index)?;
+            let start = self.window_offsets[index];
+            let bytes = read_range(&self.source, start..self.window_offsets[index + 1])?;
+            window.get_units().try_for_each(|unit| {
+                unit.verify_checksum(
+                    &bytes
+                        [(unit.stored.start - start) as usize..(unit.stored.end - start) as usize],
+                )
+            })
+        })
+    }
+
+    pub(crate) fn get_source(&self) -> &dyn ReadAt {
+        &*self.source
+    }
+
+    pub(crate) fn read_window(&self, index: usize) -> Result<Window> {
+        let stored = self.window_offsets[index]..self.window_offsets[index + 1];
+        Window::read(self.get_source(), stored, self.header, index)
+    }
+}
+
+impl std::fmt::Debug for Encoding {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Encoding").field("header", &self.header).finish_non_exhaustive()
+    }
+}
+
+fn read_window_table(source: &dyn ReadAt, header: Header, start: u64) -> Result<Vec<u64>> {
+    let (length, window_count) = (source.get_length(), count_windows(header.target_size));
+    let table_length = 4 * (window_count as u64 + 1);
+    ensure_valid!(
+        start + table_length <= length,
+        "{length} bytes cannot hold {window_count} windows"
+    );
+    let table_start = length - table_length;
+    let table = read_range(source, table_start..length)?;
+    let mut parser = Parser::new(&table);
+    let entries = parser.read_bytes(4 * window_count, "window table")?;
+    let (actual, expected) =
+        (header.compute_checksum(window_count, entries), parser.read_u32("checksum")?);
+    ensure_valid!(
+        actual == expected,
+        "window table has checksum {actual:08x}, expected {expected:08x}"
+    );
+
+    let mut offsets = Vec::with_capacity(window_count + 1);
+    let mut end = start;
+    offsets.push(end);
+    for &entry in entries.as_chunks().0 {
+        end += u64::from(u32::from_le_bytes(entry));
+        offsets.push(end);
+    }
+    ensure_valid!(end == table_start, "windows end at offset {end}, expected {table_start}");
+    Ok(offsets)
+}

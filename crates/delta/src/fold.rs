@@ -1,0 +1,308 @@
+//! Folding: maps ranges of a target through the links of a chain, one link at a time.
+//!
+//! Each link resolves the parts of the pending fragments that are its literals, and turns the rest
+//! into fragments of the next link. Byte addition is commutative, so the differences of an add
+//! instruction are written first, and deeper links add their bytes to them.
+
+use crate::chain::Chain;
+use crate::error::{DeltaError, Result};
+use crate::frame::Stream;
+use crate::instruction::ExtentKind;
+use crate::source::read_range;
+use crate::window::{WINDOW_BYTES, Window};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Fragments of an external base that are at most this far apart are read with one call.
+const MAX_COALESCED_GAP_BYTES: u64 = 8 << 10;
+
+/// A range of the output that comes from `offset` in some source: a content or a stream.
+/// A fragment of a content never crosses a window boundary.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fragment {
+    pub offset: u64,
+    pub output_offset: u32,
+    pub length: u32,
+    /// Whether the output already holds differences, to which the source bytes are added.
+    pub accumulates: bool,
+}
+
+impl Fragment {
+    pub fn get_end(&self) -> u64 {
+        self.offset + u64::from(self.length)
+    }
+
+    pub fn get_output_range(&self) -> Range<usize> {
+        self.output_offset as usize..(self.output_offset + self.length) as usize
+    }
+
+    pub fn get_window_index(&self) -> usize {
+        (self.offset / WINDOW_BYTES as u64) as usize
+    }
+
+    /// Removes the first `length` bytes and returns them as a fragment.
+    fn take_prefix(&mut self, length: u32) -> Self {
+        let prefix = Self { length, ..*self };
+        self.offset += u64::from(length);
+        self.output_offset += length;
+        self.length -= length;
+        prefix
+    }
+
+    /// Writes this fragment from `bytes`, which starts at `bytes_offset` in the source.
+    #[inline]
+    fn write_from(&self, bytes: &[u8], bytes_offset: u64, output: &mut [u8]) {
+        let bytes = &bytes[(self.offset - bytes_offset) as usize..][..self.length as usize];
+        let output = &mut output[self.get_output_range()];
+        if self.accumulates {
+            output.iter_mut().zip(bytes).for_each(|(sum, &byte)| *sum = sum.wrapping_add(byte));
+        } else {
+            output.copy_from_slice(bytes);
+        }
+    }
+}
+
+/// Returns the fragments of a range that fills the output.
+pub(crate) fn create_fragments(offset: u64, length: usize) -> Vec<Fragment> {
+    let mut fragments = Vec::new();
+    if length > 0 {
+        let fragment =
+            Fragment { offset, output_offset: 0, length: length as u32, accumulates: false };
+        push_fragment(&mut fragments, fragment);
+    }
+    fragments
+}
+
+/// Appends a fragment of at most `WINDOW_BYTES`, split at a window boundary.
+#[inline]
+fn push_fragment(fragments: &mut Vec<Fragment>, mut fragment: Fragment) {
+    let available = (WINDOW_BYTES as u64 - fragment.offset % WINDOW_BYTES as u64) as u32;
+    if fragment.length > available {
+        fragments.push(fragment.take_prefix(available));
+    }
+    fragments.push(fragment);
+}
+
+/// Sorts `fragments` by offset, and returns the groups that share a window.
+pub(crate) fn group_by_window(fragments: &mut [Fragment]) -> impl Iterator<Item = &[Fragment]> {
+    fragments.sort_by_key(|fragment| fragment.offset);
+    fragments.chunk_by(|left, right| left.get_window_index() == right.get_window_index())
+}
+
+/// Maps sorted `fragments` of `window` through its instructions. Fragments of the base are appended
+/// to `base_fragments`, and those of a stream go to `visit`, with the kind of their instruction.
+#[inline]
+pub(crate) fn map_fragments(
+    window: &Window,
+    fragments: &[Fragment],
+    base_fragments: &mut Vec<Fragment>,
+    mut visit: impl FnMut(ExtentKind, Fragment) -> Result<()>,
+) -> Result<()> {
+    let extents = &window.instructions.extents[..];
+    let mut first_index = 0;
+    for &(mut fragment) in fragments {
+        let mut position = (fragment.offset % WINDOW_BYTES as u64) as u32;
+        if extents[first_index].end <= position {
+            first_index += 1;
+            if extents[first_index].end <= position {
+                first_index += extents[first_index..].partition_point(|next| next.end <= position);
+            }
+        }
+        let mut skipped =
+            position - first_index.checked_sub(1).map_or(0, |index| extents[index].end);
+        for extent in &extents[first_index..] {
+            let mut part = fragment.take_prefix(fragment.length.min(extent.end - position));
+            if extent.kind != ExtentKind::Copy {
+                visit(
+                    extent.kind,
+                    Fragment { offset: u64::from(extent.stream_offset + skipped), ..part },
+                )?;
+            }
+            if extent.kind != ExtentKind::Literal {
+                part.offset = extent.base_offset + u64::from(skipped);
+                part.accumulates |= extent.kind == ExtentKind::Add;
+                push_fragment(base_fragments, part);
+            }
+            if fragment.length == 0 {
+                break;
+            }
+            (position, skipped) = (extent.end, 0);
+        }
+    }
+    Ok(())
+}
+
+/// Returns the range that sorted, non-empty `fragments` span.
+fn get_span(fragments: &[Fragment]) -> Range<u64> {
+    fragments[0].offset..fragments.iter().map(Fragment::get_end).max().unwrap_or(0)
+}
+
+/// One read of at most `WINDOW_BYTES` from a chain.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader<'a> {
+    chain: &'a Chain,
+    /// Whether partly used frames are kept for later reads.
+    uses_cache: bool,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(chain: &'a Chain, uses_cache: bool) -> Self {
+        Self { chain, uses_cache }
+    }
+
+    /// Fills `output` from `offset` of the target of link `first_link_index`.
+    pub fn read_link(self, first_link_index: usize, offset: u64, output: &mut [u8]) -> Result<()> {
+        let mut fragments = create_fragments(offset, output.len());
+        for link_index in first_link_index..self.chain.links.len() {
+            let mut base_fragments = Vec::new();
+            for group in group_by_window(&mut fragments) {
+                if self.is_fragmented(link_index, group) {
+                    self.read_through_buffer(link_index, group, output)?;
+                } else {
+                    self.fold_window(link_index, group, &mut base_fragments, output)?;
+                }
+            }
+            fragments = base_fragments;
+        }
+        self.read_base(&mut fragments, output)
+            .map_err(|error| error.attribute_to_base(self.chain.links.len()))
+    }
+
+    /// Returns whether rebuilding the span of `group` costs less than folding its fragments.
+    fn is_fragmented(self, link_index: usize, group: &[Fragment]) -> bool {
+        const MIN_FRAGMENT_COUNT: usize = 16;
+        let link = &self.chain.links[link_index];
+        if group.len() < MIN_FRAGMENT_COUNT || link.is_snapshot() {
+            return false;
+        }
+        let span = get_span(group);
+        let span_bytes = (span.end - span.start) as usize;
+        let used_bytes: usize = group.iter().map(|fragment| fragment.length as usize).sum();
+        // A span of a multi-window link can lead to several spans in the next link. Limiting its
+        // unused bytes keeps the total work from growing exponentially with the depth.
+        let is_bounded = link.get_target_size() <= WINDOW_BYTES as u64
+            || span_bytes <= used_bytes + used_bytes / 4;
+        is_bounded && span_bytes / group.len() < self.chain.switch_threshold_bytes
+    }
+
+    fn read_through_buffer(
+        self,
+        link_index: usize,
+        group: &[Fragment],
+        output: &mut [u8],
+    ) -> Result<()> {
+        let span = get_span(group);
+        let mut buffer = vec![0; (span.end - span.start) as usize];
+        self.chain.record_work(buffer.len())?;
+        self.read_link(link_index, span.start, &mut buffer)?;
+        group.iter().for_each(|fragment| fragment.write_from(&buffer, span.start, output));
+        Ok(())
+    }
+
+    /// Writes the literals and differences of `group` and appends the rest to `base_fragments`.
+    pub fn fold_window(
+        self,
+        link_index: usize,
+        group: &[Fragment],
+        base_fragments: &mut Vec<Fragment>,
+        output: &mut [u8],
+    ) -> Result<()> {
+        let attribute_error = |error: DeltaError| error.attribute_to_link(link_index);
+        let window = self
+            .chain
+            .get_window(link_index, group[0].get_window_index())
+            .map_err(attribute_error)?;
+        let mut literals = StreamReader::new(self, link_index, &window.literals);
+        let mut differences = StreamReader::new(self, link_index, &window.differences);
+        map_fragments(&window, group, base_fragments, |kind, fragment| match kind {
+            ExtentKind::Literal => literals.write_fragment(fragment, output),
+            _ => differences.write_fragment(fragment, output),
+        })
+        .map_err(attribute_error)
+    }
+
+    fn read_base(self, fragments: &mut [Fragment], output: &mut [u8]) -> Result<()> {
+        let Some(base) = &self.chain.base else { return Ok(()) };
+        if let Some(bytes) = base.as_slice() {
+            fragments.iter().for_each(|fragment| fragment.write_from(bytes, 0, output));
+            return Ok(());
+        }
+        let is_near = |left: &Fragment, right: &Fragment| {
+            right.offset <= left.get_end() + MAX_COALESCED_GAP_BYTES
+        };
+        for group in group_by_window(fragments).flat_map(|group| group.chunk_by(is_near)) {
+            let span = get_span(group);
+            self.chain.record_work((span.end - span.start) as usize)?;
+            if let [only @ Fragment { accumulates: false, .. }] = group {
+                base.read_exact_at(&mut output[only.get_output_range()], only.offset)?;
+            } else {
+                let bytes = read_range(base, span.clone())?;
+                group.iter().for_each(|fragment| fragment.write_from(&bytes, span.start, output));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Writes fragments of one stream, and keeps the units that it had to decode into a buffer.
+struct StreamReader<'a> {
+    reader: Reader<'a>,
+    link_index: usize,
+    stream: &'a Stream,
+    decoded_units: Vec<Option<Arc<Vec<u8>>>>,
+    unit_index: usize,
+}
+
+impl<'a> StreamReader<'a> {
+    fn new(reader: Reader<'a>, link_index: usize, stream: &'a Stream) -> Self {
+        Self {
+            reader,
+            link_index,
+            stream,
+            decoded_units: vec![None; stream.units.len()],
+            unit_index: 0,
+        }
+    }
+
+    #[inline]
+    fn write_fragment(&mut self, mut fragment: Fragment, output: &mut [u8]) -> Result<()> {
+        while fragment.length > 0 {
+            let offset = fragment.offset as usize;
+            if !self.stream.units[self.unit_index].plain.contains(&offset) {
+                self.unit_index = self.stream.find_unit(offset);
+            }
+            let plain = &self.stream.units[self.unit_index].plain;
+            match &self.decoded_units[self.unit_index] {
+                Some(bytes) => {
+                    let part =
+                        fragment.take_prefix(fragment.length.min((plain.end - offset) as u32));
+                    part.write_from(bytes, plain.start as u64, output);
+                }
+                None => self.decode_next(&mut fragment, output)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Decodes the current unit: directly into the output if `fragment` covers it, with the raw
+    /// units that follow, and otherwise into a buffer.
+    fn decode_next(&mut self, fragment: &mut Fragment, output: &mut [u8]) -> Result<()> {
+        let Reader { chain, uses_cache } = self.reader;
+        let units = &self.stream.units[self.unit_index..];
+        let (first, end) = (&units[0], fragment.get_end() as usize);
+        if fragment.accumulates
+            || fragment.offset != first.plain.start as u64
+            || end < first.plain.end
+        {
+            self.decoded_units[self.unit_index] =
+                Some(chain.get_unit(self.link_index, first, uses_cache)?);
+            return Ok(());
+        }
+        let raw_count =
+            units.iter().take_while(|unit| !unit.is_compressed() && unit.plain.end <= end).count();
+        let units = &units[..raw_count.max(1)];
+        let part =
+            fragment.take_prefix((units[units.len() - 1].plain.end - first.plain.start) as u32);
+        chain.decode_units(self.link_index, units, &mut output[part.get_output_range()])
+    }
+}

@@ -1,0 +1,93 @@
+//! Access to the base during matching: in memory, or through a small cache of blocks.
+
+use super::compare::{count_common_prefix, count_common_suffix};
+use crate::error::Result;
+use crate::source::{ReadAt, read_range};
+use std::borrow::Cow;
+use std::ops::Range;
+
+/// A base up to this size is read into memory once.
+pub(super) const MAX_LOADED_BYTES: u64 = 16 << 20;
+const BLOCK_BYTES: u64 = 32 << 10;
+const CACHED_BLOCK_COUNT: usize = 8;
+
+pub(super) struct Base<'a> {
+    source: &'a dyn ReadAt,
+    bytes: Option<Cow<'a, [u8]>>,
+    pub size: u64,
+}
+
+impl<'a> Base<'a> {
+    pub fn load(source: &'a dyn ReadAt) -> Result<Self> {
+        let size = source.get_length();
+        let is_loaded = size <= MAX_LOADED_BYTES || source.as_slice().is_some();
+        let bytes = is_loaded.then(|| read_range(source, 0..size)).transpose()?;
+        Ok(Self { source, bytes, size })
+    }
+
+    pub fn read_range(&self, range: Range<u64>) -> Result<Cow<'_, [u8]>> {
+        match &self.bytes {
+            Some(bytes) => Ok(Cow::Borrowed(&bytes[range.start as usize..range.end as usize])),
+            None => Ok(read_range(self.source, range)?),
+        }
+    }
+
+    pub fn create_cursor(&self) -> BaseCursor<'_> {
+        BaseCursor { base: self, blocks: Default::default() }
+    }
+}
+
+/// Compares target bytes with the base, for one thread.
+pub(super) struct BaseCursor<'a> {
+    base: &'a Base<'a>,
+    /// Direct-mapped by block index: the offset of a block and its bytes.
+    blocks: [(u64, Vec<u8>); CACHED_BLOCK_COUNT],
+}
+
+impl BaseCursor<'_> {
+    /// Returns a block that contains `offset`, and the position of `offset` in it.
+    #[inline]
+    fn get_block(&mut self, offset: u64) -> Result<(&[u8], usize)> {
+        if let Some(bytes) = &self.base.bytes {
+            return Ok((bytes, offset as usize));
+        }
+        let start = offset - offset % BLOCK_BYTES;
+        let (cached_start, bytes) =
+            &mut self.blocks[(offset / BLOCK_BYTES) as usize % CACHED_BLOCK_COUNT];
+        if bytes.is_empty() || *cached_start != start {
+            bytes.resize(BLOCK_BYTES.min(self.base.size - start) as usize, 0);
+            self.base.source.read_exact_at(bytes, start)?;
+            *cached_start = start;
+        }
+        Ok((bytes, (offset - start) as usize))
+    }
+
+    /// Returns the length of the common prefix of `target` and the base from `offset`.
+    #[inline]
+    pub fn extend_forward(&mut self, offset: u64, target: &[u8]) -> Result<usize> {
+        let mut count = 0;
+        while count < target.len() && offset + (count as u64) < self.base.size {
+            let (block, position) = self.get_block(offset + count as u64)?;
+            let common = count_common_prefix(&block[position..], &target[count..]);
+            count += common;
+            if position + common < block.len() {
+                break;
+            }
+        }
+        Ok(count)
+    }
+
+    /// Returns the length of the common suffix of `target` and the base before `offset`.
+    pub fn extend_backward(&mut self, offset: u64, target: &[u8]) -> Result<usize> {
+        let mut count = 0;
+        while count < target.len() && (count as u64) < offset {
+            let (block, position) = self.get_block(offset - count as u64 - 1)?;
+            let common = count_common_suffix(&block[..=position], &target[..target.len() - count]);
+            count += common;
+            if common <= position {
+                break;
+            }
+        }
+        Ok(count)
+    }
+}

@@ -1,0 +1,147 @@
+//! Block signatures of a base, for encoding a delta without the base itself.
+//!
+//! ```text
+//! signature = tag u8(log2 of block length) varint(base size) entry* crc32
+//! entry     = u32(weak hash) u64(strong hash)
+//! ```
+
+mod rolling;
+mod search;
+
+use crate::encode::{EncodeOptions, EncodeSummary};
+use crate::encoding::{Header, MAX_CONTENT_BYTES, check_content_size, write_encoding_with};
+use crate::error::{Result, ensure_valid};
+use crate::hash::ContentHasher;
+use crate::parallel::map_small_in_order;
+use crate::source::{ReadAt, read_range};
+use crate::varint::{Parser, write_varint};
+use crate::window::{WINDOW_BYTES, WindowContents, count_windows, get_window_range};
+use rolling::compute_weak_hash;
+use search::BlockIndex;
+use std::io::Write;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Format version 1, kind 2.
+const TAG: u8 = 0x12;
+const ENTRY_BYTES: usize = 12;
+const MIN_BLOCK_BITS: u32 = 8;
+const MAX_BLOCK_BITS: u32 = WINDOW_BYTES.ilog2();
+const MAX_BLOCK_COUNT: u64 = 1 << 21;
+pub const MAX_SIGNATURE_BYTES: usize = 32 << 20;
+
+/// Blocks of about half the square root of the size balance the signature's length against the
+/// unchanged bytes that are sent around each edit.
+fn choose_block_bits(base_size: u64) -> u32 {
+    (base_size.max(1).ilog2().div_ceil(2).saturating_sub(1)).clamp(MIN_BLOCK_BITS, MAX_BLOCK_BITS)
+}
+
+pub fn write_signature(base: &dyn ReadAt, output: &mut dyn Write) -> Result<()> {
+    let base_size = base.get_length();
+    check_content_size(base_size, "base")?;
+    let block_bits = choose_block_bits(base_size);
+    let mut checksum = crc32fast::Hasher::new();
+    let mut write_bytes = |bytes: Vec<u8>| {
+        checksum.update(&bytes);
+        Ok(output.write_all(&bytes)?)
+    };
+    let mut header = vec![TAG, block_bits as u8];
+    write_varint(&mut header, base_size);
+    write_bytes(header)?;
+    let hash_part = |part_index| {
+        let bytes = read_range(base, get_window_range(base_size, part_index))?;
+        let mut entries = Vec::with_capacity(((bytes.len() >> block_bits) + 1) * ENTRY_BYTES);
+        for block in bytes.chunks(1 << block_bits) {
+            entries.extend_from_slice(&compute_weak_hash(block).to_le_bytes());
+            entries.extend_from_slice(&xxh3_64(block).to_le_bytes());
+        }
+        Ok(entries)
+    };
+    map_small_in_order(count_windows(base_size), hash_part, write_bytes)?;
+    Ok(output.write_all(&checksum.finalize().to_le_bytes())?)
+}
+
+/// A parsed and indexed signature.
+pub struct Signature {
+    index: BlockIndex,
+}
+
+impl Signature {
+    /// Validates untrusted bytes. Memory use is proportional to their length.
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        let mut parser = Parser::new(bytes);
+        let [tag, block_bits] = parser.read_array("signature header")?;
+        ensure_valid!(tag == TAG, "signature tag is {tag:#04x}, expected {TAG:#04x}");
+        ensure_valid!(
+            (MIN_BLOCK_BITS..=MAX_BLOCK_BITS).contains(&u32::from(block_bits)),
+            "block length exponent is {block_bits}, expected {MIN_BLOCK_BITS} to {MAX_BLOCK_BITS}"
+        );
+        let base_size = parser.read_varint("base size")?;
+        let block_count = base_size.div_ceil(1 << block_bits);
+        ensure_valid!(
+            base_size <= MAX_CONTENT_BYTES && block_count <= MAX_BLOCK_COUNT,
+            "base size {base_size} with {block_count} blocks exceeds the limits"
+        );
+        let mut entries =
+            Parser::new(parser.read_bytes(block_count as usize * ENTRY_BYTES, "entries")?);
+        let actual = crc32fast::hash(&bytes[..bytes.len() - parser.remaining.len()]);
+        let expected = parser.read_u32("signature checksum")?;
+        ensure_valid!(
+            actual == expected,
+            "signature has checksum {actual:08x}, expected {expected:08x}"
+        );
+        parser.expect_end("signature")?;
+        let hashes = (0..block_count)
+            .map(|_| {
+                Ok((
+                    entries.read_u32("weak hash")?,
+                    u64::from_le_bytes(entries.read_array("strong hash")?),
+                ))
+            })
+            .collect::<Result<_>>()?;
+        Ok(Self { index: BlockIndex::new(base_size, 1 << block_bits, hashes) })
+    }
+
+    pub fn get_base_size(&self) -> u64 {
+        self.index.base_size
+    }
+}
+
+impl std::fmt::Debug for Signature {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("Signature")
+            .field("base_size", &self.get_base_size())
+            .finish_non_exhaustive()
+    }
+}
+
+/// Writes a delta against the base of `signature`, and returns the BLAKE3 hash of the bytes that it
+/// encoded, even if `target` changes meanwhile.
+///
+/// Block hashes are not cryptographic, so the receiver must check that hash after rebuilding.
+pub fn encode_from_signature(
+    signature: &Signature,
+    target: &dyn ReadAt,
+    options: &EncodeOptions,
+    output: &mut dyn Write,
+) -> Result<(EncodeSummary, blake3::Hash)> {
+    let target_size = target.get_length();
+    let header = Header { is_snapshot: false, target_size };
+    let encode_window = |index| {
+        // The margins let the search find blocks that cross a window boundary.
+        let range = get_window_range(target_size, index);
+        let margin = signature.index.block_bytes as u64 - 1;
+        let (start, end) =
+            (range.start.saturating_sub(margin), target_size.min(range.end + margin));
+        let bytes = read_range(target, start..end)?;
+        let window = (range.start - start) as usize..(range.end - start) as usize;
+        let matches = signature.index.find_matches(&bytes, window.clone(), start);
+        let contents = WindowContents::new(&bytes[window.clone()], matches, Vec::new());
+        let part_hash = ContentHasher::hash_part(target_size, index, &bytes[window]);
+        Ok((contents.serialize(header, index, options), part_hash))
+    };
+    let mut hasher = ContentHasher::new();
+    let summary =
+        write_encoding_with(header, options, output, encode_window, |hash| hasher.push(hash))?;
+    Ok((summary, hasher.finalize()))
+}
