@@ -11,6 +11,8 @@ mod memory_file;
 mod network;
 mod system_disk;
 mod system_host;
+mod tcp;
+mod tls;
 
 pub use disk::{Disk, DiskFile};
 pub use host::{Host, run_blocking};
@@ -21,3 +23,5 @@ pub use network::{
 };
 pub use system_disk::SystemDisk;
 pub use system_host::SystemHost;
+pub use tcp::{TcpNetwork, TransportOptions};
+pub use tls::{CertificateAuthority, TlsIdentity};

@@ -1,0 +1,84 @@
+//! The end of a connection that answers requests.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{sleep, timeout};
+
+use super::connection::{Connection, buffer_socket};
+use super::frame::{FrameDecoder, Message, describe_oversize};
+use super::{ByteLimit, Context, HANDSHAKE_TIMEOUT, socket};
+use crate::{MESSAGE_BYTES_MAX, RequestHandler};
+
+/// The connection is not read while its unanswered requests exceed this.
+const REQUEST_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
+
+pub(super) async fn serve_socket(
+    context: Arc<Context>,
+    socket: TcpStream,
+    handshake_permit: OwnedSemaphorePermit,
+    handler: Arc<dyn RequestHandler>,
+) {
+    let address = socket.peer_addr().ok();
+    let handshake = timeout(HANDSHAKE_TIMEOUT, accept_connection(&context, socket)).await;
+    drop(handshake_permit);
+    let (connection, is_remote) = match handshake.unwrap_or_else(|error| Err(error.into())) {
+        Ok(accepted) => accepted,
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            return tracing::warn!(?address, "refused a peer connection: {error}");
+        }
+        Err(error) => return tracing::debug!(?address, "peer handshake failed: {error}"),
+    };
+    let round_trip_ms = if is_remote { context.options.emulated_wan_rtt_ms } else { 0 };
+    let one_way_delay = Duration::from_millis(round_trip_ms) / 2;
+    let (replies, queue) = mpsc::unbounded_channel();
+    let result = tokio::select! {
+        result = connection.send_messages(queue) => result,
+        result = receive_requests(&connection, handler, replies, one_way_delay) => result,
+    };
+    tracing::debug!(?address, ?result, "peer connection closed");
+}
+
+/// Returns the connection, and whether the caller is at another site.
+async fn accept_connection(context: &Context, socket: TcpStream) -> io::Result<(Connection, bool)> {
+    socket::configure_socket(&socket)?;
+    let mut stream = context.acceptor.accept(buffer_socket(socket)).await?;
+    let is_remote = stream.read_u8().await? != 0;
+    Ok((context.create_connection(stream.into(), is_remote), is_remote))
+}
+
+async fn receive_requests(
+    connection: &Connection,
+    handler: Arc<dyn RequestHandler>,
+    replies: mpsc::UnboundedSender<Message>,
+    one_way_delay: Duration,
+) -> io::Result<()> {
+    let limit = ByteLimit::new(REQUEST_BYTES_MAX);
+    let (mut decoder, mut requests) = (FrameDecoder::default(), Vec::new());
+    loop {
+        connection.receive_messages(&mut decoder, &mut requests).await?;
+        for (call_id, request) in requests.drain(..) {
+            let _permit = limit.acquire_permit(request.len()).await;
+            let (handler, replies) = (handler.clone(), replies.clone());
+            tokio::spawn(async move {
+                emulate_delay(one_way_delay).await;
+                let bytes = handler.handle_request(request).await;
+                emulate_delay(one_way_delay).await;
+                if bytes.len() > MESSAGE_BYTES_MAX {
+                    return tracing::error!("reply dropped: {}", describe_oversize(bytes.len()));
+                }
+                drop(replies.send(Message { call_id, bytes, _permit }));
+            });
+        }
+    }
+}
+
+async fn emulate_delay(delay: Duration) {
+    if !delay.is_zero() {
+        sleep(delay).await;
+    }
+}

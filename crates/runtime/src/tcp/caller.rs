@@ -1,0 +1,234 @@
+//! The end of a connection that sends requests.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::connection::{Connection, buffer_socket};
+use super::frame::{FRAME_BYTES, FrameDecoder, Message};
+use super::{ByteLimit, Context, HANDSHAKE_TIMEOUT, socket};
+use crate::tls::PEER_SERVER_NAME;
+use crate::{NetworkError, PeerAddress, Priority};
+
+/// Allows two retransmissions of the SYN. A new attempt does not inherit their backoff.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+/// While a call waits, a heartbeat gives TCP unacknowledged bytes to time out on.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Does not apply to `Priority::Interactive`.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+const SMALL_QUEUE_BYTES: usize = 16 << 20;
+const LARGE_QUEUE_BYTES: usize = 32 << 20;
+/// Slow start on a shorter link costs less than the padding.
+const WARMUP_ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
+const WARMUP_BURST_COUNT: u32 = 24;
+const WARMUP_INTERVAL: Duration = Duration::from_secs(20);
+
+type Reply = Result<Bytes, NetworkError>;
+
+#[derive(Default)]
+struct CallTable {
+    last_call_id: u64,
+    waiters: HashMap<u64, oneshot::Sender<Reply>>,
+    is_idle: bool,
+    /// Why the connection closed.
+    failure: Option<String>,
+}
+
+#[derive(Default)]
+struct Calls {
+    table: Mutex<CallTable>,
+    /// Signals the first call on an idle connection.
+    activity: Notify,
+}
+
+pub struct Caller {
+    calls: Arc<Calls>,
+    queue: mpsc::UnboundedSender<Message>,
+    /// Separate limits, so that a small request never waits behind a large one.
+    small_limit: ByteLimit,
+    large_limit: ByteLimit,
+}
+
+/// Forgets a call whose future is dropped.
+struct CallGuard<'a>(&'a Calls, u64);
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        self.0.table.lock().waiters.remove(&self.1);
+    }
+}
+
+impl Caller {
+    /// Connects in the background; requests queue meanwhile.
+    pub(super) fn open(context: Arc<Context>, peer: PeerAddress, priority: Priority) -> Arc<Self> {
+        let (queue, receiver) = mpsc::unbounded_channel();
+        let calls = Arc::<Calls>::default();
+        let task = CallerTask {
+            context,
+            address: peer.address.to_owned(),
+            is_remote: peer.is_remote,
+            priority,
+            calls: calls.clone(),
+            queue: queue.downgrade(),
+        };
+        tokio::spawn(task.run(receiver));
+        let (small_limit, large_limit) =
+            (ByteLimit::new(SMALL_QUEUE_BYTES), ByteLimit::new(LARGE_QUEUE_BYTES));
+        Arc::new(Self { calls, queue, small_limit, large_limit })
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.calls.table.lock().failure.is_none()
+    }
+
+    pub fn get_call_count(&self) -> usize {
+        self.calls.table.lock().waiters.len()
+    }
+
+    pub async fn send_request(&self, bytes: Bytes) -> Reply {
+        let limit = if bytes.len() <= FRAME_BYTES { &self.small_limit } else { &self.large_limit };
+        let _permit = limit.acquire_permit(bytes.len()).await;
+        let (waiter, reply) = oneshot::channel();
+        let guard = self.calls.register_call(waiter)?;
+        // If the queue has closed, `fail_calls` answers the waiter.
+        drop(self.queue.send(Message { call_id: guard.1, bytes, _permit }));
+        let reply = reply.await;
+        // Whoever answered has removed the waiter.
+        std::mem::forget(guard);
+        reply.unwrap_or_else(|error| Err(NetworkError::Disconnected(error.to_string())))
+    }
+}
+
+impl Calls {
+    fn register_call(&self, waiter: oneshot::Sender<Reply>) -> Result<CallGuard<'_>, NetworkError> {
+        let mut table = self.table.lock();
+        if let Some(failure) = &table.failure {
+            return Err(NetworkError::NotSent(failure.clone()));
+        }
+        table.last_call_id += 1;
+        let call_id = table.last_call_id;
+        table.waiters.insert(call_id, waiter);
+        if std::mem::take(&mut table.is_idle) {
+            self.activity.notify_one();
+        }
+        Ok(CallGuard(self, call_id))
+    }
+
+    fn fail_calls(&self, failure: String, create_error: fn(String) -> NetworkError) {
+        let mut table = self.table.lock();
+        for (_, waiter) in table.waiters.drain() {
+            drop(waiter.send(Err(create_error(failure.clone()))));
+        }
+        table.failure = Some(failure);
+    }
+}
+
+struct CallerTask {
+    context: Arc<Context>,
+    address: String,
+    is_remote: bool,
+    priority: Priority,
+    calls: Arc<Calls>,
+    /// Weak, so that the connection closes when the network is dropped.
+    queue: mpsc::WeakUnboundedSender<Message>,
+}
+
+impl CallerTask {
+    async fn run(self, queue: mpsc::UnboundedReceiver<Message>) {
+        let describe = |error: io::Error| format!("peer_address={}: {error}", self.address);
+        let connection = match self.connect().await {
+            Ok(connection) => connection,
+            Err(error) => return self.calls.fail_calls(describe(error), NetworkError::NotSent),
+        };
+        let result = tokio::select! {
+            result = connection.send_messages(queue) => result,
+            result = self.receive_replies(&connection) => result,
+            () = self.monitor_activity() => Ok(()),
+            () = self.warm_up(&connection) => Ok(()),
+        };
+        let error = result.err().unwrap_or_else(|| io::Error::other("closed while idle"));
+        self.calls.fail_calls(describe(error), NetworkError::Disconnected);
+    }
+
+    async fn connect(&self) -> io::Result<Connection> {
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
+        socket::configure_socket(&socket)?;
+        let name = ServerName::try_from(PEER_SERVER_NAME).map_err(io::Error::other)?;
+        let handshake = self.context.connector.connect(name, buffer_socket(socket));
+        let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let connection = self.context.create_connection(stream.into(), self.is_remote);
+        connection.write_bytes(&[self.is_remote.into()]).await?;
+        Ok(connection)
+    }
+
+    async fn receive_replies(&self, connection: &Connection) -> io::Result<()> {
+        let (mut decoder, mut replies) = (FrameDecoder::default(), Vec::new());
+        loop {
+            connection.receive_messages(&mut decoder, &mut replies).await?;
+            for (call_id, reply) in replies.drain(..) {
+                let waiter = self.calls.table.lock().waiters.remove(&call_id);
+                drop(waiter.map(|waiter| waiter.send(Ok(reply))));
+            }
+        }
+    }
+
+    /// Sends heartbeats while calls wait, sets no timer while none does, and returns when the
+    /// connection has been idle for too long.
+    async fn monitor_activity(&self) {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let is_idle = {
+                let mut table = self.calls.table.lock();
+                table.is_idle = table.waiters.is_empty();
+                table.is_idle
+            };
+            if !is_idle {
+                self.send_padding(0);
+            } else if self.priority == Priority::Interactive {
+                self.calls.activity.notified().await;
+            } else if timeout(IDLE_TIMEOUT, self.calls.activity.notified()).await.is_err() {
+                let mut table = self.calls.table.lock();
+                if table.is_idle {
+                    table.failure = Some("closed while idle".into());
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Lets BBR measure the link, which it remembers across idle periods. Never returns.
+    async fn warm_up(&self, connection: &Connection) {
+        let round_trip = connection.with_socket(socket::get_round_trip).unwrap_or_default();
+        if self.is_remote
+            && self.priority == Priority::Interactive
+            && round_trip >= WARMUP_ROUND_TRIP_MIN
+        {
+            sleep_until(self.reserve_warmup()).await;
+            for _ in 0..(self.context.options.warmup_bytes as usize).div_ceil(FRAME_BYTES) {
+                self.send_padding(FRAME_BYTES);
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Returns when this connection may warm up. The rate limit keeps a large site that reconnects
+    /// from saturating the link.
+    fn reserve_warmup(&self) -> Instant {
+        let now = Instant::now();
+        let mut deadline = self.context.warmup_deadline.lock();
+        *deadline = now.max(*deadline) + WARMUP_INTERVAL;
+        now + (*deadline - now).saturating_sub(WARMUP_INTERVAL * WARMUP_BURST_COUNT)
+    }
+
+    fn send_padding(&self, length: usize) {
+        drop(self.queue.upgrade().map(|queue| queue.send(Message::create_padding(length))));
+    }
+}

@@ -1,0 +1,239 @@
+//! Splits messages into interleaved frames and reassembles them.
+//!
+//! ```text
+//! frame = call_id: u64 LE, remaining_bytes: u32 LE, payload
+//! ```
+//! `remaining_bytes` counts this frame's payload and the rest of its message. The payload has
+//! `min(remaining_bytes, FRAME_BYTES)` bytes.
+
+use std::collections::VecDeque;
+use std::io;
+
+use bytes::{Buf, Bytes};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::MESSAGE_BYTES_MAX;
+
+pub const FRAME_BYTES: usize = 64 << 10;
+/// The `call_id` of heartbeats and padding, which the receiver discards.
+pub const PADDING_CALL_ID: u64 = 0;
+const HEADER_BYTES: usize = 12;
+/// The number of messages longer than one frame that may be incomplete at once.
+const PARTIAL_MESSAGE_COUNT_MAX: usize = 8;
+
+pub struct Message {
+    pub call_id: u64,
+    pub bytes: Bytes,
+    /// The message's share of its connection's memory limit.
+    pub _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Message {
+    pub fn create_padding(length: usize) -> Self {
+        Self { call_id: PADDING_CALL_ID, bytes: vec![0; length].into(), _permit: None }
+    }
+
+    fn write_frame(&mut self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.call_id.to_le_bytes());
+        output.extend_from_slice(&(self.bytes.len() as u32).to_le_bytes());
+        let payload_bytes = self.bytes.len().min(FRAME_BYTES);
+        output.extend_from_slice(&self.bytes[..payload_bytes]);
+        self.bytes.advance(payload_bytes);
+    }
+}
+
+#[derive(Default)]
+pub struct FrameEncoder {
+    small: VecDeque<Message>,
+    /// The first `PARTIAL_MESSAGE_COUNT_MAX` take turns; the others have not started.
+    large: VecDeque<Message>,
+}
+
+impl FrameEncoder {
+    pub fn push_message(&mut self, message: Message) {
+        let is_small = message.bytes.len() <= FRAME_BYTES;
+        if is_small { &mut self.small } else { &mut self.large }.push_back(message);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.small.is_empty() && self.large.is_empty()
+    }
+
+    /// Appends about one frame's worth of small messages, then one frame of a large message.
+    pub fn write_batch(&mut self, output: &mut Vec<u8>) {
+        let end = output.len() + FRAME_BYTES;
+        while output.len() < end
+            && let Some(mut message) = self.small.pop_front()
+        {
+            message.write_frame(output);
+        }
+        if let Some(mut message) = self.large.pop_front() {
+            message.write_frame(output);
+            if !message.bytes.is_empty() {
+                self.large.insert(self.large.len().min(PARTIAL_MESSAGE_COUNT_MAX - 1), message);
+            }
+        }
+    }
+}
+
+struct PartialMessage {
+    call_id: u64,
+    remaining_bytes: usize,
+    bytes: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct FrameDecoder {
+    header: [u8; HEADER_BYTES],
+    header_length: usize,
+    /// The message whose frame is being read, and the payload bytes that the frame still has.
+    current: Option<(PartialMessage, usize)>,
+    suspended: Vec<PartialMessage>,
+}
+
+fn create_protocol_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+impl FrameDecoder {
+    /// Consumes `input`, and appends each completed `(call_id, message)` to `output`.
+    pub fn decode(&mut self, mut input: &[u8], output: &mut Vec<(u64, Bytes)>) -> io::Result<()> {
+        loop {
+            let (mut message, frame_bytes) = match self.current.take() {
+                Some(current) => current,
+                None if self.fill_header(&mut input) => self.begin_frame()?,
+                None => return Ok(()),
+            };
+            let (payload, rest) = input.split_at(frame_bytes.min(input.len()));
+            input = rest;
+            message.bytes.extend_from_slice(payload);
+            message.remaining_bytes -= payload.len();
+            if payload.len() < frame_bytes {
+                self.current = Some((message, frame_bytes - payload.len()));
+                return Ok(());
+            } else if message.remaining_bytes > 0 {
+                self.suspended.push(message);
+            } else if message.call_id != PADDING_CALL_ID {
+                output.push((message.call_id, message.bytes.into()));
+            }
+        }
+    }
+
+    /// Returns whether the header is complete.
+    fn fill_header(&mut self, input: &mut &[u8]) -> bool {
+        let end = HEADER_BYTES.min(self.header_length + input.len());
+        input.copy_to_slice(&mut self.header[self.header_length..end]);
+        self.header_length = end % HEADER_BYTES;
+        end == HEADER_BYTES
+    }
+
+    fn begin_frame(&mut self) -> io::Result<(PartialMessage, usize)> {
+        let mut header = &self.header[..];
+        let (call_id, remaining_bytes) = (header.get_u64_le(), header.get_u32_le() as usize);
+        let message = match self.suspended.iter().position(|other| other.call_id == call_id) {
+            Some(index) => self.suspended.swap_remove(index),
+            None => self.begin_message(call_id, remaining_bytes)?,
+        };
+        if message.remaining_bytes != remaining_bytes {
+            return Err(create_protocol_error(format!(
+                "call_id={call_id} has remaining_bytes={remaining_bytes}, expected {}",
+                message.remaining_bytes
+            )));
+        }
+        Ok((message, remaining_bytes.min(FRAME_BYTES)))
+    }
+
+    fn begin_message(&self, call_id: u64, length: usize) -> io::Result<PartialMessage> {
+        if length > MESSAGE_BYTES_MAX {
+            return Err(create_protocol_error(describe_oversize(length)));
+        }
+        if length > FRAME_BYTES && self.suspended.len() == PARTIAL_MESSAGE_COUNT_MAX {
+            return Err(create_protocol_error(format!(
+                "call_id={call_id} exceeds the limit of {PARTIAL_MESSAGE_COUNT_MAX} partial messages"
+            )));
+        }
+        Ok(PartialMessage { call_id, remaining_bytes: length, bytes: Vec::with_capacity(length) })
+    }
+}
+
+pub fn describe_oversize(length: usize) -> String {
+    format!("message_bytes={length} exceeds the limit of {MESSAGE_BYTES_MAX}")
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Encodes messages of `lengths`, and returns them with the wire bytes.
+    fn encode_messages(lengths: &[usize]) -> (Vec<(u64, Bytes)>, Vec<u8>) {
+        let mut encoder = FrameEncoder::default();
+        let mut messages = Vec::new();
+        for (call_id, &length) in (1..).zip(lengths) {
+            let bytes: Bytes =
+                (0..length as u64).map(|index| (index % 251 + call_id) as u8).collect();
+            messages.push((call_id, bytes.clone()));
+            encoder.push_message(Message { call_id, bytes, _permit: None });
+            encoder.push_message(Message::create_padding(call_id as usize % 2));
+        }
+        let mut wire = Vec::new();
+        while !encoder.is_empty() {
+            encoder.write_batch(&mut wire);
+        }
+        (messages, wire)
+    }
+
+    fn decode_messages(wire: &[u8], chunk_bytes: usize) -> io::Result<Vec<(u64, Bytes)>> {
+        let (mut decoder, mut output) = (FrameDecoder::default(), Vec::new());
+        wire.chunks(chunk_bytes).try_for_each(|chunk| decoder.decode(chunk, &mut output))?;
+        Ok(output)
+    }
+
+    #[test]
+    fn boundary_lengths_survive_any_chunking() {
+        let lengths = [0, 1, FRAME_BYTES - 1, FRAME_BYTES, FRAME_BYTES + 1, 3 * FRAME_BYTES];
+        let (expected, wire) = encode_messages(&lengths.repeat(6));
+        for chunk_bytes in [5, HEADER_BYTES, 16 << 10, wire.len()] {
+            let mut actual = decode_messages(&wire, chunk_bytes).unwrap();
+            actual.sort();
+            assert!(actual == expected, "chunk_bytes={chunk_bytes}");
+        }
+    }
+
+    #[test]
+    fn shorter_messages_overtake_a_large_one() {
+        let (_, wire) = encode_messages(&[20 * FRAME_BYTES, 2 * FRAME_BYTES, 10]);
+        let messages = decode_messages(&wire, 1000).unwrap();
+        assert_eq!(messages.iter().map(|message| message.0).collect::<Vec<_>>(), [3, 2, 1]);
+    }
+
+    #[test]
+    fn mutated_frames_cause_no_panic_or_unbounded_allocation() {
+        let (_, original) = encode_messages(&[0, 3, 1, 0, 20, FRAME_BYTES + 1, 7]);
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut error_count = 0;
+        for _ in 0..5000 {
+            let mut wire = original.clone();
+            for _ in 0..random.random_range(1..4) {
+                wire[random.random_range(0..220)] = random.random();
+            }
+            match decode_messages(&wire, random.random_range(50..5000)) {
+                Ok(messages) => assert!(messages.iter().all(|(_, bytes)| bytes.len() < wire.len())),
+                Err(_) => error_count += 1,
+            }
+        }
+        assert!(error_count > 0);
+    }
+
+    #[test]
+    fn too_many_partial_messages_are_refused() {
+        let mut wire = Vec::new();
+        for call_id in 1..=PARTIAL_MESSAGE_COUNT_MAX as u64 + 1 {
+            let bytes = vec![0; FRAME_BYTES + 1].into();
+            Message { call_id, bytes, _permit: None }.write_frame(&mut wire);
+        }
+        assert!(decode_messages(&wire, 4096).unwrap_err().to_string().contains("partial"));
+    }
+}

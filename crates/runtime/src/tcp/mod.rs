@@ -1,0 +1,195 @@
+//! The `Network` of a real node: multiplexed calls over TCP with mutual TLS.
+//!
+//! After the handshake the caller sends one byte, 1 if it is at another site and 0 if not, and then
+//! request frames. The callee sends reply frames. Each priority has its own connections.
+
+mod callee;
+mod caller;
+mod connection;
+mod frame;
+mod socket;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use self::caller::Caller;
+use crate::{
+    MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority, RequestHandler, TlsIdentity,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The number of accepted connections that may be unauthenticated at once.
+const HANDSHAKE_COUNT_MAX: usize = 512;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// One connection is encrypted by one core, which is slower than a LAN.
+const LOCAL_BULK_CONNECTION_COUNT: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TransportOptions {
+    /// The TCP algorithm between sites; empty for the system's default. Linux only.
+    pub congestion_control: String,
+    /// Padding sent once on a new interactive connection over a long link, so that the first
+    /// saves do not wait for slow start. 0 sends none.
+    pub warmup_bytes: u32,
+    /// Delays each call from another site by this round trip. It lets one machine show WAN
+    /// latency, so it is 0 except in development clusters; see journal/transport.md.
+    pub emulated_wan_rtt_ms: u64,
+}
+
+impl Default for TransportOptions {
+    fn default() -> Self {
+        Self { congestion_control: "bbr".into(), warmup_bytes: 512 << 10, emulated_wan_rtt_ms: 0 }
+    }
+}
+
+/// What all connections of a node share.
+struct Context {
+    options: TransportOptions,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    wan_bytes_sent: Arc<AtomicU64>,
+    /// When the warm-ups started so far will have been paid for; see `reserve_warmup`.
+    warmup_deadline: Mutex<Instant>,
+}
+
+impl Context {
+    fn create_connection(
+        &self,
+        stream: connection::TlsStream,
+        is_remote: bool,
+    ) -> connection::Connection {
+        let counter = is_remote.then(|| self.wan_bytes_sent.clone());
+        let connection = connection::Connection::new(stream, counter);
+        // BBR paces with a timer, which costs CPU and gains nothing inside a site.
+        let algorithm = if is_remote { &self.options.congestion_control } else { "" };
+        connection.with_socket(|socket| socket::set_congestion_control(socket, algorithm));
+        connection
+    }
+}
+
+/// A limit on the memory of the messages that hold its permits.
+struct ByteLimit {
+    semaphore: Arc<Semaphore>,
+    capacity_bytes: usize,
+}
+
+impl ByteLimit {
+    /// What a message costs besides its bytes; it also limits the number of messages.
+    const MESSAGE_OVERHEAD_BYTES: usize = 4 << 10;
+
+    fn new(capacity_bytes: usize) -> Self {
+        Self { semaphore: Arc::new(Semaphore::new(capacity_bytes)), capacity_bytes }
+    }
+
+    /// Waits for room. A message above the capacity takes all of it.
+    async fn acquire_permit(&self, length: usize) -> Option<OwnedSemaphorePermit> {
+        let cost = (length + Self::MESSAGE_OVERHEAD_BYTES).min(self.capacity_bytes);
+        self.semaphore.clone().acquire_many_owned(cost as u32).await.ok()
+    }
+}
+
+/// The connections to one peer: interactive, background, then bulk.
+type Peer = [Mutex<Option<Arc<Caller>>>; 2 + LOCAL_BULK_CONNECTION_COUNT];
+
+pub struct TcpNetwork {
+    context: Arc<Context>,
+    peers: RwLock<HashMap<String, Peer>>,
+}
+
+impl TcpNetwork {
+    pub fn new(identity: &TlsIdentity, options: TransportOptions) -> io::Result<Arc<Self>> {
+        let context = Context {
+            options,
+            connector: Arc::new(identity.create_peer_client_config()?).into(),
+            acceptor: Arc::new(identity.create_peer_server_config()?).into(),
+            wan_bytes_sent: Arc::default(),
+            warmup_deadline: Mutex::new(Instant::now()),
+        };
+        Ok(Arc::new(Self { context: Arc::new(context), peers: RwLock::default() }))
+    }
+
+    /// Answers other nodes with `handler`. Never returns; dropping it closes their connections.
+    pub async fn serve_peers(
+        self: Arc<Self>,
+        listener: TcpListener,
+        handler: Arc<dyn RequestHandler>,
+    ) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKE_COUNT_MAX));
+        let mut connections = JoinSet::new();
+        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((socket, _)) => {
+                    let (context, handler) = (self.context.clone(), handler.clone());
+                    connections.spawn(callee::serve_socket(context, socket, permit, handler));
+                }
+                Err(error) => {
+                    tracing::warn!("cannot accept a peer connection: {error}");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+            while connections.try_join_next().is_some() {}
+        }
+    }
+
+    /// Returns the least busy connection for `priority`, and opens one if there is none or if all
+    /// are busy and another is allowed.
+    fn select_caller(&self, peer: PeerAddress<'_>, priority: Priority) -> Arc<Caller> {
+        let mut peers = self.peers.read();
+        if !peers.contains_key(peer.address) {
+            drop(peers);
+            self.peers.write().entry(peer.address.to_owned()).or_default();
+            peers = self.peers.read();
+        }
+        let slots = &peers[peer.address][match priority {
+            Priority::Interactive => 0..1,
+            Priority::Background => 1..2,
+            Priority::Bulk if peer.is_remote => 2..3,
+            Priority::Bulk => 2..2 + LOCAL_BULK_CONNECTION_COUNT,
+        }];
+        let slot = match slots {
+            [slot] => slot,
+            _ => (slots.iter())
+                .min_by_key(|slot| slot.lock().as_ref().map_or(0, |caller| caller.get_call_count()))
+                .expect("every priority has a slot"),
+        };
+        let mut slot = slot.lock();
+        match &*slot {
+            Some(caller) if caller.is_open() => caller.clone(),
+            _ => slot.insert(Caller::open(self.context.clone(), peer, priority)).clone(),
+        }
+    }
+}
+
+impl Network for TcpNetwork {
+    fn call_peer<'a>(
+        &'a self,
+        peer: PeerAddress<'a>,
+        priority: Priority,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, NetworkError>> {
+        Box::pin(async move {
+            if request.len() > MESSAGE_BYTES_MAX {
+                return Err(NetworkError::NotSent(frame::describe_oversize(request.len())));
+            }
+            self.select_caller(peer, priority).send_request(request).await
+        })
+    }
+
+    fn get_wan_bytes_sent(&self) -> u64 {
+        self.context.wan_bytes_sent.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,159 @@
+//! `TcpNetwork` on loopback.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use deltastore_runtime::{
+    CertificateAuthority, MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority,
+    RequestHandler, TcpNetwork, TlsIdentity, TransportOptions,
+};
+use futures::future::{BoxFuture, join_all};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+
+/// Echoes every request except `hold`, which it never answers.
+#[derive(Default)]
+struct EchoHandler {
+    held: Notify,
+}
+
+impl RequestHandler for EchoHandler {
+    fn handle_request(self: Arc<Self>, request: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(async move {
+            if request == "hold" {
+                self.held.notify_one();
+                std::future::pending::<()>().await;
+            }
+            request
+        })
+    }
+}
+
+struct Fixture {
+    caller: Arc<TcpNetwork>,
+    callee: Arc<TcpNetwork>,
+    handler: Arc<EchoHandler>,
+    address: String,
+    server: JoinHandle<()>,
+}
+
+fn create_identity() -> TlsIdentity {
+    CertificateAuthority::generate().unwrap().issue_identity("a1", &["127.0.0.1".into()]).unwrap()
+}
+
+impl Fixture {
+    async fn start(options: TransportOptions) -> Self {
+        let identity = create_identity();
+        Self::start_pair(&identity, &identity, options).await
+    }
+
+    async fn start_pair(
+        caller: &TlsIdentity,
+        callee: &TlsIdentity,
+        options: TransportOptions,
+    ) -> Self {
+        let caller = TcpNetwork::new(caller, options.clone()).unwrap();
+        let callee = TcpNetwork::new(callee, options).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let handler = Arc::<EchoHandler>::default();
+        let server = tokio::spawn(callee.clone().serve_peers(listener, handler.clone()));
+        Self { caller, callee, handler, address, server }
+    }
+
+    async fn send_request(
+        &self,
+        is_remote: bool,
+        priority: Priority,
+        request: Bytes,
+    ) -> Result<Bytes, NetworkError> {
+        self.caller
+            .call_peer(PeerAddress { address: &self.address, is_remote }, priority, request)
+            .await
+    }
+
+    async fn send_text(&self, text: &'static str) -> Result<Bytes, NetworkError> {
+        self.send_request(false, Priority::Interactive, text.into()).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_calls_get_their_own_replies() {
+    let fixture = &Fixture::start(TransportOptions::default()).await;
+    let calls = (0..6000usize).map(|index| async move {
+        let length = if index % 100 == 0 { index * 500 } else { index % 300 };
+        let request = Bytes::from(index.to_le_bytes().repeat(length / 8));
+        let priority = [Priority::Interactive, Priority::Bulk, Priority::Background][index % 3];
+        assert!(fixture.send_request(false, priority, request.clone()).await.unwrap() == request);
+    });
+    join_all(calls).await;
+    assert_eq!(fixture.caller.get_wan_bytes_sent() + fixture.callee.get_wan_bytes_sent(), 0);
+}
+
+#[tokio::test]
+async fn size_limit_is_inclusive() {
+    let fixture = Fixture::start(TransportOptions::default()).await;
+    let bytes = Bytes::from(vec![7; MESSAGE_BYTES_MAX + 1]);
+    let reply = fixture.send_request(false, Priority::Bulk, bytes.slice(1..)).await;
+    assert_eq!(reply.unwrap().len(), MESSAGE_BYTES_MAX);
+    let reply = fixture.send_request(false, Priority::Bulk, bytes).await;
+    assert!(matches!(reply, Err(NetworkError::NotSent(_))));
+}
+
+#[tokio::test]
+async fn remote_calls_are_counted_and_delayed() {
+    let fixture =
+        Fixture::start(TransportOptions { emulated_wan_rtt_ms: 60, ..Default::default() }).await;
+    let start = Instant::now();
+    fixture.send_request(true, Priority::Bulk, vec![0; 100_000].into()).await.unwrap();
+    assert!(start.elapsed() >= Duration::from_millis(60));
+    for network in [&fixture.caller, &fixture.callee] {
+        assert!((100_000..101_000).contains(&network.get_wan_bytes_sent()));
+    }
+}
+
+#[tokio::test]
+async fn restart_disconnects_then_refuses_then_reconnects() {
+    let fixture = Fixture::start(TransportOptions::default()).await;
+    let stop_server = async {
+        fixture.handler.held.notified().await;
+        assert_eq!(fixture.send_text("not blocked").await.unwrap(), "not blocked");
+        fixture.server.abort();
+    };
+    let (reply, ()) = tokio::join!(fixture.send_text("hold"), stop_server);
+    assert!(matches!(reply, Err(NetworkError::Disconnected(_))));
+    assert!(matches!(fixture.send_text("refused").await, Err(NetworkError::NotSent(_))));
+    let listener = TcpListener::bind(&fixture.address).await.unwrap();
+    tokio::spawn(fixture.callee.clone().serve_peers(listener, fixture.handler.clone()));
+    assert_eq!(fixture.send_text("again").await.unwrap(), "again");
+}
+
+#[tokio::test]
+async fn each_end_rejects_a_certificate_of_another_authority() {
+    let member = create_identity();
+    let outsider = TlsIdentity { authority_pem: member.authority_pem.clone(), ..create_identity() };
+    for (caller, callee) in [(&outsider, &member), (&member, &outsider)] {
+        let fixture = Fixture::start_pair(caller, callee, TransportOptions::default()).await;
+        assert!(fixture.send_text("request").await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn plaintext_connection_does_not_stop_the_listener() {
+    let fixture = Fixture::start(TransportOptions::default()).await;
+    let mut socket = TcpStream::connect(&fixture.address).await.unwrap();
+    socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    assert_eq!(fixture.send_text("request").await.unwrap(), "request");
+}
+
+#[test]
+fn pem_with_windows_line_ends_works_and_invalid_pem_is_named() {
+    let mut identity = create_identity();
+    identity.key_pem = format!("\u{feff}{}", identity.key_pem.replace('\n', "\r\n"));
+    identity.create_https_config().unwrap();
+    identity.certificate_pem.clear();
+    assert!(identity.create_https_config().unwrap_err().to_string().contains("node certificate"));
+}
