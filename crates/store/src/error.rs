@@ -1,0 +1,52 @@
+//! The errors of both stores.
+
+use std::io;
+
+use deltastore_model::ContentHash;
+
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the item is not stored on this node")]
+    NotFound,
+    #[error("the base of the delta is absent or damaged on this node")]
+    MissingBase,
+    #[error("the content has hash={actual}, which is not the expected hash")]
+    HashMismatch { actual: ContentHash },
+    #[error("{0}")]
+    InvalidInput(String),
+    /// One content or record is damaged; the rest of the store is usable.
+    #[error("stored data is damaged: {0}")]
+    Corrupt(String),
+    /// An fsync failed, or the index or the catalog's log is damaged. The caller runs `recover` and
+    /// treats it as a restart.
+    #[error("the store needs recovery: {0}")]
+    NeedsRecovery(String),
+    #[error("the disk is full; free some space or add a node")]
+    Full,
+    #[error("disk I/O failed: {0}")]
+    Io(io::Error),
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+impl StoreError {
+    /// Returns an error if `file_name` has a format version that this release cannot read.
+    pub(crate) fn check_format_version(file_name: &str, found: u64, supported: u64) -> Result<()> {
+        if found == supported {
+            return Ok(());
+        }
+        Err(Self::InvalidInput(format!(
+            "file={file_name} has format_version={found}, and this release reads {supported}; \
+             run the release that wrote it, or a later one"
+        )))
+    }
+}

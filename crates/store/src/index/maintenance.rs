@@ -1,0 +1,203 @@
+//! Flushes, tiered merges and scrubbing, in bounded steps that never block a reader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use super::files::IndexFiles;
+use super::manifest::Manifest;
+use super::merge::{MergeCursor, Source};
+use super::run::{CachePolicy, Run, RunCursor};
+use super::run_writer::RunWriter;
+use super::{FrozenMemtable, Index};
+use crate::log::Log;
+use crate::{Result, StoreError};
+
+/// This many runs of one level are merged into one run of the next.
+const MERGE_RUN_COUNT: usize = 4;
+const MERGE_STEP_BYTES: usize = 8 << 20;
+/// A scrub cursor is a run id followed by this many bits of group index.
+const GROUP_INDEX_BITS: u32 = 24;
+
+pub(super) struct Merge {
+    input_ids: Vec<u64>,
+    cursor: MergeCursor<'static>,
+    writer: RunWriter,
+    /// Whether an older run may hold a value that a tombstone hides.
+    keeps_tombstones: bool,
+}
+
+pub(super) struct Maintenance {
+    pub files: IndexFiles,
+    /// The end of the log that the runs reflect.
+    pub checkpoint: u64,
+    /// At most one for each input level, so that a long merge does not delay those of small runs.
+    pub merges: BTreeMap<u64, Merge>,
+}
+
+impl Merge {
+    /// Returns whether entries remain.
+    fn copy_entries(&mut self, byte_budget: usize) -> Result<bool> {
+        let mut copied_bytes = 0;
+        while let Some((key, value)) = self.cursor.get_entry() {
+            if copied_bytes >= byte_budget {
+                return self.writer.sync().map(|()| true);
+            }
+            copied_bytes += 1 + key.len() + value.map_or(0, <[u8]>::len);
+            if value.is_some() || self.keeps_tombstones {
+                self.writer.push_entry(key, value)?;
+            }
+            self.cursor.advance()?;
+        }
+        Ok(false)
+    }
+}
+
+impl Index {
+    /// Writes one frozen memtable, or else advances one merge. Returns whether it did either.
+    pub fn maintain(&self, log: &Log) -> Result<bool> {
+        let maintenance = &mut *self.maintenance.lock();
+        let tables = self.get_tables();
+        if let Some(frozen) = tables.frozen.last() {
+            self.flush_memtable(maintenance, frozen, log)?;
+            return Ok(true);
+        }
+        for runs in tables.runs.chunk_by(|left, right| left.info.level == right.info.level) {
+            let Some(inputs) = runs.last_chunk::<MERGE_RUN_COUNT>() else { continue };
+            let level = inputs[0].info.level;
+            let merge = match maintenance.merges.remove(&level) {
+                Some(merge) => merge,
+                None if has_space_to_merge(&maintenance.files, inputs)? => {
+                    self.start_merge(&mut maintenance.files, inputs, &tables.runs)?
+                }
+                None => continue,
+            };
+            self.advance_merge(maintenance, merge, level)?;
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    fn flush_memtable(
+        &self,
+        maintenance: &mut Maintenance,
+        frozen: &FrozenMemtable,
+        log: &Log,
+    ) -> Result<()> {
+        // A checkpoint must never refer to log bytes that a crash can take away.
+        if log.get_synced_end() < frozen.log_end {
+            log.sync()?;
+        }
+        if log.get_synced_end() < frozen.log_end {
+            return Err(StoreError::NeedsRecovery("the index is ahead of its log".into()));
+        }
+        let mut writer = maintenance.files.create_run(self.options.needs_filter)?;
+        let result = frozen
+            .memtable
+            .iterate_from(&[])
+            .try_for_each(|(key, value)| writer.push_entry(key, value));
+        result.inspect_err(|_| maintenance.files.remove_run(writer.get_id()))?;
+        let runs = self.commit_run(maintenance, writer, 0, &[], frozen.log_end)?;
+        self.replace_tables(|tables| {
+            tables.frozen.pop();
+            tables.runs = runs;
+        });
+        Ok(())
+    }
+
+    fn start_merge(
+        &self,
+        files: &mut IndexFiles,
+        inputs: &[Arc<Run>],
+        runs: &[Arc<Run>],
+    ) -> Result<Merge> {
+        let open_source = |run: &Arc<Run>| {
+            Ok(Source::Run(Box::new(RunCursor::seek(run.clone(), &[], CachePolicy::Bypass)?)))
+        };
+        let input_ids: Vec<u64> = inputs.iter().map(|run| run.info.id).collect();
+        Ok(Merge {
+            keeps_tombstones: runs
+                .last()
+                .is_some_and(|oldest| !input_ids.contains(&oldest.info.id)),
+            input_ids,
+            cursor: MergeCursor::new(inputs.iter().map(open_source).collect::<Result<_>>()?)?,
+            writer: files.create_run(self.options.needs_filter)?,
+        })
+    }
+
+    fn advance_merge(
+        &self,
+        maintenance: &mut Maintenance,
+        mut merge: Merge,
+        level: u64,
+    ) -> Result<()> {
+        let result = merge.copy_entries(MERGE_STEP_BYTES.min(self.options.memtable_bytes.max(1)));
+        if result.inspect_err(|_| maintenance.files.remove_run(merge.writer.get_id()))? {
+            maintenance.merges.insert(level, merge);
+            return Ok(());
+        }
+        let (level, log_end) = (level.saturating_add(1), maintenance.checkpoint);
+        let runs = self.commit_run(maintenance, merge.writer, level, &merge.input_ids, log_end)?;
+        self.replace_tables(|tables| tables.runs = runs);
+        Ok(())
+    }
+
+    /// Commits a manifest in which the run of `writer` replaces `input_ids`, or is the newest if
+    /// there are none. Returns that manifest's runs.
+    fn commit_run(
+        &self,
+        maintenance: &mut Maintenance,
+        mut writer: RunWriter,
+        level: u64,
+        input_ids: &[u64],
+        log_end: u64,
+    ) -> Result<Vec<Arc<Run>>> {
+        let files = &mut maintenance.files;
+        let mut runs = self.get_tables().runs.clone();
+        let start = runs.iter().position(|run| input_ids.contains(&run.info.id)).unwrap_or(0);
+        let prepared = writer.finish_run(level).and_then(|(info, file)| {
+            let run = Arc::new(Run::open(info, file, files.context.clone())?);
+            runs.splice(start..start + input_ids.len(), [run]);
+            files.prepare_manifest(&Manifest {
+                log_end,
+                runs: runs.iter().map(|run| run.info).collect(),
+            })
+        });
+        prepared.inspect_err(|_| files.remove_run(writer.get_id()))?;
+        files.commit_manifest().inspect_err(|_| files.obsolete_run_ids.push(writer.get_id()))?;
+        input_ids.iter().for_each(|&id| files.remove_run(id));
+        maintenance.checkpoint = log_end;
+        Ok(runs)
+    }
+
+    /// Verifies about `byte_budget` bytes on disk from `cursor`, which starts at 0. Returns the
+    /// next cursor, or `None` when the cycle is complete.
+    pub fn scrub(&self, cursor: u64, byte_budget: u64) -> Result<Option<u64>> {
+        let mut runs = self.get_tables().runs.clone();
+        runs.retain(|run| run.info.id >= cursor >> GROUP_INDEX_BITS);
+        runs.sort_by_key(|run| run.info.id);
+        let mut verified_bytes = 0;
+        for run in runs {
+            let run_start = run.info.id << GROUP_INDEX_BITS;
+            let mut group_index = cursor.saturating_sub(run_start);
+            while let Some(group_bytes) = run.verify_group(group_index as usize)? {
+                (group_index, verified_bytes) = (group_index + 1, verified_bytes + group_bytes);
+                if verified_bytes >= byte_budget {
+                    return Ok(Some(run_start + group_index));
+                }
+            }
+        }
+        let maintenance = self.maintenance.lock();
+        if maintenance.checkpoint > 0 && maintenance.files.read_manifest()?.is_none() {
+            maintenance.files.context.is_damaged.store(true, Ordering::Relaxed);
+            return Err(StoreError::NeedsRecovery("the index manifest is damaged".into()));
+        }
+        Ok(None)
+    }
+}
+
+/// A merge that would fill the disk waits, so that appends keep the space.
+fn has_space_to_merge(files: &IndexFiles, inputs: &[Arc<Run>]) -> Result<bool> {
+    let input_bytes: u64 = inputs.iter().map(|run| run.info.get_file_bytes()).sum();
+    Ok(files.disk.get_free_bytes()? / 2 >= input_bytes)
+}

@@ -1,0 +1,279 @@
+//! Reads an immutable sorted run.
+//!
+//! ```text
+//! run   = (data_block+ group)* root        each part is followed by its checksum
+//! group = varint(filter_bytes) filter block  its block maps each data block's last key to its extent
+//! root  = block                            maps each group's last key to its extent
+//! ```
+//!
+//! Only the root stays in memory. Groups and data blocks go through the block cache.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use deltastore_runtime::DiskFile;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
+
+use super::block::{Block, BlockCursor, Found};
+use super::filter::may_contain;
+use super::{EntryView, IndexBytes};
+use crate::encoding::{Reader, push_varint, strip_checksum};
+use crate::{Result, StoreError};
+
+const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 96;
+const CACHE_SHARD_BYTES_MIN: usize = 4 << 20;
+const CACHE_SHARD_COUNT_MAX: usize = 16;
+
+/// The location of one part of a run, with its checksum.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Extent {
+    pub offset: u64,
+    pub length: u64,
+}
+
+impl Extent {
+    pub fn encode(&self) -> IndexBytes {
+        let mut bytes = IndexBytes::new();
+        push_varint(&mut bytes, self.offset);
+        push_varint(&mut bytes, self.length);
+        bytes
+    }
+
+    pub fn read(reader: &mut Reader) -> Option<Self> {
+        Some(Self { offset: reader.read_varint()?, length: reader.read_varint()? })
+    }
+
+    fn parse(value: Option<&[u8]>) -> Option<Self> {
+        Self::read(&mut Reader::new(value?))
+    }
+}
+
+/// What the manifest records about a run.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RunInfo {
+    pub id: u64,
+    /// The number of merges that its entries went through.
+    pub level: u64,
+    pub root: Extent,
+}
+
+impl RunInfo {
+    pub fn get_file_bytes(&self) -> u64 {
+        self.root.offset.saturating_add(self.root.length)
+    }
+}
+
+/// Returns the cache key of one part of one run.
+fn compute_part_id(run_id: u64, offset: u64) -> u128 {
+    u128::from(run_id) << 64 | u128::from(offset)
+}
+
+pub(super) fn compute_seed(run_id: u64, offset: u64) -> u64 {
+    run_id.rotate_left(40) ^ offset
+}
+
+#[derive(Clone)]
+struct BlockWeighter;
+
+impl Weighter<u128, Arc<[u8]>> for BlockWeighter {
+    fn weight(&self, _: &u128, block: &Arc<[u8]>) -> u64 {
+        block.len() as u64 + CACHE_ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// The state that the runs of one index share.
+pub(super) struct RunContext {
+    cache: Cache<u128, Arc<[u8]>, BlockWeighter, Xxh3DefaultBuilder>,
+    pub is_damaged: AtomicBool,
+}
+
+impl RunContext {
+    /// The hasher and the shard count are fixed, so that evictions repeat in a simulation.
+    pub fn new(cache_bytes: usize) -> Self {
+        let options = OptionsBuilder::new()
+            .shards((cache_bytes / CACHE_SHARD_BYTES_MIN).clamp(1, CACHE_SHARD_COUNT_MAX))
+            .estimated_items_capacity(cache_bytes / super::run_writer::DATA_BLOCK_BYTES + 1)
+            .weight_capacity(cache_bytes as u64)
+            .build()
+            .expect("both capacities are set");
+        let cache = Cache::with_options(
+            options,
+            BlockWeighter,
+            Xxh3DefaultBuilder::new(),
+            DefaultLifecycle::default(),
+        );
+        Self { cache, is_damaged: AtomicBool::new(false) }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CachePolicy {
+    Use,
+    /// Reads from disk and leaves the cache alone, for merges and scrubbing.
+    Bypass,
+}
+
+pub(super) struct Run {
+    pub info: RunInfo,
+    file: Arc<dyn DiskFile>,
+    context: Arc<RunContext>,
+    /// The last key and the extent of each group.
+    groups: Vec<(IndexBytes, Extent)>,
+}
+
+/// Returns the filter of a group and the offset of its block.
+fn split_group(bytes: &[u8]) -> Option<(&[u8], usize)> {
+    let mut reader = Reader::new(bytes);
+    Some((reader.read_sized_bytes()?, bytes.len() - reader.get_rest().len()))
+}
+
+impl Run {
+    pub fn open(info: RunInfo, file: Arc<dyn DiskFile>, context: Arc<RunContext>) -> Result<Self> {
+        let mut run = Self { info, file, context, groups: Vec::new() };
+        run.require((run.file.get_length()? >= info.get_file_bytes()).then_some(()))?;
+        let root = run.read_part(info.root, CachePolicy::Bypass)?;
+        let mut cursor = run.require(BlockCursor::seek(root, 0, &[]))?;
+        while let Some((key, value)) = cursor.get_entry() {
+            run.groups.push((key.into(), run.require(Extent::parse(value))?));
+            run.require(cursor.advance())?;
+        }
+        Ok(run)
+    }
+
+    /// Turns a failed decode into an error, and marks the index as damaged.
+    fn require<T>(&self, decoded: Option<T>) -> Result<T> {
+        decoded.ok_or_else(|| {
+            self.context.is_damaged.store(true, Ordering::Relaxed);
+            StoreError::NeedsRecovery(format!("index run_id={} has a damaged block", self.info.id))
+        })
+    }
+
+    fn read_part(&self, extent: Extent, policy: CachePolicy) -> Result<Arc<[u8]>> {
+        let part_id = compute_part_id(self.info.id, extent.offset);
+        if policy == CachePolicy::Use
+            && let Some(bytes) = self.context.cache.get(&part_id)
+        {
+            return Ok(bytes);
+        }
+        self.require(
+            extent
+                .offset
+                .checked_add(extent.length)
+                .filter(|&end| end <= self.info.get_file_bytes()),
+        )?;
+        let mut buffer = vec![0; extent.length as usize];
+        match self.file.read_exact_at(&mut buffer, extent.offset) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => self.require(None)?,
+            result => result?,
+        }
+        let seed = compute_seed(self.info.id, extent.offset);
+        let bytes: Arc<[u8]> = self.require(strip_checksum(&buffer, seed))?.into();
+        if policy == CachePolicy::Use {
+            self.context.cache.insert(part_id, bytes.clone());
+        }
+        Ok(bytes)
+    }
+
+    fn find_group(&self, key: &[u8]) -> usize {
+        self.groups.partition_point(|(last_key, _)| **last_key < *key)
+    }
+
+    /// Returns the value or the tombstone of `key`. `hash` is `None` for keys without a filter.
+    pub fn get(&self, key: &[u8], hash: Option<u64>) -> Result<Option<Option<IndexBytes>>> {
+        let Some(&(_, extent)) = self.groups.get(self.find_group(key)) else { return Ok(None) };
+        let group = self.read_part(extent, CachePolicy::Use)?;
+        let (filter, block_start) = self.require(split_group(&group))?;
+        if hash.is_some_and(|hash| !may_contain(filter, hash)) {
+            return Ok(None);
+        }
+        let find_entry =
+            |bytes| self.require(Block::parse(bytes).and_then(|block| block.find_entry(key)));
+        let extent = match find_entry(&group[block_start..])? {
+            Found::Equal(value) | Found::Greater(value) => Extent::parse(value),
+            Found::End => None,
+        };
+        let block = self.read_part(self.require(extent)?, CachePolicy::Use)?;
+        Ok(match find_entry(&block)? {
+            Found::Equal(value) => Some(value.map(IndexBytes::from_slice)),
+            Found::Greater(_) | Found::End => None,
+        })
+    }
+
+    fn seek_group(
+        &self,
+        group_index: usize,
+        key: &[u8],
+        policy: CachePolicy,
+    ) -> Result<Option<BlockCursor>> {
+        let Some(&(_, extent)) = self.groups.get(group_index) else { return Ok(None) };
+        let group = self.read_part(extent, policy)?;
+        let (_, block_start) = self.require(split_group(&group))?;
+        self.require(BlockCursor::seek(group, block_start, key)).map(Some)
+    }
+
+    /// Verifies one group and its data blocks from disk, and returns their size. For the index
+    /// after the last group it verifies the root and returns `None`.
+    pub fn verify_group(&self, group_index: usize) -> Result<Option<u64>> {
+        let Some(mut group) = self.seek_group(group_index, &[], CachePolicy::Bypass)? else {
+            return self.read_part(self.info.root, CachePolicy::Bypass).map(|_| None);
+        };
+        let mut verified_bytes = self.groups[group_index].1.length;
+        while let Some((_, value)) = group.get_entry() {
+            let extent = self.require(Extent::parse(value))?;
+            verified_bytes += self.read_part(extent, CachePolicy::Bypass)?.len() as u64;
+            self.require(group.advance())?;
+        }
+        Ok(Some(verified_bytes))
+    }
+}
+
+pub(super) struct RunCursor {
+    run: Arc<Run>,
+    policy: CachePolicy,
+    group_index: usize,
+    group: Option<BlockCursor>,
+    block: Option<BlockCursor>,
+}
+
+impl RunCursor {
+    /// Moves to the first entry whose key is at least `key`.
+    pub fn seek(run: Arc<Run>, key: &[u8], policy: CachePolicy) -> Result<Self> {
+        let group_index = run.find_group(key);
+        let group = run.seek_group(group_index, key, policy)?;
+        let mut cursor = Self { run, policy, group_index, group, block: None };
+        cursor.enter_block(key)?;
+        Ok(cursor)
+    }
+
+    /// Opens the data block at the position of `group`, and moves `group` past it.
+    fn enter_block(&mut self, key: &[u8]) -> Result<()> {
+        self.block = None;
+        while let Some(group) = &mut self.group {
+            let Some((_, value)) = group.get_entry() else {
+                self.group_index += 1;
+                self.group = self.run.seek_group(self.group_index, &[], self.policy)?;
+                continue;
+            };
+            let bytes = self.run.read_part(self.run.require(Extent::parse(value))?, self.policy)?;
+            self.block = Some(self.run.require(BlockCursor::seek(bytes, 0, key))?);
+            return self.run.require(group.advance());
+        }
+        Ok(())
+    }
+
+    pub fn get_entry(&self) -> Option<EntryView<'_>> {
+        self.block.as_ref()?.get_entry()
+    }
+
+    pub fn advance(&mut self) -> Result<()> {
+        let Some(block) = &mut self.block else { return Ok(()) };
+        self.run.require(block.advance())?;
+        if block.get_entry().is_none() {
+            self.enter_block(&[])?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,373 @@
+//! An append-only log of checksummed records in segment files.
+//!
+//! An address is a byte offset in the concatenation of all segments that ever existed. A crash
+//! keeps a prefix of the appended batches that includes all synced ones.
+
+mod attachment;
+mod frame;
+mod recovery;
+mod scan;
+mod segments;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use deltastore_runtime::{Disk, DiskFile};
+use parking_lot::Mutex;
+
+pub use attachment::{AttachmentWriter, SyncedAttachment};
+pub use frame::LogBatch;
+use frame::{Control, FrameHeader, HEADER_BYTES_MAX};
+pub use scan::{LogScan, ScanItem};
+use segments::Segments;
+pub(crate) use segments::{format_file_name, parse_file_name};
+
+use crate::encoding::strip_checksum;
+use crate::{Result, StoreError};
+
+pub const RECORD_BYTES_MAX: usize = 64 << 20;
+const FORMAT_VERSION: u64 = 1;
+/// Covers a typical catalog record, so that it takes one read.
+const RECORD_BYTES_HINT: usize = 320;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Record {
+    pub address: u64,
+    pub payload_address: u64,
+    pub end: u64,
+    pub payload: Vec<u8>,
+}
+
+impl Record {
+    fn new(header: &FrameHeader, payload: Vec<u8>) -> Self {
+        let (address, payload_address) = (header.address, header.get_payload_address());
+        Self { address, payload_address, end: header.get_end(), payload }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Appended {
+    pub address: u64,
+    pub payload_address: u64,
+    pub end: u64,
+}
+
+/// A location in a segment file, which stays readable after the segment is removed.
+pub struct SegmentRange {
+    pub file: Arc<dyn DiskFile>,
+    pub offset: u64,
+}
+
+struct Writer {
+    file: Arc<dyn DiskFile>,
+    segment_start: u64,
+    end: u64,
+    /// The largest watermark in an appended frame.
+    announced_watermark: u64,
+    /// Earlier segments with writes that are not yet synced.
+    unsynced_files: Vec<Arc<dyn DiskFile>>,
+    is_directory_unsynced: bool,
+    /// Why the bytes after the synced end cannot be trusted.
+    failure: Option<String>,
+}
+
+impl Writer {
+    fn check_health(&self) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), |cause| Err(StoreError::NeedsRecovery(cause)))
+    }
+
+    /// Appends `bytes`, or leaves the segment as it was.
+    fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        let offset = self.end - self.segment_start;
+        if let Err(error) = self.file.write_all_at(bytes, offset) {
+            if let Err(error) = self.file.set_length(offset) {
+                self.failure = Some(format!("a partial append could not be removed: {error}"));
+            }
+            return Err(error.into());
+        }
+        self.end += bytes.len() as u64;
+        Ok(())
+    }
+}
+
+pub struct Log {
+    disk: Arc<dyn Disk>,
+    prefix: String,
+    segment_bytes: u64,
+    segments: Segments,
+    /// Held during an fsync, and taken before `writer`.
+    sync_lock: Mutex<()>,
+    writer: Mutex<Writer>,
+    end: AtomicU64,
+    synced_end: AtomicU64,
+    part_count: AtomicU64,
+}
+
+fn encode_segment_start(address: u64) -> Vec<u8> {
+    Control::SegmentStart { format_version: FORMAT_VERSION }.encode_frame(address, None)
+}
+
+impl Log {
+    /// Opens the files whose names start with `prefix`, cuts off a torn tail and syncs the rest.
+    /// `checkpoint` is 0 or a batch boundary that was synced; the bytes before it are not read.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        prefix: &str,
+        segment_bytes: u64,
+        checkpoint: u64,
+    ) -> Result<Self> {
+        let file_names = disk.list_files()?;
+        let segments = Segments::open(disk.clone(), prefix, &file_names)?;
+        recovery::check_format_version(&segments)?;
+        let tail = recovery::find_tail(&segments, checkpoint)?;
+        let unsynced_files = recovery::rewrite_tail(&segments, &tail)?;
+        let writer = Writer { unsynced_files, ..recovery::truncate_log(&segments, tail.end)? };
+        let log = Self {
+            disk,
+            prefix: prefix.into(),
+            segment_bytes,
+            segments,
+            sync_lock: Mutex::new(()),
+            writer: Mutex::new(writer),
+            end: AtomicU64::new(tail.end),
+            synced_end: AtomicU64::new(tail.watermark),
+            part_count: AtomicU64::new(0),
+        };
+        log.truncate_attachments(tail.end)?;
+        log.resolve_parts(&file_names, &tail.attachments)?;
+        log.sync()?;
+        Ok(log)
+    }
+
+    /// After a failed fsync, discards everything after the synced end, whose addresses are then
+    /// used again. Otherwise it only syncs.
+    pub fn recover(&self) -> Result<()> {
+        if self.sync().is_ok() {
+            return Ok(());
+        }
+        let _sync_guard = self.sync_lock.lock();
+        let mut writer = self.writer.lock();
+        if writer.failure.is_none() {
+            return Ok(());
+        }
+        let end = self.get_synced_end();
+        self.end.store(end, Ordering::Release);
+        let truncated = recovery::truncate_log(&self.segments, end)?;
+        self.truncate_attachments(end)?;
+        self.sync_files(std::slice::from_ref(&truncated.file), true)
+            .map_err(StoreError::NeedsRecovery)?;
+        *writer = truncated;
+        Ok(())
+    }
+
+    pub fn get_end(&self) -> u64 {
+        self.end.load(Ordering::Acquire)
+    }
+
+    pub fn get_synced_end(&self) -> u64 {
+        self.synced_end.load(Ordering::Acquire)
+    }
+
+    /// Returns the size of the segments, without attachments.
+    pub fn get_disk_bytes(&self) -> u64 {
+        let (ranges, end) = (self.segments.list_ranges(), self.get_end());
+        ranges.iter().map(|range| range.end.min(end).saturating_sub(range.start)).sum()
+    }
+
+    /// Appends one record whose payload is the concatenation of `parts`.
+    pub fn append(&self, parts: &[&[u8]]) -> Result<Appended> {
+        self.append_batch(|batch| batch.push(parts))
+    }
+
+    /// Appends the records that `fill` pushes: all or none, also across a crash.
+    pub fn append_batch<T>(&self, fill: impl FnOnce(&mut LogBatch) -> T) -> Result<T> {
+        let mut writer = self.writer.lock();
+        let mut batch = self.begin_batch(&mut writer)?;
+        let output = fill(&mut batch);
+        self.write_batch(&mut writer, batch)?;
+        Ok(output)
+    }
+
+    fn begin_batch(&self, writer: &mut Writer) -> Result<LogBatch> {
+        writer.check_health()?;
+        if writer.end == writer.segment_start {
+            writer.write_bytes(&encode_segment_start(writer.end))?;
+        } else if writer.end - writer.segment_start >= self.segment_bytes {
+            self.start_segment(writer)?;
+        }
+        let watermark = Some(self.get_synced_end()).filter(|&end| end > writer.announced_watermark);
+        Ok(LogBatch::new(writer.end, watermark))
+    }
+
+    fn write_batch(&self, writer: &mut Writer, batch: LogBatch) -> Result<()> {
+        if batch.payload_bytes_max > RECORD_BYTES_MAX {
+            return Err(StoreError::InvalidInput(format!(
+                "record_bytes={} exceeds the limit of {RECORD_BYTES_MAX}",
+                batch.payload_bytes_max
+            )));
+        }
+        let bytes = batch.into_bytes();
+        if !bytes.is_empty() {
+            writer.write_bytes(&bytes)?;
+            writer.announced_watermark = self.get_synced_end();
+        }
+        self.end.store(writer.end, Ordering::Release);
+        Ok(())
+    }
+
+    /// Seals the active segment, unless its directory entry is not yet durable: a crash must not
+    /// keep a later segment and lose this one, which would look like a removal.
+    fn start_segment(&self, writer: &mut Writer) -> Result<()> {
+        if self.get_synced_end() <= writer.segment_start {
+            return Ok(());
+        }
+        let seal = Control::Seal.encode_frame(writer.end, Some(self.get_synced_end()));
+        let start = writer.end + seal.len() as u64;
+        let (name, header) = (self.segments.get_file_name(start), encode_segment_start(start));
+        let file = self.disk.open_file(&name)?;
+        let written = file.write_all_at(&header, 0).map_err(StoreError::from);
+        if let Err(error) = written.and_then(|()| writer.write_bytes(&seal)) {
+            // The file must not outlive a crash, because the active segment grows past its start.
+            if let Err(error) =
+                self.disk.remove_file(&name).and_then(|()| self.disk.sync_directory())
+            {
+                self.segments.set_end(start, start);
+                writer.failure = Some(format!("file={name} could not be removed: {error}"));
+            }
+            return Err(error);
+        }
+        self.segments.set_end(start, u64::MAX);
+        self.segments.set_end(writer.segment_start, start);
+        writer.unsynced_files.push(std::mem::replace(&mut writer.file, file));
+        (writer.segment_start, writer.end) = (start, start + header.len() as u64);
+        writer.is_directory_unsynced = true;
+        Ok(())
+    }
+
+    /// Starts a new segment, so that the active one can be removed later.
+    pub fn seal_segment(&self) -> Result<()> {
+        self.sync()?;
+        let mut writer = self.writer.lock();
+        writer.check_health()?;
+        self.start_segment(&mut writer)?;
+        self.end.store(writer.end, Ordering::Release);
+        Ok(())
+    }
+
+    /// Makes all earlier appends durable. Appends continue meanwhile.
+    pub fn sync(&self) -> Result<()> {
+        let _sync_guard = self.sync_lock.lock();
+        let mut writer = self.writer.lock();
+        writer.check_health()?;
+        let end = writer.end;
+        if end == self.get_synced_end() && !writer.is_directory_unsynced {
+            return Ok(());
+        }
+        let mut files = std::mem::take(&mut writer.unsynced_files);
+        files.push(writer.file.clone());
+        let includes_directory = std::mem::take(&mut writer.is_directory_unsynced);
+        self.end.store(end, Ordering::Release);
+        drop(writer);
+        let result = self.sync_files(&files, includes_directory);
+        let mut writer = self.writer.lock();
+        if let Err(cause) = result {
+            writer.failure = Some(cause);
+            return writer.check_health();
+        }
+        self.synced_end.store(end, Ordering::Release);
+        if writer.end == end && end > writer.segment_start {
+            // Without this frame, damage to the last batch would look like a torn tail. The next
+            // append overwrites it, and a failure only loses that distinction.
+            let frame = Control::Watermark.encode_frame(end, Some(end));
+            let _ = writer.file.write_all_at(&frame, end - writer.segment_start);
+        }
+        Ok(())
+    }
+
+    fn sync_files(
+        &self,
+        files: &[Arc<dyn DiskFile>],
+        includes_directory: bool,
+    ) -> Result<(), String> {
+        let mut result = files.iter().try_for_each(|file| file.sync());
+        if includes_directory {
+            result = result.and_then(|()| self.disk.sync_directory());
+        }
+        result.map_err(|error| format!("fsync of log={} failed: {error}", self.prefix))
+    }
+
+    /// Returns the verified record at `address`: `Corrupt` if there is none, and `NotFound` if its
+    /// segment was removed.
+    pub fn read_record(&self, address: u64) -> Result<Record> {
+        self.read_record_with_hint(address, RECORD_BYTES_HINT)
+    }
+
+    /// Like `read_record`, with a single read if the framed record has at most `record_bytes`.
+    pub fn read_record_with_hint(&self, address: u64, record_bytes: usize) -> Result<Record> {
+        let segment = self.segments.find_segment(address)?;
+        let available_bytes = segment.range.end.min(self.get_end()).saturating_sub(address);
+        if available_bytes == 0 {
+            return Err(StoreError::NotFound);
+        }
+        let create_error = || {
+            StoreError::Corrupt(format!(
+                "log={} has no valid record at address={address}",
+                self.prefix
+            ))
+        };
+        let read_at = |buffer: &mut [u8], skipped_bytes: usize| {
+            let offset = address - segment.range.start + skipped_bytes as u64;
+            segment.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => create_error(),
+                _ => error.into(),
+            })
+        };
+        let first_bytes = available_bytes.min(record_bytes.max(HEADER_BYTES_MAX) as u64) as usize;
+        let mut bytes = vec![0; first_bytes];
+        read_at(&mut bytes, 0)?;
+        let header = FrameHeader::parse(&bytes, address)
+            .filter(|header| {
+                !header.is_control && header.get_frame_bytes() as u64 <= available_bytes
+            })
+            .ok_or_else(create_error)?;
+        bytes.resize(header.get_frame_bytes(), 0);
+        if bytes.len() > first_bytes {
+            read_at(&mut bytes[first_bytes..], first_bytes)?;
+        }
+        strip_checksum(&bytes, address).ok_or_else(create_error)?;
+        bytes.truncate(header.header_bytes + header.payload_bytes);
+        bytes.drain(..header.header_bytes);
+        Ok(Record::new(&header, bytes))
+    }
+
+    /// Returns the location of the byte at `address`, for reads that the caller verifies.
+    pub fn locate(&self, address: u64) -> Result<SegmentRange> {
+        let segment = self.segments.find_segment(address)?;
+        if !segment.range.contains(&address) {
+            return Err(StoreError::NotFound);
+        }
+        Ok(SegmentRange { file: segment.file, offset: address - segment.range.start })
+    }
+
+    /// Returns the records that start in `range`, which must begin at a frame boundary.
+    pub fn scan(&self, range: Range<u64>) -> LogScan<'_> {
+        LogScan::new(&self.segments, range, self.get_end())
+    }
+
+    pub fn list_sealed_segments(&self) -> Vec<Range<u64>> {
+        let mut ranges = self.segments.list_ranges();
+        ranges.retain(|range| range.end != u64::MAX);
+        ranges
+    }
+
+    /// Syncs the log, so that relocated records are durable, then removes a sealed segment.
+    pub fn remove_segment(&self, start: u64) -> Result<()> {
+        if start >= self.writer.lock().segment_start {
+            return Err(StoreError::InvalidInput(format!("segment_start={start} is not sealed")));
+        }
+        self.sync()?;
+        self.segments.remove_segment(start)
+    }
+}

@@ -1,0 +1,176 @@
+//! Large records. The body is a file of its own, so that writing and syncing it delays no append.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use deltastore_runtime::{Disk, DiskFile};
+
+use super::frame::Control;
+use super::{Appended, Log, format_file_name, parse_file_name};
+use crate::{Result, StoreError};
+
+const EXTENSION: &str = "large";
+const PART_EXTENSION: &str = ".part";
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// A file that no record names yet. It is removed when dropped, or else at the next open.
+struct PartFile {
+    disk: Arc<dyn Disk>,
+    name: Option<String>,
+}
+
+impl Drop for PartFile {
+    fn drop(&mut self) {
+        if let Some(name) = &self.name
+            && let Err(error) = self.disk.remove_file(name)
+        {
+            tracing::warn!(file = name, %error, "an abandoned file stays until the next start");
+        }
+    }
+}
+
+pub struct AttachmentWriter {
+    part: PartFile,
+    file: Arc<dyn DiskFile>,
+    written_bytes: u64,
+    buffer: Vec<u8>,
+}
+
+pub struct SyncedAttachment(PartFile);
+
+impl AttachmentWriter {
+    pub fn get_length(&self) -> u64 {
+        self.written_bytes + self.buffer.len() as u64
+    }
+
+    /// Returns the file with everything written so far, for reading it back.
+    pub fn flush_to_file(&mut self) -> Result<Arc<dyn DiskFile>> {
+        self.flush()?;
+        Ok(self.file.clone())
+    }
+}
+
+impl Write for AttachmentWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.buffer.len() + bytes.len() > BUFFER_BYTES {
+            self.flush()?;
+        }
+        if bytes.len() < BUFFER_BYTES / 4 || !self.buffer.is_empty() {
+            self.buffer.extend_from_slice(bytes);
+        } else {
+            self.file.write_all_at(bytes, self.written_bytes)?;
+            self.written_bytes += bytes.len() as u64;
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        if !self.buffer.is_empty() {
+            self.file.write_all_at(&self.buffer, self.written_bytes)?;
+            self.written_bytes += self.buffer.len() as u64;
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Log {
+    fn get_attachment_name(&self, id: u64) -> String {
+        format_file_name(&self.prefix, id, EXTENSION)
+    }
+
+    pub fn create_attachment(&self) -> Result<AttachmentWriter> {
+        // The log's end makes the name differ from those in the frames of earlier processes.
+        let number = self.part_count.fetch_add(1, Ordering::Relaxed);
+        let name = format!("{}-{:x}-{number:x}{PART_EXTENSION}", self.prefix, self.get_end());
+        let file = self.disk.open_file(&name)?;
+        let part = PartFile { disk: self.disk.clone(), name: Some(name) };
+        Ok(AttachmentWriter { part, file, written_bytes: 0, buffer: Vec::new() })
+    }
+
+    /// Makes the body durable without holding a lock. A failure affects this attachment only.
+    pub fn sync_attachment(&self, mut writer: AttachmentWriter) -> Result<SyncedAttachment> {
+        if writer.get_length() == 0 {
+            return Err(StoreError::InvalidInput("an attachment needs at least one byte".into()));
+        }
+        writer.flush_to_file()?.sync()?;
+        self.disk.sync_directory()?;
+        Ok(SyncedAttachment(writer.part))
+    }
+
+    /// Appends the record that `encode` builds from the attachment's id, and returns that id. The
+    /// record and the attachment survive a crash together or not at all.
+    pub fn append_with_attachment(
+        &self,
+        SyncedAttachment(mut part): SyncedAttachment,
+        encode: impl FnOnce(u64) -> Vec<u8>,
+    ) -> Result<(Appended, u64)> {
+        let part_name = part.name.clone().expect("a synced attachment has a file");
+        let mut writer = self.writer.lock();
+        let mut batch = self.begin_batch(&mut writer)?;
+        let id =
+            batch.push_control(&Control::Attach { part_name: part_name.clone() }.encode()).address;
+        let appended = batch.push(&[&encode(id)]);
+        self.disk.rename_file(&part_name, &self.get_attachment_name(id))?;
+        writer.is_directory_unsynced = true;
+        part.name = Some(self.get_attachment_name(id));
+        let result = self.write_batch(&mut writer, batch);
+        if result.is_ok() {
+            part.name = None;
+        }
+        // After a failure the id is used again, so the file must go before the lock is released.
+        drop(part);
+        result.map(|()| (appended, id))
+    }
+
+    pub fn open_attachment(&self, id: u64) -> Result<Arc<dyn DiskFile>> {
+        let name = self.get_attachment_name(id);
+        let file = self.disk.open_file(&name)?;
+        if file.get_length()? > 0 {
+            return Ok(file);
+        }
+        // `open_file` has just created it.
+        self.remove_if_present(&name)?;
+        Err(StoreError::NotFound)
+    }
+
+    /// Syncs the log, so that the record that drops the attachment is durable, then removes it.
+    pub fn remove_attachment(&self, id: u64) -> Result<()> {
+        self.sync()?;
+        self.remove_if_present(&self.get_attachment_name(id))
+    }
+
+    fn remove_if_present(&self, name: &str) -> Result<()> {
+        match self.disk.remove_file(name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn list_attachments(&self) -> Result<Vec<u64>> {
+        let names = self.disk.list_files()?;
+        Ok(names.iter().filter_map(|name| parse_file_name(name, &self.prefix, EXTENSION)).collect())
+    }
+
+    /// Removes the attachments whose records were cut off at `end`.
+    pub(super) fn truncate_attachments(&self, end: u64) -> Result<()> {
+        let ids = self.list_attachments()?.into_iter().filter(|&id| id >= end);
+        ids.map(|id| self.get_attachment_name(id))
+            .try_for_each(|name| self.remove_if_present(&name))
+    }
+
+    /// Repeats the renames that a crash undid, and removes the other part files.
+    pub(super) fn resolve_parts(&self, names: &[String], attached: &[(u64, String)]) -> Result<()> {
+        let prefix = format!("{}-", self.prefix);
+        for name in
+            names.iter().filter(|name| name.starts_with(&prefix) && name.ends_with(PART_EXTENSION))
+        {
+            match attached.iter().find(|(_, part_name)| part_name == name) {
+                Some(&(id, _)) => self.disk.rename_file(name, &self.get_attachment_name(id))?,
+                None => self.disk.remove_file(name)?,
+            }
+        }
+        Ok(())
+    }
+}

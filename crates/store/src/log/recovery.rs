@@ -1,0 +1,112 @@
+//! Finds the end of a log after a crash, and cuts the log back to it.
+
+use std::sync::Arc;
+
+use deltastore_runtime::DiskFile;
+
+use super::frame::Control;
+use super::scan::{FrameItem, LogScan};
+use super::segments::Segments;
+use super::{FORMAT_VERSION, Writer};
+use crate::{Result, StoreError};
+
+const REWRITE_BYTES: u64 = 1 << 20;
+
+pub(super) struct Tail {
+    /// Everything before this address is known to have been synced.
+    pub watermark: u64,
+    /// The end of the last batch that is kept.
+    pub end: u64,
+    /// The id and the part name of each attachment after the checkpoint.
+    pub attachments: Vec<(u64, String)>,
+}
+
+/// Refuses a log that a later release has appended to, which starts a segment first.
+pub(super) fn check_format_version(segments: &Segments) -> Result<()> {
+    let Some(range) = segments.list_ranges().pop() else { return Ok(()) };
+    let mut scan = LogScan::new(segments, range.clone(), range.end);
+    if let Some(FrameItem::Frame(header, payload)) = scan.read_frame()?
+        && header.is_control
+        && let Some(Control::SegmentStart { format_version }) = Control::parse(payload)
+    {
+        let file_name = segments.get_file_name(range.start);
+        StoreError::check_format_version(&file_name, format_version, FORMAT_VERSION)?;
+    }
+    Ok(())
+}
+
+/// Scans from `checkpoint`. Invalid bytes below a later frame's watermark were durable, so they
+/// are damage and the frames after them are kept. Any others are a torn tail.
+pub(super) fn find_tail(segments: &Segments, checkpoint: u64) -> Result<Tail> {
+    let file_end = segments.list_ranges().pop().map_or(0, |range| range.end);
+    let start = if checkpoint <= file_end { checkpoint } else { 0 };
+    let mut tail = Tail { watermark: start, end: start, attachments: Vec::new() };
+    // The start of each invalid range above the watermark, and the batch boundary before it.
+    let mut tears: Vec<(u64, u64)> = Vec::new();
+    let mut scan = LogScan::new(segments, start..file_end, file_end);
+    while let Some(item) = scan.read_frame()? {
+        match item {
+            FrameItem::Damage(range) => tears.push((range.start, tail.end)),
+            FrameItem::Gap(range) => tail.end = range.end,
+            FrameItem::Frame(header, payload) => {
+                if let Some(watermark) = header.watermark {
+                    tail.watermark = tail.watermark.max(watermark);
+                    tears.retain(|&(start, _)| start >= tail.watermark);
+                }
+                if !header.continues {
+                    tail.end = header.get_end();
+                }
+                if header.is_control
+                    && let Some(Control::Attach { part_name }) = Control::parse(payload)
+                {
+                    tail.attachments.push((header.address, part_name));
+                }
+            }
+        }
+    }
+    tail.end = tears.first().map_or(tail.end, |&(_, boundary)| boundary).max(tail.watermark);
+    tail.attachments.retain(|&(id, _)| id < tail.end);
+    Ok(tail)
+}
+
+/// Writes the bytes above the watermark again. If an fsync failed before the process restarted,
+/// they may be readable without being durable, and another fsync alone would not change that.
+pub(super) fn rewrite_tail(segments: &Segments, tail: &Tail) -> Result<Vec<Arc<dyn DiskFile>>> {
+    let mut files = Vec::new();
+    for range in segments.list_ranges() {
+        let (start, end) = (range.start.max(tail.watermark), range.end.min(tail.end));
+        if start >= end {
+            continue;
+        }
+        let file = segments.find_segment(start)?.file;
+        for address in (start..end).step_by(REWRITE_BYTES as usize) {
+            let mut bytes = vec![0; REWRITE_BYTES.min(end - address) as usize];
+            file.read_exact_at(&mut bytes, address - range.start)?;
+            file.write_all_at(&bytes, address - range.start)?;
+        }
+        files.push(file);
+    }
+    Ok(files)
+}
+
+/// Removes everything from `end` on, and returns the writer that continues there. Nothing may be
+/// appended before it is synced, or frames of the old tail could reappear behind new ones.
+pub(super) fn truncate_log(segments: &Segments, end: u64) -> Result<Writer> {
+    let mut ranges = segments.list_ranges();
+    while let Some(range) = ranges.pop_if(|range| range.start > end) {
+        segments.remove_segment(range.start)?;
+    }
+    let start = ranges.last().filter(|range| range.end >= end).map_or(end, |range| range.start);
+    segments.set_end(start, u64::MAX);
+    let file = segments.find_segment(start)?.file;
+    file.set_length(end - start)?;
+    Ok(Writer {
+        file,
+        segment_start: start,
+        end,
+        announced_watermark: 0,
+        unsynced_files: Vec::new(),
+        is_directory_unsynced: true,
+        failure: None,
+    })
+}

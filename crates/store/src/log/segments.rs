@@ -1,0 +1,115 @@
+//! The table of a log's segment files.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use deltastore_runtime::{Disk, DiskFile};
+use parking_lot::RwLock;
+
+use crate::{Result, StoreError};
+
+const OPEN_FILE_COUNT_MAX: usize = 256;
+const EXTENSION: &str = "log";
+
+pub(crate) fn format_file_name(prefix: &str, number: u64, extension: &str) -> String {
+    format!("{prefix}-{number:016x}.{extension}")
+}
+
+/// The inverse of `format_file_name`.
+pub(crate) fn parse_file_name(name: &str, prefix: &str, extension: &str) -> Option<u64> {
+    let stem = name.strip_prefix(prefix)?.strip_prefix('-')?.strip_suffix(extension)?;
+    let number = u64::from_str_radix(stem.strip_suffix('.')?, 16).ok()?;
+    (number < 1 << 62 && format_file_name(prefix, number, extension) == name).then_some(number)
+}
+
+/// An open segment. `range.end` is `u64::MAX` for the one that is appended to.
+pub(super) struct Segment {
+    pub range: Range<u64>,
+    pub file: Arc<dyn DiskFile>,
+}
+
+struct Slot {
+    end: u64,
+    file: Option<Arc<dyn DiskFile>>,
+}
+
+#[derive(Default)]
+struct Table {
+    slots: BTreeMap<u64, Slot>,
+    /// The starts of the segments that have an open file, in order of opening.
+    open_starts: VecDeque<u64>,
+}
+
+pub(super) struct Segments {
+    disk: Arc<dyn Disk>,
+    prefix: String,
+    table: RwLock<Table>,
+}
+
+impl Segments {
+    pub fn open(disk: Arc<dyn Disk>, prefix: &str, file_names: &[String]) -> Result<Self> {
+        let mut table = Table::default();
+        let mut next_start = u64::MAX;
+        for name in file_names.iter().rev() {
+            let Some(start) = parse_file_name(name, prefix, EXTENSION) else { continue };
+            let end = start.saturating_add(disk.open_file(name)?.get_length()?).min(next_start);
+            table.slots.insert(start, Slot { end, file: None });
+            next_start = start;
+        }
+        Ok(Self { disk, prefix: prefix.into(), table: RwLock::new(table) })
+    }
+
+    pub fn get_file_name(&self, start: u64) -> String {
+        format_file_name(&self.prefix, start, EXTENSION)
+    }
+
+    pub fn list_ranges(&self) -> Vec<Range<u64>> {
+        self.table.read().slots.iter().map(|(&start, slot)| start..slot.end).collect()
+    }
+
+    /// Returns the start of the first segment after `address`.
+    pub fn find_next_start(&self, address: u64) -> Option<u64> {
+        self.table.read().slots.range(address + 1..).next().map(|(&start, _)| start)
+    }
+
+    /// Returns the last segment that starts at or before `address`; it may end before `address`.
+    pub fn find_segment(&self, address: u64) -> Result<Segment> {
+        if let Some((&start, Slot { end, file: Some(file) })) =
+            self.table.read().slots.range(..=address).next_back()
+        {
+            return Ok(Segment { range: start..*end, file: file.clone() });
+        }
+        // The lock excludes `remove_segment`, because `open_file` would create the file again.
+        let table = &mut *self.table.write();
+        let (&start, slot) =
+            table.slots.range_mut(..=address).next_back().ok_or(StoreError::NotFound)?;
+        let file = self.disk.open_file(&self.get_file_name(start))?;
+        let segment = Segment { range: start..slot.end, file: file.clone() };
+        if slot.file.replace(file).is_none() {
+            table.open_starts.push_back(start);
+        }
+        if table.open_starts.len() > OPEN_FILE_COUNT_MAX
+            && let Some(oldest) = table.open_starts.pop_front()
+            && let Some(slot) = table.slots.get_mut(&oldest)
+        {
+            slot.file = None;
+        }
+        Ok(segment)
+    }
+
+    /// Adds the segment at `start`, or changes its end.
+    pub fn set_end(&self, start: u64, end: u64) {
+        self.table.write().slots.entry(start).or_insert(Slot { end, file: None }).end = end;
+    }
+
+    pub fn remove_segment(&self, start: u64) -> Result<()> {
+        // The handle is closed after the lock is released, since closing frees the file's blocks.
+        let slot = self.table.write().slots.remove(&start);
+        let Some(slot) = slot else { return Ok(()) };
+        self.disk.remove_file(&self.get_file_name(start)).map_err(|error| {
+            self.set_end(start, slot.end);
+            error.into()
+        })
+    }
+}
