@@ -356,6 +356,18 @@ impl Log {
         LogScan::new(&self.segments, range, self.get_end())
     }
 
+    /// Returns whether a scan from the start of the segment stops at `address`.
+    pub fn is_boundary(&self, address: u64) -> Result<bool> {
+        let start = match self.segments.find_segment(address) {
+            Ok(segment) => segment.range.start,
+            Err(StoreError::NotFound) => 0,
+            Err(error) => return Err(error),
+        };
+        let mut scan = self.scan(start..address);
+        while scan.read_frame()?.is_some() {}
+        Ok(scan.get_position() == address)
+    }
+
     pub fn list_sealed_segments(&self) -> Vec<Range<u64>> {
         let mut ranges = self.segments.list_ranges();
         ranges.retain(|range| range.end != u64::MAX);

@@ -1,0 +1,385 @@
+//! One node's replica of the version records.
+//!
+//! The log holds the records in the order in which they were applied, and the index is derived
+//! from it. A sequence is an address in the log.
+
+mod file_state;
+mod keys;
+mod listing;
+mod record;
+mod recovery;
+mod tables;
+mod timeline;
+mod writer;
+
+use std::io;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use deltastore_model::{
+    Change, ChangeId, ChangeRecord, FilePath, Layout, Partition, Stamp, Version, VersionId,
+};
+use deltastore_runtime::Disk;
+use parking_lot::{MappedRwLockReadGuard, Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use serde::{Deserialize, Serialize};
+
+use crate::index::{Index, IndexOptions, compute_prefix_end};
+use crate::log::Log;
+use crate::replay::flush_index;
+use crate::{Result, StoreError};
+pub use listing::{ContentReference, ListQuery};
+use record::Payload;
+use tables::{StoredVersion, Tables};
+use timeline::Timeline;
+pub use timeline::{ChangeKey, Summary};
+use writer::{Planned, Writer};
+
+const FILE_PREFIX: &str = "catalog";
+const SEGMENT_BYTES: u64 = 128 << 20;
+/// Marks a scrub cursor that is in the index; the log comes first.
+const INDEX_CURSOR_FLAG: u64 = 1 << 63;
+
+/// A point in one replica's order of applying changes. Sequence 0 is before everything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub session: u64,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Applied {
+    /// The change is stored with this stamp, the smallest that was seen.
+    Stored(Stamp),
+    /// Nothing was stored.
+    MissingParents(Vec<VersionId>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CatalogOptions {
+    pub partition_count: usize,
+    pub cache_bytes: usize,
+    pub memtable_bytes: usize,
+}
+
+impl Default for CatalogOptions {
+    fn default() -> Self {
+        Self {
+            partition_count: Layout::PARTITION_COUNT_DEFAULT,
+            cache_bytes: 256 << 20,
+            memtable_bytes: 16 << 20,
+        }
+    }
+}
+
+/// Locks are taken in the order of the fields, then those of the log and the index.
+pub struct Catalog {
+    /// The position at which the current session began; `None` after a failed recovery. Every
+    /// operation holds it shared, and `recover` exclusively.
+    session: RwLock<Option<LogPosition>>,
+    /// The lock of `Writer`.
+    unlogged_session: Mutex<Option<u64>>,
+    timelines: Vec<Mutex<Timeline>>,
+    tables: Tables,
+}
+
+type SessionGuard<'a> = MappedRwLockReadGuard<'a, LogPosition>;
+
+fn check_session(guard: RwLockReadGuard<Option<LogPosition>>) -> Result<SessionGuard> {
+    RwLockReadGuard::try_map(guard, Option::as_ref)
+        .map_err(|_| StoreError::NeedsRecovery("the catalog's last recovery failed".into()))
+}
+
+impl Catalog {
+    /// Opens or creates the catalog, skipping damaged records. `session` must be random.
+    pub fn open(disk: Arc<dyn Disk>, options: CatalogOptions, session: u64) -> Result<Self> {
+        let CatalogOptions { partition_count, cache_bytes, memtable_bytes } = options;
+        let partition_count = Partition::try_from(partition_count)
+            .ok()
+            .filter(|&count| count > 0)
+            .ok_or_else(|| {
+                StoreError::InvalidInput(format!(
+                    "partition_count={partition_count} is not in 1..={}",
+                    Partition::MAX
+                ))
+            })?;
+        let index_options =
+            IndexOptions { cache_bytes, memtable_bytes, needs_filter: keys::needs_filter };
+        let index = Index::open(disk.clone(), FILE_PREFIX, index_options)?;
+        let log = Log::open(disk, FILE_PREFIX, SEGMENT_BYTES, index.get_log_end())?;
+        let catalog = Self {
+            session: RwLock::new(None),
+            unlogged_session: Mutex::new(None),
+            timelines: (0..partition_count)
+                .map(|partition| Mutex::new(Timeline::new(partition)))
+                .collect(),
+            tables: Tables {
+                log,
+                index,
+                needs_rebuild: AtomicBool::new(false),
+                has_restamps: AtomicBool::new(false),
+            },
+        };
+        *catalog.session.write() = Some(catalog.begin_session(session)?);
+        Ok(catalog)
+    }
+
+    /// Continues after `NeedsRecovery` as if the process had restarted: discards what a failed
+    /// fsync may have lost and, after damage, rebuilds the index. Meanwhile other calls fail with
+    /// `Io`, except `sync` and `maintain`, which wait.
+    pub fn recover(&self, session: u64) -> Result<()> {
+        let mut guard = self.session.write();
+        *guard = None;
+        self.tables.log.recover()?;
+        self.tables.index.recover()?;
+        *guard = Some(self.begin_session(session)?);
+        Ok(())
+    }
+
+    fn begin_session(&self, session: u64) -> Result<LogPosition> {
+        let mut writer = self.lock_writer();
+        writer.restore_index()?;
+        let start = LogPosition { session, sequence: self.tables.log.get_end() };
+        *writer.unlogged_session = Some(session);
+        match writer.log_session() {
+            Ok(()) => self.tables.log.sync()?,
+            Err(StoreError::Full) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(start)
+    }
+
+    /// Fails instead of waiting, because a rebuild can take minutes.
+    fn enter_session(&self) -> Result<SessionGuard<'_>> {
+        let create_error = || {
+            StoreError::Io(io::Error::new(io::ErrorKind::ResourceBusy, "the catalog is recovering"))
+        };
+        check_session(self.session.try_read().ok_or_else(create_error)?)
+    }
+
+    fn lock_writer(&self) -> Writer<'_> {
+        Writer { catalog: self, unlogged_session: self.unlogged_session.lock() }
+    }
+
+    fn get_partition(&self, depot: &str) -> Partition {
+        Layout::compute_partition(depot, self.timelines.len())
+    }
+
+    fn lock_timeline(&self, partition: Partition) -> Result<MutexGuard<'_, Timeline>> {
+        let partition_count = self.timelines.len();
+        self.timelines.get(usize::from(partition)).map(Mutex::lock).ok_or_else(|| {
+            StoreError::InvalidInput(format!(
+                "partition={partition} is not below partition_count={partition_count}"
+            ))
+        })
+    }
+
+    /// Stores a change if all its parents are stored, or lowers the stamp of a stored one. The
+    /// change is visible at once and as a whole, and durable after `sync`.
+    pub fn apply_change(&self, record: &ChangeRecord) -> Result<Applied> {
+        let (id, entries, stamp) =
+            (record.change.get_id(), record.change.get_entries(), &record.stamp);
+        if stamp.time_us == u64::MAX {
+            return Err(StoreError::InvalidInput(format!(
+                "the stamp of change={id} has time_us=u64::MAX"
+            )));
+        }
+        let _session = self.enter_session()?;
+        let (mut writer, log) = (self.lock_writer(), &self.tables.log);
+        match writer.plan_change(id, entries)? {
+            Planned::MissingParents(parents) => Ok(Applied::MissingParents(parents)),
+            Planned::Stored(change) if change.stamp <= *stamp => Ok(Applied::Stored(change.stamp)),
+            Planned::Stored(change) => {
+                writer.prepare_append()?;
+                writer.restamp_change(change, stamp, || {
+                    Ok(log.append(&[&record::encode_restamp(id, stamp)])?.end)
+                })
+            }
+            Planned::New(plan) => {
+                writer.prepare_append()?;
+                let append = || log.append_batch(|batch| record::push_change(record, batch));
+                writer.commit_change(plan, (id, entries, stamp), append)?;
+                Ok(Applied::Stored(stamp.clone()))
+            }
+        }
+    }
+
+    pub fn put_metadata(&self, name: &str, value: &[u8]) -> Result<()> {
+        let _session = self.enter_session()?;
+        let mut writer = self.lock_writer();
+        writer.prepare_append()?;
+        let appended = self.tables.log.append(&[&record::encode_metadata(name, value)])?;
+        writer.commit_metadata(name, appended.address, appended.end);
+        Ok(())
+    }
+
+    /// Returns the latest value of `name` whose record is intact.
+    pub fn get_metadata(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let _session = self.enter_session()?;
+        let Some(address) = self.tables.get_number(&keys::create_metadata_key(name))? else {
+            return Ok(None);
+        };
+        match Payload::parse(&self.tables.read_record(address)?.payload) {
+            Some(Payload::Metadata { value, .. }) => Ok(Some(value.to_vec())),
+            _ => self.tables.require(None),
+        }
+    }
+
+    /// Makes everything that was applied before the call durable.
+    pub fn sync(&self) -> Result<()> {
+        let _session = check_session(self.session.read())?;
+        self.tables.log.sync()
+    }
+
+    /// Does one bounded step of index maintenance, and returns whether there may be more.
+    pub fn maintain(&self) -> Result<bool> {
+        let _session = check_session(self.session.read())?;
+        self.tables.index.maintain(&self.tables.log)
+    }
+
+    /// Writes the whole index to disk, so that the next `open` has nothing to replay.
+    pub fn write_checkpoint(&self) -> Result<()> {
+        let _session = check_session(self.session.read())?;
+        self.lock_writer().freeze_memtable()?;
+        flush_index(&self.tables.log, &self.tables.index)
+    }
+
+    pub fn get_version(&self, id: VersionId) -> Result<Option<Version>> {
+        let _session = self.enter_session()?;
+        let lookup = self
+            .tables
+            .find_version(id, |version| self.tables.build_version(id, &version, None))?;
+        Ok(lookup.into_option())
+    }
+
+    /// Returns the change that holds `version_id`.
+    pub fn get_change(&self, version_id: VersionId) -> Result<Option<ChangeRecord>> {
+        let _session = self.enter_session()?;
+        Ok(self
+            .tables
+            .find_version(version_id, |version| self.read_change(&version))?
+            .into_option())
+    }
+
+    fn read_change(&self, version: &StoredVersion) -> Result<ChangeRecord> {
+        let (tables, header) = (&self.tables, &version.header);
+        let mut entries = Vec::with_capacity(header.entry_count);
+        if header.entry_count == 1 {
+            entries.push(tables.require(version.entry.to_entry(None))?);
+        } else {
+            tables.scan_records(version.change_address..u64::MAX, |record| {
+                let entry = Payload::parse(&record.payload).and_then(Payload::into_entry);
+                entries.push(tables.require(entry.and_then(|entry| entry.to_entry(None)))?);
+                Ok(if entries.len() < header.entry_count {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                })
+            })?;
+        }
+        let change = Change::new(header.to_header(), entries)
+            .ok()
+            .filter(|change| change.get_id() == header.id);
+        Ok(ChangeRecord {
+            change: Arc::new(tables.require(change)?),
+            stamp: tables.get_stamp(version)?,
+        })
+    }
+
+    pub fn get_stamp(&self, id: ChangeId) -> Result<Option<Stamp>> {
+        let _session = self.enter_session()?;
+        let lookup = self
+            .tables
+            .find_version(id.get_version_id(0), |version| self.tables.get_stamp(&version))?;
+        Ok(lookup.into_option())
+    }
+
+    /// Returns the heads in order of their ids; none for an unknown file.
+    pub fn get_heads(&self, path: &FilePath) -> Result<Vec<Version>> {
+        let _session = self.enter_session()?;
+        let state = self.tables.get_file_state(path)?;
+        state.map_or(Ok(Vec::new()), |state| self.tables.read_heads(&state, Some(path)))
+    }
+
+    pub fn get_head_ids(&self, path: &FilePath) -> Result<Vec<VersionId>> {
+        let _session = self.enter_session()?;
+        let mut ids = Vec::new();
+        for head in self.tables.get_file_state(path)?.iter().flat_map(|state| &state.heads) {
+            ids.push(self.tables.visit_version(head.address, |version| Ok(version.compute_id()))?);
+        }
+        ids.sort_unstable();
+        Ok(ids)
+    }
+
+    /// Returns a position that covers everything applied so far. During a recovery it is the
+    /// default position, which resolves to 0.
+    pub fn get_position(&self) -> LogPosition {
+        let Ok(start) = self.enter_session() else { return LogPosition::default() };
+        LogPosition { session: start.session, sequence: self.tables.index.get_log_end() }
+    }
+
+    /// Returns the sequence up to which this log is the one that `position` was taken from. That
+    /// is 0 for an unknown session, and for one that began before records were lost.
+    pub fn resolve_position(&self, position: LogPosition) -> u64 {
+        self.find_session_end(position.session).ok().flatten().unwrap_or(0).min(position.sequence)
+    }
+
+    fn find_session_end(&self, session: u64) -> Result<Option<u64>> {
+        let (current, tables) = (self.enter_session()?, &self.tables);
+        if session == current.session {
+            return Ok(Some(tables.index.get_log_end()));
+        }
+        let loss_end = tables.get_number(keys::LOSS_KEY)?.unwrap_or(0);
+        let start = tables.get_number(&keys::create_session_key(session))?;
+        let Some(start) = start.filter(|&start| start >= loss_end) else { return Ok(None) };
+        let table_end = compute_prefix_end(keys::SESSION_START_TABLE);
+        let successors = tables.index.scan(
+            &keys::create_session_start_key(start + 1),
+            table_end.as_deref(),
+            1,
+        )?;
+        let next_start = successors.first().and_then(|(key, _)| keys::parse_trailing_address(key));
+        Ok(Some(next_start.unwrap_or(u64::MAX).min(current.sequence)))
+    }
+
+    /// Summarizes the partition's changes whose stamps are in `times_us`.
+    pub fn summarize(&self, partition: Partition, times_us: Range<u64>) -> Result<Summary> {
+        let _session = self.enter_session()?;
+        self.lock_timeline(partition)?.summarize(&self.tables, times_us)
+    }
+
+    /// Returns the first `limit` of those changes, in order of time.
+    pub fn list_change_keys(
+        &self,
+        partition: Partition,
+        times_us: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<ChangeKey>> {
+        let _session = self.enter_session()?;
+        self.lock_timeline(partition)?.list_change_keys(&self.tables, times_us, limit)
+    }
+
+    /// Verifies about `byte_budget` bytes of the log and the index from `cursor`, which starts at
+    /// 0. Returns the next cursor, or `None` when the cycle is complete.
+    pub fn scrub(&self, cursor: u64, byte_budget: u64) -> Result<Option<u64>> {
+        let _session = self.enter_session()?;
+        if cursor >= INDEX_CURSOR_FLAG {
+            let next = self.tables.index.scrub(cursor - INDEX_CURSOR_FLAG, byte_budget)?;
+            return Ok(next.map(|cursor| cursor | INDEX_CURSOR_FLAG));
+        }
+        let (end, budget_end) =
+            (self.tables.index.get_log_end(), cursor.saturating_add(byte_budget));
+        let next = self.tables.scan_records(cursor..end, |record| {
+            Ok(if record.end < budget_end {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            })
+        })?;
+        Ok(Some(if next == end { INDEX_CURSOR_FLAG } else { next }))
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.tables.log.get_disk_bytes() + self.tables.index.get_disk_bytes()
+    }
+}

@@ -1,0 +1,130 @@
+//! The keys of the catalog's index. Each starts with the tag of its table.
+//!
+//! Upper-case tables are read with `get` and have a filter; lower-case ones are only scanned.
+
+use deltastore_model::{Partition, VersionId};
+
+use crate::encoding::{Reader, push_varint};
+use crate::index::IndexBytes;
+
+/// 40 bits keep the table small. An id whose prefix is taken goes to `create_full_id_key`.
+pub(super) const ID_PREFIX_BYTES: usize = 5;
+const ADDRESS_BYTES: usize = 6;
+const ADDRESS_MAX: u64 = (1 << (8 * ADDRESS_BYTES)) - 1;
+
+/// -> the log's end when lost records were last found.
+pub(super) const LOSS_KEY: &[u8] = b"L";
+/// -> the partition count that the timeline was built with.
+pub(super) const PARTITION_COUNT_KEY: &[u8] = b"P";
+pub(super) const RESTAMP_TABLE: &[u8] = b"R";
+pub(super) const SESSION_START_TABLE: &[u8] = b"s";
+const FILE_TABLE: &[u8] = b"F";
+
+pub(super) fn needs_filter(key: &[u8]) -> bool {
+    key.first().is_some_and(u8::is_ascii_uppercase)
+}
+
+fn concatenate(parts: &[&[u8]]) -> IndexBytes {
+    let mut key = IndexBytes::with_capacity(parts.iter().map(|part| part.len()).sum());
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key
+}
+
+fn encode_address(address: u64) -> [u8; ADDRESS_BYTES] {
+    *address.min(ADDRESS_MAX).to_be_bytes().last_chunk().expect("an address fits in a u64")
+}
+
+/// Returns the address in the last bytes of `key`.
+pub(super) fn parse_trailing_address(key: &[u8]) -> Option<u64> {
+    let bytes: &[u8; ADDRESS_BYTES] = key.last_chunk()?;
+    Some(bytes.iter().fold(0, |address, &byte| address << 8 | u64::from(byte)))
+}
+
+pub(super) fn encode_number(number: u64) -> IndexBytes {
+    let mut bytes = IndexBytes::new();
+    push_varint(&mut bytes, number);
+    bytes
+}
+
+/// -> the address of the first stored version whose id has this prefix.
+pub(super) fn create_id_prefix_key(id: VersionId) -> IndexBytes {
+    concatenate(&[b"V", &id.0[..ID_PREFIX_BYTES]])
+}
+
+/// -> the address of a later version with that prefix.
+pub(super) fn create_full_id_key(id: VersionId) -> IndexBytes {
+    concatenate(&[b"W", &id.0])
+}
+
+/// -> the current `FileState`.
+pub(super) fn create_file_key(folded_path: &str) -> IndexBytes {
+    concatenate(&[FILE_TABLE, folded_path.as_bytes()])
+}
+
+pub(super) fn parse_file_key(key: &[u8]) -> Option<&str> {
+    str::from_utf8(key.strip_prefix(FILE_TABLE)?).ok()
+}
+
+pub(super) fn create_history_prefix(file_id: u64) -> IndexBytes {
+    concatenate(&[b"h", &encode_address(file_id)])
+}
+
+/// -> the heads of a superseded `FileState`. A file's keys are in descending order of `address`.
+pub(super) fn create_history_key(file_id: u64, address: u64) -> IndexBytes {
+    let complement = encode_address(ADDRESS_MAX.saturating_sub(address));
+    concatenate(&[&create_history_prefix(file_id), &complement])
+}
+
+pub(super) fn parse_history_key(key: &[u8]) -> Option<u64> {
+    Some(ADDRESS_MAX - parse_trailing_address(key)?)
+}
+
+/// -> the stamp that replaces the one in the change's record.
+pub(super) fn create_restamp_key(change_address: u64) -> IndexBytes {
+    concatenate(&[RESTAMP_TABLE, &encode_address(change_address)])
+}
+
+pub(super) fn create_time_prefix(partition: Partition, time_us: u64) -> IndexBytes {
+    concatenate(&[b"t", &partition.to_be_bytes(), &time_us.to_be_bytes()])
+}
+
+/// -> nothing.
+pub(super) fn create_time_key(
+    partition: Partition,
+    time_us: u64,
+    change_address: u64,
+) -> IndexBytes {
+    let mut key = create_time_prefix(partition, time_us);
+    push_varint(&mut key, change_address);
+    key
+}
+
+/// Returns the change's address.
+pub(super) fn parse_time_key(key: &[u8]) -> Option<u64> {
+    Reader::new(key.get(1 + size_of::<Partition>() + size_of::<u64>()..)?).read_varint()
+}
+
+/// -> the `Summary` of the `16^level` microseconds from `start_us`.
+pub(super) fn create_summary_key(partition: Partition, level: u8, start_us: u64) -> IndexBytes {
+    concatenate(&[b"N", &partition.to_be_bytes(), &[level], &start_us.to_be_bytes()])
+}
+
+/// -> the address of the latest record of this name.
+pub(super) fn create_metadata_key(name: &str) -> IndexBytes {
+    concatenate(&[b"M", name.as_bytes()])
+}
+
+/// -> the address of the session's record.
+pub(super) fn create_session_key(session: u64) -> IndexBytes {
+    concatenate(&[b"S", &session.to_be_bytes()])
+}
+
+/// -> nothing.
+pub(super) fn create_session_start_key(address: u64) -> IndexBytes {
+    concatenate(&[SESSION_START_TABLE, &encode_address(address)])
+}
+
+/// -> the end of the damaged range that a replay skipped.
+pub(super) fn create_damage_key(start: u64) -> IndexBytes {
+    concatenate(&[b"D", &encode_address(start)])
+}

@@ -1,0 +1,226 @@
+//! Queries that return pages: histories, listings, the change feed and the content scan.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use deltastore_model::{
+    Content, FileHeads, FilePath, Partition, PathPrefix, StorageKey, Version, VersionId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::file_state::FileState;
+use super::{Catalog, keys};
+use crate::Result;
+use crate::index::{IndexBytes, compute_prefix_end};
+
+/// The bounds on the files that a listing takes from the index at once.
+const SCAN_FILE_COUNT_MIN: usize = 16;
+const SCAN_FILE_COUNT_MAX: usize = 1024;
+/// A feed page ends after this many versions, or after its limit if that is larger.
+const FEED_SCAN_COUNT_MAX: usize = 16_384;
+/// Sorts after the system depot and before every user's path.
+const USER_PATHS_START: &str = " ";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ListQuery {
+    pub prefix: PathPrefix,
+    /// The folded path after which the listing continues.
+    pub after: Option<String>,
+    pub limit: usize,
+    pub includes_deleted: bool,
+    /// Lists the versions of at most this time that have no descendant of at most this time.
+    pub at_time_us: Option<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentReference {
+    pub key: StorageKey,
+    pub content: Content,
+    pub partition: Partition,
+    pub first_parent: Option<VersionId>,
+}
+
+fn break_if(is_done: bool) -> ControlFlow<()> {
+    if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}
+
+/// Returns the smallest file key after that of `folded_path`.
+fn create_next_file_key(folded_path: &str) -> IndexBytes {
+    let mut key = keys::create_file_key(folded_path);
+    key.push(0);
+    key
+}
+
+impl Catalog {
+    /// Returns a file's versions as of a sequence, newest applied first, and the next cursor. Any
+    /// `cursor` is safe: it only bounds the addresses.
+    pub fn get_log(
+        &self,
+        path: &FilePath,
+        as_of: u64,
+        cursor: Option<u64>,
+        limit: usize,
+    ) -> Result<(Vec<Version>, Option<u64>)> {
+        let _session = self.enter_session()?;
+        let Some(current) = self.tables.get_file_state(path)? else {
+            return Ok((Vec::new(), None));
+        };
+        let end = cursor.map_or(as_of, |cursor| cursor.min(as_of));
+        let states = self.tables.list_file_states(current, end, limit.saturating_add(1))?;
+        let read_version =
+            |state: &FileState| self.tables.read_version(state.get_latest_address(), Some(path));
+        let versions = states.iter().take(limit).map(read_version).collect::<Result<_>>()?;
+        Ok((versions, states.get(limit).map(|state| state.get_latest_address() + 1)))
+    }
+
+    /// Returns files in byte order of their folded paths, each with its heads as of the sequence
+    /// that `get_as_of` gives for its partition. Partitions without one are skipped.
+    pub fn list_files(
+        &self,
+        query: &ListQuery,
+        get_as_of: &dyn Fn(Partition) -> Option<u64>,
+    ) -> Result<Vec<FileHeads>> {
+        let _session = self.enter_session()?;
+        let prefix = query.prefix.as_str();
+        let end = compute_prefix_end(&keys::create_file_key(prefix));
+        let mut start =
+            keys::create_file_key(if prefix.is_empty() { USER_PATHS_START } else { prefix });
+        if let Some(after) = &query.after {
+            start = start.max(create_next_file_key(after));
+        }
+        let (mut files, mut scan_count) = (Vec::new(), SCAN_FILE_COUNT_MIN);
+        if query.prefix.get_depot().is_some() {
+            scan_count = query.limit.clamp(1, SCAN_FILE_COUNT_MAX);
+        }
+        while files.len() < query.limit {
+            let entries = self.tables.index.scan(&start, end.as_deref(), scan_count)?;
+            let mut is_skipping = false;
+            for (key, value) in &entries {
+                let path = self.tables.require(keys::parse_file_key(key))?;
+                let depot = path.split_once('/').map(|(depot, _)| depot);
+                let as_of = get_as_of(self.get_partition(depot.unwrap_or("")));
+                is_skipping = as_of.is_none() && depot.is_some();
+                if std::ptr::eq(key, &entries[entries.len() - 1].0) {
+                    // '0' follows '/', so it bounds the paths of a depot.
+                    start = match depot.filter(|_| is_skipping) {
+                        Some(depot) => keys::create_file_key(&format!("{depot}0")),
+                        None => create_next_file_key(path),
+                    };
+                }
+                if let Some(as_of) = as_of.filter(|_| files.len() < query.limit) {
+                    files.extend(self.select_heads(
+                        self.tables.require(FileState::parse(value))?,
+                        as_of,
+                        query,
+                    )?);
+                }
+            }
+            if entries.len() < scan_count {
+                break;
+            }
+            scan_count = if is_skipping {
+                SCAN_FILE_COUNT_MIN
+            } else {
+                (scan_count * 2).min(SCAN_FILE_COUNT_MAX)
+            };
+        }
+        Ok(files)
+    }
+
+    fn select_heads(
+        &self,
+        current: FileState,
+        as_of: u64,
+        query: &ListQuery,
+    ) -> Result<Option<FileHeads>> {
+        let Some(state) = self.tables.rewind_file_state(current, as_of)? else { return Ok(None) };
+        let heads = FileHeads(match query.at_time_us {
+            Some(time_us) => self.find_heads_at_time(&state, time_us)?,
+            None if state.is_deleted() && !query.includes_deleted => return Ok(None),
+            None => self.tables.read_heads(&state, None)?,
+        });
+        Ok((!heads.0.is_empty() && (query.includes_deleted || !heads.is_deleted()))
+            .then_some(heads))
+    }
+
+    /// Walks from the heads towards the roots, children before parents, until every path has met a
+    /// version of at most `time_us`.
+    fn find_heads_at_time(&self, state: &FileState, time_us: i64) -> Result<Vec<Version>> {
+        // Maps an address to whether that version is an ancestor of a selected one.
+        let mut frontier: BTreeMap<u64, bool> =
+            state.heads.iter().map(|head| (head.address, false)).collect();
+        let mut heads = Vec::new();
+        while frontier.values().any(|is_superseded| !is_superseded)
+            && let Some((address, is_superseded)) = frontier.pop_last()
+        {
+            let version = self.tables.read_version(address, None)?;
+            let is_selected = !is_superseded && version.get_time_us() <= time_us;
+            let needs_parents = !(is_selected && frontier.is_empty());
+            for &parent in version.entry.parents.iter().filter(|_| needs_parents) {
+                let lookup = self.tables.find_version(parent, |parent| Ok(parent.address))?;
+                *frontier.entry(self.tables.require(lookup.into_option())?).or_default() |=
+                    is_superseded || is_selected;
+            }
+            heads.extend(is_selected.then_some(version));
+        }
+        heads.sort_unstable_by_key(|version| version.id);
+        Ok(heads)
+    }
+
+    /// Returns the files under `prefix` that changed in `(after, as_of]`, with their heads as of
+    /// `as_of`, and the next `after`, which equals `as_of` at the end. A file appears once, on the
+    /// page of its last change, and a page may be empty before the end.
+    pub fn list_changed_files(
+        &self,
+        prefix: &PathPrefix,
+        after: u64,
+        as_of: u64,
+        limit: usize,
+    ) -> Result<(Vec<FileHeads>, u64)> {
+        let _session = self.enter_session()?;
+        let (tables, mut files, mut scanned_count) = (&self.tables, Vec::new(), 0);
+        let end = as_of.min(tables.index.get_log_end());
+        let next = tables.scan_entries(after..end, |address, entry| {
+            let path = tables.require(entry.parse_path())?;
+            if prefix.matches(&path) {
+                let current = tables.require(tables.get_file_state(&path)?)?;
+                let state = tables.require(tables.rewind_file_state(current, end)?)?;
+                if state.get_latest_address() == address {
+                    files.push(FileHeads(tables.read_heads(&state, Some(&path))?));
+                }
+            }
+            scanned_count += 1;
+            Ok(break_if(
+                files.len() >= limit.max(1) || scanned_count >= limit.max(FEED_SCAN_COUNT_MAX),
+            ))
+        })?;
+        Ok((files, if next == end { as_of } else { next }))
+    }
+
+    /// Returns the selected contents among the next `limit` versions in applied order, the next
+    /// `after`, and whether the scan reached the end.
+    pub fn scan_contents(
+        &self,
+        after: u64,
+        limit: usize,
+        is_selected: &dyn Fn(StorageKey) -> bool,
+    ) -> Result<(Vec<ContentReference>, u64, bool)> {
+        let _session = self.enter_session()?;
+        let (mut references, mut scanned_count) = (Vec::new(), 0);
+        let end = self.tables.index.get_log_end();
+        let next = self.tables.scan_entries(after..end, |_, entry| {
+            let entry = self.tables.require(entry.to_entry(None))?;
+            if let Some(content) = entry.content.filter(|_| is_selected(entry.storage_key)) {
+                references.push(ContentReference {
+                    key: entry.storage_key,
+                    content,
+                    partition: self.get_partition(entry.path.get_depot()),
+                    first_parent: entry.parents.first().copied(),
+                });
+            }
+            scanned_count += 1;
+            Ok(break_if(scanned_count >= limit))
+        })?;
+        Ok((references, next, next == end))
+    }
+}

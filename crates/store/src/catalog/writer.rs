@@ -1,0 +1,230 @@
+//! The effect of each record on the index, the same for a new record and for a replayed one.
+//!
+//! Every read that can fail comes before the append, so a record in the log is always indexed.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use deltastore_model::{ChangeId, Entry, FilePath, Stamp, VersionId, fold_path};
+use parking_lot::MutexGuard;
+use smallvec::SmallVec;
+
+use super::file_state::{FileState, Head};
+use super::record::{ChangeLocation, encode_stamp};
+use super::tables::{Lookup, StoredVersion, Tables};
+use super::timeline::{Item, Timeline};
+use super::{Applied, Catalog, keys};
+use crate::index::{IndexBatch, IndexBytes};
+use crate::log::Appended;
+use crate::{Result, StoreError};
+
+/// Exclusive access to the catalog's log and index, which keeps both in the same order.
+pub(super) struct Writer<'a> {
+    pub catalog: &'a Catalog,
+    /// The session whose record is not appended yet, because the disk was full.
+    pub unlogged_session: MutexGuard<'a, Option<u64>>,
+}
+
+/// A stored change.
+pub(super) struct ChangeState {
+    pub id: ChangeId,
+    pub address: u64,
+    pub stamp: Stamp,
+    pub path: FilePath,
+}
+
+struct EntryPlan {
+    id_key: IndexBytes,
+    file_state: Option<FileState>,
+    parent_addresses: SmallVec<[u64; 2]>,
+}
+
+/// The lookups for a change that is not stored and whose parents all are.
+pub(super) struct ChangePlan(Vec<EntryPlan>);
+
+pub(super) enum Planned {
+    New(ChangePlan),
+    Stored(ChangeState),
+    MissingParents(Vec<VersionId>),
+}
+
+impl Tables {
+    pub(super) fn find_change(&self, id: ChangeId) -> Result<Lookup<ChangeState>> {
+        self.find_version(id.get_version_id(0), |version| {
+            let (stamp, path) =
+                (self.get_stamp(&version)?, self.require(version.entry.parse_path())?);
+            Ok(ChangeState { id, address: version.address, stamp, path })
+        })
+    }
+
+    /// Returns the address of `parent`, which must be a version of `path`.
+    fn find_parent(
+        &self,
+        parent: VersionId,
+        path: &FilePath,
+        state: Option<&FileState>,
+    ) -> Result<Option<u64>> {
+        // Most parents are the latest version, which needs no lookup by id.
+        if let Some(address) = state.map(FileState::get_latest_address)
+            && self.visit_version(address, |version| Ok(version.compute_id() == parent))?
+        {
+            return Ok(Some(address));
+        }
+        let check_path =
+            |version: StoredVersion| match fold_path(version.entry.path) == path.get_folded() {
+                true => Ok(version.address),
+                false => Err(StoreError::InvalidInput(format!(
+                    "parent={parent} is not a version of path={path:?}"
+                ))),
+            };
+        Ok(self.find_version(parent, check_path)?.into_option())
+    }
+}
+
+impl Writer<'_> {
+    fn get_tables(&self) -> &Tables {
+        &self.catalog.tables
+    }
+
+    pub fn plan_change(&self, id: ChangeId, entries: &[Entry]) -> Result<Planned> {
+        let tables = self.get_tables();
+        let is_first_prefix_taken = match tables.find_change(id)? {
+            Lookup::Found(change) => return Ok(Planned::Stored(change)),
+            Lookup::Absent { is_prefix_taken } => is_prefix_taken,
+        };
+        let (mut plans, mut missing_parents) = (Vec::with_capacity(entries.len()), Vec::new());
+        let mut prefix_keys = BTreeSet::new();
+        for (entry_index, entry) in entries.iter().enumerate() {
+            let version_id = id.get_version_id(entry_index);
+            let prefix_key = keys::create_id_prefix_key(version_id);
+            let is_prefix_taken = match entry_index {
+                0 => is_first_prefix_taken,
+                _ => tables.index.get(&prefix_key)?.is_some(),
+            } || (entries.len() > 1
+                && !prefix_keys.insert(prefix_key.clone()));
+            let file_state = tables.get_file_state(&entry.path)?;
+            let mut parent_addresses = SmallVec::new();
+            for &parent in &entry.parents {
+                match tables.find_parent(parent, &entry.path, file_state.as_ref())? {
+                    Some(address) => parent_addresses.push(address),
+                    None => missing_parents.push(parent),
+                }
+            }
+            let id_key =
+                if is_prefix_taken { keys::create_full_id_key(version_id) } else { prefix_key };
+            plans.push(EntryPlan { id_key, file_state, parent_addresses });
+        }
+        Ok(if missing_parents.is_empty() {
+            Planned::New(ChangePlan(plans))
+        } else {
+            Planned::MissingParents(missing_parents)
+        })
+    }
+
+    fn lock_timeline(&self, path: &FilePath) -> MutexGuard<'_, Timeline> {
+        self.catalog.timelines[usize::from(self.catalog.get_partition(path.get_depot()))].lock()
+    }
+
+    /// Indexes a change at the location that `append` returns.
+    pub fn commit_change(
+        &self,
+        plan: ChangePlan,
+        (id, entries, stamp): (ChangeId, &[Entry], &Stamp),
+        append: impl FnOnce() -> Result<ChangeLocation>,
+    ) -> Result<()> {
+        let mut timeline = self.lock_timeline(&entries[0].path);
+        if timeline.is_full() {
+            timeline.flush_pending(self.get_tables())?;
+        }
+        let location = append()?;
+        let mut batch = IndexBatch::default();
+        for ((plan, entry), &address) in plan.0.iter().zip(entries).zip(&location.addresses) {
+            batch.put(&plan.id_key, &keys::encode_number(address));
+            if let Some(state) = &plan.file_state {
+                let mut heads = IndexBytes::new();
+                state.encode_heads(&mut heads);
+                batch.put(
+                    &keys::create_history_key(state.file_id, state.get_latest_address()),
+                    &heads,
+                );
+            }
+            let head = Head { address, is_deletion: entry.content.is_none() };
+            let state =
+                FileState::create_successor(plan.file_state.as_ref(), head, &plan.parent_addresses);
+            batch.put(&keys::create_file_key(entry.path.get_folded()), &state.encode());
+        }
+        self.get_tables().index.write(batch, location.end);
+        timeline.push_item(Item::new(location.addresses[0], id, stamp));
+        Ok(())
+    }
+
+    /// Keeps the smaller of `stamp` and the stored one. If that is `stamp`, `append` logs it and
+    /// returns the log's end.
+    pub fn restamp_change(
+        &self,
+        change: ChangeState,
+        stamp: &Stamp,
+        append: impl FnOnce() -> Result<u64>,
+    ) -> Result<Applied> {
+        if change.stamp <= *stamp {
+            return Ok(Applied::Stored(change.stamp));
+        }
+        let (tables, mut timeline) = (self.get_tables(), self.lock_timeline(&change.path));
+        let mut batch =
+            timeline.plan_removal(tables, Item::new(change.address, change.id, &change.stamp))?;
+        let log_end = append()?;
+        let mut value = Vec::new();
+        encode_stamp(stamp, &mut value);
+        batch.put(&keys::create_restamp_key(change.address), &value);
+        tables.has_restamps.store(true, Ordering::Release);
+        tables.index.write(batch, log_end);
+        timeline.push_item(Item::new(change.address, change.id, stamp));
+        Ok(Applied::Stored(stamp.clone()))
+    }
+
+    pub fn commit_metadata(&self, name: &str, address: u64, log_end: u64) {
+        let mut batch = IndexBatch::default();
+        batch.put(&keys::create_metadata_key(name), &keys::encode_number(address));
+        self.get_tables().index.write(batch, log_end);
+    }
+
+    pub fn commit_session(&self, session: u64, address: u64, log_end: u64) {
+        let mut batch = IndexBatch::default();
+        batch.put(&keys::create_session_key(session), &keys::encode_number(address));
+        batch.put(&keys::create_session_start_key(address), &[]);
+        self.get_tables().index.write(batch, log_end);
+    }
+
+    /// Appends the current session's record, unless that is done. No other record may precede it.
+    pub fn log_session(&mut self) -> Result<()> {
+        if let Some(session) = *self.unlogged_session {
+            let payload = super::record::encode_session(super::record::FORMAT_VERSION, session);
+            let Appended { address, end, .. } = self.get_tables().log.append(&[&payload])?;
+            self.commit_session(session, address, end);
+            *self.unlogged_session = None;
+        }
+        Ok(())
+    }
+
+    /// Prepares a checkpoint, which must include the pending part of each timeline.
+    pub fn flush_timelines(&self) -> Result<()> {
+        self.catalog
+            .timelines
+            .iter()
+            .try_for_each(|timeline| timeline.lock().flush_pending(self.get_tables()))
+    }
+
+    pub fn freeze_memtable(&self) -> Result<()> {
+        self.flush_timelines()?;
+        self.get_tables().index.freeze();
+        Ok(())
+    }
+
+    /// Does what must precede an append.
+    pub fn prepare_append(&mut self) -> Result<()> {
+        if self.get_tables().index.is_memtable_full() {
+            self.freeze_memtable()?;
+        }
+        self.log_session()
+    }
+}
