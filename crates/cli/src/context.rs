@@ -1,0 +1,69 @@
+//! What every command shares: the output format, the runtime and the connection.
+
+use std::io::{self, Write};
+use std::sync::OnceLock;
+
+use deltastore_client::Client;
+use serde::Serialize;
+use tokio::runtime::Runtime;
+
+use crate::login;
+
+/// Enough to receive from a site's nodes in parallel; hashing and file I/O use blocking threads.
+const WORKER_THREAD_COUNT_MAX: usize = 8;
+
+pub struct Context {
+    pub json: bool,
+    runtime: OnceLock<Runtime>,
+}
+
+impl Context {
+    pub fn new(json: bool) -> Self {
+        Self { json, runtime: OnceLock::new() }
+    }
+
+    /// Returns a client for the settings in the environment or of `deltastore login`.
+    pub fn create_client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(login::load_client_options()?)?)
+    }
+
+    /// Runs `future` to completion. The first call starts the runtime.
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        let runtime = self.runtime.get_or_init(|| {
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(core_count.min(WORKER_THREAD_COUNT_MAX))
+                .enable_all()
+                .build()
+                .expect("the operating system refused to start the runtime's threads")
+        });
+        runtime.block_on(future)
+    }
+
+    /// Prints `document` with `--json`, and otherwise the text that `write_text` appends.
+    pub fn print(
+        &self,
+        document: &impl Serialize,
+        write_text: impl FnOnce(&mut String),
+    ) -> anyhow::Result<()> {
+        let mut text = String::new();
+        if self.json {
+            text = serde_json::to_string(document)? + "\n";
+        } else {
+            write_text(&mut text);
+        }
+        let mut stdout = io::stdout().lock();
+        match stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()) {
+            // A reader such as `head` has all that it needs.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    /// Stops the runtime without waiting for abandoned work, such as a hedged request.
+    pub fn shut_down(self) {
+        if let Some(runtime) = self.runtime.into_inner() {
+            runtime.shutdown_background();
+        }
+    }
+}

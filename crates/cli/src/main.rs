@@ -1,0 +1,61 @@
+//! The `deltastore` command.
+#![allow(dead_code, reason = "the transfers that use these helpers follow")]
+
+mod context;
+mod exit_status;
+mod login;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::context::Context;
+use crate::exit_status::ExitStatus;
+
+const AFTER_HELP: &str = "\
+Connection: run `deltastore login`, or set DELTASTORE_URL and DELTASTORE_TOKEN.
+Exit status: 0 done, 1 failed, 2 usage, 3 unmerged heads need a decision, 4 outcome unknown (run \
+it again).";
+
+#[derive(Parser)]
+#[command(name = "deltastore", version, about, after_help = AFTER_HELP)]
+struct Arguments {
+    /// Print one JSON document instead of text
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Check a token and store it with the URLs of your site
+    Login(login::LoginArguments),
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
+    match command {
+        Command::Login(arguments) => login::run_login(arguments, context),
+        Command::Completions { shell } => print_completions(shell, context),
+    }
+}
+
+fn print_completions(shell: clap_complete::Shell, context: &Context) -> anyhow::Result<ExitStatus> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "deltastore", &mut script);
+    let script = String::from_utf8(script)?;
+    context.print(&serde_json::json!({"script": script}), |text| text.push_str(&script))?;
+    Ok(ExitStatus::Done)
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let context = Context::new(arguments.json);
+    let status = run_command(arguments.command, &context)
+        .unwrap_or_else(|error| exit_status::report_error(&error, context.json));
+    context.shut_down();
+    ExitCode::from(status as u8)
+}

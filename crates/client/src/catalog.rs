@@ -1,0 +1,311 @@
+//! Heads, logs, listings, the change feed and tags.
+
+use std::collections::{BTreeMap, HashSet};
+
+use deltastore_model::api::{
+    self, FeedQuery, FeedReply, HeadsReply, InspectReply, ListQuery, ListReply, LogReply,
+    PageQuery, TagListReply, TagRequest, VerifyReply, VerifyRequest, VerifyResult, VersionQuery,
+};
+use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
+use deltastore_model::{Content, ErrorCode, FilePath, PathPrefix, StorageKey, VersionId};
+use hyper::Method;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::client::check_result_count;
+use crate::routing::Route;
+use crate::transport::Request;
+use crate::{Client, Error, ListedFile, Result, Tag, TagSummary, Version};
+
+/// How often a listing starts again because the replica that its cursor pins has failed.
+const RESTART_COUNT_MAX: usize = 8;
+const ID_PREFIX_DIGITS_MIN: usize = 4;
+
+/// What a transfer needs to know of a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionReference {
+    pub path: FilePath,
+    pub id: VersionId,
+    pub content: Content,
+    /// Selects the node to ask first. A wrong key only costs a hop.
+    pub storage_key: StorageKey,
+}
+
+impl VersionReference {
+    /// Returns `None` for a deletion.
+    pub fn from_version(version: &Version) -> Option<Self> {
+        let content = Content { hash: version.hash?, size: version.size };
+        let Version { path, id, storage_key, .. } = version;
+        Some(Self { path: path.clone(), id: *id, content, storage_key: *storage_key })
+    }
+
+    /// Returns a `GET` of this version at `/v1/{resource}/{path}`.
+    pub(crate) fn create_request(&self, resource: &str) -> Request {
+        Request::for_path(Method::GET, resource, self.path.as_str())
+            .with_query(&VersionQuery { version: Some(self.id) })
+    }
+}
+
+impl From<&api::TagEntry> for VersionReference {
+    fn from(entry: &api::TagEntry) -> Self {
+        let content = Content { hash: entry.hash, size: entry.size };
+        Self { path: entry.path.clone(), id: entry.id, content, storage_key: entry.storage_key }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ListOptions {
+    /// Includes the files whose heads are all deletions.
+    pub includes_deleted: bool,
+    /// Lists the heads among the versions whose time is at most this.
+    pub at: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    /// In order of their folded paths.
+    pub files: Vec<ListedFile>,
+    /// The position of this state in the change feed, if the prefix lies in one depot.
+    pub feed_cursor: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Changes {
+    /// Each changed file once, deletions included, in order of their folded paths.
+    pub files: Vec<ListedFile>,
+    pub feed_cursor: String,
+}
+
+fn get_prefix_route(prefix: &PathPrefix) -> Route<'_> {
+    prefix.get_depot().map_or(Route::Any, Route::Catalog)
+}
+
+/// Turns the error `code` into `None`.
+fn ignore_error<T>(result: Result<T>, code: ErrorCode) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.get_code() == Some(code) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Runs `read_pages` again from its first page when its cursor expires.
+async fn restart_on_expiry<T, F: Future<Output = Result<T>>>(
+    read_pages: impl Fn() -> F,
+) -> Result<T> {
+    for _ in 0..RESTART_COUNT_MAX {
+        if let Some(value) = ignore_error(read_pages().await, ErrorCode::CursorExpired)? {
+            return Ok(value);
+        }
+    }
+    read_pages().await
+}
+
+impl Client {
+    async fn query_file<T: serde::de::DeserializeOwned>(
+        &self,
+        resource: &str,
+        path: &FilePath,
+        query: &impl Serialize,
+    ) -> Result<T> {
+        let request = Request::for_path(Method::GET, resource, path.as_str()).with_query(query);
+        self.request_json(Route::Catalog(path.get_depot()), request).await
+    }
+
+    /// Returns every unmerged head, deletions included; none for an unknown file.
+    pub async fn get_heads(&self, path: &FilePath) -> Result<Vec<Version>> {
+        let reply = self.query_file::<HeadsReply>("heads", path, &()).await;
+        Ok(ignore_error(reply, ErrorCode::NotFound)?.map_or_else(Vec::new, |reply| reply.heads))
+    }
+
+    pub async fn get_version(&self, path: &FilePath, id: VersionId) -> Result<Version> {
+        self.query_file("versions", path, &VersionQuery { version: Some(id) }).await
+    }
+
+    /// Returns the only head, or `Error::MultipleHeads`.
+    pub async fn get_only_head(&self, path: &FilePath) -> Result<Version> {
+        self.query_file("versions", path, &VersionQuery::default()).await
+    }
+
+    /// Returns up to `limit` versions of one file, children before parents.
+    pub async fn get_log(&self, path: &FilePath, limit: Option<usize>) -> Result<Vec<Version>> {
+        let limit = limit.unwrap_or(usize::MAX);
+        restart_on_expiry(|| async {
+            let (mut versions, mut query) = (Vec::new(), PageQuery::default());
+            while versions.len() < limit {
+                query.limit = Some((limit - versions.len()).min(PAGE_ENTRY_COUNT_MAX));
+                let page: LogReply = self.query_file("log", path, &query).await?;
+                versions.extend(page.versions);
+                query.cursor = page.next_cursor;
+                if query.cursor.is_none() {
+                    break;
+                }
+            }
+            Ok(versions)
+        })
+        .await
+    }
+
+    /// Returns the log of `path` and the ancestors of each version that it was renamed or copied
+    /// from, as far as the token may read them; children before parents and copy sources.
+    pub async fn get_history(&self, path: &FilePath, limit: Option<usize>) -> Result<Vec<Version>> {
+        let own_versions = self.get_log(path, limit).await?;
+        if limit.is_some_and(|limit| own_versions.len() >= limit) {
+            return Ok(own_versions);
+        }
+        let mut history = crate::history::History::new(own_versions);
+        let mut visited_paths = HashSet::from([path.get_folded().to_owned()]);
+        while let Some(source_path) = history.find_missing_source(&visited_paths) {
+            visited_paths.insert(source_path.get_folded().to_owned());
+            let log = ignore_error(self.get_log(&source_path, None).await, ErrorCode::Forbidden);
+            history.add_candidates(ignore_error(log, ErrorCode::NotFound)?.flatten());
+        }
+        let mut versions = history.into_sorted();
+        versions.truncate(limit.unwrap_or(usize::MAX));
+        Ok(versions)
+    }
+
+    /// Returns the version in the history of `path` whose id is `id_prefix` or starts with it.
+    pub async fn resolve_version(&self, path: &FilePath, id_prefix: &str) -> Result<Version> {
+        let digits = id_prefix.to_ascii_lowercase();
+        if digits.len() < ID_PREFIX_DIGITS_MIN
+            || !digits.bytes().all(|byte| byte.is_ascii_hexdigit())
+        {
+            let message =
+                format!("id={id_prefix:?} needs at least {ID_PREFIX_DIGITS_MIN} hex digits");
+            return Err(ErrorCode::InvalidRequest.with_message(message).into());
+        }
+        if let Ok(id) = digits.parse()
+            && let Some(version) =
+                ignore_error(self.get_version(path, id).await, ErrorCode::NotFound)?
+        {
+            return Ok(version);
+        }
+        let mut versions = self.get_history(path, None).await?;
+        versions.retain(|version| version.id.to_string().starts_with(&digits));
+        match versions.as_slice() {
+            [version] => Ok(version.clone()),
+            [] => Err(Error::Api(ErrorCode::NotFound.with_message(format!(
+                "path={path:?} has no version with id={digits}; `deltastore log` lists the ids"
+            )))),
+            [first, second, ..] => Err(Error::Api(ErrorCode::InvalidRequest.with_message(
+                format!("id={digits} matches {} and {}; give more digits", first.id, second.id),
+            ))),
+        }
+    }
+
+    /// Returns all files under `prefix`, from one consistent state of each depot.
+    pub async fn list_files(&self, prefix: &str, options: &ListOptions) -> Result<Listing> {
+        let folded_prefix = PathPrefix::parse(prefix)?;
+        restart_on_expiry(|| async {
+            let mut listing = Listing::default();
+            let mut query = ListQuery {
+                prefix: prefix.into(),
+                limit: Some(PAGE_ENTRY_COUNT_MAX),
+                cursor: None,
+                deleted: options.includes_deleted,
+                at: options.at,
+            };
+            loop {
+                let request = Request::new(Method::GET, "/v1/list").with_query(&query);
+                let page: ListReply =
+                    self.request_json(get_prefix_route(&folded_prefix), request).await?;
+                listing.files.extend(page.files);
+                listing.feed_cursor = listing.feed_cursor.or(page.feed_cursor);
+                query.cursor = page.next_cursor;
+                if query.cursor.is_none() {
+                    return Ok(listing);
+                }
+            }
+        })
+        .await
+    }
+
+    /// Returns the files that changed since `feed_cursor`, or `None` if the cursor has expired and
+    /// the caller must list the prefix again.
+    pub async fn list_changes(&self, prefix: &str, feed_cursor: &str) -> Result<Option<Changes>> {
+        let folded_prefix = PathPrefix::parse(prefix)?;
+        let limit = Some(PAGE_ENTRY_COUNT_MAX);
+        let mut query = FeedQuery { prefix: prefix.into(), cursor: feed_cursor.into(), limit };
+        let mut files = BTreeMap::new();
+        loop {
+            let request = Request::new(Method::GET, "/v1/feed").with_query(&query);
+            let page = self.request_json::<FeedReply>(get_prefix_route(&folded_prefix), request);
+            let Some(page) = ignore_error(page.await, ErrorCode::CursorExpired)? else {
+                return Ok(None);
+            };
+            let pair_with_key = |file: ListedFile| (file.path.get_folded().to_owned(), file);
+            files.extend(page.files.into_iter().map(pair_with_key));
+            query.cursor = page.cursor;
+            if !page.has_more {
+                let files = files.into_values().collect();
+                return Ok(Some(Changes { files, feed_cursor: query.cursor }));
+            }
+        }
+    }
+
+    /// Creates a tag of `files`, which lie under `prefix`.
+    pub async fn create_tag(
+        &self,
+        name: &str,
+        prefix: &str,
+        files: Vec<(FilePath, VersionId)>,
+    ) -> Result<TagSummary> {
+        let convert =
+            |(path, id): (FilePath, _)| api::VersionReference { path: path.to_string(), id };
+        let entries = Some(files.into_iter().map(convert).collect());
+        self.put_tag(name, &TagRequest { prefix: prefix.into(), entries, ..Default::default() })
+            .await
+    }
+
+    /// Creates a tag; without `tag.entries`, of the current heads.
+    pub async fn put_tag(&self, name: &str, tag: &TagRequest) -> Result<TagSummary> {
+        let request = Request::for_path(Method::PUT, "tags", FilePath::parse(name)?.as_str());
+        self.commit_json(Route::Any, request.with_json(tag)?).await
+    }
+
+    pub async fn get_tag(&self, name: &str) -> Result<Tag> {
+        self.get_tag_under(name, "").await
+    }
+
+    /// Returns a tag with only its entries under `prefix`.
+    pub async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag> {
+        let request = Request::for_path(Method::GET, "tags", FilePath::parse(name)?.as_str());
+        self.request_json(Route::Any, request.with_query(&api::TagQuery { prefix: prefix.into() }))
+            .await
+    }
+
+    pub async fn list_tags(&self) -> Result<Vec<TagSummary>> {
+        restart_on_expiry(|| async {
+            let (mut tags, mut query) = (Vec::new(), PageQuery::default());
+            loop {
+                let request = Request::new(Method::GET, "/v1/tags").with_query(&query);
+                let page: TagListReply = self.request_json(Route::Any, request).await?;
+                tags.extend(page.tags);
+                query.cursor = page.next_cursor;
+                if query.cursor.is_none() {
+                    return Ok(tags);
+                }
+            }
+        })
+        .await
+    }
+
+    /// Returns how each holder at each site stores the contents of `path`.
+    pub async fn inspect_file(&self, path: &FilePath) -> Result<InspectReply> {
+        self.query_file("inspect", path, &()).await
+    }
+
+    /// Makes every site rebuild `versions` from its disks; returns one result for each, in order.
+    pub async fn verify_versions(&self, versions: &[Version]) -> Result<Vec<VerifyResult>> {
+        let convert = |version: &Version| api::VersionReference {
+            path: version.path.to_string(),
+            id: version.id,
+        };
+        let body = VerifyRequest { versions: versions.iter().map(convert).collect() };
+        let route = versions.first().map_or(Route::Any, |first| Route::Content(first.storage_key));
+        let request = Request::new(Method::POST, "/v1/verify").with_json(&body)?;
+        let reply: VerifyReply = self.request_json(route, request).await?;
+        check_result_count(reply.results.len(), versions.len())?;
+        Ok(reply.results)
+    }
+}

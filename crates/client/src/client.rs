@@ -1,0 +1,187 @@
+//! The client handle: it routes a request, and repeats it until it has an answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::api::LayoutReply;
+use hyper::Method;
+use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::endpoint::Endpoint;
+use crate::failover::{Failover, Policy};
+use crate::routing::{Route, Topology};
+use crate::transport::{Request, Transport};
+use crate::{ClientOptions, Error, Result};
+
+/// A connection to one site. Clones share the connection pool and the knowledge of failed nodes.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) retry_timeout: Duration,
+    discovers_nodes: bool,
+    topology: Arc<RwLock<Arc<Topology>>>,
+    layout_refresh: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// Returns a random `Idempotency-Key`.
+pub fn create_idempotency_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+/// Runs file I/O or hashing on a blocking thread.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and drops this task next.
+        Err(Err(_cancelled)) => std::future::pending().await,
+    }
+}
+
+impl Client {
+    /// Validates `options`. It does not connect.
+    pub fn new(options: ClientOptions) -> Result<Self> {
+        Ok(Self {
+            topology: Arc::new(RwLock::new(Arc::new(Topology::new(&options.urls)?))),
+            transport: Arc::new(Transport::new(&options)?),
+            retry_timeout: options.retry_timeout,
+            discovers_nodes: options.discovers_nodes,
+            layout_refresh: Arc::default(),
+        })
+    }
+
+    /// Sends any request of the HTTP API and parses its reply; an empty reply parses as `()`. The
+    /// request is repeated at the site's nodes, so it must be safe to repeat.
+    pub async fn call_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path_and_query: &str,
+        body: Option<&impl Serialize>,
+    ) -> Result<T> {
+        let request = Request::new(method, path_and_query);
+        let request = match body {
+            Some(body) => request.with_json(body)?,
+            None => request,
+        };
+        self.request_json(Route::Any, request).await
+    }
+
+    /// Returns the layout as a node of this site has it now.
+    pub async fn get_layout(&self) -> Result<LayoutReply> {
+        let endpoints = self.topology.read().rank_endpoints(Route::Any);
+        let request = &Request::new(Method::GET, "/v1/layout");
+        Failover::new(&self.transport, endpoints, Policy::default(), self.retry_timeout)
+            .run(|endpoint| self.send_for_json(endpoint, request))
+            .await
+    }
+
+    /// Returns the known nodes. Only the first call waits for a layout.
+    pub(crate) async fn get_topology(&self) -> Result<Arc<Topology>> {
+        let topology = self.topology.read().clone();
+        if !self.discovers_nodes || !topology.is_expired() {
+            return Ok(topology);
+        }
+        if !topology.has_layout() {
+            let _guard = self.layout_refresh.lock().await;
+            return self.refresh_topology().await;
+        }
+        if let Ok(guard) = self.layout_refresh.clone().try_lock_owned() {
+            let client = self.clone();
+            // After a failure the old layout stays in use, and the next request tries again.
+            tokio::spawn(async move { drop((client.refresh_topology().await, guard)) });
+        }
+        Ok(topology)
+    }
+
+    async fn refresh_topology(&self) -> Result<Arc<Topology>> {
+        let mut topology = self.topology.read().clone();
+        if topology.is_expired() {
+            topology = Arc::new(topology.with_layout(self.get_layout().await?)?);
+            *self.topology.write() = topology.clone();
+        }
+        Ok(topology)
+    }
+
+    /// Runs `attempt` at the nodes of `route` until one gives a result or a permanent error.
+    pub(crate) async fn run_attempts<T, F: Future<Output = Result<T>>>(
+        &self,
+        route: Route<'_>,
+        policy: Policy,
+        attempt: impl Fn(Arc<Endpoint>) -> F,
+    ) -> Result<T> {
+        let endpoints = self.get_topology().await?.rank_endpoints(route);
+        Failover::new(&self.transport, endpoints, policy, self.retry_timeout).run(attempt).await
+    }
+
+    /// Like `run_attempts` for `item_count` items that fail apart. `attempt` gets the indexes of
+    /// the items that have no final result yet, and returns one result for each.
+    pub(crate) async fn run_batch<T, F: Future<Output = Result<Vec<Result<T>>>>>(
+        &self,
+        route: Route<'_>,
+        policy: Policy,
+        item_count: usize,
+        attempt: impl Fn(Arc<Endpoint>, Vec<usize>) -> F,
+    ) -> Vec<Result<T>> {
+        let slots = Mutex::new((0..item_count).map(|_| None).collect::<Vec<Option<Result<T>>>>());
+        let attempt_pending = |endpoint| {
+            let (slots, attempt) = (&slots, &attempt);
+            async move {
+                let is_pending = |index: &usize| slots.lock()[*index].is_none();
+                let indexes: Vec<usize> = (0..item_count).filter(is_pending).collect();
+                let results = attempt(endpoint, indexes.clone()).await?;
+                check_result_count(results.len(), indexes.len())?;
+                let mut outcome = Ok(());
+                for (index, result) in indexes.into_iter().zip(results) {
+                    match result {
+                        Err(error) if error.is_transient() => outcome = Err(error),
+                        result => slots.lock()[index] = Some(result),
+                    }
+                }
+                outcome
+            }
+        };
+        let outcome = self.run_attempts(route, policy, attempt_pending).await;
+        let get_error = || Err(outcome.clone().expect_err("a success leaves no item pending"));
+        slots.into_inner().into_iter().map(|slot| slot.unwrap_or_else(get_error)).collect()
+    }
+
+    pub(crate) async fn send_for_json<T: DeserializeOwned>(
+        &self,
+        endpoint: Arc<Endpoint>,
+        request: &Request,
+    ) -> Result<T> {
+        self.transport.send(&endpoint, request).await?.read_json().await
+    }
+
+    pub(crate) async fn request_json<T: DeserializeOwned>(
+        &self,
+        route: Route<'_>,
+        request: Request,
+    ) -> Result<T> {
+        let policy = Policy::for_transfer(request.get_body_size());
+        self.run_attempts(route, policy, |endpoint| self.send_for_json(endpoint, &request)).await
+    }
+
+    /// Like `request_json` for a request that creates versions.
+    pub(crate) async fn commit_json<T: DeserializeOwned>(
+        &self,
+        route: Route<'_>,
+        request: Request,
+    ) -> Result<T> {
+        let policy = Policy::for_commit(request.get_body_size());
+        self.run_attempts(route, policy, |endpoint| self.send_for_json(endpoint, &request)).await
+    }
+}
+
+pub(crate) fn check_result_count(result_count: usize, expected_count: usize) -> Result<()> {
+    if result_count == expected_count {
+        return Ok(());
+    }
+    Err(Error::InvalidReply(format!(
+        "a reply has {result_count} results for {expected_count} items"
+    )))
+}

@@ -1,0 +1,104 @@
+//! The errors of the client library.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use deltastore_model::ErrorCode;
+use deltastore_model::api::ErrorReply;
+
+use crate::Version;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// A failure that remains after retries. A save that fails with any code other than
+/// `ErrorCode::OutcomeUnknown` has stored no version.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// An error of the public interface.
+    #[error(transparent)]
+    Api(#[from] deltastore_model::Error),
+    #[error("{message}")]
+    MultipleHeads { message: String, heads: Vec<Version> },
+    #[error("cannot access file={path:?}")]
+    Io { path: PathBuf, source: io::Error },
+    #[error("file={path:?} changed while it was read, so nothing was saved; save it again")]
+    FileChanged { path: PathBuf },
+    /// No connection was established, so the request was not sent.
+    #[error("{0}")]
+    Unreachable(String),
+    /// A connection broke or timed out after the request may have been sent.
+    #[error("{0}")]
+    Connection(String),
+    /// A reply was malformed or failed its hash check.
+    #[error("{0}")]
+    InvalidReply(String),
+    #[error("{0}")]
+    InvalidOptions(String),
+    /// A workspace refuses the operation.
+    #[error("{0}")]
+    Workspace(String),
+}
+
+impl Error {
+    pub fn from_io(path: &Path, source: io::Error) -> Self {
+        Self::Io { path: path.to_owned(), source }
+    }
+
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api(error) => Some(error.code),
+            Self::MultipleHeads { .. } => Some(ErrorCode::MultipleHeads),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the same request may succeed later or at another node.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::Connection(_) | Self::InvalidReply(_))
+            || self.get_code().is_some_and(ErrorCode::is_transient)
+    }
+
+    /// Returns whether a save that failed with this error may still have been committed.
+    pub(crate) fn leaves_outcome_unknown(&self) -> bool {
+        matches!(self, Self::Connection(_) | Self::InvalidReply(_))
+            || self.get_code() == Some(ErrorCode::OutcomeUnknown)
+    }
+}
+
+impl From<ErrorReply> for Error {
+    fn from(reply: ErrorReply) -> Self {
+        match reply.error {
+            ErrorCode::MultipleHeads => {
+                Self::MultipleHeads { message: reply.message, heads: reply.heads }
+            }
+            _ => Self::Api(reply.into()),
+        }
+    }
+}
+
+/// Gives each item of a failed batch its own copy of the error.
+impl Clone for Error {
+    fn clone(&self) -> Self {
+        match self {
+            Self::Api(error) => Self::Api(error.clone()),
+            Self::MultipleHeads { message, heads } => {
+                Self::MultipleHeads { message: message.clone(), heads: heads.clone() }
+            }
+            Self::Io { path, source } => {
+                Self::from_io(path, io::Error::new(source.kind(), source.to_string()))
+            }
+            Self::FileChanged { path } => Self::FileChanged { path: path.clone() },
+            Self::Unreachable(message) => Self::Unreachable(message.clone()),
+            Self::Connection(message) => Self::Connection(message.clone()),
+            Self::InvalidReply(message) => Self::InvalidReply(message.clone()),
+            Self::InvalidOptions(message) => Self::InvalidOptions(message.clone()),
+            Self::Workspace(message) => Self::Workspace(message.clone()),
+        }
+    }
+}
+
+/// Returns the messages of `error` and all its causes.
+pub(crate) fn describe_causes(error: &(dyn std::error::Error + 'static)) -> String {
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}

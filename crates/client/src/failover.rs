@@ -1,0 +1,232 @@
+//! Retries, failover and hedging of one request over a site's nodes.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltastore_model::ErrorCode;
+use futures::future::{AbortHandle, Either, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+
+use crate::endpoint::Endpoint;
+use crate::transport::Transport;
+use crate::{Error, Result};
+
+/// A node that leaves a probe unanswered for this long, plus the terms below, is hedged.
+const STALL_TIMEOUT: Duration = Duration::from_millis(25);
+/// A probe on a new connection needs the TCP and TLS handshakes and its own round trip.
+const PROBE_ROUND_TRIP_COUNT: u32 = 4;
+/// A hedge repeats the transfer, so a large one waits a nanosecond per byte, up to this limit.
+const TRANSFER_STALL_TIMEOUT_MAX: Duration = Duration::from_secs(1);
+const CONCURRENT_ATTEMPT_COUNT_MAX: usize = 3;
+/// This many failed attempts are followed by the next without a delay.
+const IMMEDIATE_RETRY_COUNT: u32 = 2;
+const BACKOFF_MIN: Duration = Duration::from_millis(10);
+const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// The retry timeout while no node has ever replied, which suggests a wrong URL or CA.
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a repeated attempt may cost, and what a lost reply means.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Policy {
+    pub transfer_bytes: u64,
+    /// Whether an attempt without a reply may have created a version.
+    pub commits: bool,
+}
+
+impl Policy {
+    pub fn for_transfer(transfer_bytes: u64) -> Self {
+        Self { transfer_bytes, commits: false }
+    }
+
+    pub fn for_commit(transfer_bytes: u64) -> Self {
+        Self { transfer_bytes, commits: true }
+    }
+}
+
+/// The state of one request across its attempts.
+pub(crate) struct Failover<'a> {
+    transport: &'a Arc<Transport>,
+    /// In order of preference.
+    endpoints: Vec<Arc<Endpoint>>,
+    policy: Policy,
+    retry_timeout: Duration,
+    /// Indexes into `endpoints`: those in flight, oldest first, and those tried in this round.
+    running: Vec<(usize, AbortHandle)>,
+    tried: Vec<usize>,
+    failure_count: u32,
+    stall_count: u32,
+    first_failure_time: Option<Instant>,
+    last_error: Option<Error>,
+    has_unknown_outcome: bool,
+}
+
+impl<'a> Failover<'a> {
+    pub fn new(
+        transport: &'a Arc<Transport>,
+        endpoints: Vec<Arc<Endpoint>>,
+        policy: Policy,
+        retry_timeout: Duration,
+    ) -> Self {
+        Self {
+            transport,
+            endpoints,
+            policy,
+            retry_timeout,
+            running: Vec::new(),
+            tried: Vec::new(),
+            failure_count: 0,
+            stall_count: 0,
+            first_failure_time: None,
+            last_error: None,
+            has_unknown_outcome: false,
+        }
+    }
+
+    /// Returns the first success or permanent error of `attempt`, which must be idempotent. The
+    /// next node is tried when an attempt fails, or beside it when its node stalls.
+    pub async fn run<T, F: Future<Output = Result<T>>>(
+        mut self,
+        attempt: impl Fn(Arc<Endpoint>) -> F,
+    ) -> Result<T> {
+        let mut attempts = FuturesUnordered::new();
+        let mut delay = None;
+        loop {
+            let newest = if delay.is_none() { self.select_endpoint() } else { None };
+            let trigger = if let Some(index) = newest {
+                let endpoint = self.endpoints[index].clone();
+                let (future, handle) = abortable(attempt(endpoint.clone()));
+                attempts.push(future.map(move |result| (index, result)));
+                self.add_running(index, handle);
+                let (transport, timeout) = (self.transport, self.get_stall_timeout());
+                Either::Left(async move { endpoint.wait_until_stalled(transport, timeout).await })
+            } else {
+                self.probe_running();
+                Either::Right(tokio::time::sleep(delay.take().unwrap_or(BACKOFF_MIN)))
+            };
+            let mut trigger = std::pin::pin!(trigger);
+            loop {
+                tokio::select! {
+                    biased;
+                    Some((index, result)) = attempts.next() => match result {
+                        Ok(Ok(value)) => return Ok(value),
+                        Ok(Err(error)) => {
+                            self.record_error(index, error)?;
+                            if newest == Some(index) {
+                                delay = self.get_backoff();
+                                break;
+                            }
+                        }
+                        Err(_aborted) => {}
+                    },
+                    () = &mut trigger => {
+                        self.stall_count += u32::from(newest.is_some());
+                        break;
+                    }
+                }
+            }
+            self.check_timeout()?;
+        }
+    }
+
+    /// Returns the preferred idle node that this round has not tried, suspects last.
+    fn select_endpoint(&mut self) -> Option<usize> {
+        let is_idle = |index: &usize| self.running.iter().all(|(running, _)| running != index);
+        let idle: Vec<usize> = (0..self.endpoints.len()).filter(is_idle).collect();
+        if idle.iter().all(|index| self.tried.contains(index)) {
+            self.tried.clear();
+        }
+        let untried = || idle.iter().copied().filter(|index| !self.tried.contains(index));
+        let is_live = |index: &usize| {
+            let endpoint = &self.endpoints[*index];
+            let is_suspect = endpoint.is_suspect();
+            if is_suspect {
+                endpoint.start_probe(self.transport);
+            }
+            !is_suspect
+        };
+        let index = untried().find(is_live).or_else(|| untried().next())?;
+        self.tried.push(index);
+        Some(index)
+    }
+
+    fn add_running(&mut self, index: usize, handle: AbortHandle) {
+        if self.running.len() == CONCURRENT_ATTEMPT_COUNT_MAX {
+            // The oldest attempt stays, because it has transferred the most.
+            self.running.remove(1).1.abort();
+            self.has_unknown_outcome = true;
+        }
+        self.running.push((index, handle));
+    }
+
+    fn probe_running(&self) {
+        for (index, _) in &self.running {
+            self.endpoints[*index].start_probe(self.transport);
+        }
+    }
+
+    /// Doubles with each stall, so that a site that is merely slow does not get ever more hedges.
+    fn get_stall_timeout(&self) -> Duration {
+        let transfer = Duration::from_nanos(self.policy.transfer_bytes);
+        STALL_TIMEOUT * (1 << self.stall_count.min(8))
+            + self.transport.get_round_trip() * PROBE_ROUND_TRIP_COUNT
+            + transfer.min(TRANSFER_STALL_TIMEOUT_MAX)
+    }
+
+    fn get_backoff(&self) -> Option<Duration> {
+        let exponent = self.failure_count.checked_sub(IMMEDIATE_RETRY_COUNT + 1)?;
+        let backoff = (BACKOFF_MIN * (1 << exponent.min(8))).min(BACKOFF_MAX);
+        Some(backoff.mul_f64(rand::random_range(0.5..=1.0)))
+    }
+
+    /// Fails if `error` is permanent.
+    fn record_error(&mut self, index: usize, error: Error) -> Result<()> {
+        self.running.retain(|(running, _)| *running != index);
+        self.has_unknown_outcome |= error.leaves_outcome_unknown();
+        if !error.is_transient() {
+            return Err(self.conclude(error));
+        }
+        self.failure_count += 1;
+        // A node's own explanation says more than another node's refused connection.
+        if error.get_code().is_some()
+            || self.last_error.as_ref().and_then(Error::get_code).is_none()
+        {
+            self.last_error = Some(error);
+        }
+        Ok(())
+    }
+
+    /// Fails once the retry timeout has passed, unless a live node is still working on an attempt.
+    fn check_timeout(&mut self) -> Result<()> {
+        let elapsed = self.first_failure_time.get_or_insert_with(Instant::now).elapsed();
+        let has_contact = !self.transport.get_round_trip().is_zero() || !self.running.is_empty();
+        let timeout = match has_contact {
+            true => self.retry_timeout,
+            false => self.retry_timeout.min(FIRST_CONTACT_TIMEOUT),
+        };
+        let mut running = self.running.iter().map(|(index, _)| &self.endpoints[*index]);
+        if elapsed < timeout || running.any(|endpoint| endpoint.has_replied_within(timeout)) {
+            return Ok(());
+        }
+        let error = self.last_error.take().unwrap_or_else(|| {
+            let url = &self.endpoints[0].url;
+            Error::Connection(format!("neither url={url} nor another node replied in {timeout:?}"))
+        });
+        Err(self.conclude(error))
+    }
+
+    /// Returns `error`, or `outcome_unknown` if an attempt to commit may yet succeed.
+    fn conclude(&self, error: Error) -> Error {
+        let is_unknown = self.has_unknown_outcome || !self.running.is_empty();
+        if self.policy.commits && is_unknown { create_unknown_outcome(error) } else { error }
+    }
+}
+
+/// Returns the error of a save that failed with `error` after an attempt that may have committed.
+pub(crate) fn create_unknown_outcome(error: Error) -> Error {
+    if error.get_code() == Some(ErrorCode::OutcomeUnknown) {
+        return error;
+    }
+    let message = format!("the save may have been stored; repeat it to find out ({error})");
+    ErrorCode::OutcomeUnknown.with_message(message).into()
+}

@@ -1,0 +1,153 @@
+//! The choice of nodes for a request, from the layout of the client's site.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltastore_model::api::LayoutReply;
+use deltastore_model::{Layout, NodeEntry, NodeState, Site, StorageKey};
+
+use crate::endpoint::Endpoint;
+use crate::transport::check_url;
+use crate::{Error, Result};
+
+/// Any node serves any request, so an old layout only costs a hop.
+const LAYOUT_LIFETIME: Duration = Duration::from_secs(60);
+
+/// What a request needs, and so which nodes serve it without forwarding.
+#[derive(Clone, Copy)]
+pub(crate) enum Route<'a> {
+    Any,
+    /// The catalog replicas of this depot.
+    Catalog(&'a str),
+    /// The owner of this key, then its fallback holders.
+    Content(StorageKey),
+}
+
+/// The nodes that a client knows.
+pub(crate) struct Topology {
+    /// The configured URLs.
+    seeds: Vec<Arc<Endpoint>>,
+    site: Option<Site>,
+    /// One for each node of `site`; `None` if the node is dead or its URL is unsafe.
+    endpoints: Vec<Option<Arc<Endpoint>>>,
+    /// Spreads the clients over equivalent nodes.
+    rotation: usize,
+    expiry_time: Instant,
+}
+
+impl Topology {
+    pub fn new(urls: &[String]) -> Result<Self> {
+        if urls.is_empty() {
+            return Err(Error::InvalidOptions("the list of URLs is empty; name a node".into()));
+        }
+        let seeds = urls.iter().map(|url| check_url(url).map(Endpoint::new));
+        Ok(Self {
+            seeds: seeds.collect::<Result<_>>()?,
+            site: None,
+            endpoints: Vec::new(),
+            rotation: rand::random::<u16>().into(),
+            expiry_time: Instant::now(),
+        })
+    }
+
+    pub fn has_layout(&self) -> bool {
+        self.site.is_some()
+    }
+
+    pub fn is_expired(&self) -> bool {
+        Instant::now() >= self.expiry_time
+    }
+
+    /// Returns the topology of `reply`, which keeps what is known of each node's liveness.
+    pub fn with_layout(&self, reply: LayoutReply) -> Result<Self> {
+        let refuse = |problem: String| Error::InvalidReply(format!("invalid layout: {problem}"));
+        reply.layout.validate().map_err(|error| refuse(error.message))?;
+        let site = reply.layout.sites.into_iter().find(|site| site.name == reply.site);
+        let site = site.ok_or_else(|| refuse(format!("site={} is missing", reply.site)))?;
+        let create_endpoint = |node: &NodeEntry| {
+            let url = check_url(&node.url).ok().filter(|_| node.state != NodeState::Dead)?;
+            let mut known = self.seeds.iter().chain(self.endpoints.iter().flatten());
+            let endpoint = known.find(|endpoint| endpoint.url == url).cloned();
+            Some(endpoint.unwrap_or_else(|| Endpoint::new(url)))
+        };
+        Ok(Self {
+            seeds: self.seeds.clone(),
+            endpoints: site.nodes.iter().map(create_endpoint).collect(),
+            site: Some(site),
+            rotation: self.rotation,
+            expiry_time: Instant::now() + LAYOUT_LIFETIME,
+        })
+    }
+
+    /// Returns a number that is equal for keys with one owner.
+    pub fn get_owner_index(&self, key: StorageKey) -> usize {
+        let site = self.site.as_ref();
+        site.and_then(|site| site.nodes.element_offset(site.get_owner(key))).unwrap_or(0)
+    }
+
+    /// Returns every known node, the best for `route` first.
+    pub fn rank_endpoints(&self, route: Route<'_>) -> Vec<Arc<Endpoint>> {
+        let Some(site) = &self.site else { return self.seeds.clone() };
+        let rotate = |mut nodes: Vec<_>| {
+            let start = self.rotation % nodes.len().max(1);
+            nodes.rotate_left(start);
+            nodes
+        };
+        let preferred = match route {
+            Route::Any => Vec::new(),
+            Route::Catalog(depot) => {
+                rotate(site.get_replicas(Layout::compute_partition(depot, site.replicas.len())))
+            }
+            Route::Content(key) => site.get_holders(key),
+        };
+        let nodes = preferred.into_iter().chain(rotate(site.nodes.iter().collect()));
+        let mut is_ranked = vec![false; site.nodes.len()];
+        let mut ranked: Vec<Arc<Endpoint>> = nodes
+            .filter_map(|node| site.nodes.element_offset(node))
+            .filter(|&index| !std::mem::replace(&mut is_ranked[index], true))
+            .filter_map(|index| self.endpoints[index].clone())
+            .collect();
+        for seed in &self.seeds {
+            if !ranked.iter().any(|endpoint| Arc::ptr_eq(endpoint, seed)) {
+                ranked.push(seed.clone());
+            }
+        }
+        ranked
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_site(name: &str) -> Site {
+        let create_node = |index| NodeEntry {
+            name: format!("{name}{index}").into(),
+            peer_address: format!("{name}{index}.test:1"),
+            url: format!("https://{name}{index}.test"),
+            capacity: 1,
+            holds_catalog: true,
+            state: NodeState::Active,
+        };
+        Site::new(name.into(), (0..5).map(create_node).collect(), 16)
+    }
+
+    #[test]
+    fn holders_and_replicas_come_first_and_every_node_once() {
+        let layout = Layout::new(vec![create_site("a"), create_site("b")]).unwrap();
+        let (site, partition) = (layout.sites[1].clone(), layout.get_partition("assets"));
+        let seeds = Topology::new(&["https://b1.test/".into(), "https://proxy.test".into()]);
+        let reply = LayoutReply { name: "b1".into(), site: "b".into(), layout };
+        let topology = seeds.unwrap().with_layout(reply).unwrap();
+        let rank_urls = |route| -> Vec<String> {
+            topology.rank_endpoints(route).iter().map(|endpoint| endpoint.url.clone()).collect()
+        };
+        let key = StorageKey([7; 8]);
+        let holders = site.get_holders(key).into_iter().map(|node| node.url.clone());
+        let expected: Vec<String> = holders.chain(["https://proxy.test".into()]).collect();
+        assert_eq!(rank_urls(Route::Content(key)), expected);
+        let urls = rank_urls(Route::Catalog("assets"));
+        assert_eq!(urls.len(), 6);
+        assert!(site.get_replicas(partition).iter().all(|node| urls[..3].contains(&node.url)));
+    }
+}

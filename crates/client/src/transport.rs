@@ -1,0 +1,315 @@
+//! One HTTP exchange with one node, over pooled connections.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use deltastore_model::ErrorCode;
+use deltastore_model::api::ErrorReply;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::{HeaderMap, Method, StatusCode, Uri};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::endpoint::Endpoint;
+use crate::error::describe_causes;
+use crate::{ClientOptions, Error, Result};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// With `KEEPALIVE_RETRY_COUNT`, ends a connection whose peer vanished without closing it.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
+const KEEPALIVE_RETRY_COUNT: u32 = 3;
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A node reports any request that cannot progress within 10 seconds, so this is a broken stream.
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const JSON_BYTES_MAX: usize = 1 << 30;
+const ERROR_BYTES_MAX: usize = 16 << 20;
+const PREALLOCATION_BYTES_MAX: usize = 16 << 20;
+const ESCAPED_CHARACTERS: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+
+pub(crate) type Body = UnsyncBoxBody<Bytes, io::Error>;
+
+/// Returns `text` percent-encoded for a URL's path or query.
+pub fn encode_url_text(text: &str) -> impl std::fmt::Display {
+    utf8_percent_encode(text, ESCAPED_CHARACTERS)
+}
+
+/// A request that can be sent any number of times.
+#[derive(Clone)]
+pub(crate) struct Request {
+    method: Method,
+    target: String,
+    headers: Vec<(&'static str, String)>,
+    body: Bytes,
+}
+
+impl Request {
+    pub fn new(method: Method, target: impl Into<String>) -> Self {
+        Self { method, target: target.into(), headers: Vec::new(), body: Bytes::new() }
+    }
+
+    /// Returns a request for `/v1/{resource}/{path}`.
+    pub fn for_path(method: Method, resource: &str, path: &str) -> Self {
+        Self::new(method, format!("/v1/{resource}/{}", encode_url_text(path)))
+    }
+
+    pub fn with_query(mut self, query: &impl Serialize) -> Self {
+        let query = serde_html_form::to_string(query).expect("a query type has only flat fields");
+        self.target = format!("{}?{query}", self.target);
+        self
+    }
+
+    pub fn with_header(mut self, name: &'static str, value: impl ToString) -> Self {
+        self.headers.push((name, value.to_string()));
+        self
+    }
+
+    pub fn with_body(self, body: impl Into<Bytes>) -> Self {
+        Self { body: body.into(), ..self }
+    }
+
+    pub fn with_json(self, document: &impl Serialize) -> Result<Self> {
+        let body = serde_json::to_vec(document)
+            .map_err(|error| ErrorCode::InvalidRequest.with_message(error.to_string()))?;
+        Ok(self.with_header(CONTENT_TYPE.as_str(), "application/json").with_body(body))
+    }
+
+    pub fn get_body_size(&self) -> u64 {
+        self.body.len() as u64
+    }
+}
+
+/// A successful response whose body has not been read.
+pub(crate) struct Response {
+    pub status: StatusCode,
+    headers: HeaderMap,
+    body: Incoming,
+    endpoint: Arc<Endpoint>,
+}
+
+impl Response {
+    /// Returns the next bytes of the body, or `None` at its end.
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            let frame = match tokio::time::timeout(BODY_IDLE_TIMEOUT, self.body.frame()).await {
+                Ok(None) => return Ok(None),
+                Ok(Some(Ok(frame))) => frame,
+                Ok(Some(Err(error))) => return Err(self.create_connection_error(&error)),
+                Err(error) => return Err(self.create_connection_error(&error)),
+            };
+            self.endpoint.record_reply();
+            if let Ok(bytes) = frame.into_data() {
+                return Ok(Some(bytes));
+            }
+        }
+    }
+
+    pub async fn read_body(&mut self, bytes_max: usize) -> Result<Bytes> {
+        let mut body = Vec::new();
+        self.read_body_into(&mut body, bytes_max).await?;
+        Ok(body.into())
+    }
+
+    /// Replaces the contents of `body`, and reuses its allocation.
+    pub async fn read_body_into(&mut self, body: &mut Vec<u8>, bytes_max: usize) -> Result<()> {
+        let declared_size = hyper::body::Body::size_hint(&self.body).lower() as usize;
+        body.clear();
+        body.reserve(declared_size.min(bytes_max).min(PREALLOCATION_BYTES_MAX));
+        while let Some(chunk) = self.read_chunk().await? {
+            if body.len() + chunk.len() > bytes_max {
+                return Err(self.create_reply_error(format!("exceeds {bytes_max} bytes")));
+            }
+            body.extend_from_slice(&chunk);
+        }
+        Ok(())
+    }
+
+    /// Parses the body; an empty one is JSON's `null`.
+    pub async fn read_json<T: DeserializeOwned>(mut self) -> Result<T> {
+        let body = self.read_body(JSON_BYTES_MAX).await?;
+        serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
+            .map_err(|error| self.create_reply_error(format!("is not the expected JSON: {error}")))
+    }
+
+    pub fn get_header(&self, name: &str) -> Option<&str> {
+        self.headers.get(name)?.to_str().ok()
+    }
+
+    pub fn create_reply_error(&self, problem: impl std::fmt::Display) -> Error {
+        Error::InvalidReply(format!("the reply of url={} {problem}", self.endpoint.url))
+    }
+
+    fn create_connection_error(&self, error: &(dyn std::error::Error + 'static)) -> Error {
+        let (url, cause) = (&self.endpoint.url, describe_causes(error));
+        Error::Connection(format!("the reply of url={url} was cut: {cause}"))
+    }
+
+    async fn read_error(mut self) -> Error {
+        let status = self.status.as_u16();
+        let body = match self.read_body(ERROR_BYTES_MAX).await {
+            Ok(body) => body,
+            Err(error) => return error,
+        };
+        match serde_json::from_slice::<ErrorReply>(&body) {
+            Ok(reply) => reply.into(),
+            // A gateway may have forwarded the request before it failed.
+            Err(_) if status >= 500 => self.create_reply_error(format!("has status={status}")),
+            Err(_) => Error::InvalidOptions(format!(
+                "url={} replied status={status} without a deltastore error; check the URL",
+                self.endpoint.url
+            )),
+        }
+    }
+}
+
+pub(crate) struct Transport {
+    pool: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Body>,
+    authorization: HeaderValue,
+    shortest_round_trip_us: AtomicU64,
+}
+
+impl Transport {
+    pub fn new(options: &ClientOptions) -> Result<Self> {
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", options.token))
+            .map_err(|_| Error::InvalidOptions("the token contains a control character".into()))?;
+        authorization.set_sensitive(true);
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        tcp.set_keepalive(Some(KEEPALIVE_INTERVAL));
+        tcp.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+        tcp.set_keepalive_retries(Some(KEEPALIVE_RETRY_COUNT));
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(create_tls_config(options)?)
+            .https_or_http()
+            .enable_http1()
+            .wrap_connector(tcp);
+        let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+            .build(connector);
+        Ok(Self { pool, authorization, shortest_round_trip_us: AtomicU64::new(u64::MAX) })
+    }
+
+    /// Returns the shortest time to a reply so far, or zero before the first.
+    pub fn get_round_trip(&self) -> Duration {
+        match self.shortest_round_trip_us.load(Ordering::Relaxed) {
+            u64::MAX => Duration::ZERO,
+            round_trip_us => Duration::from_micros(round_trip_us),
+        }
+    }
+
+    /// Sends `request` once. A status other than 2xx is an error.
+    pub async fn send(&self, endpoint: &Arc<Endpoint>, request: &Request) -> Result<Response> {
+        let body = Full::new(request.body.clone()).map_err(|never| match never {});
+        self.send_stream(endpoint, request, body.boxed_unsync()).await
+    }
+
+    /// Sends `request` once with `body` in place of its own.
+    pub async fn send_stream(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        request: &Request,
+        body: Body,
+    ) -> Result<Response> {
+        let mut builder = hyper::Request::builder()
+            .method(request.method.clone())
+            .uri(format!("{}{}", endpoint.url, request.target))
+            .header(AUTHORIZATION, self.authorization.clone());
+        for (name, value) in &request.headers {
+            builder = builder.header(*name, value);
+        }
+        let message = builder.body(body).map_err(|error| {
+            ErrorCode::InvalidRequest.with_message(format!("cannot build the request: {error}"))
+        })?;
+        let start_time = Instant::now();
+        let reply = self.pool.request(message).await.map_err(|error| {
+            endpoint.record_failure();
+            let (url, cause) = (&endpoint.url, describe_causes(&error));
+            if error.is_connect() {
+                Error::Unreachable(format!("cannot connect to url={url}: {cause}"))
+            } else {
+                Error::Connection(format!("the connection to url={url} broke: {cause}"))
+            }
+        })?;
+        endpoint.record_reply();
+        let elapsed_us = start_time.elapsed().as_micros() as u64;
+        self.shortest_round_trip_us.fetch_min(elapsed_us, Ordering::Relaxed);
+        let (head, body) = reply.into_parts();
+        let response = Response {
+            status: head.status,
+            headers: head.headers,
+            body,
+            endpoint: endpoint.clone(),
+        };
+        if head.status.is_success() { Ok(response) } else { Err(response.read_error().await) }
+    }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/transport.md")]
+fn create_tls_config(options: &ClientOptions) -> Result<rustls::ClientConfig> {
+    let mut roots = rustls::RootCertStore::empty();
+    if let Some(pem) = &options.ca_certificate_pem {
+        let pem = pem.trim_start_matches('\u{feff}').as_bytes();
+        let certificates = CertificateDer::pem_slice_iter(pem).filter_map(|item| item.ok());
+        if roots.add_parsable_certificates(certificates).0 == 0 {
+            return Err(Error::InvalidOptions("the CA file holds no PEM certificate".into()));
+        }
+    } else if options.urls.iter().any(|url| url.starts_with("https:")) {
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    }
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let builder = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default protocol versions");
+    Ok(builder.with_root_certificates(roots).with_no_client_auth())
+}
+
+/// Returns `url` without a trailing slash, if a token may be sent to it.
+pub(crate) fn check_url(url: &str) -> Result<String> {
+    let refuse = |problem: &str| Err(Error::InvalidOptions(format!("url={url:?} {problem}")));
+    let uri = url.parse::<Uri>().unwrap_or_default();
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    let is_loopback =
+        host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback());
+    match uri.scheme_str() {
+        Some("http") if !is_loopback => refuse("would send the token unencrypted; use https"),
+        Some("http" | "https") if uri.query().is_none() => Ok(url.trim_end_matches('/').into()),
+        _ => refuse("is not a base URL such as https://node1.example.com:7400"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_urls_may_use_http() {
+        for url in ["http://127.0.0.1:1", "http://[::1]:1", "http://localhost", "https://a.test"] {
+            assert_eq!(check_url(&format!("{url}/")).unwrap(), url);
+        }
+        for url in ["http://a.test", "http://127.0.0.1.a.test", "a.test:1", "ftp://a.test", ""] {
+            assert!(matches!(check_url(url), Err(Error::InvalidOptions(_))), "{url}");
+        }
+    }
+
+    #[test]
+    fn paths_and_parameters_stay_text() {
+        let request = Request::for_path(Method::GET, "log", "a/b?#%é").with_query(&[("c", "&=+")]);
+        assert_eq!(request.target, "/v1/log/a/b%3F%23%25%C3%A9?c=%26%3D%2B");
+    }
+}
