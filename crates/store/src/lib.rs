@@ -1,13 +1,20 @@
 //! One node's segments, chains and catalog.
 
+mod blob;
 mod catalog;
+mod content;
 pub mod encoding;
 mod error;
 pub mod index;
 pub mod log;
 pub mod replay;
 
+pub use blob::{BLOB_MEMORY_BYTES_MAX, Blob, BlobWriter};
 pub use catalog::{
     Applied, Catalog, CatalogOptions, ChangeKey, ContentReference, ListQuery, LogPosition, Summary,
+};
+pub use content::{
+    BasePolicy, ContentInfo, ContentInput, ContentOptions, ContentStatistics, ContentStore,
+    DropTicket, Encoded, InsertRequest, Inserted, ScrubCursor,
 };
 pub use error::{Result, StoreError};

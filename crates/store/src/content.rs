@@ -1,0 +1,188 @@
+//! One node's contents: snapshots and deltas, keyed by storage key and content hash.
+//!
+//! The log is the authority and the index is derived from it (`storage`). Everything else here
+//! builds on `chain`, which loads the links from a content down to its snapshot.
+
+mod cache;
+mod chain;
+mod compaction;
+mod damage;
+mod draft;
+mod drop_registry;
+mod export;
+mod input;
+mod insert;
+mod policy;
+mod read;
+mod recompress;
+mod record;
+mod replay;
+mod scrub;
+mod storage;
+mod types;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use deltastore_model::{Content, ContentHash, StorageKey};
+use deltastore_runtime::Disk;
+use parking_lot::Mutex;
+
+use self::cache::Caches;
+use self::compaction::Compaction;
+use self::damage::DamageSet;
+use self::drop_registry::DropRegistry;
+pub use self::drop_registry::DropTicket;
+pub use self::policy::BasePolicy;
+use self::record::{ContentId, LogRecord};
+pub use self::scrub::ScrubCursor;
+use self::storage::Storage;
+pub use self::types::*;
+use crate::Result;
+
+/// Synchronous and thread-safe. A write is durable after the next `sync`.
+pub struct ContentStore {
+    disk: Arc<dyn Disk>,
+    options: ContentOptions,
+    storage: Storage,
+    caches: Caches,
+    damage: DamageSet,
+    drops: Arc<DropRegistry>,
+    /// Also serializes `maintain` and `recover`.
+    compaction: Mutex<Compaction>,
+    /// Serializes `recompress`, which relies on being the only one to change a delta's base.
+    recompression: Mutex<()>,
+    rewritten_bytes: AtomicU64,
+    rebuilt_bytes: AtomicU64,
+}
+
+impl ContentStore {
+    pub fn open(disk: Arc<dyn Disk>, options: ContentOptions) -> Result<Self> {
+        Ok(Self {
+            storage: Storage::open(disk.clone(), &options)?,
+            caches: Caches::new(options.cache_bytes),
+            disk,
+            options,
+            damage: DamageSet::default(),
+            drops: Arc::default(),
+            compaction: Mutex::default(),
+            recompression: Mutex::default(),
+            rewritten_bytes: AtomicU64::new(0),
+            rebuilt_bytes: AtomicU64::new(0),
+        })
+    }
+
+    /// Makes everything that was written before the call durable.
+    pub fn sync(&self) -> Result<()> {
+        self.storage.log.sync()
+    }
+
+    /// After `NeedsRecovery`: discards what a failed fsync may have lost and rebuilds the index.
+    pub fn recover(&self) -> Result<()> {
+        let mut compaction = self.compaction.lock();
+        *compaction = Compaction::default();
+        let result = self.storage.recover();
+        self.caches.clear();
+        self.damage.clear();
+        result
+    }
+
+    /// Stores a small value, ordered with the contents in the log.
+    pub fn put_metadata(&self, name: &str, value: &[u8]) -> Result<()> {
+        self.storage.lock_writer().append(&LogRecord::Metadata { name }, value)?;
+        Ok(())
+    }
+
+    pub fn get_metadata(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        Ok(self.storage.get_metadata(name)?.map(|metadata| metadata.value))
+    }
+
+    /// Looks a content up in the index. Returns `None` if it is absent or known to be damaged.
+    ///
+    /// `depth` is the depth at which it was stored, which the repair of a base may have reduced.
+    pub fn get_info(&self, key: StorageKey, hash: ContentHash) -> Result<Option<ContentInfo>> {
+        let id = ContentId::new(key, hash);
+        let entry = self.storage.get_entry(id)?.filter(|entry| entry.get_content().hash == hash);
+        let Some(entry) = entry.filter(|_| !self.damage.contains(id)) else { return Ok(None) };
+        let Some(base_id) = entry.get_base_id() else { return Ok(Some(entry.get_info(None, 0))) };
+        let base = self.storage.get_entry(base_id)?.filter(|_| !self.damage.contains(base_id));
+        Ok(base.map(|base| entry.get_info(Some(base.get_content().hash), entry.header.depth)))
+    }
+
+    /// Returns the contents of `key` in insertion order, which puts bases before dependants.
+    pub fn list_contents(&self, key: StorageKey) -> Result<Vec<ContentInfo>> {
+        let mut entries = self.storage.list_entries(key)?;
+        entries.sort_by_key(|entry| (entry.header.ordinal, entry.header.depth));
+        let mut listed = std::collections::BTreeMap::<ContentId, (ContentHash, u8)>::new();
+        let mut infos = Vec::with_capacity(entries.len());
+        for entry in entries {
+            let info = match entry.get_base_id().and_then(|id| listed.get(&id)) {
+                Some(&(base, depth)) => entry.get_info(Some(base), depth.saturating_add(1)),
+                None => entry.get_info(None, entry.header.depth),
+            };
+            listed.insert(entry.id, (info.content.hash, info.depth));
+            infos.push(info);
+        }
+        Ok(infos)
+    }
+
+    /// Returns up to `limit` of the last few contents of `key`, newest first, without damaged ones.
+    pub fn list_recent_hashes(&self, key: StorageKey, limit: usize) -> Result<Vec<ContentHash>> {
+        let mut hashes = Vec::new();
+        for prefix in self.storage.get_key_state(key)?.recent_prefixes {
+            let id = ContentId { key, prefix };
+            if hashes.len() < limit && !self.damage.contains(id) {
+                hashes.extend(self.storage.get_entry(id)?.map(|entry| entry.get_content().hash));
+            }
+        }
+        Ok(hashes)
+    }
+
+    /// Returns the smallest key with contents that is not less than `start`.
+    pub fn find_next_key(&self, start: StorageKey) -> Result<Option<StorageKey>> {
+        self.storage.find_next_key(start)
+    }
+
+    /// Starts the handoff of `key`. Call it before listing the contents to hand off.
+    pub fn begin_drop(&self, key: StorageKey) -> DropTicket {
+        self.drops.create_ticket(key)
+    }
+
+    /// Drops all contents of the ticket's key and returns true, unless an insert or a verification
+    /// under that key was in flight at `begin_drop` or began later. Reads in flight finish.
+    pub fn finish_drop(&self, ticket: DropTicket) -> Result<bool> {
+        ticket.redeem(|key| {
+            let entries = self.storage.list_entries(key)?;
+            self.storage.lock_writer().append_drop(key)?;
+            entries.iter().for_each(|entry| self.caches.remove(entry));
+            self.damage.remove_key(key);
+            Ok(())
+        })
+    }
+
+    /// Returns contents that failed to rebuild, bases before dependants.
+    pub fn list_damaged(&self, limit: usize) -> Vec<(StorageKey, Content)> {
+        self.damage.list_contents(limit)
+    }
+
+    /// Increases when `open` or `recover` skipped damaged records, so that contents may have
+    /// vanished. All metadata values are removed at the same time.
+    pub fn get_loss_count(&self) -> u64 {
+        self.storage.get_totals().loss_count
+    }
+
+    pub fn get_statistics(&self) -> ContentStatistics {
+        let totals = self.storage.get_totals();
+        let inline_bytes = totals.content_bytes.saturating_sub(totals.attachment_bytes);
+        ContentStatistics {
+            content_bytes: totals.content_bytes,
+            metadata_bytes: self.storage.get_disk_bytes().saturating_sub(inline_bytes),
+            logical_bytes: totals.logical_bytes,
+            content_count: totals.content_count,
+            damaged_count: self.damage.get_count(),
+            rewritten_bytes: self.rewritten_bytes.load(Ordering::Relaxed),
+            rebuilt_bytes: self.rebuilt_bytes.load(Ordering::Relaxed),
+            disk_read_bytes: self.storage.read_bytes.load(Ordering::Relaxed),
+        }
+    }
+}

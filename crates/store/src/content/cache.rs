@@ -1,0 +1,152 @@
+//! Caches of rebuilt bytes and of opened chains. Concurrent misses of one item rebuild it once.
+
+use std::hash::Hash;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltastore_delta::{Chain, PART_BYTES};
+use deltastore_model::{Content, ContentHash};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
+
+use super::record::{ContentId, Entry};
+use crate::Result;
+
+/// An item must fit into the cold part of its shard.
+const SHARD_BYTES_MIN: usize = 32 << 20;
+const SHARD_COUNT_MAX: usize = 32;
+const ITEM_OVERHEAD_BYTES: u64 = 192;
+const TYPICAL_ITEM_BYTES: usize = 32 << 10;
+/// The rest is a queue of items that were read once. Its length is how far the readers of one
+/// large content can drift apart and still share each part.
+const HOT_FRACTION: f64 = 0.7;
+const CHAIN_CACHE_BYTES: usize = 80 << 20;
+/// Covers a link that is loaded whole. It also bounds the open files, up to one for each link.
+const LINK_WEIGHT_BYTES: u64 = 128 << 10;
+
+/// An aligned part of `PART_BYTES` of a content. If it is the only one, its hash was checked.
+#[derive(Clone)]
+pub struct Part {
+    pub content: Content,
+    pub depth: u8,
+    pub bytes: Bytes,
+}
+
+/// A chain that is ready for range reads.
+pub struct OpenChain {
+    pub content: Content,
+    pub depth: u8,
+    pub epoch: u64,
+    pub view: Chain,
+}
+
+#[derive(Clone)]
+struct MemoryWeighter;
+
+impl Weighter<(ContentId, u64), Part> for MemoryWeighter {
+    fn weight(&self, _: &(ContentId, u64), part: &Part) -> u64 {
+        part.bytes.len() as u64 + ITEM_OVERHEAD_BYTES
+    }
+}
+
+impl Weighter<ContentId, Arc<OpenChain>> for MemoryWeighter {
+    fn weight(&self, _: &ContentId, chain: &Arc<OpenChain>) -> u64 {
+        let frame_bytes = chain.content.size.min(Chain::MAX_CACHED_BYTES as u64);
+        frame_bytes + (u64::from(chain.depth) + 1) * LINK_WEIGHT_BYTES
+    }
+}
+
+/// The hasher has no random seed, so that eviction is deterministic.
+type WeightedCache<K, V> = Cache<K, V, MemoryWeighter, Xxh3DefaultBuilder>;
+
+fn create_cache<K: Eq + Hash, V: Clone>(capacity_bytes: usize) -> WeightedCache<K, V>
+where
+    MemoryWeighter: Weighter<K, V>,
+{
+    let options = OptionsBuilder::new()
+        .shards(1 << (capacity_bytes / SHARD_BYTES_MIN).clamp(1, SHARD_COUNT_MAX).ilog2())
+        .estimated_items_capacity(capacity_bytes / TYPICAL_ITEM_BYTES + 1)
+        .weight_capacity(capacity_bytes as u64)
+        .hot_allocation(HOT_FRACTION)
+        .build()
+        .expect("both capacities are set");
+    Cache::with_options(options, MemoryWeighter, Xxh3DefaultBuilder, DefaultLifecycle::default())
+}
+
+pub struct Caches {
+    parts: Option<WeightedCache<(ContentId, u64), Part>>,
+    chains: WeightedCache<ContentId, Arc<OpenChain>>,
+}
+
+impl Caches {
+    pub fn new(part_cache_bytes: usize) -> Self {
+        let parts = (part_cache_bytes > 0).then(|| create_cache(part_cache_bytes));
+        Self { parts, chains: create_cache(CHAIN_CACHE_BYTES) }
+    }
+
+    pub fn has_part_cache(&self) -> bool {
+        self.parts.is_some()
+    }
+
+    pub fn get_part(&self, id: ContentId, hash: ContentHash, part_index: u64) -> Option<Part> {
+        self.parts.as_ref()?.get(&(id, part_index)).filter(|part| part.content.hash == hash)
+    }
+
+    /// Returns the bytes of a content of one part.
+    pub fn get_whole(&self, entry: &Entry) -> Option<Bytes> {
+        let content = Some(entry.get_content()).filter(|content| content.size <= PART_BYTES)?;
+        Some(self.get_part(entry.id, content.hash, 0)?.bytes)
+    }
+
+    pub fn get_or_rebuild_part(
+        &self,
+        id: ContentId,
+        part_index: u64,
+        rebuild: impl FnOnce() -> Result<Part>,
+    ) -> Result<Part> {
+        match &self.parts {
+            Some(parts) => parts.get_or_insert_with(&(id, part_index), rebuild),
+            None => rebuild(),
+        }
+    }
+
+    pub fn insert_whole(&self, id: ContentId, part: Part) {
+        if let Some(parts) = &self.parts {
+            parts.insert((id, 0), part);
+        }
+    }
+
+    pub fn get_or_open_chain(
+        &self,
+        id: ContentId,
+        open: impl FnOnce() -> Result<Arc<OpenChain>>,
+    ) -> Result<Arc<OpenChain>> {
+        self.chains.get_or_insert_with(&id, open)
+    }
+
+    pub fn remove_chain(&self, id: ContentId) {
+        self.chains.remove(&id);
+    }
+
+    pub fn remove(&self, entry: &Entry) {
+        self.remove_chain(entry.id);
+        if let Some(parts) = &self.parts {
+            for part_index in 0..entry.header.size.div_ceil(PART_BYTES).max(1) {
+                parts.remove(&(entry.id, part_index));
+            }
+        }
+    }
+
+    /// Closes the files of cached chains, so that removed files release their space.
+    pub fn clear_chains(&self) {
+        self.chains.clear();
+    }
+
+    pub fn clear(&self) {
+        self.clear_chains();
+        if let Some(parts) = &self.parts {
+            parts.clear();
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! Loads the links from a content down to its snapshot, and opens views of them.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use deltastore_delta::{Chain, DeltaError, Encoding, PART_BYTES, ReadAt, compute_hash};
+use deltastore_model::limits::CHAIN_DEPTH_MAX;
+use deltastore_model::{Content, ContentHash, StorageKey};
+
+use super::damage::is_damage;
+use super::record::{ContentId, Entry};
+use super::{ContentInfo, ContentStore};
+use crate::{Result, StoreError};
+
+/// In the chain of a content of several parts, a longer link is read by range.
+const LOADED_LINK_BYTES_MAX: u64 = 32 << 10;
+/// The same in the chain of a content of one part, whose own snapshot is always shorter.
+const LOADED_LINK_BYTES_MAX_FOR_ONE_PART: u64 = PART_BYTES + (16 << 10);
+/// An attempt is repeated only if the store changed during it, so this is not reached in practice.
+pub const ATTEMPT_COUNT_MAX: usize = 64;
+
+impl From<DeltaError> for StoreError {
+    fn from(error: DeltaError) -> Self {
+        match error {
+            DeltaError::Corrupt { .. } => Self::Corrupt(error.to_string()),
+            DeltaError::InvalidInput(message) => Self::InvalidInput(message),
+            DeltaError::Io(error) => error.into(),
+        }
+    }
+}
+
+/// Converts an error from bytes that the caller supplied, whose corruption is not the store's.
+pub fn convert_input_error(error: DeltaError) -> StoreError {
+    match error.into() {
+        StoreError::Corrupt(message) => StoreError::InvalidInput(message),
+        error => error,
+    }
+}
+
+pub fn create_contention_error(key: StorageKey) -> StoreError {
+    let message = format!("storage_key={key} changed during each of {ATTEMPT_COUNT_MAX} attempts");
+    io::Error::other(message).into()
+}
+
+/// The chain of one content as the disk held it at one time. Index 0 is the content itself.
+#[derive(Clone, Default)]
+pub struct StoredChain {
+    pub entries: Vec<Entry>,
+    pub encodings: Vec<Arc<Encoding>>,
+    /// The links from this index on were read whole, and their checksums matched.
+    checked_start: usize,
+    pub epoch: u64,
+}
+
+impl StoredChain {
+    pub fn get_content(&self, link_index: usize) -> Content {
+        self.entries[link_index].get_content()
+    }
+
+    pub fn get_depth(&self) -> u8 {
+        (self.entries.len() - 1) as u8
+    }
+
+    /// Returns whether every record was read whole and checked.
+    pub fn is_checked(&self) -> bool {
+        self.checked_start == 0
+    }
+
+    pub fn get_info(&self) -> ContentInfo {
+        let base = self.entries.get(1).map(|base| base.get_content().hash);
+        self.entries[0].get_info(base, self.get_depth())
+    }
+
+    /// Returns a view of `top`, if given, over the links from `link_index` on.
+    pub fn fold_links(&self, top: Option<&Arc<Encoding>>, link_index: usize) -> Result<Chain> {
+        let links = top.into_iter().chain(&self.encodings[link_index..]).cloned().collect();
+        Ok(Chain::new(links, None)?)
+    }
+}
+
+/// Reads a source that fits into memory.
+pub fn read_whole(source: &dyn ReadAt) -> Result<Bytes> {
+    let mut bytes = vec![0; source.get_length() as usize];
+    source.read_exact_at(&mut bytes, 0).map_err(DeltaError::from)?;
+    Ok(bytes.into())
+}
+
+pub fn check_rebuilt_hash(actual: ContentHash, expected: ContentHash) -> Result<()> {
+    if actual != expected {
+        return Err(StoreError::Corrupt(format!("the rebuilt bytes have hash={actual}")));
+    }
+    Ok(())
+}
+
+impl ContentStore {
+    /// Loads the chain of a content from the disk and calls `operation` with it.
+    ///
+    /// If either step meets damage, the damage is recorded and the error is `Corrupt`. If a repair,
+    /// a drop or a compaction has changed the chain meanwhile, both steps are repeated instead.
+    pub(super) fn use_chain<T>(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+        mut operation: impl FnMut(&StoredChain) -> Result<T>,
+    ) -> Result<T> {
+        for _ in 0..ATTEMPT_COUNT_MAX {
+            let mut chain = StoredChain { epoch: self.storage.get_epoch(), ..Default::default() };
+            self.find_entries(key, hash, &mut chain.entries)?;
+            match self.load_links(&mut chain).and_then(|()| operation(&chain)) {
+                Err(error) if is_damage(&error) => {
+                    if self.record_damage(&chain.entries, chain.epoch)? {
+                        let message = format!("hash={hash} under storage_key={key}: {error}");
+                        return Err(StoreError::Corrupt(message));
+                    }
+                }
+                result => return result,
+            }
+        }
+        Err(create_contention_error(key))
+    }
+
+    /// Returns the chain of a content that can serve as a base, or `None` if it is absent or damaged.
+    pub(super) fn load_base_chain(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+    ) -> Result<Option<StoredChain>> {
+        match self.use_chain(key, hash, |chain| Ok(chain.clone())) {
+            Ok(chain) => {
+                let is_damaged = chain.entries.iter().any(|entry| self.damage.contains(entry.id));
+                Ok((!is_damaged).then_some(chain))
+            }
+            Err(StoreError::NotFound | StoreError::Corrupt(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// After a failure in which `chain` was only the base: returns whether it was the cause.
+    pub(super) fn diagnose_base_chain(&self, chain: &StoredChain) -> Result<bool> {
+        let is_damaged = !self.find_damaged_links(&chain.entries)?.is_empty();
+        if is_damaged {
+            self.record_damage(&chain.entries, chain.epoch)?;
+        }
+        Ok(is_damaged)
+    }
+
+    /// Follows the bases in the index, up to a snapshot, a missing base or the depth limit.
+    fn find_entries(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+        entries: &mut Vec<Entry>,
+    ) -> Result<()> {
+        let target = self.storage.get_entry(ContentId::new(key, hash))?;
+        let target = target.filter(|entry| entry.get_content().hash == hash);
+        let mut entry = target.ok_or(StoreError::NotFound)?;
+        entries.reserve(usize::from(entry.header.depth.min(CHAIN_DEPTH_MAX)) + 1);
+        entries.push(entry);
+        while entries.len() <= usize::from(CHAIN_DEPTH_MAX)
+            && let Some(base_id) = entry.get_base_id()
+            && let Some(base) = self.storage.get_entry(base_id)?
+        {
+            entry = base;
+            entries.push(entry);
+        }
+        Ok(())
+    }
+
+    fn load_links(&self, chain: &mut StoredChain) -> Result<()> {
+        if chain.entries.last().is_some_and(|last| last.header.base.is_some()) {
+            let depth = chain.get_depth();
+            return Err(StoreError::Corrupt(format!("the chain has no snapshot at depth={depth}")));
+        }
+        let loaded_bytes_max = if chain.entries[0].header.size <= PART_BYTES {
+            LOADED_LINK_BYTES_MAX_FOR_ONE_PART
+        } else {
+            LOADED_LINK_BYTES_MAX
+        };
+        chain.encodings.reserve(chain.entries.len());
+        for (link_index, entry) in chain.entries.iter().enumerate() {
+            let header = &entry.header;
+            let blob = if header.attachment.is_none() && header.stored_bytes <= loaded_bytes_max {
+                self.storage.read_body(entry)?.into()
+            } else {
+                chain.checked_start = link_index + 1;
+                self.storage.open_body(entry)?
+            };
+            let encoding = Encoding::open(Arc::new(blob))?;
+            if encoding.get_target_size() != header.size {
+                let message = format!("link={link_index} does not have size={}", header.size);
+                return Err(StoreError::Corrupt(message));
+            }
+            chain.encodings.push(Arc::new(encoding));
+        }
+        Ok(())
+    }
+
+    /// Like `StoredChain::fold_links`, but stops at the first link whose bytes are cached.
+    ///
+    /// A cached link stands in only for records that were just read and checked. Those records
+    /// rebuilt to its bytes when they were inserted, so the view proves as much as a full rebuild.
+    pub(super) fn fold_uncached_links(
+        &self,
+        chain: &StoredChain,
+        top: &Arc<Encoding>,
+        link_index: usize,
+    ) -> Result<Chain> {
+        for cached_index in link_index.max(chain.checked_start)..chain.entries.len() {
+            if let Some(bytes) = self.caches.get_whole(&chain.entries[cached_index]) {
+                let links = [top].into_iter().chain(&chain.encodings[link_index..cached_index]);
+                return Ok(Chain::new(links.cloned().collect(), Some(Arc::new(bytes)))?);
+            }
+        }
+        chain.fold_links(Some(top), link_index)
+    }
+
+    /// Returns the content of a link as a source: its bytes if it has one part, else a view.
+    pub(super) fn open_link_content(
+        &self,
+        chain: &StoredChain,
+        link_index: usize,
+    ) -> Result<Arc<dyn ReadAt>> {
+        if let Some(bytes) = self.caches.get_whole(&chain.entries[link_index]) {
+            return Ok(Arc::new(bytes));
+        }
+        if chain.get_content(link_index).size <= PART_BYTES {
+            return Ok(Arc::new(self.rebuild_whole(chain, link_index)?));
+        }
+        Ok(Arc::new(chain.fold_links(None, link_index)?))
+    }
+
+    /// Rebuilds the content of a link into memory and checks its hash.
+    pub(super) fn rebuild_whole(&self, chain: &StoredChain, link_index: usize) -> Result<Bytes> {
+        let view = self.fold_uncached_links(chain, &chain.encodings[link_index], link_index + 1)?;
+        let bytes = read_whole(&view)?;
+        self.rebuilt_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        check_rebuilt_hash(compute_hash(&bytes)?.into(), chain.get_content(link_index).hash)?;
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,163 @@
+//! Background maintenance: checkpoints of the index, and the release of garbage.
+//!
+//! Compaction appends the live records of a segment to the log again and then removes the segment.
+//! A read that loses the race for the old address finds the new one in the index (`use_chain`).
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+
+use super::ContentStore;
+use super::record::*;
+use crate::Result;
+use crate::log::{Record, ScanItem};
+
+/// A segment is compacted once its garbage reaches its length divided by this.
+const GARBAGE_DIVISOR: u64 = 4;
+/// The active segment is sealed for compaction only if its garbage also reaches the configured
+/// segment length divided by this, so that metadata updates do not seal it again and again.
+const ACTIVE_GARBAGE_DIVISOR: u64 = 256;
+const STEP_BYTES: u64 = 4 << 20;
+const ATTACHMENT_STEP_COUNT: usize = 64;
+
+#[derive(Default)]
+pub struct Compaction {
+    /// The segment in progress and the address of its next record.
+    current: Option<(Range<u64>, u64)>,
+}
+
+impl ContentStore {
+    /// Does one bounded step of background work. Returns whether there is more to do.
+    pub fn maintain(&self) -> Result<bool> {
+        let mut compaction = self.compaction.lock();
+        let index = &self.storage.index;
+        if index.is_memtable_full() {
+            index.freeze();
+        }
+        // Removals come first, because they free the space that the other steps need.
+        let has_garbage = self.storage.has_new_garbage.swap(false, Ordering::SeqCst);
+        let result = if has_garbage { self.release_garbage(&mut compaction) } else { Ok(false) };
+        if !matches!(result, Ok(false)) {
+            self.storage.has_new_garbage.store(true, Ordering::SeqCst);
+        }
+        let has_index_work = index.maintain(&self.storage.log)?;
+        Ok(result? || has_index_work)
+    }
+
+    fn release_garbage(&self, compaction: &mut Compaction) -> Result<bool> {
+        if self.remove_obsolete_attachments()? {
+            return Ok(true);
+        }
+        // After an error, such as a full disk, the next step selects a segment again.
+        let (segment, address) = match compaction.current.take() {
+            Some(current) => current,
+            None => match self.select_segment()? {
+                Some(segment) => (segment.clone(), segment.start),
+                None => return Ok(false),
+            },
+        };
+        match self.move_live_records(&segment, address)? {
+            Some(next_address) => compaction.current = Some((segment, next_address)),
+            None => {
+                self.storage.log.remove_segment(segment.start)?;
+                self.caches.clear_chains();
+            }
+        }
+        Ok(true)
+    }
+
+    fn remove_obsolete_attachments(&self) -> Result<bool> {
+        let rows = self.storage.index.scan_prefix(&[OBSOLETE_TAG], ATTACHMENT_STEP_COUNT)?;
+        for (index_key, _) in &rows {
+            if let Some(attachment_id) = decode_number_key(index_key) {
+                self.storage.log.remove_attachment(attachment_id)?;
+            }
+            self.storage.lock_writer().write_unlogged(index_key, None);
+        }
+        if !rows.is_empty() {
+            self.caches.clear_chains();
+        }
+        Ok(!rows.is_empty())
+    }
+
+    /// Returns the segment with the least live bytes among those with enough garbage.
+    fn select_segment(&self) -> Result<Option<Range<u64>>> {
+        let log = &self.storage.log;
+        // Read first, so that a segment that it names is listed below unless it was removed.
+        let rows = self.storage.index.scan_prefix(&[GARBAGE_TAG], usize::MAX)?;
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        let last_address = log.get_end().saturating_sub(1);
+        let active = last_address - log.locate(last_address)?.offset..last_address + 1;
+        let sealed = log.list_sealed_segments();
+        let mut candidates = Vec::new();
+        for (index_key, value) in rows {
+            let start = decode_number_key(&index_key).unwrap_or_default();
+            let garbage_bytes: u64 = decode_value(&value)?;
+            let segment = match sealed.binary_search_by_key(&start, |segment| segment.start) {
+                Ok(index) => &sealed[index],
+                Err(_) if start != active.start => {
+                    self.storage.lock_writer().write_unlogged(&index_key, None);
+                    continue;
+                }
+                Err(_) if garbage_bytes < self.options.segment_bytes / ACTIVE_GARBAGE_DIVISOR => {
+                    continue;
+                }
+                Err(_) => &active,
+            };
+            let length = segment.end - segment.start;
+            if garbage_bytes >= length / GARBAGE_DIVISOR {
+                candidates.push((length.saturating_sub(garbage_bytes), start));
+            }
+        }
+        let Some((_, start)) = candidates.into_iter().min() else { return Ok(None) };
+        if start == active.start {
+            log.seal_segment()?;
+        }
+        Ok(log.list_sealed_segments().into_iter().find(|segment| segment.start == start))
+    }
+
+    /// Returns the address to continue from, or `None` if the segment has no live record left.
+    fn move_live_records(&self, segment: &Range<u64>, start: u64) -> Result<Option<u64>> {
+        for item in self.storage.log.scan(start..segment.end) {
+            match item? {
+                ScanItem::Record(record) => {
+                    self.move_record(&record, segment)?;
+                    if record.end - start >= STEP_BYTES && record.end < segment.end {
+                        return Ok(Some(record.end));
+                    }
+                }
+                ScanItem::Damage(_) => {
+                    self.storage.lock_writer().append(&LogRecord::Damage, &[])?;
+                }
+                ScanItem::Gap(_) => {}
+            }
+        }
+        Ok(None)
+    }
+
+    fn move_record(&self, stored: &Record, segment: &Range<u64>) -> Result<()> {
+        let (record, body) = LogRecord::decode(&stored.payload).unwrap_or((LogRecord::Damage, &[]));
+        let writer = self.storage.lock_writer();
+        let is_live = match record {
+            LogRecord::Content { id, .. } => {
+                self.storage.get_entry(id)?.is_some_and(|entry| entry.address == stored.address)
+            }
+            LogRecord::Metadata { name } => {
+                let metadata = self.storage.get_metadata(name)?;
+                metadata.is_some_and(|metadata| metadata.address == stored.address)
+            }
+            // Without it, a rebuild of the index would revive records in older segments.
+            LogRecord::Drop { before, .. } => {
+                let segments = self.storage.log.list_sealed_segments();
+                segments.iter().any(|other| other.start < before && other != segment)
+            }
+            LogRecord::Damage => true,
+        };
+        if is_live {
+            writer.append(&record, body)?;
+            self.rewritten_bytes.fetch_add(stored.payload.len() as u64, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}

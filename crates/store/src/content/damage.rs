@@ -1,0 +1,160 @@
+//! Finds the link that makes a chain fail, and remembers damaged contents until their repair.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+
+use deltastore_model::{Content, StorageKey};
+use parking_lot::RwLock;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::ContentStore;
+use super::record::{ContentId, Entry};
+use crate::{Blob, Result, StoreError};
+
+/// Bounds the memory of the set. Later reads and scrubs find the rest again.
+const DAMAGE_COUNT_MAX: usize = 100_000;
+/// The error number of a failed read of the medium, on Linux and macOS.
+const EIO: i32 = 5;
+
+struct Damage {
+    content: Content,
+    depth: u8,
+    /// The content whose repair also repairs this one: itself or a link of its chain.
+    cause: ContentId,
+}
+
+#[derive(Default)]
+pub struct DamageSet(RwLock<BTreeMap<ContentId, Damage>>);
+
+impl DamageSet {
+    pub fn contains(&self, id: ContentId) -> bool {
+        self.0.read().contains_key(&id)
+    }
+
+    /// Returns whether the record or attachment of `id` itself is known to be damaged.
+    pub fn contains_cause(&self, id: ContentId) -> bool {
+        self.0.read().get(&id).is_some_and(|damage| damage.cause == id)
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.0.read().len() as u64
+    }
+
+    pub fn list_contents(&self, limit: usize) -> Vec<(StorageKey, Content)> {
+        let damages = self.0.read();
+        let mut sorted: Vec<_> = damages.iter().collect();
+        sorted.sort_by_key(|(id, damage)| (damage.cause != **id, damage.depth));
+        sorted.iter().take(limit).map(|(id, damage)| (id.key, damage.content)).collect()
+    }
+
+    fn insert(&self, entry: &Entry, cause: ContentId) {
+        let mut damages = self.0.write();
+        if damages.len() < DAMAGE_COUNT_MAX {
+            let damage = Damage { content: entry.get_content(), depth: entry.header.depth, cause };
+            damages.insert(entry.id, damage);
+        }
+    }
+
+    /// Removes `id`, and the contents that were damaged because of it.
+    pub fn remove_repaired(&self, id: ContentId) {
+        if self.0.read().range(get_key_range(id.key)).next().is_some() {
+            let is_repaired =
+                |other: &ContentId, damage: &mut Damage| *other == id || damage.cause == id;
+            self.0.write().extract_if(get_key_range(id.key), is_repaired).for_each(drop);
+        }
+    }
+
+    pub fn remove_key(&self, key: StorageKey) {
+        self.0.write().extract_if(get_key_range(key), |_, _| true).for_each(drop);
+    }
+
+    pub fn clear(&self) {
+        self.0.write().clear();
+    }
+}
+
+fn get_key_range(key: StorageKey) -> RangeInclusive<ContentId> {
+    ContentId { key, prefix: [0; _] }..=ContentId { key, prefix: [u8::MAX; _] }
+}
+
+/// Returns whether `error`, from reading a record that the index names, means that its bytes are
+/// wrong or gone. Other errors, such as a lack of file descriptors, must not start a repair.
+pub fn is_damage(error: &StoreError) -> bool {
+    match error {
+        StoreError::Corrupt(_) | StoreError::NotFound => true,
+        StoreError::Io(error) => {
+            error.kind() == io::ErrorKind::UnexpectedEof || error.raw_os_error() == Some(EIO)
+        }
+        _ => false,
+    }
+}
+
+pub fn compute_checksum(blob: &Blob) -> io::Result<[u8; 8]> {
+    let mut hasher = Xxh3::new();
+    blob.visit_chunks(|chunk| {
+        hasher.update(chunk);
+        Ok(())
+    })?;
+    Ok(hasher.digest().to_le_bytes())
+}
+
+impl ContentStore {
+    /// Returns the encoding of `entry` after checking every byte of its record and attachment.
+    pub(super) fn read_checked_encoding(&self, entry: &Entry) -> Result<Blob> {
+        let body = self.storage.read_body(entry)?;
+        let Some(attachment) = entry.header.attachment else { return Ok(body.into()) };
+        let blob = self.storage.open_body(entry)?;
+        if compute_checksum(&blob)? != attachment.checksum {
+            let message = format!("attachment={} does not match its checksum", attachment.id);
+            return Err(StoreError::Corrupt(message));
+        }
+        Ok(blob)
+    }
+
+    /// Returns the indexes of the `entries` whose stored bytes are damaged.
+    pub(super) fn find_damaged_links(&self, entries: &[Entry]) -> Result<Vec<usize>> {
+        let mut link_indexes = Vec::new();
+        for (link_index, entry) in entries.iter().enumerate() {
+            if self.damage.contains_cause(entry.id) {
+                link_indexes.push(link_index);
+                continue;
+            }
+            match self.read_checked_encoding(entry) {
+                Ok(_) => {}
+                Err(error) if is_damage(&error) => link_indexes.push(link_index),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(link_indexes)
+    }
+
+    /// Records why the chain `entries` (target first), read in `epoch`, failed to rebuild. Returns
+    /// false if the chain has changed since, so that the failure says nothing about the store.
+    pub(super) fn record_damage(&self, entries: &[Entry], epoch: u64) -> Result<bool> {
+        let link_indexes = self.find_damaged_links(entries)?;
+        // The lock keeps a repair from running between the comparison and the marks.
+        let _writer = self.storage.lock_writer();
+        if self.storage.get_epoch() != epoch {
+            return Ok(false);
+        }
+        for entry in entries {
+            if self.storage.get_entry(entry.id)?.as_ref() != Some(entry) {
+                return Ok(false);
+            }
+        }
+        let (Some(target), Some(last)) = (entries.first(), entries.last()) else {
+            return Ok(false);
+        };
+        let missing_base = match last.get_base_id() {
+            Some(id) => self.storage.get_entry(id)?.is_none().then_some(id),
+            None => None,
+        };
+        let first_damaged = link_indexes.first().map(|index| entries[*index].id);
+        self.damage.insert(target, first_damaged.or(missing_base).unwrap_or(target.id));
+        for entry in link_indexes.iter().map(|index| &entries[*index]) {
+            self.damage.insert(entry, entry.id);
+        }
+        Ok(true)
+    }
+}

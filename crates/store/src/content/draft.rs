@@ -1,0 +1,255 @@
+//! Encodings on their way into the store: how they are made, verified and published.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltastore_delta::{
+    EncodeOptions, EncodeSummary, Encoding, ReadAt, compute_hash, encode_delta, encode_snapshot,
+};
+use deltastore_model::Content;
+use deltastore_model::limits::CHAIN_DEPTH_MAX;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
+use super::record::{ContentId, Entry, Header, IndexValue, get_hash_suffix};
+use super::{ContentStore, Encoded};
+use crate::log::AttachmentWriter;
+use crate::{Blob, Result, StoreError};
+
+/// The free space is checked each time that this many bytes were written to an attachment.
+const FREE_SPACE_CHECK_BYTES: u64 = 16 << 20;
+
+/// The content that is being stored.
+pub struct Target {
+    pub id: ContentId,
+    pub content: Content,
+    pub source: Arc<dyn ReadAt>,
+    /// The bytes of `source`, if the content has one part.
+    pub bytes: Option<Bytes>,
+}
+
+/// A link of a stored chain, as the base of a draft.
+#[derive(Clone, Copy)]
+pub struct Base<'a> {
+    pub chain: &'a StoredChain,
+    pub link_index: usize,
+}
+
+impl Base<'_> {
+    fn get_entry(&self) -> &Entry {
+        &self.chain.entries[self.link_index]
+    }
+}
+
+/// An encoding of the target that is not yet stored.
+pub struct Draft<'a> {
+    /// `None` for a snapshot.
+    pub base: Option<Base<'a>>,
+    pub blob: Blob,
+    pub encoding: Arc<Encoding>,
+    /// Whether the target was rebuilt from it.
+    pub is_verified: bool,
+    /// The file that `blob` reads and its checksum, if the draft was written as an attachment.
+    pub attachment: Option<(AttachmentWriter, [u8; 8])>,
+}
+
+impl Draft<'_> {
+    pub fn get_encoded(&self) -> Encoded {
+        let base = self.base.map(|base| base.get_entry().get_content().hash);
+        Encoded { base, blob: self.blob.clone() }
+    }
+
+    pub fn get_depth(&self) -> usize {
+        self.base.map_or(0, |base| base.chain.entries.len() - base.link_index)
+    }
+}
+
+/// What the index must still hold for a draft to be published.
+#[derive(Clone, Copy)]
+pub struct Precondition {
+    pub epoch: u64,
+    pub previous: Option<IndexValue>,
+}
+
+/// Collects an encoding in memory, or in an attachment once it is too long for the log.
+struct DraftWriter<'a> {
+    store: &'a ContentStore,
+    buffer: Vec<u8>,
+    attachment: Option<(AttachmentWriter, Box<Xxh3>)>,
+    next_check_length: u64,
+}
+
+impl DraftWriter<'_> {
+    fn write_attached(&mut self, bytes: &[u8]) -> Result<()> {
+        let (writer, hasher) = match &mut self.attachment {
+            Some(attachment) => attachment,
+            None => {
+                let writer = self.store.storage.log.create_attachment()?;
+                self.attachment.insert((writer, Box::default()))
+            }
+        };
+        if writer.get_length() >= self.next_check_length {
+            self.next_check_length = writer.get_length() + FREE_SPACE_CHECK_BYTES;
+            self.store.check_free_space(bytes.len() as u64)?;
+        }
+        hasher.update(bytes);
+        Ok(writer.write_all(bytes)?)
+    }
+}
+
+impl Write for DraftWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = self.buffer.len() + bytes.len();
+        if self.attachment.is_none() && length <= self.store.options.inline_bytes_max {
+            self.buffer.extend_from_slice(bytes);
+            return Ok(bytes.len());
+        }
+        let buffer = std::mem::take(&mut self.buffer);
+        match self.write_attached(&buffer).and_then(|()| self.write_attached(bytes)) {
+            Ok(()) => Ok(bytes.len()),
+            Err(StoreError::Full) => Err(io::ErrorKind::StorageFull.into()),
+            Err(StoreError::Io(error)) => Err(error),
+            Err(error) => Err(io::Error::other(error)),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl ContentStore {
+    fn check_free_space(&self, required_bytes: u64) -> Result<()> {
+        let required_bytes = required_bytes.saturating_add(self.options.reserved_free_bytes);
+        if self.disk.get_free_bytes()? < required_bytes { Err(StoreError::Full) } else { Ok(()) }
+    }
+
+    pub(super) fn get_encode_options(&self) -> EncodeOptions {
+        EncodeOptions { compression_level: self.options.compression_level }
+    }
+
+    /// Makes a draft of what `write` writes.
+    pub(super) fn write_draft<'a, T>(
+        &self,
+        base: Option<Base<'a>>,
+        write: impl FnOnce(&mut dyn Write) -> deltastore_delta::Result<T>,
+    ) -> Result<(Draft<'a>, T)> {
+        let mut writer =
+            DraftWriter { store: self, buffer: Vec::new(), attachment: None, next_check_length: 0 };
+        let result = write(&mut writer)?;
+        let (blob, attachment) = match writer.attachment {
+            Some((mut writer, hasher)) => {
+                let blob = Blob::from_file(writer.flush_to_file()?, 0, writer.get_length(), None);
+                (blob, Some((writer, hasher.digest().to_le_bytes())))
+            }
+            None => (writer.buffer.into(), None),
+        };
+        let encoding = Arc::new(Encoding::open(Arc::new(blob.clone()))?);
+        Ok((Draft { base, blob, encoding, is_verified: false, attachment }, result))
+    }
+
+    /// Encodes `target` against `base`, or as a snapshot.
+    pub(super) fn encode_draft<'a>(
+        &self,
+        target: &Target,
+        base: Option<Base<'a>>,
+        options: &EncodeOptions,
+    ) -> Result<(Draft<'a>, EncodeSummary)> {
+        let source = base.map(|base| self.open_link_content(base.chain, base.link_index));
+        let source = source.transpose()?;
+        self.write_draft(base, |output| match &source {
+            Some(source) => encode_delta(source, &target.source, options, output),
+            None => encode_snapshot(&target.source, options, output),
+        })
+    }
+
+    /// Rebuilds the target from `draft` and the stored chain of its base.
+    fn verify_draft(&self, target: &Target, draft: &Draft) -> Result<()> {
+        let view = match draft.base {
+            Some(base) => self.fold_uncached_links(base.chain, &draft.encoding, base.link_index)?,
+            None => deltastore_delta::Chain::new(vec![draft.encoding.clone()], None)?,
+        };
+        match &target.bytes {
+            Some(bytes) if read_whole(&view)? == bytes => Ok(()),
+            _ => check_rebuilt_hash(compute_hash(&view)?.into(), target.content.hash),
+        }
+    }
+
+    /// Returns `draft` as the log takes it: in memory if it is short, else as an attachment.
+    fn localize_draft<'a>(&self, draft: Draft<'a>) -> Result<Draft<'a>> {
+        let length = draft.blob.get_length();
+        if draft.attachment.is_some() {
+            return Ok(draft);
+        }
+        if length > self.options.inline_bytes_max as u64 {
+            self.check_free_space(length)?;
+        } else if draft.blob.as_slice().is_some() {
+            return Ok(draft);
+        }
+        let copy_blob = |output: &mut dyn Write| {
+            Ok(draft.blob.visit_chunks(|chunk| output.write_all(chunk))?)
+        };
+        let (copy, ()) = self.write_draft(draft.base, copy_blob)?;
+        copy.encoding.verify_checksums()?;
+        Ok(Draft { is_verified: draft.is_verified, ..copy })
+    }
+
+    /// Verifies and stores `draft`. Returns false, and stores nothing, if `precondition` no longer
+    /// holds. This is the only way into the store, so it enforces the depth limit.
+    pub(super) fn publish_draft(
+        &self,
+        target: &Target,
+        draft: Draft,
+        precondition: Precondition,
+        is_recompressed: bool,
+    ) -> Result<bool> {
+        let depth = draft.get_depth();
+        assert!(depth <= usize::from(CHAIN_DEPTH_MAX), "a draft has depth={depth}");
+        let draft = self.localize_draft(draft)?;
+        if !draft.is_verified {
+            self.verify_draft(target, &draft)?;
+        }
+        let attachment = match draft.attachment {
+            Some((writer, checksum)) => Some((self.storage.log.sync_attachment(writer)?, checksum)),
+            None => None,
+        };
+        let id = target.id;
+        let writer = self.storage.lock_writer();
+        let previous = self.storage.get_index_value(id)?;
+        if (self.storage.get_epoch(), previous) != (precondition.epoch, precondition.previous) {
+            return Ok(false);
+        }
+        let header = Header {
+            hash_suffix: get_hash_suffix(target.content.hash),
+            size: target.content.size,
+            ordinal: match previous {
+                Some(previous) => previous.get_ordinal(),
+                None => self.storage.get_key_state(id.key)?.next_ordinal,
+            },
+            base: draft.base.map(|base| base.get_entry().id.prefix),
+            depth: depth as u8,
+            is_recompressed,
+            stored_bytes: draft.blob.get_length(),
+            attachment: None,
+        };
+        let entry = match attachment {
+            Some((file, checksum)) => writer.append_attached(id, header, file, checksum)?,
+            None => writer.append_inline(id, header, &draft.blob.read_bytes(0, usize::MAX)?)?,
+        };
+        self.damage.remove_repaired(id);
+        drop(writer);
+        self.caches.remove_chain(id);
+        self.check_written_record(&entry, precondition.epoch)
+    }
+
+    /// Reads the record back. If it is damaged, or has been moved or lost since, the caller's next
+    /// attempt verifies the content in full.
+    fn check_written_record(&self, entry: &Entry, epoch: u64) -> Result<bool> {
+        match self.storage.read_body(entry) {
+            Ok(_) => Ok(self.storage.get_epoch() == epoch),
+            Err(error) if super::damage::is_damage(&error) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Encodings and signatures of stored contents, for other nodes and for clients.
+
+use std::io::Write;
+
+use deltastore_delta::{
+    Signature, encode_delta, encode_from_signature, encode_snapshot, write_signature,
+};
+use deltastore_model::{ContentHash, StorageKey};
+
+use super::chain::{StoredChain, check_rebuilt_hash, convert_input_error};
+use super::damage::is_damage;
+use super::{ContentStore, Encoded};
+use crate::{Blob, BlobWriter, Result};
+
+impl ContentStore {
+    /// Returns an encoding that a receiver with `receiver_bases` (best first) can rebuild.
+    ///
+    /// That is the stored delta if the receiver has its base, else a delta against the first of
+    /// `receiver_bases` that this store holds, else a snapshot.
+    pub fn export(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+        receiver_bases: &[ContentHash],
+    ) -> Result<Encoded> {
+        self.use_chain(key, hash, |chain| {
+            let stored_base = chain.get_info().base;
+            let export_stored = || {
+                let blob = self.read_checked_encoding(&chain.entries[0])?;
+                Ok(Encoded { base: stored_base, blob })
+            };
+            for &base in receiver_bases {
+                if stored_base == Some(base) {
+                    return export_stored();
+                }
+                if let Some(blob) = self.export_delta(key, chain, base)? {
+                    let has_stored_base = stored_base.is_none_or(|b| receiver_bases.contains(&b));
+                    if has_stored_base && chain.entries[0].header.stored_bytes <= blob.get_length()
+                    {
+                        return export_stored();
+                    }
+                    return Ok(Encoded { base: Some(base), blob });
+                }
+            }
+            if stored_base.is_none() {
+                return export_stored();
+            }
+            let (target, options) = (self.open_link_content(chain, 0)?, self.get_encode_options());
+            let (blob, _) = self.write_blob(|output| encode_snapshot(&target, &options, output))?;
+            Ok(Encoded { base: None, blob })
+        })
+    }
+
+    /// Returns a delta from `base` to the content of `chain`, or `None` if `base` is not usable.
+    fn export_delta(
+        &self,
+        key: StorageKey,
+        chain: &StoredChain,
+        base: ContentHash,
+    ) -> Result<Option<Blob>> {
+        let options = self.get_encode_options();
+        let link_count = chain.entries.iter().position(|entry| entry.get_content().hash == base);
+        if let Some(link_count @ 1..) = link_count
+            && chain.get_content(0).size > self.options.reencode_size_max
+        {
+            let view = chain.fold_links(None, 0)?;
+            return Ok(Some(
+                self.write_blob(|output| view.compose(link_count, &options, output))?.0,
+            ));
+        }
+        let Some(base_chain) = self.load_base_chain(key, base)? else { return Ok(None) };
+        let target = self.open_link_content(chain, 0)?;
+        let result = self.open_link_content(&base_chain, 0).and_then(|base| {
+            self.write_blob(|output| encode_delta(&base, &target, &options, output))
+        });
+        match result {
+            Err(error) if is_damage(&error) && self.diagnose_base_chain(&base_chain)? => Ok(None),
+            result => Ok(Some(result?.0)),
+        }
+    }
+
+    /// Returns a delta to a content from the base that `signature` describes.
+    pub fn export_for_signature(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+        signature: &[u8],
+    ) -> Result<Blob> {
+        let signature = Signature::parse(signature).map_err(convert_input_error)?;
+        self.use_chain(key, hash, |chain| {
+            let (target, options) = (self.open_link_content(chain, 0)?, self.get_encode_options());
+            let (blob, (_, actual)) = self.write_blob(|output| {
+                encode_from_signature(&signature, &target, &options, output)
+            })?;
+            check_rebuilt_hash(actual.into(), hash)?;
+            Ok(blob)
+        })
+    }
+
+    /// Returns the block signature of a content, against which a client can encode a delta.
+    pub fn get_signature(&self, key: StorageKey, hash: ContentHash) -> Result<Blob> {
+        self.use_chain(key, hash, |chain| {
+            let base = self.open_link_content(chain, 0)?;
+            Ok(self.write_blob(|output| write_signature(&base, output))?.0)
+        })
+    }
+
+    fn write_blob<T>(
+        &self,
+        write: impl FnOnce(&mut dyn Write) -> deltastore_delta::Result<T>,
+    ) -> Result<(Blob, T)> {
+        let mut writer = BlobWriter::new(self.disk.clone());
+        let result = write(&mut writer)?;
+        Ok((writer.finish()?, result))
+    }
+}

@@ -1,0 +1,151 @@
+//! Reads of byte ranges, and verification against the disk.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use deltastore_delta::{PART_BYTES, compute_hash};
+use deltastore_model::{Content, ContentHash, StorageKey};
+
+use super::cache::{OpenChain, Part};
+use super::chain::{StoredChain, check_rebuilt_hash};
+use super::damage::is_damage;
+use super::record::ContentId;
+use super::{ContentInfo, ContentStore};
+use crate::{Result, StoreError};
+
+impl ContentStore {
+    /// Returns up to `length` bytes from `offset`, and the depth of the stored form.
+    ///
+    /// Every stored byte that is used is covered by a checksum. A content of one part, and a range
+    /// that covers a whole content, are also checked against the hash.
+    pub fn read_range(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+        offset: u64,
+        length: usize,
+    ) -> Result<(Bytes, u8)> {
+        let id = ContentId::new(key, hash);
+        let first_part = self.caches.get_part(id, hash, offset / PART_BYTES);
+        let content = match &first_part {
+            Some(part) => part.content,
+            None => self.storage.get_entry(id)?.ok_or(StoreError::NotFound)?.get_content(),
+        };
+        if content.hash != hash {
+            return Err(StoreError::NotFound);
+        }
+        let start = offset.min(content.size);
+        let length = (length as u64).min(content.size - start) as usize;
+        let is_in_one_part = start % PART_BYTES + length as u64 <= PART_BYTES;
+        let uses_parts = is_in_one_part && length > 0 && self.caches.has_part_cache();
+        if content.size <= PART_BYTES || uses_parts {
+            let part_index = if content.size <= PART_BYTES { 0 } else { start / PART_BYTES };
+            let part = first_part.map_or_else(|| self.read_part(key, content, part_index), Ok)?;
+            let part_offset = (start - part_index * PART_BYTES) as usize;
+            return Ok((part.bytes.slice(part_offset..part_offset + length), part.depth));
+        }
+        if length as u64 == content.size {
+            let read = |chain: &StoredChain| Ok((self.rebuild_whole(chain, 0)?, chain.get_depth()));
+            return self.use_chain(key, hash, read);
+        }
+        if length > 0 && self.caches.has_part_cache() {
+            return self.concatenate_parts(key, content, start, length);
+        }
+        self.rebuild_range(key, hash, start, length)
+    }
+
+    fn concatenate_parts(
+        &self,
+        key: StorageKey,
+        content: Content,
+        start: u64,
+        length: usize,
+    ) -> Result<(Bytes, u8)> {
+        let (mut bytes, mut depth) = (Vec::with_capacity(length), 0);
+        while bytes.len() < length {
+            let offset = start + bytes.len() as u64;
+            let part = self.read_part(key, content, offset / PART_BYTES)?;
+            let rest = &part.bytes[(offset % PART_BYTES) as usize..];
+            bytes.extend_from_slice(&rest[..rest.len().min(length - bytes.len())]);
+            depth = part.depth;
+        }
+        Ok((bytes.into(), depth))
+    }
+
+    fn read_part(&self, key: StorageKey, content: Content, part_index: u64) -> Result<Part> {
+        let rebuild = || {
+            let (bytes, depth) = if content.size <= PART_BYTES {
+                self.use_chain(key, content.hash, |chain| {
+                    Ok((self.rebuild_whole(chain, 0)?, chain.get_depth()))
+                })?
+            } else {
+                let offset = part_index * PART_BYTES;
+                let length = PART_BYTES.min(content.size - offset) as usize;
+                self.rebuild_range(key, content.hash, offset, length)?
+            };
+            Ok(Part { content, depth, bytes })
+        };
+        let id = ContentId::new(key, content.hash);
+        let part = self.caches.get_or_rebuild_part(id, part_index, rebuild)?;
+        if part.content == content { Ok(part) } else { rebuild() }
+    }
+
+    /// Reads through the cached chain. If that fails, the chain is loaded again, because it may
+    /// predate a repair.
+    fn rebuild_range(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+        offset: u64,
+        length: usize,
+    ) -> Result<(Bytes, u8)> {
+        let id = ContentId::new(key, hash);
+        let open_chain = |chain: &StoredChain| {
+            let (content, depth) = (chain.get_content(0), chain.get_depth());
+            let view = chain.fold_links(None, 0)?;
+            Ok(Arc::new(OpenChain { content, depth, epoch: chain.epoch, view }))
+        };
+        let read_chain = |chain: &OpenChain| -> Result<(Bytes, u8)> {
+            let mut bytes = vec![0; length];
+            chain.view.read_range(offset, &mut bytes)?;
+            self.rebuilt_bytes.fetch_add(length as u64, Ordering::Relaxed);
+            Ok((bytes.into(), chain.depth))
+        };
+        let cached = self.caches.get_or_open_chain(id, || self.use_chain(key, hash, open_chain))?;
+        match read_chain(&cached) {
+            Err(error) if is_damage(&error) => {}
+            // A recovery can reuse the addresses that the chain refers to.
+            _ if cached.epoch != self.storage.get_epoch() || cached.content.hash != hash => {}
+            result => return result,
+        }
+        self.caches.remove_chain(id);
+        self.use_chain(key, hash, |chain| read_chain(&*open_chain(chain)?))
+    }
+
+    /// Rebuilds a content from the disk, without the caches, and checks its hash. Like an insert,
+    /// this cancels a pending drop of `key`.
+    pub fn verify(&self, key: StorageKey, hash: ContentHash) -> Result<ContentInfo> {
+        let _operation = self.drops.begin_operation(key);
+        self.verify_stored(key, hash)
+    }
+
+    pub(super) fn verify_stored(&self, key: StorageKey, hash: ContentHash) -> Result<ContentInfo> {
+        self.use_chain(key, hash, |chain| {
+            let entry = &chain.entries[0];
+            // A rebuild does not read the record's header, without which a replay loses it.
+            let was_damaged = self.damage.contains(entry.id);
+            if was_damaged {
+                self.read_checked_encoding(entry)?;
+            } else if !chain.is_checked() {
+                self.storage.read_body(entry)?;
+            }
+            check_rebuilt_hash(compute_hash(&chain.fold_links(None, 0)?)?.into(), hash)?;
+            self.rebuilt_bytes.fetch_add(entry.header.size, Ordering::Relaxed);
+            if was_damaged {
+                self.damage.remove_repaired(entry.id);
+            }
+            Ok(chain.get_info())
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! Encodes stored contents again with the slow compression level, in log order.
+//!
+//! The new record replaces the old one like any append, so a crash leaves one of the two. The base
+//! stays the same, so no chain gets deeper.
+
+use std::sync::atomic::Ordering;
+
+use deltastore_delta::EncodeOptions;
+
+use super::ContentStore;
+use super::chain::StoredChain;
+use super::draft::{Base, Precondition, Target};
+use super::record::{Entry, LogRecord, RECOMPRESSION_KEY, encode_value};
+use crate::log::{Record, ScanItem};
+use crate::{Result, StoreError};
+
+/// A new encoding is stored only if it saves the old length divided by this, and `SAVED_BYTES_MIN`.
+const SAVED_BYTES_DIVISOR: u64 = 64;
+const SAVED_BYTES_MIN: u64 = 32;
+/// A shorter encoding is not tried, since it is mostly instructions and checksums.
+const STORED_BYTES_MIN: u64 = 256;
+
+impl ContentStore {
+    /// Recompresses about `byte_budget` bytes of contents. Returns whether there is more to do.
+    pub fn recompress(&self, byte_budget: u64) -> Result<bool> {
+        let _recompression = self.recompression.lock();
+        let epoch = self.storage.get_epoch();
+        let start = self.storage.get_value(RECOMPRESSION_KEY)?.unwrap_or(0);
+        let (mut address, mut cost_bytes) = (start, 0);
+        for item in self.storage.log.scan(start..self.storage.log.get_end()) {
+            if let ScanItem::Record(record) = item? {
+                cost_bytes += record.payload.len() as u64 + self.recompress_record(&record)?;
+                address = record.end;
+            }
+            if cost_bytes >= byte_budget.max(1) {
+                break;
+            }
+        }
+        let writer = self.storage.lock_writer();
+        if address != start && self.storage.get_epoch() == epoch {
+            writer.write_unlogged(RECOMPRESSION_KEY, Some(&encode_value(&address)));
+        }
+        Ok(address != start && address < self.storage.log.get_end())
+    }
+
+    /// Returns the size of the content, or 0 if the record needs no work.
+    fn recompress_record(&self, record: &Record) -> Result<u64> {
+        let Some((LogRecord::Content { id, header }, _)) = LogRecord::decode(&record.payload)
+        else {
+            return Ok(0);
+        };
+        if header.is_recompressed
+            || header.size > self.options.recompress_size_max
+            || header.stored_bytes < STORED_BYTES_MIN
+        {
+            return Ok(0);
+        }
+        // The lock waits for the index write of a record that has just been appended.
+        let entry = {
+            let _writer = self.storage.lock_writer();
+            self.storage.get_entry(id)?.filter(|entry| entry.address == record.address)
+        };
+        let Some(entry) = entry else { return Ok(0) };
+        let recompress = |chain: &StoredChain| self.recompress_content(&entry, chain);
+        match self.use_chain(id.key, entry.get_content().hash, recompress) {
+            Ok(()) | Err(StoreError::Corrupt(_) | StoreError::NotFound) => Ok(header.size),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn recompress_content(&self, entry: &Entry, chain: &StoredChain) -> Result<()> {
+        if chain.entries[0] != *entry {
+            return Ok(());
+        }
+        let source = self.open_link_content(chain, 0)?;
+        let target = Target { id: entry.id, content: entry.get_content(), source, bytes: None };
+        let base = entry.header.base.map(|_| Base { chain, link_index: 1 });
+        let (draft, _) = self.encode_draft(&target, base, &EncodeOptions::COLD)?;
+        let (old_length, length) = (entry.header.stored_bytes, draft.blob.get_length());
+        if length + SAVED_BYTES_MIN.max(old_length / SAVED_BYTES_DIVISOR) <= old_length {
+            let previous = Some(entry.get_index_value());
+            self.publish_draft(
+                &target,
+                draft,
+                Precondition { epoch: chain.epoch, previous },
+                true,
+            )?;
+            self.rewritten_bytes.fetch_add(length, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,263 @@
+//! The content store's log records and index entries, all in postcard's encoding.
+//!
+//! A log record is a `LogRecord` followed by a body. The index holds:
+//!
+//! | key                         | value                                             |
+//! |-----------------------------|---------------------------------------------------|
+//! | `C` storage key             | `KeyState`                                        |
+//! | `C` storage key hash prefix | `IndexValue`                                      |
+//! | `G` segment start           | the number of garbage bytes in that segment       |
+//! | `L`                         | empty: the replay in progress has skipped damage  |
+//! | `M` name                    | `Metadata`                                        |
+//! | `O` attachment id           | empty: the attachment is obsolete                 |
+//! | `R`                         | the address up to which recompression has run     |
+//! | `T`                         | `Totals`                                          |
+
+use deltastore_model::{Content, ContentHash, StorageKey};
+use serde::{Deserialize, Serialize};
+
+use super::ContentInfo;
+use crate::encoding::CHECKSUM_BYTES;
+use crate::log::Appended;
+use crate::{Result, StoreError};
+
+pub const CONTENT_TAG: u8 = b'C';
+pub const GARBAGE_TAG: u8 = b'G';
+pub const LOSS_KEY: &[u8] = b"L";
+pub const METADATA_TAG: u8 = b'M';
+pub const OBSOLETE_TAG: u8 = b'O';
+pub const RECOMPRESSION_KEY: &[u8] = b"R";
+pub const TOTALS_KEY: &[u8] = b"T";
+
+const PREFIX_BYTES: usize = 12;
+const SUFFIX_BYTES: usize = 32 - PREFIX_BYTES;
+pub const CONTENT_KEY_BYTES: usize = 1 + 8 + PREFIX_BYTES;
+
+/// Identifies a content under its storage key. A lookup by hash compares the rest of the hash, and
+/// an insert whose prefix belongs to another hash is refused.
+pub type HashPrefix = [u8; PREFIX_BYTES];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ContentId {
+    pub key: StorageKey,
+    pub prefix: HashPrefix,
+}
+
+impl ContentId {
+    pub fn new(key: StorageKey, hash: ContentHash) -> Self {
+        Self { key, prefix: std::array::from_fn(|index| hash.0[index]) }
+    }
+
+    pub fn encode_index_key(self) -> [u8; CONTENT_KEY_BYTES] {
+        let mut index_key = [0; CONTENT_KEY_BYTES];
+        index_key[..9].copy_from_slice(&encode_state_key(self.key));
+        index_key[9..].copy_from_slice(&self.prefix);
+        index_key
+    }
+
+    /// Returns `None` for an index key of another kind.
+    pub fn decode_index_key(index_key: &[u8]) -> Option<Self> {
+        let (key, prefix) = index_key.strip_prefix(&[CONTENT_TAG])?.split_first_chunk()?;
+        Some(Self { key: StorageKey(*key), prefix: prefix.try_into().ok()? })
+    }
+}
+
+pub fn encode_number_key(tag: u8, number: u64) -> [u8; 9] {
+    let mut index_key = [tag; 9];
+    index_key[1..].copy_from_slice(&number.to_be_bytes());
+    index_key
+}
+
+pub fn decode_number_key(index_key: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(*index_key.get(1..)?.first_chunk()?))
+}
+
+pub fn encode_state_key(key: StorageKey) -> [u8; 9] {
+    encode_number_key(CONTENT_TAG, u64::from_be_bytes(key.0))
+}
+
+pub fn encode_metadata_key(name: &str) -> Vec<u8> {
+    [&[METADATA_TAG], name.as_bytes()].concat()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub id: u64,
+    /// The XXH3 of the whole file.
+    pub checksum: [u8; 8],
+}
+
+/// Describes the stored form of one content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub hash_suffix: [u8; SUFFIX_BYTES],
+    pub size: u64,
+    /// The position in the insertion order of the storage key. A base's is not greater.
+    pub ordinal: u64,
+    pub base: Option<HashPrefix>,
+    /// An upper bound: the repair or recompression of a base can shorten the chain.
+    pub depth: u8,
+    pub is_recompressed: bool,
+    pub stored_bytes: u64,
+    /// `None` if the encoding is the body of the record.
+    pub attachment: Option<Attachment>,
+}
+
+impl Header {
+    pub fn with_attachment(self, attachment: Attachment) -> Self {
+        Self { attachment: Some(attachment), ..self }
+    }
+
+    fn get_body_bytes(&self) -> u64 {
+        if self.attachment.is_none() { self.stored_bytes } else { 0 }
+    }
+}
+
+pub fn get_hash_suffix(hash: ContentHash) -> [u8; SUFFIX_BYTES] {
+    std::array::from_fn(|index| hash.0[PREFIX_BYTES + index])
+}
+
+/// The order of the variants is part of the format.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogRecord<'a> {
+    /// Replaces any earlier record with this id.
+    Content { id: ContentId, header: Header },
+    /// Removes the contents of `key` whose records precede the address `before`. The address
+    /// stays the same when compaction moves this record.
+    Drop { key: StorageKey, before: u64 },
+    /// The body is the value.
+    Metadata { name: &'a str },
+    /// Stands for damaged records in a segment that compaction has removed.
+    Damage,
+}
+
+impl<'a> LogRecord<'a> {
+    /// Returns the record and its body, or `None` if `payload` is malformed.
+    pub fn decode(payload: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (record, body) = postcard::take_from_bytes(payload).ok()?;
+        match record {
+            Self::Content { header, .. } if header.get_body_bytes() != body.len() as u64 => None,
+            _ => Some((record, body)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexValue {
+    /// The body starts `body_offset` bytes after the record's address.
+    Stored { address: u64, body_offset: u64, header: Header },
+    /// The record at `address` names this base, whose own record was lost.
+    MissingBase { address: u64, ordinal: u64 },
+}
+
+impl IndexValue {
+    pub fn get_address(self) -> u64 {
+        let (Self::Stored { address, .. } | Self::MissingBase { address, .. }) = self;
+        address
+    }
+
+    pub fn get_ordinal(self) -> u64 {
+        match self {
+            Self::Stored { header, .. } => header.ordinal,
+            Self::MissingBase { ordinal, .. } => ordinal,
+        }
+    }
+
+    pub fn into_entry(self, id: ContentId) -> Option<Entry> {
+        let Self::Stored { address, body_offset, header } = self else { return None };
+        Some(Entry { id, address, body_offset, header })
+    }
+}
+
+/// A stored content and the location of its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub id: ContentId,
+    pub address: u64,
+    pub body_offset: u64,
+    pub header: Header,
+}
+
+impl Entry {
+    /// Describes the record at `location`, which ends with its body and a checksum.
+    pub fn new(id: ContentId, header: Header, location: Appended) -> Self {
+        let body_offset =
+            location.end - location.address - header.get_body_bytes() - CHECKSUM_BYTES as u64;
+        Self { id, address: location.address, body_offset, header }
+    }
+
+    pub fn get_content(&self) -> Content {
+        let mut hash = [0; 32];
+        hash[..PREFIX_BYTES].copy_from_slice(&self.id.prefix);
+        hash[PREFIX_BYTES..].copy_from_slice(&self.header.hash_suffix);
+        Content { hash: ContentHash(hash), size: self.header.size }
+    }
+
+    pub fn get_index_value(&self) -> IndexValue {
+        let Self { address, body_offset, header, .. } = *self;
+        IndexValue::Stored { address, body_offset, header }
+    }
+
+    pub fn get_base_id(&self) -> Option<ContentId> {
+        self.header.base.map(|prefix| ContentId { key: self.id.key, prefix })
+    }
+
+    pub fn get_info(&self, base: Option<ContentHash>, depth: u8) -> ContentInfo {
+        let stored_bytes = self.header.stored_bytes;
+        ContentInfo { content: self.get_content(), base, depth, stored_bytes }
+    }
+
+    /// Returns the number of bytes that the record takes in its segment.
+    pub fn get_record_bytes(&self) -> u64 {
+        self.body_offset + self.header.get_body_bytes() + CHECKSUM_BYTES as u64
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct KeyState {
+    pub next_ordinal: u64,
+    /// Newest first.
+    pub recent_prefixes: Vec<HashPrefix>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Metadata {
+    pub address: u64,
+    pub record_bytes: u64,
+    pub value: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub content_count: u64,
+    pub content_bytes: u64,
+    /// The part of `content_bytes` that is outside the segments.
+    pub attachment_bytes: u64,
+    pub logical_bytes: u64,
+    pub loss_count: u64,
+}
+
+impl Totals {
+    /// Counts the content of `header` in (`sign` = 1) or out (`sign` = -1).
+    pub fn count_content(&mut self, header: &Header, sign: i64) {
+        let add = |total: &mut u64, value: u64| {
+            *total = total.wrapping_add(value.wrapping_mul(sign as u64));
+        };
+        add(&mut self.content_count, 1);
+        add(&mut self.content_bytes, header.stored_bytes);
+        add(&mut self.logical_bytes, header.size);
+        if header.attachment.is_some() {
+            add(&mut self.attachment_bytes, header.stored_bytes);
+        }
+    }
+}
+
+pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(128)).expect("these types always serialize")
+}
+
+pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        StoreError::NeedsRecovery(format!("a value of the content index is malformed: {error}"))
+    })
+}

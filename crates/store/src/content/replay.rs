@@ -1,0 +1,256 @@
+//! The effect of each log record on the index, when it is appended and when it is replayed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
+
+use deltastore_model::StorageKey;
+
+use super::record::*;
+use super::storage::{Storage, read_key_values, read_next_entry, read_value};
+use crate::index::IndexBatch;
+use crate::log::{Appended, Record, ScanItem};
+use crate::replay::replay_log;
+use crate::{Result, StoreError};
+
+const RECENT_PREFIX_COUNT: usize = 8;
+
+/// The index changes of one record. `prepare` does all lookups and `commit` cannot fail.
+pub struct Update<'a> {
+    storage: &'a Storage,
+    batch: IndexBatch,
+    totals: Totals,
+    /// New garbage totals by segment start.
+    garbage_bytes: BTreeMap<u64, u64>,
+    /// The attachment of a record that is being replaced.
+    replaced_attachment: Option<Attachment>,
+}
+
+impl<'a> Update<'a> {
+    pub fn prepare(storage: &'a Storage, record: &LogRecord) -> Result<Self> {
+        let mut update = Self {
+            storage,
+            batch: IndexBatch::default(),
+            totals: storage.get_totals(),
+            garbage_bytes: BTreeMap::new(),
+            replaced_attachment: None,
+        };
+        match *record {
+            LogRecord::Content { id, header } => update.prepare_content(id, &header)?,
+            LogRecord::Drop { key, before } => update.prepare_drop(key, before)?,
+            LogRecord::Metadata { name } => update.discard_metadata(&encode_metadata_key(name))?,
+            LogRecord::Damage => {}
+        }
+        Ok(update)
+    }
+
+    pub fn commit(mut self, record: &LogRecord, body: &[u8], at: Appended) {
+        let address = at.address;
+        match *record {
+            LogRecord::Content { id, header } => {
+                let value = Entry::new(id, header, at).get_index_value();
+                self.batch.put(&id.encode_index_key(), &encode_value(&value));
+                self.totals.count_content(&header, 1);
+                // A record that compaction has moved keeps its attachment.
+                let replaced = self.replaced_attachment;
+                self.discard_attachment(replaced.filter(|_| replaced != header.attachment));
+            }
+            LogRecord::Metadata { name } => {
+                let record_bytes = at.end - address;
+                let metadata = Metadata { address, record_bytes, value: body.to_vec() };
+                self.batch.put(&encode_metadata_key(name), &encode_value(&metadata));
+            }
+            LogRecord::Drop { .. } | LogRecord::Damage => {}
+        }
+        self.write_index(at.end);
+    }
+
+    fn write_index(mut self, log_end: u64) {
+        for (segment_start, garbage_bytes) in &self.garbage_bytes {
+            let index_key = encode_number_key(GARBAGE_TAG, *segment_start);
+            self.batch.put(&index_key, &encode_value(garbage_bytes));
+        }
+        self.batch.put(TOTALS_KEY, &encode_value(&self.totals));
+        let storage = self.storage;
+        storage.index.write(self.batch, log_end);
+        *storage.totals.lock() = self.totals;
+        if !self.garbage_bytes.is_empty() {
+            storage.has_new_garbage.store(true, Ordering::SeqCst);
+        }
+    }
+
+    fn prepare_content(&mut self, id: ContentId, header: &Header) -> Result<()> {
+        let index = &self.storage.index;
+        let previous = read_value::<IndexValue>(index, &id.encode_index_key())?;
+        if let Some(entry) = previous.and_then(|value| value.into_entry(id)) {
+            self.discard_entry(&entry)?;
+            self.replaced_attachment = entry.header.attachment;
+        }
+        let state_key = encode_state_key(id.key);
+        let mut state = read_value::<KeyState>(index, &state_key)?.unwrap_or_default();
+        if header.ordinal >= state.next_ordinal {
+            state.next_ordinal = header.ordinal.saturating_add(1);
+            state.recent_prefixes.retain(|prefix| *prefix != id.prefix);
+            state.recent_prefixes.truncate(RECENT_PREFIX_COUNT - 1);
+            state.recent_prefixes.insert(0, id.prefix);
+            self.batch.put(&state_key, &encode_value(&state));
+        }
+        Ok(())
+    }
+
+    fn prepare_drop(&mut self, key: StorageKey, before: u64) -> Result<()> {
+        let mut has_survivor = false;
+        for (id, value) in read_key_values(&self.storage.index, key)? {
+            if value.get_address() >= before {
+                has_survivor = true;
+                continue;
+            }
+            self.batch.delete(&id.encode_index_key());
+            if let Some(entry) = value.into_entry(id) {
+                self.discard_entry(&entry)?;
+                self.discard_attachment(entry.header.attachment);
+            }
+        }
+        if !has_survivor {
+            self.batch.delete(&encode_state_key(key));
+        }
+        Ok(())
+    }
+
+    /// Reserves the id of the base of a replayed record, in case that no record for it follows.
+    fn reserve_base(&mut self, id: ContentId, header: &Header, address: u64) -> Result<()> {
+        let Some(prefix) = header.base else { return Ok(()) };
+        let index_key = ContentId { key: id.key, prefix }.encode_index_key();
+        if self.storage.index.get(&index_key)?.is_none() {
+            let ordinal = header.ordinal.saturating_sub(1);
+            let value = IndexValue::MissingBase { address, ordinal };
+            self.batch.put(&index_key, &encode_value(&value));
+        }
+        Ok(())
+    }
+
+    fn discard_entry(&mut self, entry: &Entry) -> Result<()> {
+        self.totals.count_content(&entry.header, -1);
+        self.add_garbage(entry.address, entry.get_record_bytes())
+    }
+
+    fn discard_attachment(&mut self, attachment: Option<Attachment>) {
+        if let Some(attachment) = attachment {
+            self.batch.put(&encode_number_key(OBSOLETE_TAG, attachment.id), &[]);
+        }
+    }
+
+    fn discard_metadata(&mut self, index_key: &[u8]) -> Result<()> {
+        let Some(metadata) = read_value::<Metadata>(&self.storage.index, index_key)? else {
+            return Ok(());
+        };
+        self.batch.delete(index_key);
+        self.add_garbage(metadata.address, metadata.record_bytes)
+    }
+
+    fn add_garbage(&mut self, address: u64, record_bytes: u64) -> Result<()> {
+        let segment_start = match self.storage.log.locate(address) {
+            Ok(range) => address - range.offset,
+            // The garbage key of a removed segment is deleted by the next compaction.
+            Err(StoreError::NotFound) => address,
+            Err(error) => return Err(error),
+        };
+        let total = match self.garbage_bytes.get(&segment_start) {
+            Some(total) => *total,
+            None => {
+                let index_key = encode_number_key(GARBAGE_TAG, segment_start);
+                read_value(&self.storage.index, &index_key)?.unwrap_or(0)
+            }
+        };
+        self.garbage_bytes.insert(segment_start, total + record_bytes);
+        Ok(())
+    }
+}
+
+impl Storage {
+    /// Brings the index up to the end of the log. The caller has exclusive access.
+    pub(super) fn update_index(&self) -> Result<()> {
+        let loss_count = self.get_totals().loss_count;
+        if self.index.get_log_end() > self.log.get_end() {
+            self.index.clear()?;
+            self.mark_loss(0);
+        }
+        match self.replay_tail(loss_count) {
+            Err(StoreError::NeedsRecovery(_)) => {
+                self.index.clear()?;
+                self.replay_tail(loss_count)
+            }
+            result => result,
+        }
+    }
+
+    fn replay_tail(&self, loss_count_min: u64) -> Result<()> {
+        let mut totals = read_value::<Totals>(&self.index, TOTALS_KEY)?.unwrap_or_default();
+        totals.loss_count = totals.loss_count.max(loss_count_min);
+        *self.totals.lock() = totals;
+        replay_log(&self.log, &self.index, &mut |item| {
+            match item {
+                ScanItem::Record(record) => self.replay_record(&record)?,
+                ScanItem::Damage(_) => self.mark_loss(self.index.get_log_end()),
+                ScanItem::Gap(_) => {}
+            }
+            Ok(())
+        })?;
+        if self.index.get(LOSS_KEY)?.is_some() {
+            self.count_loss()?;
+        }
+        Ok(())
+    }
+
+    fn replay_record(&self, stored: &Record) -> Result<()> {
+        let decoded = LogRecord::decode(&stored.payload);
+        let Some((record, body)) = decoded.filter(|(record, _)| *record != LogRecord::Damage)
+        else {
+            self.mark_loss(stored.end);
+            return Ok(());
+        };
+        let mut update = Update::prepare(self, &record)?;
+        if let LogRecord::Content { id, header } = &record {
+            update.reserve_base(*id, header, stored.address)?;
+        }
+        let Record { address, payload_address, end, .. } = *stored;
+        update.commit(&record, body, Appended { address, payload_address, end });
+        Ok(())
+    }
+
+    /// The mark is in the index, so that it survives a crash after a checkpoint in mid-replay.
+    fn mark_loss(&self, log_end: u64) {
+        let mut batch = IndexBatch::default();
+        batch.put(LOSS_KEY, &[]);
+        self.index.write(batch, log_end);
+    }
+
+    /// Returns the attachments whose records were lost.
+    fn list_orphaned_attachments(&self) -> Result<BTreeSet<u64>> {
+        let mut attachment_ids = BTreeSet::from_iter(self.log.list_attachments()?);
+        let mut after = None;
+        while !attachment_ids.is_empty()
+            && let Some(entry) = read_next_entry(&self.index, after)?
+        {
+            if let Some(attachment) = entry.header.attachment {
+                attachment_ids.remove(&attachment.id);
+            }
+            after = Some(entry.id);
+        }
+        Ok(attachment_ids)
+    }
+
+    /// Removes all metadata values, which may describe contents that were lost.
+    fn count_loss(&self) -> Result<()> {
+        let mut update = Update::prepare(self, &LogRecord::Damage)?;
+        for (index_key, _) in self.index.scan_prefix(&[METADATA_TAG], usize::MAX)? {
+            update.discard_metadata(&index_key)?;
+        }
+        for attachment_id in self.list_orphaned_attachments()? {
+            update.batch.put(&encode_number_key(OBSOLETE_TAG, attachment_id), &[]);
+        }
+        update.totals.loss_count += 1;
+        update.batch.delete(LOSS_KEY);
+        update.write_index(self.index.get_log_end());
+        Ok(())
+    }
+}

@@ -1,0 +1,240 @@
+//! The content log and its index: lookups, and appends that keep both consistent.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use deltastore_model::StorageKey;
+use deltastore_runtime::Disk;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use serde::de::DeserializeOwned;
+
+use super::ContentOptions;
+use super::record::*;
+use super::replay::Update;
+use crate::index::{Index, IndexBatch, IndexOptions};
+use crate::log::{Appended, Log, SyncedAttachment};
+use crate::{Blob, Result, StoreError};
+
+const FILE_PREFIX: &str = "content";
+
+pub struct Storage {
+    pub log: Log,
+    pub index: Index,
+    /// Held over an append and its index write, so that the index sees records in log order.
+    writer: Mutex<()>,
+    /// Write-locked by `recover`, during which the index shows an old state.
+    recovery: RwLock<()>,
+    /// Incremented by `recover`, which can reuse addresses.
+    epoch: AtomicU64,
+    pub totals: Mutex<Totals>,
+    /// Set when a record or an attachment becomes garbage.
+    pub has_new_garbage: AtomicBool,
+    pub read_bytes: Arc<AtomicU64>,
+}
+
+impl Storage {
+    pub fn open(disk: Arc<dyn Disk>, options: &ContentOptions) -> Result<Self> {
+        let index_options = IndexOptions {
+            cache_bytes: options.index_cache_bytes,
+            memtable_bytes: options.memtable_bytes,
+            needs_filter: |_| true,
+        };
+        let index = Index::open(disk.clone(), FILE_PREFIX, index_options)?;
+        let log = Log::open(disk, FILE_PREFIX, options.segment_bytes, index.get_log_end())?;
+        let storage = Self {
+            log,
+            index,
+            writer: Mutex::default(),
+            recovery: RwLock::default(),
+            epoch: AtomicU64::new(0),
+            totals: Mutex::default(),
+            has_new_garbage: AtomicBool::new(true),
+            read_bytes: Arc::default(),
+        };
+        storage.update_index()?;
+        Ok(storage)
+    }
+
+    pub fn recover(&self) -> Result<()> {
+        let _writer = self.writer.lock();
+        let _recovery = self.recovery.write();
+        self.epoch.fetch_add(1, Ordering::SeqCst);
+        self.has_new_garbage.store(true, Ordering::SeqCst);
+        self.log.recover()?;
+        self.index.recover()?;
+        self.update_index()
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch.load(Ordering::SeqCst)
+    }
+
+    pub fn get_totals(&self) -> Totals {
+        *self.totals.lock()
+    }
+
+    /// Returns the size of the segments and the index, without attachments.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.log.get_disk_bytes() + self.index.get_disk_bytes()
+    }
+
+    pub fn get_value<T: DeserializeOwned>(&self, index_key: &[u8]) -> Result<Option<T>> {
+        let _recovery = self.recovery.read();
+        read_value(&self.index, index_key)
+    }
+
+    pub fn get_index_value(&self, id: ContentId) -> Result<Option<IndexValue>> {
+        self.get_value(&id.encode_index_key())
+    }
+
+    pub fn get_entry(&self, id: ContentId) -> Result<Option<Entry>> {
+        Ok(self.get_index_value(id)?.and_then(|value| value.into_entry(id)))
+    }
+
+    pub fn get_key_state(&self, key: StorageKey) -> Result<KeyState> {
+        Ok(self.get_value(&encode_state_key(key))?.unwrap_or_default())
+    }
+
+    pub fn get_metadata(&self, name: &str) -> Result<Option<Metadata>> {
+        self.get_value(&encode_metadata_key(name))
+    }
+
+    pub fn list_entries(&self, key: StorageKey) -> Result<Vec<Entry>> {
+        let _recovery = self.recovery.read();
+        let values = read_key_values(&self.index, key)?;
+        Ok(values.into_iter().filter_map(|(id, value)| value.into_entry(id)).collect())
+    }
+
+    /// Returns the first entry whose id is greater than `after`.
+    pub fn find_next_entry(&self, after: Option<ContentId>) -> Result<Option<Entry>> {
+        let _recovery = self.recovery.read();
+        read_next_entry(&self.index, after)
+    }
+
+    pub fn find_next_key(&self, start: StorageKey) -> Result<Option<StorageKey>> {
+        let _recovery = self.recovery.read();
+        let rows = self.index.scan(&encode_state_key(start), Some(&[CONTENT_TAG + 1]), 1)?;
+        let number = rows.first().and_then(|(index_key, _)| decode_number_key(index_key));
+        Ok(number.map(|number| StorageKey(number.to_be_bytes())))
+    }
+
+    /// Reads the record of `entry` whole, checks it, and returns its body.
+    pub fn read_body(&self, entry: &Entry) -> Result<Bytes> {
+        let record_bytes = entry.get_record_bytes() as usize;
+        let payload =
+            Bytes::from(self.log.read_record_with_hint(entry.address, record_bytes)?.payload);
+        self.read_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
+        match LogRecord::decode(&payload) {
+            Some((LogRecord::Content { id, header }, body))
+                if (id, header) == (entry.id, entry.header) =>
+            {
+                Ok(payload.slice_ref(body))
+            }
+            _ => Err(StoreError::Corrupt(format!(
+                "the record at address={} is not the one that the index names",
+                entry.address
+            ))),
+        }
+    }
+
+    /// Returns the encoding of `entry` without reading it. Only its own checksums protect it.
+    pub fn open_body(&self, entry: &Entry) -> Result<Blob> {
+        let (file, start) = match entry.header.attachment {
+            Some(attachment) => (self.log.open_attachment(attachment.id)?, 0),
+            None => {
+                let range = self.log.locate(entry.address)?;
+                (range.file, range.offset + entry.body_offset)
+            }
+        };
+        let read_bytes = Some(self.read_bytes.clone());
+        Ok(Blob::from_file(file, start, entry.header.stored_bytes, read_bytes))
+    }
+
+    pub fn lock_writer(&self) -> Writer<'_> {
+        Writer { storage: self, _guard: self.writer.lock() }
+    }
+}
+
+pub fn read_value<T: DeserializeOwned>(index: &Index, index_key: &[u8]) -> Result<Option<T>> {
+    index.get(index_key)?.map(|bytes| decode_value(&bytes)).transpose()
+}
+
+pub fn read_next_entry(index: &Index, after: Option<ContentId>) -> Result<Option<Entry>> {
+    let mut start = after.map_or(vec![CONTENT_TAG], |id| id.encode_index_key().to_vec());
+    loop {
+        start.push(0);
+        let rows = index.scan(&start, Some(&[CONTENT_TAG + 1]), 1)?;
+        let Some((index_key, value)) = rows.first() else { return Ok(None) };
+        if let Some(id) = ContentId::decode_index_key(index_key)
+            && let Some(entry) = decode_value::<IndexValue>(value)?.into_entry(id)
+        {
+            return Ok(Some(entry));
+        }
+        start = index_key.to_vec();
+    }
+}
+
+pub fn read_key_values(index: &Index, key: StorageKey) -> Result<Vec<(ContentId, IndexValue)>> {
+    let rows = index.scan_prefix(&encode_state_key(key), usize::MAX)?;
+    rows.iter()
+        .filter_map(|(index_key, value)| Some((ContentId::decode_index_key(index_key)?, value)))
+        .map(|(id, value)| Ok((id, decode_value(value)?)))
+        .collect()
+}
+
+/// The exclusive right to change the store. While it is held, lookups see a stable state.
+pub struct Writer<'a> {
+    storage: &'a Storage,
+    _guard: MutexGuard<'a, ()>,
+}
+
+impl Writer<'_> {
+    pub fn append(&self, record: &LogRecord, body: &[u8]) -> Result<Appended> {
+        // Every step that can fail precedes the append, so that the index never misses a record.
+        let update = Update::prepare(self.storage, record)?;
+        let appended = self.storage.log.append(&[&encode_value(record), body])?;
+        update.commit(record, body, appended);
+        Ok(appended)
+    }
+
+    pub fn append_inline(&self, id: ContentId, header: Header, body: &[u8]) -> Result<Entry> {
+        let appended = self.append(&LogRecord::Content { id, header }, body)?;
+        Ok(Entry::new(id, header, appended))
+    }
+
+    /// Appends the record of a content whose encoding is in `attachment`.
+    pub fn append_attached(
+        &self,
+        id: ContentId,
+        header: Header,
+        attachment: SyncedAttachment,
+        checksum: [u8; 8],
+    ) -> Result<Entry> {
+        let create_header = |id| header.with_attachment(Attachment { id, checksum });
+        let update = Update::prepare(self.storage, &LogRecord::Content { id, header })?;
+        let encode_record = |attachment_id| {
+            encode_value(&LogRecord::Content { id, header: create_header(attachment_id) })
+        };
+        let (appended, attachment_id) =
+            self.storage.log.append_with_attachment(attachment, encode_record)?;
+        let header = create_header(attachment_id);
+        update.commit(&LogRecord::Content { id, header }, &[], appended);
+        Ok(Entry::new(id, header, appended))
+    }
+
+    pub fn append_drop(&self, key: StorageKey) -> Result<()> {
+        self.append(&LogRecord::Drop { key, before: self.storage.log.get_end() }, &[])?;
+        Ok(())
+    }
+
+    /// Sets or deletes an index key without a log record. A crash can undo that.
+    pub fn write_unlogged(&self, index_key: &[u8], value: Option<&[u8]>) {
+        let mut batch = IndexBatch::default();
+        match value {
+            Some(value) => batch.put(index_key, value),
+            None => batch.delete(index_key),
+        }
+        self.storage.index.write(batch, self.storage.index.get_log_end());
+    }
+}

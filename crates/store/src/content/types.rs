@@ -1,0 +1,119 @@
+//! Options, requests and results of `ContentStore`.
+
+use std::sync::Arc;
+
+use deltastore_delta::{EncodeOptions, Encoding};
+use deltastore_model::{Content, ContentHash, StorageKey};
+use serde::{Deserialize, Serialize};
+
+use super::BasePolicy;
+use super::chain::convert_input_error;
+use crate::{Blob, Result};
+
+#[derive(Clone, Debug)]
+pub struct ContentOptions {
+    /// The capacity of the cache of rebuilt bytes. 0 disables it.
+    pub cache_bytes: usize,
+    pub index_cache_bytes: usize,
+    pub memtable_bytes: usize,
+    pub segment_bytes: u64,
+    /// A longer encoding is stored in a file of its own, so that it never holds the log's mutex
+    /// or delays the sync of small inserts.
+    pub inline_bytes_max: usize,
+    /// An encoding over `inline_bytes_max` is refused if it would leave less free space.
+    pub reserved_free_bytes: u64,
+    pub base_policy: BasePolicy,
+    /// A content up to this size is encoded again when it takes a base other than its parent.
+    /// A larger one is composed from the existing deltas, which reads only their literals.
+    pub reencode_size_max: u64,
+    /// The zstd level of `insert`.
+    pub compression_level: i32,
+    /// `recompress` skips larger contents, because one content is its smallest step.
+    pub recompress_size_max: u64,
+}
+
+impl Default for ContentOptions {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 256 << 20,
+            index_cache_bytes: 32 << 20,
+            memtable_bytes: 8 << 20,
+            segment_bytes: 256 << 20,
+            inline_bytes_max: 4 << 20,
+            reserved_free_bytes: 64 << 20,
+            base_policy: BasePolicy::default(),
+            reencode_size_max: 16 << 20,
+            compression_level: EncodeOptions::default().compression_level,
+            recompress_size_max: 64 << 20,
+        }
+    }
+}
+
+/// A snapshot or a delta in the format of `deltastore_delta`.
+#[derive(Clone, Debug)]
+pub struct Encoded {
+    /// `None` for a snapshot.
+    pub base: Option<ContentHash>,
+    pub blob: Blob,
+}
+
+#[derive(Clone, Debug)]
+pub enum ContentInput {
+    Raw(Blob),
+    Encoded(Encoded),
+}
+
+impl ContentInput {
+    /// Returns the size of the content, as far as an encoding's header declares it.
+    pub fn get_size(&self) -> Result<u64> {
+        match self {
+            Self::Raw(blob) => Ok(blob.get_length()),
+            Self::Encoded(encoded) => Encoding::open(Arc::new(encoded.blob.clone()))
+                .map(|encoding| encoding.get_target_size())
+                .map_err(convert_input_error),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct InsertRequest {
+    pub key: StorageKey,
+    /// The content that this one was derived from. It may be absent from the store.
+    pub parent: Option<ContentHash>,
+    pub expected_hash: Option<ContentHash>,
+    pub input: ContentInput,
+}
+
+#[derive(Clone, Debug)]
+pub struct Inserted {
+    pub content: Content,
+    /// What to send to other sites, whatever form was stored: the delta against the parent if the
+    /// parent is held and shares bytes with the content, else a snapshot.
+    pub transfer: Encoded,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentInfo {
+    pub content: Content,
+    pub base: Option<ContentHash>,
+    pub depth: u8,
+    pub stored_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentStatistics {
+    /// Snapshots and deltas as stored.
+    pub content_bytes: u64,
+    /// Record headers, the index, and garbage that awaits compaction.
+    pub metadata_bytes: u64,
+    /// The sum of the sizes of the contents.
+    pub logical_bytes: u64,
+    pub content_count: u64,
+    pub damaged_count: u64,
+    /// Bytes written by compaction and recompression since `open`.
+    pub rewritten_bytes: u64,
+    /// Bytes rebuilt for reads and verifications since `open`.
+    pub rebuilt_bytes: u64,
+    /// Bytes of encodings read since `open`, from the disk or the page cache.
+    pub disk_read_bytes: u64,
+}
