@@ -21,6 +21,7 @@ mod scrub;
 mod storage;
 mod types;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -39,6 +40,7 @@ pub use self::scrub::ScrubCursor;
 use self::storage::Storage;
 pub use self::types::*;
 use crate::Result;
+use crate::replay::flush_index;
 
 /// Synchronous and thread-safe. A write is durable after the next `sync`.
 pub struct ContentStore {
@@ -77,6 +79,13 @@ impl ContentStore {
         self.storage.log.sync()
     }
 
+    /// Writes the whole index to disk, so that the next `open` has nothing to replay.
+    pub fn write_checkpoint(&self) -> Result<()> {
+        let _compaction = self.compaction.lock();
+        self.storage.index.freeze();
+        flush_index(&self.storage.log, &self.storage.index)
+    }
+
     /// After `NeedsRecovery`: discards what a failed fsync may have lost and rebuilds the index.
     pub fn recover(&self) -> Result<()> {
         let mut compaction = self.compaction.lock();
@@ -113,7 +122,7 @@ impl ContentStore {
     pub fn list_contents(&self, key: StorageKey) -> Result<Vec<ContentInfo>> {
         let mut entries = self.storage.list_entries(key)?;
         entries.sort_by_key(|entry| (entry.header.ordinal, entry.header.depth));
-        let mut listed = std::collections::BTreeMap::<ContentId, (ContentHash, u8)>::new();
+        let mut listed = BTreeMap::<ContentId, (ContentHash, u8)>::new();
         let mut infos = Vec::with_capacity(entries.len());
         for entry in entries {
             let info = match entry.get_base_id().and_then(|id| listed.get(&id)) {

@@ -148,6 +148,11 @@ impl Index {
         self.state.read().log_end
     }
 
+    /// Returns the end of the part of the log that the index reflects durably. Waits for `maintain`.
+    pub fn get_checkpoint(&self) -> u64 {
+        self.maintenance.lock().checkpoint
+    }
+
     pub fn get_disk_bytes(&self) -> u64 {
         self.get_tables().runs.iter().map(|run| run.info.get_file_bytes()).sum()
     }

@@ -58,6 +58,8 @@ impl ContentStore {
         match self.move_live_records(&segment, address)? {
             Some(next_address) => compaction.current = Some((segment, next_address)),
             None => {
+                // Drop records were discarded on the premise that earlier removals are final.
+                self.disk.sync_directory()?;
                 self.storage.log.remove_segment(segment.start)?;
                 self.caches.clear_chains();
             }
@@ -119,10 +121,11 @@ impl ContentStore {
 
     /// Returns the address to continue from, or `None` if the segment has no live record left.
     fn move_live_records(&self, segment: &Range<u64>, start: u64) -> Result<Option<u64>> {
+        let checkpoint = self.storage.index.get_checkpoint();
         for item in self.storage.log.scan(start..segment.end) {
             match item? {
                 ScanItem::Record(record) => {
-                    self.move_record(&record, segment)?;
+                    self.move_record(&record, segment, checkpoint)?;
                     if record.end - start >= STEP_BYTES && record.end < segment.end {
                         return Ok(Some(record.end));
                     }
@@ -136,7 +139,7 @@ impl ContentStore {
         Ok(None)
     }
 
-    fn move_record(&self, stored: &Record, segment: &Range<u64>) -> Result<()> {
+    fn move_record(&self, stored: &Record, segment: &Range<u64>, checkpoint: u64) -> Result<()> {
         let (record, body) = LogRecord::decode(&stored.payload).unwrap_or((LogRecord::Damage, &[]));
         let writer = self.storage.lock_writer();
         let is_live = match record {
@@ -147,10 +150,11 @@ impl ContentStore {
                 let metadata = self.storage.get_metadata(name)?;
                 metadata.is_some_and(|metadata| metadata.address == stored.address)
             }
-            // Without it, a rebuild of the index would revive records in older segments.
+            // Without it, a replay would revive contents from the checkpoint or an older segment.
             LogRecord::Drop { before, .. } => {
                 let segments = self.storage.log.list_sealed_segments();
-                segments.iter().any(|other| other.start < before && other != segment)
+                checkpoint < stored.end
+                    || segments.iter().any(|other| other.start < before && other != segment)
             }
             LogRecord::Damage => true,
         };

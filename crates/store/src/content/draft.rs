@@ -82,6 +82,7 @@ struct DraftWriter<'a> {
 
 impl DraftWriter<'_> {
     fn write_attached(&mut self, bytes: &[u8]) -> Result<()> {
+        let buffer = std::mem::take(&mut self.buffer);
         let (writer, hasher) = match &mut self.attachment {
             Some(attachment) => attachment,
             None => {
@@ -91,10 +92,13 @@ impl DraftWriter<'_> {
         };
         if writer.get_length() >= self.next_check_length {
             self.next_check_length = writer.get_length() + FREE_SPACE_CHECK_BYTES;
-            self.store.check_free_space(bytes.len() as u64)?;
+            self.store.check_free_space((buffer.len() + bytes.len()) as u64)?;
         }
-        hasher.update(bytes);
-        Ok(writer.write_all(bytes)?)
+        for chunk in [&buffer, bytes] {
+            hasher.update(chunk);
+            writer.write_all(chunk)?;
+        }
+        Ok(())
     }
 }
 
@@ -105,8 +109,7 @@ impl Write for DraftWriter<'_> {
             self.buffer.extend_from_slice(bytes);
             return Ok(bytes.len());
         }
-        let buffer = std::mem::take(&mut self.buffer);
-        match self.write_attached(&buffer).and_then(|()| self.write_attached(bytes)) {
+        match self.write_attached(bytes) {
             Ok(()) => Ok(bytes.len()),
             Err(StoreError::Full) => Err(io::ErrorKind::StorageFull.into()),
             Err(StoreError::Io(error)) => Err(error),

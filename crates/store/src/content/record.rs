@@ -261,3 +261,65 @@ pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
         StoreError::NeedsRecovery(format!("a value of the content index is malformed: {error}"))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use fastrand::Rng;
+
+    use super::*;
+
+    const ID: ContentId = ContentId { key: StorageKey([1; 8]), prefix: [2; PREFIX_BYTES] };
+    const HEADER: Header = Header {
+        hash_suffix: [3; SUFFIX_BYTES],
+        size: 300,
+        ordinal: 4,
+        base: Some([5; PREFIX_BYTES]),
+        depth: 6,
+        is_recompressed: false,
+        stored_bytes: 2,
+        attachment: None,
+    };
+
+    #[test]
+    fn a_content_record_has_the_documented_layout() {
+        let fields: [&[u8]; 7] =
+            [&[0], &[1; 8], &[2; 12], &[3; 20], &[0xac, 2, 4, 1], &[5; 12], &[6, 0, 2, 0]];
+        let record = LogRecord::Content { id: ID, header: HEADER };
+        assert_eq!(encode_value(&record), fields.concat());
+        let payload = [&fields.concat()[..], b"ab"].concat();
+        assert_eq!(LogRecord::decode(&payload), Some((record, &b"ab"[..])));
+        assert_eq!(LogRecord::decode(&payload[..payload.len() - 1]), None);
+    }
+
+    #[test]
+    fn mutated_records_and_values_decode_within_their_input() {
+        let attached = HEADER.with_attachment(Attachment { id: 7, checksum: [8; 8] });
+        let samples = [
+            encode_value(&LogRecord::Content { id: ID, header: attached }),
+            encode_value(&LogRecord::Drop { key: ID.key, before: 9 }),
+            encode_value(&LogRecord::Metadata { name: "name" }),
+            encode_value(&IndexValue::Stored { address: 9, body_offset: 60, header: HEADER }),
+            encode_value(&KeyState { next_ordinal: 9, recent_prefixes: vec![ID.prefix; 3] }),
+            encode_value(&Metadata { address: 9, record_bytes: 20, value: vec![1; 9] }),
+        ];
+        let mut rng = Rng::with_seed(1);
+        for _ in 0..50_000 {
+            let mut bytes = samples[rng.usize(..samples.len())].clone();
+            let start = rng.usize(..bytes.len());
+            let end = rng.usize(start..=bytes.len().min(start + 4));
+            let replacement = [vec![0xff; rng.usize(..10)], vec![rng.u8(..)]].concat();
+            bytes.splice(start..end, replacement);
+            if let Some((LogRecord::Content { header, .. }, body)) = LogRecord::decode(&bytes) {
+                assert_eq!(header.get_body_bytes(), body.len() as u64);
+            }
+            if let Ok(state) = decode_value::<KeyState>(&bytes) {
+                assert!(state.recent_prefixes.len() * PREFIX_BYTES < bytes.len());
+            }
+            if let Ok(metadata) = decode_value::<Metadata>(&bytes) {
+                assert!(metadata.value.len() < bytes.len());
+            }
+            let result = decode_value::<IndexValue>(&bytes);
+            assert!(matches!(result, Ok(_) | Err(StoreError::NeedsRecovery(_))));
+        }
+    }
+}
