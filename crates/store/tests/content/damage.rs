@@ -1,0 +1,186 @@
+//! Flipped bytes in bases, in deltas and in the index, and their repair.
+
+use deltastore_store::{BasePolicy, ContentOptions, StoreError};
+
+use crate::support::*;
+
+/// Sizes whose snapshots are a record that is read whole, an attachment, and several parts.
+const SIZES: [usize; 3] = [20_000, 200_000, 2 * MIB];
+
+/// Returns a store with one chain of depth 16.
+fn create_full_chain(size: usize, options: ContentOptions) -> (Fixture, Vec<Vec<u8>>) {
+    let options = ContentOptions { base_policy: BasePolicy::PeriodicSnapshot, ..options };
+    let (store, versions) = (Fixture::with_options(0, options), create_history(1, size, 17));
+    store.insert_history(KEY, &versions);
+    store.sync().unwrap();
+    assert_eq!(store.expect_info(&versions[16]).depth, 16);
+    (store, versions)
+}
+
+/// Returns bytes that only the delta of `versions[index]` holds.
+fn find_edit(versions: &[Vec<u8>], index: usize) -> &[u8] {
+    let mut pairs = versions[index].iter().zip(&versions[index - 1]);
+    &versions[index][pairs.position(|(new, old)| new != old).unwrap() + 24..][..16]
+}
+
+fn list_damaged_indexes(store: &Fixture, versions: &[Vec<u8>]) -> Vec<usize> {
+    let find_index = |hash| versions.iter().position(|bytes| compute_hash(bytes) == hash).unwrap();
+    store.list_damaged(99).iter().map(|(_, content)| find_index(content.hash)).collect()
+}
+
+#[test]
+fn a_damaged_snapshot_is_reported_first_and_its_repair_heals_its_dependants() {
+    for size in SIZES {
+        let (store, versions) = create_full_chain(size, create_options());
+        store.flip_stored_byte(&versions[0][..16]);
+        assert!(matches!(store.read_content(KEY, &versions[9]), Err(StoreError::Corrupt(_))));
+        assert_eq!(list_damaged_indexes(&store, &versions), [0, 9]);
+        assert_eq!(store.get_info(KEY, compute_hash(&versions[0])).unwrap(), None);
+        let result = store.export(KEY, compute_hash(&versions[0]), &[]);
+        assert!(matches!(result, Err(StoreError::Corrupt(_))));
+
+        store.insert_raw(Some(&versions[16]), &versions[0]);
+        assert_eq!(store.list_damaged(9), []);
+        store.assert_readable(KEY, &versions);
+        store.run_maintenance();
+        assert_eq!(store.list_files(".large").len(), usize::from(size > 64 << 10));
+    }
+}
+
+#[test]
+fn a_damaged_delta_is_repaired_as_a_snapshot_even_if_it_arrives_as_a_delta() {
+    for size in SIZES {
+        let (mut store, versions) = create_full_chain(size, create_options());
+        store.flip_stored_byte(find_edit(&versions, 5));
+        let create_request = |base_index: usize| {
+            let encoded = encode_content(Some(&versions[base_index]), &versions[5]);
+            create_encoded_request(KEY, encoded, &versions[5])
+        };
+        let result = store.insert_replicated(create_request(6));
+        assert!(matches!(result, Err(StoreError::MissingBase)), "its dependant is no base");
+        store.insert_replicated(create_request(4)).unwrap();
+        assert_eq!(store.expect_info(&versions[5]).base, None);
+        assert_eq!(store.read_content(KEY, &versions[16]).unwrap(), 11);
+        assert_eq!(store.list_contents(KEY).unwrap()[16].depth, 11);
+        store.rebuild_index();
+        store.assert_readable(KEY, &versions);
+    }
+}
+
+#[test]
+fn a_base_whose_record_was_lost_returns_only_as_a_snapshot() {
+    let (mut store, versions) = create_full_chain(20_000, create_options());
+    store.put_metadata("cursor", b"value").unwrap();
+    store.flip_stored_byte(find_edit(&versions, 1));
+    store.rebuild_index();
+    assert_eq!((store.get_loss_count(), store.get_metadata("cursor").unwrap()), (1, None));
+    assert!(matches!(store.read_content(KEY, &versions[1]), Err(StoreError::NotFound)));
+    assert!(matches!(store.read_content(KEY, &versions[16]), Err(StoreError::Corrupt(_))));
+
+    store.insert_raw(Some(&versions[0]), &versions[1]);
+    assert_eq!(store.expect_info(&versions[1]).depth, 0);
+    assert_eq!(store.list_damaged(9), []);
+    store.assert_readable(KEY, &versions);
+}
+
+#[test]
+fn a_cached_base_does_not_hide_damage_from_an_insert() {
+    for size in SIZES {
+        let store = Fixture::with_options(0, create_cached_options());
+        let versions = create_history(2, size, 4);
+        store.insert_history(KEY, &versions[..3]);
+        store.assert_readable(KEY, &versions[..3]);
+        store.flip_stored_byte(&versions[0][..16]);
+        store.insert_raw(Some(&versions[2]), &versions[3]);
+        assert_eq!(store.verify(KEY, compute_hash(&versions[3])).unwrap().depth, 0);
+        // The same bytes again are not deduplicated against the damaged copy.
+        store.insert_raw(None, &versions[0]);
+        assert_eq!(store.verify(KEY, compute_hash(&versions[2])).unwrap().depth, 2);
+    }
+}
+
+#[test]
+fn a_range_read_refuses_a_damaged_frame_and_uses_the_repair() {
+    let (store, versions) = create_full_chain(2 * MIB, create_options());
+    let read_part = |offset| store.read_range(KEY, compute_hash(&versions[1]), offset, 1_000);
+    read_part(MIB as u64).unwrap();
+    store.flip_stored_byte(&versions[0][..16]);
+    assert!(matches!(read_part(0), Err(StoreError::Corrupt(_))));
+    read_part(MIB as u64).unwrap();
+    store.insert_raw(None, &versions[0]);
+    assert_eq!(read_part(0).unwrap().0, versions[1][..1_000]);
+}
+
+#[test]
+fn export_avoids_a_damaged_base() {
+    let store = Fixture::new();
+    let (damaged, intact) = (create_history(3, 2 * MIB, 1), create_history(4, 9_000, 1));
+    store.insert_history(KEY, &damaged);
+    store.insert_history(KEY, &intact);
+    store.flip_stored_byte(&damaged[0][..16]);
+    let encoded = store.export(KEY, compute_hash(&intact[0]), &[compute_hash(&damaged[0])]);
+    assert_eq!(decode_content(&encoded.unwrap().blob, None), intact[0]);
+    assert_eq!(list_damaged_indexes(&store, &damaged), [0]);
+}
+
+#[test]
+fn a_scrub_finds_a_cold_delta_and_every_dependant_in_repair_order() {
+    let (store, versions) = create_full_chain(20_000, create_cached_options());
+    assert_eq!(store.run_scrub().unwrap(), store.get_statistics().logical_bytes);
+    assert_eq!(store.list_damaged(9), []);
+    store.flip_stored_byte(find_edit(&versions, 13));
+    store.run_scrub().unwrap();
+    assert_eq!(list_damaged_indexes(&store, &versions), [13, 14, 15, 16]);
+    assert_eq!(store.list_recent_hashes(KEY, 1).unwrap(), [compute_hash(&versions[12])]);
+}
+
+#[test]
+fn a_damaged_index_is_rebuilt_from_the_log_without_loss() {
+    for seed in 0..20 {
+        let mut store = Fixture::with_options(seed, create_options());
+        let versions = create_history(seed, 2_000, 100);
+        store.insert_history(KEY, &versions);
+        store.put_metadata("cursor", b"value").unwrap();
+        store.run_maintenance();
+        store.sync().unwrap();
+        let statistics = store.get_statistics();
+        store.disk.flip_random_byte(is_index_file).unwrap();
+        store.crash_and_reopen();
+        if let Err(error) = store.run_scrub() {
+            assert!(matches!(error, StoreError::NeedsRecovery(_)), "{error}");
+            store.recover().unwrap();
+        }
+        store.assert_readable(KEY, &versions);
+        assert_eq!(store.get_statistics().content_bytes, statistics.content_bytes);
+        assert_eq!(store.get_loss_count(), 0);
+        assert_eq!(store.get_metadata("cursor").unwrap().unwrap(), b"value");
+    }
+}
+
+#[test]
+fn compaction_of_a_damaged_record_does_not_hide_its_loss() {
+    let mut store = Fixture::new();
+    let (kept, dropped) = (create_history(5, 2_000, 1), create_history(6, 20_000, 1));
+    store.insert_history(KEY, &kept);
+    store.insert_history(OTHER_KEY, &dropped);
+    store.flip_stored_byte(&kept[0][..16]);
+    store.drop_key(OTHER_KEY);
+    store.run_maintenance();
+    assert!(store.disk.get_used_bytes() < 2_000);
+    assert!(matches!(store.read_content(KEY, &kept[0]), Err(StoreError::Corrupt(_))));
+    store.rebuild_index();
+    assert_eq!(store.get_loss_count(), 1);
+}
+
+#[test]
+fn the_attachment_of_a_lost_record_is_removed() {
+    let mut store = Fixture::new();
+    let (lost, kept) = (create_history(7, 200_000, 1), create_history(8, 200_000, 1));
+    store.insert_history(KEY, &lost);
+    store.insert_history(KEY, &kept);
+    store.flip_stored_byte(&compute_hash(&lost[0]).0[12..]);
+    store.rebuild_index();
+    store.run_maintenance();
+    assert_eq!(store.list_files(".large").len(), 1);
+    store.assert_readable(KEY, &kept);
+}

@@ -1,0 +1,11 @@
+//! Tests of `ContentStore` and `Blob` through their public interface, on a simulated disk.
+
+mod blob;
+mod chains;
+mod concurrency;
+mod damage;
+mod disk_faults;
+mod handoff;
+mod inputs;
+mod model;
+mod support;
