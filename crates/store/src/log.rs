@@ -135,7 +135,7 @@ impl Log {
             synced_end: AtomicU64::new(tail.watermark),
             part_count: AtomicU64::new(0),
         };
-        log.truncate_attachments(tail.end)?;
+        log.remove_orphans(tail.watermark, &tail.attachments)?;
         log.resolve_parts(&file_names, &tail.attachments)?;
         log.sync()?;
         Ok(log)
@@ -155,7 +155,7 @@ impl Log {
         let end = self.get_synced_end();
         self.end.store(end, Ordering::Release);
         let truncated = recovery::truncate_log(&self.segments, end)?;
-        self.truncate_attachments(end)?;
+        self.remove_orphans(end, &[])?;
         self.sync_files(std::slice::from_ref(&truncated.file), true)
             .map_err(StoreError::NeedsRecovery)?;
         *writer = truncated;

@@ -36,6 +36,11 @@ pub struct ChangeKey {
 }
 
 impl Summary {
+    /// Returns the summary of this set plus one change.
+    pub fn include_change(self, key: &ChangeKey) -> Self {
+        self.include_items([&Item::new(0, key.id, &key.stamp)])
+    }
+
     fn include_items<'a>(self, items: impl IntoIterator<Item = &'a Item>) -> Self {
         items
             .into_iter()

@@ -153,11 +153,15 @@ impl Log {
         Ok(names.iter().filter_map(|name| parse_file_name(name, &self.prefix, EXTENSION)).collect())
     }
 
-    /// Removes the attachments whose records were cut off at `end`.
-    pub(super) fn truncate_attachments(&self, end: u64) -> Result<()> {
-        let ids = self.list_attachments()?.into_iter().filter(|&id| id >= end);
-        ids.map(|id| self.get_attachment_name(id))
-            .try_for_each(|name| self.remove_if_present(&name))
+    /// Removes the attachments from `first_id` on that are not in `attached`: their records were
+    /// cut off or never appended.
+    pub(super) fn remove_orphans(&self, first_id: u64, attached: &[(u64, String)]) -> Result<()> {
+        for id in self.list_attachments()? {
+            if id >= first_id && !attached.iter().any(|&(attached_id, _)| attached_id == id) {
+                self.remove_if_present(&self.get_attachment_name(id))?;
+            }
+        }
+        Ok(())
     }
 
     /// Repeats the renames that a crash undid, and removes the other part files.

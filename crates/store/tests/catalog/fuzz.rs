@@ -1,0 +1,126 @@
+//! Mutated files whose checksums are valid, so that the decoders behind the checksums are reached.
+//! Such bytes may give any answer, but no panic, endless loop or unbounded allocation.
+
+use deltastore_model::{ChangeRecord, PathPrefix};
+use deltastore_runtime::MemoryDisk;
+use deltastore_store::encoding::{CHECKSUM_BYTES, compute_checksum, strip_checksum};
+use deltastore_store::log::{Log, ScanItem};
+use deltastore_store::{Catalog, ListQuery, Result};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::faults::create_history;
+use crate::{OPTIONS, PARTITION_COUNT, list_versions, scrub_catalog};
+
+fn mutate_bytes(bytes: &mut [u8], random: &mut SmallRng) {
+    for _ in 0..random.random_range(1..4) {
+        // Lengths and offsets are concentrated at both ends.
+        let offset_max = bytes.len().min([8, 60, usize::MAX][random.random_range(0..3)]);
+        let offset = random.random_range(0..offset_max);
+        let start = if random.random_ratio(1, 4) { bytes.len() - 1 - offset } else { offset };
+        match random.random_range(0..3) {
+            0 => bytes[start] ^= 1 << random.random_range(0..8),
+            1 => bytes[start] = random.random(),
+            _ => bytes[start..]
+                .iter_mut()
+                .take(random.random_range(1..11))
+                .for_each(|byte| *byte = 0xff),
+        }
+    }
+}
+
+/// Calls every query and every kind of write, and returns how many calls failed.
+fn count_errors(catalog: &Catalog, records: &[ChangeRecord]) -> usize {
+    let mut results: Vec<Result<()>> =
+        vec![scrub_catalog(catalog), catalog.get_metadata("layout").map(drop)];
+    for at_time_us in [None, Some(1 << 50)] {
+        let query = ListQuery { limit: 1000, at_time_us, ..Default::default() };
+        results.push(
+            catalog.list_files(&query, &|_| Some(catalog.get_position().sequence / 2)).map(drop),
+        );
+    }
+    results.push(catalog.list_changed_files(&PathPrefix::default(), 0, u64::MAX, 1000).map(drop));
+    results.push(catalog.scan_contents(0, 1000, &|_| true).map(drop));
+    for partition in 0..PARTITION_COUNT as u16 {
+        results.push(catalog.summarize(partition, 1..u64::MAX).map(drop));
+        results.push(catalog.list_change_keys(partition, 0..u64::MAX, 1000).map(drop));
+    }
+    for record in records {
+        for version in list_versions(record) {
+            results.push(catalog.get_change(version.id).map(drop));
+            results.push(catalog.get_heads(&version.entry.path).map(drop));
+            results.push(catalog.get_log(&version.entry.path, u64::MAX, None, 10).map(drop));
+        }
+        let mut restamped = record.clone();
+        restamped.stamp.time_us /= 2;
+        results.push(catalog.apply_change(&restamped).map(drop));
+    }
+    results.push(catalog.write_checkpoint());
+    results.iter().filter(|result| result.is_err()).count()
+}
+
+#[test]
+fn mutated_log_records_do_not_panic() {
+    let (disk, records) = create_history(1, 50);
+    let log = Log::open(disk.mount(), "catalog", u64::MAX, 0).unwrap();
+    let get_payload =
+        |item| if let Ok(ScanItem::Record(record)) = item { Some(record.payload) } else { None };
+    let payloads: Vec<_> = log.scan(0..u64::MAX).filter_map(get_payload).collect();
+    let mut error_count = 0;
+    for seed in 0..400 {
+        let (disk, mut random) = (MemoryDisk::new(seed), SmallRng::seed_from_u64(seed));
+        let log = Log::open(disk.mount(), "catalog", u64::MAX, 0).unwrap();
+        for mut payload in payloads.clone() {
+            if random.random_ratio(1, 10) {
+                mutate_bytes(&mut payload, &mut random);
+            }
+            let length = if random.random_ratio(1, 50) {
+                random.random_range(0..payload.len())
+            } else {
+                payload.len()
+            };
+            log.append(&[&payload[..length]]).unwrap();
+        }
+        error_count += Catalog::open(disk.mount(), OPTIONS, 1)
+            .map_or(1, |catalog| count_errors(&catalog, &records));
+    }
+    assert!(error_count > 0, "no mutation reached a decoder");
+}
+
+/// Returns the range and the checksum seed of each part of a run or a manifest.
+fn list_parts(name: &str, bytes: &[u8]) -> Vec<(std::ops::Range<usize>, u64)> {
+    let digits = name.strip_prefix("catalog-").and_then(|name| name.strip_suffix(".run"));
+    let run_id = digits.map_or(0, |digits| u64::from_str_radix(digits, 16).unwrap());
+    let (mut parts, mut start) = (Vec::new(), 0);
+    for end in 1..=bytes.len() {
+        let seed = run_id.rotate_left(40) ^ start as u64;
+        if strip_checksum(&bytes[start..end], seed).is_some() {
+            parts.push((start..end - CHECKSUM_BYTES, seed));
+            start = end;
+        }
+    }
+    parts
+}
+
+#[test]
+fn mutated_index_blocks_do_not_panic() {
+    let (disk, records) = create_history(2, 250);
+    let (original, mut parts) = (disk.take_snapshot(), Vec::new());
+    for (name, bytes) in original.iter().filter(|(name, _)| !name.ends_with(".log")) {
+        parts.extend(list_parts(name, bytes).into_iter().map(|part| (name, part)));
+    }
+    let mut error_count = 0;
+    for seed in 0..800 {
+        let (mut snapshot, mut random) = (original.clone(), SmallRng::seed_from_u64(seed));
+        let (name, (range, checksum_seed)) = parts[random.random_range(0..parts.len())].clone();
+        let bytes = snapshot.get_mut(name).unwrap();
+        mutate_bytes(&mut bytes[range.clone()], &mut random);
+        let checksum = compute_checksum(&bytes[range.clone()], checksum_seed);
+        bytes[range.end..][..CHECKSUM_BYTES].copy_from_slice(&checksum);
+        disk.restore_snapshot(&snapshot);
+        let records = &records[seed as usize % 10 * 10..][..10];
+        error_count += Catalog::open(disk.mount(), OPTIONS, 1)
+            .map_or(1, |catalog| count_errors(&catalog, records));
+    }
+    assert!(error_count > 0, "no mutation reached a decoder");
+}

@@ -1,0 +1,181 @@
+//! The index against a `BTreeMap`, under crashes, damage, a full disk and failed fsyncs.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use deltastore_runtime::MemoryDisk;
+use deltastore_store::StoreError;
+use deltastore_store::index::{Index, IndexBatch, IndexOptions};
+use deltastore_store::log::Log;
+use deltastore_store::replay::flush_index;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+type Map = BTreeMap<Vec<u8>, Vec<u8>>;
+
+fn open_store(disk: &MemoryDisk, cache_bytes: usize) -> (Log, Index) {
+    let options = IndexOptions {
+        cache_bytes,
+        memtable_bytes: 4096,
+        needs_filter: |key| key.first() != Some(&0),
+    };
+    let index = Index::open(disk.mount(), "test", options).unwrap();
+    (Log::open(disk.mount(), "test", 1 << 20, index.get_log_end()).unwrap(), index)
+}
+
+/// A small alphabet gives repeated keys, and keys that are prefixes of others.
+fn create_key(random: &mut SmallRng) -> Vec<u8> {
+    let length = if random.random_ratio(1, 20) { 40 } else { random.random_range(0..7) };
+    (0..length).map(|_| [0, 1, 255][random.random_range(0..3)]).collect()
+}
+
+fn write_random_batch(
+    log: &Log,
+    index: &Index,
+    map: &mut Map,
+    random: &mut SmallRng,
+) -> Result<(), StoreError> {
+    let (log_end, mut batch) = (log.append(&[])?.end, IndexBatch::default());
+    for _ in 0..random.random_range(1..60) {
+        let key = create_key(random);
+        if random.random_ratio(1, 4) {
+            batch.delete(&key);
+            map.remove(&key);
+        } else {
+            let length = if random.random_ratio(1, 10) { 700 } else { random.random_range(0..9) };
+            let value = vec![random.random(); length];
+            batch.put(&key, &value);
+            map.insert(key, value);
+        }
+    }
+    index.write(batch, log_end);
+    if index.is_memtable_full() {
+        index.freeze();
+    }
+    Ok(())
+}
+
+fn check_reads(index: &Index, map: &Map, random: &mut SmallRng) -> Result<(), StoreError> {
+    for _ in 0..20 {
+        let key = create_key(random);
+        assert_eq!(index.get(&key)?.map(|value| value.to_vec()).as_ref(), map.get(&key));
+    }
+    let (start, end) = (create_key(random), random.random_bool(0.5).then(|| create_key(random)));
+    let limit = [0, 1, 7, usize::MAX][random.random_range(0..4)];
+    let entries = index.scan(&start, end.as_deref(), limit)?;
+    let expected =
+        map.range(start..).take_while(|(key, _)| end.as_ref().is_none_or(|end| *key < end));
+    let expected = expected.take(limit).map(|(key, value)| (&**key, &**value));
+    assert!(entries.iter().map(|(key, value)| (&**key, &**value)).eq(expected));
+    Ok(())
+}
+
+#[test]
+fn faults_return_the_index_to_the_state_of_a_synced_log_position() {
+    for seed in 0..60 {
+        let (disk, mut random) = (MemoryDisk::new(seed), SmallRng::seed_from_u64(seed));
+        let (mut log, mut index) = open_store(&disk, 20_000);
+        let (mut map, mut states) = (Map::new(), BTreeMap::from([(0, Map::new())]));
+        for _ in 0..300 {
+            let crash_count = disk.get_crash_count();
+            match random.random_range(0..100) {
+                0 => disk.schedule_crash(random.random_range(0..12)),
+                1 => disk.fail_syncs(1),
+                2 => disk.set_capacity(Some(disk.get_used_bytes() + random.random_range(0..3000))),
+                3..=9 => disk.set_capacity(None),
+                _ => {}
+            }
+            let result = match random.random() {
+                true => index.maintain(&log).map(drop),
+                false => write_random_batch(&log, &index, &mut map, &mut random),
+            };
+            states.entry(index.get_log_end()).or_insert_with(|| map.clone());
+            if disk.get_crash_count() > crash_count
+                || matches!(result, Err(StoreError::NeedsRecovery(_)))
+            {
+                disk.fail_syncs(0);
+                disk.crash();
+                (log, index) = open_store(&disk, 20_000);
+                assert!(index.get_log_end() <= log.get_end(), "seed={seed}");
+                states.retain(|&log_end, _| log_end <= index.get_log_end());
+                map = states[&index.get_log_end()].clone();
+            }
+            check_reads(&index, &map, &mut random).unwrap();
+        }
+        assert!(index.get_disk_bytes() > 0, "seed={seed}");
+    }
+}
+
+fn scrub_index(index: &Index) -> Result<(), StoreError> {
+    let mut cursor = 0;
+    while let Some(next) = index.scrub(cursor, 1)? {
+        cursor = next;
+    }
+    Ok(())
+}
+
+#[test]
+fn flipped_byte_is_detected_and_never_gives_a_wrong_answer() {
+    let (disk, mut random) = (MemoryDisk::new(0), SmallRng::seed_from_u64(0));
+    let ((log, index), mut map) = (open_store(&disk, 0), Map::new());
+    for _ in 0..250 {
+        write_random_batch(&log, &index, &mut map, &mut random).unwrap();
+    }
+    index.freeze();
+    flush_index(&log, &index).unwrap();
+    scrub_index(&index).unwrap();
+    let snapshot = disk.take_snapshot();
+    for _ in 0..600 {
+        disk.restore_snapshot(&snapshot);
+        let (_, index) = open_store(&disk, 0);
+        let flipped = disk.flip_random_byte(|name| !name.ends_with(".log"));
+        let result = check_reads(&index, &map, &mut random).and_then(|()| scrub_index(&index));
+        assert!(matches!(result, Err(StoreError::NeedsRecovery(_))), "{flipped:?}");
+        index.recover().unwrap();
+        assert_eq!((index.get_log_end(), index.scan(&[], None, 1).unwrap().len()), (0, 0));
+    }
+}
+
+#[test]
+fn merges_bound_the_run_count_and_drop_deleted_entries() {
+    let disk = MemoryDisk::new(0);
+    let (log, index) = open_store(&disk, 1 << 20);
+    for round in 0..64_u32 {
+        let mut batch = IndexBatch::default();
+        batch.put(&round.to_be_bytes(), &[0; 1000]);
+        batch.delete(&round.wrapping_sub(1).to_be_bytes());
+        index.write(batch, log.append(&[]).unwrap().end);
+        index.freeze();
+        flush_index(&log, &index).unwrap();
+    }
+    assert_eq!(
+        disk.mount().list_files().unwrap().iter().filter(|name| name.ends_with(".run")).count(),
+        1
+    );
+    assert!(index.get_disk_bytes() < 1200);
+}
+
+#[test]
+fn concurrent_scans_see_whole_batches() {
+    let (log, index) = open_store(&MemoryDisk::new(0), 1 << 20);
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                index.maintain(&log).unwrap();
+                let entries = index.scan(&[], None, usize::MAX).unwrap();
+                assert!(entries.is_empty() || entries.len() == 50);
+                assert!(entries.iter().all(|(_, value)| *value == entries[0].1));
+            }
+        });
+        for round in 0..1000_u32 {
+            let mut batch = IndexBatch::default();
+            (0..50).for_each(|key| batch.put(&[key], &round.to_be_bytes()));
+            index.write(batch, log.append(&[]).unwrap().end);
+            if round % 10 == 0 {
+                index.freeze();
+            }
+        }
+        is_done.store(true, Ordering::Relaxed);
+    });
+}

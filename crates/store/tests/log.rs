@@ -1,0 +1,250 @@
+//! The log against a list of its batches, under crashes, damage, a full disk and failed fsyncs.
+
+use std::io::Write;
+
+use deltastore_runtime::MemoryDisk;
+use deltastore_store::StoreError;
+use deltastore_store::log::{Appended, Log, ScanItem};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const SEGMENT_BYTES: u64 = 6000;
+const FIRST_SEGMENT: &str = "test-0000000000000000.log";
+
+fn open_log(disk: &MemoryDisk) -> Log {
+    Log::open(disk.mount(), "test", SEGMENT_BYTES, 0).unwrap()
+}
+
+fn create_payload(random: &mut SmallRng) -> Vec<u8> {
+    let length_max = [1, 20, 300, 3000][random.random_range(0..4)];
+    (0..random.random_range(0..length_max)).map(|_| random.random()).collect()
+}
+
+/// Returns the addresses and payloads of the records, and the number of damaged ranges.
+fn scan_log(log: &Log) -> (Vec<(u64, Vec<u8>)>, usize) {
+    let (mut records, mut damage_count) = (Vec::new(), 0);
+    for item in log.scan(0..u64::MAX) {
+        match item.unwrap() {
+            ScanItem::Record(record) => records.push((record.address, record.payload)),
+            ScanItem::Damage(_) => damage_count += 1,
+            ScanItem::Gap(_) => {}
+        }
+    }
+    (records, damage_count)
+}
+
+fn append_attachment(log: &Log, body: &[u8]) -> Result<(Appended, u64), StoreError> {
+    let mut writer = log.create_attachment()?;
+    writer.write_all(body)?;
+    log.append_with_attachment(log.sync_attachment(writer)?, |id| id.to_le_bytes().to_vec())
+}
+
+#[derive(Default)]
+struct Batch {
+    records: Vec<(u64, Vec<u8>)>,
+    attachment: Option<(u64, Vec<u8>)>,
+}
+
+fn append_random_batch(log: &Log, random: &mut SmallRng) -> Result<Batch, StoreError> {
+    if random.random_ratio(1, 8) {
+        let body = [vec![1], create_payload(random)].concat();
+        let (appended, id) = append_attachment(log, &body)?;
+        return Ok(Batch {
+            records: vec![(appended.address, id.to_le_bytes().to_vec())],
+            attachment: Some((id, body)),
+        });
+    }
+    let payloads: Vec<_> = (0..random.random_range(1..4)).map(|_| create_payload(random)).collect();
+    let records = log.append_batch(|batch| {
+        payloads.into_iter().map(|payload| (batch.push(&[&payload]).address, payload)).collect()
+    })?;
+    Ok(Batch { records, attachment: None })
+}
+
+/// Checks that the log holds a prefix of `batches` with at least `synced_count`, and cuts to it.
+fn check_prefix(log: &Log, batches: &mut Vec<Batch>, synced_count: usize, seed: u64) {
+    let last_address = scan_log(log).0.pop().map(|(address, _)| address);
+    batches.retain(|batch| Some(batch.records[0].0) <= last_address);
+    assert!(batches.len() >= synced_count, "seed={seed}");
+    let expected: Vec<_> = batches.iter().flat_map(|batch| batch.records.clone()).collect();
+    assert!(scan_log(log) == (expected.clone(), 0), "seed={seed}");
+    for (address, payload) in expected {
+        assert_eq!(log.read_record(address).unwrap().payload, payload, "seed={seed}");
+    }
+    let attachments: Vec<_> =
+        batches.iter().filter_map(|batch| batch.attachment.as_ref()).collect();
+    let expected_ids: Vec<u64> = attachments.iter().map(|(id, _)| *id).collect();
+    assert_eq!(log.list_attachments().unwrap(), expected_ids, "seed={seed}");
+    for (id, expected_body) in attachments {
+        let mut body = vec![0; expected_body.len()];
+        log.open_attachment(*id).unwrap().read_exact_at(&mut body, 0).unwrap();
+        assert_eq!(body, *expected_body, "seed={seed}");
+    }
+}
+
+fn run_fault_round(
+    disk: &MemoryDisk,
+    log: &Log,
+    random: &mut SmallRng,
+    batches: &mut Vec<Batch>,
+) -> usize {
+    let mut synced_count = batches.len();
+    for _ in 0..random.random_range(0..25) {
+        match random.random_range(0..40) {
+            0 => disk.fail_syncs(1),
+            1 => disk.schedule_crash(random.random_range(0..8)),
+            2 => disk.set_capacity(Some(disk.get_used_bytes() + random.random_range(0..400))),
+            3..=5 => disk.set_capacity(None),
+            6 => drop(log.seal_segment()),
+            7..=16 if log.sync().is_ok() => synced_count = batches.len(),
+            _ => batches.extend(append_random_batch(log, random)),
+        }
+    }
+    disk.fail_syncs(0);
+    synced_count
+}
+
+#[test]
+fn faults_keep_a_prefix_of_whole_batches_with_all_synced_ones() {
+    for seed in 0..1500 {
+        let (disk, mut random) = (MemoryDisk::new(seed), SmallRng::seed_from_u64(seed));
+        let (mut log, mut batches) = (open_log(&disk), Vec::new());
+        for _ in 0..6 {
+            let crash_count = disk.get_crash_count();
+            let synced_count = run_fault_round(&disk, &log, &mut random, &mut batches);
+            match random.random_range(0..3) {
+                0 if log.recover().is_ok() && disk.get_crash_count() == crash_count => {}
+                ending => {
+                    if ending == 1 {
+                        disk.close_handles()
+                    } else {
+                        disk.crash()
+                    }
+                    log = open_log(&disk);
+                }
+            }
+            disk.evict_cache();
+            check_prefix(&log, &mut batches, synced_count, seed);
+        }
+    }
+}
+
+#[test]
+fn every_flipped_byte_loses_only_its_record() {
+    let (disk, mut random) = (MemoryDisk::new(0), SmallRng::seed_from_u64(0));
+    let log = open_log(&disk);
+    let payloads: Vec<Vec<u8>> = [0, 5, 2100, 90, 1]
+        .iter()
+        .map(|&length| (0..length).map(|_| random.random()).collect())
+        .collect();
+    let locations: Vec<_> =
+        payloads.iter().map(|payload| log.append(&[payload]).unwrap()).collect();
+    log.sync().unwrap();
+    // The second open makes the watermark after the last record durable.
+    disk.close_handles();
+    drop(open_log(&disk));
+    let snapshot = disk.take_snapshot();
+    for offset in 0..locations[4].end {
+        disk.restore_snapshot(&snapshot);
+        disk.flip_byte(FIRST_SEGMENT, offset);
+        let (log, mut expected) = (open_log(&disk), Vec::new());
+        for (location, payload) in locations.iter().zip(&payloads) {
+            if (location.address..location.end).contains(&offset) {
+                assert!(matches!(log.read_record(location.address), Err(StoreError::Corrupt(_))));
+            } else {
+                expected.push((location.address, payload.clone()));
+            }
+        }
+        assert!(scan_log(&log) == (expected, 1), "offset={offset}");
+    }
+}
+
+#[test]
+fn frames_inside_a_damaged_payload_are_not_records() {
+    let disk = MemoryDisk::new(0);
+    let log = open_log(&disk);
+    log.append(&[b"first"]).unwrap();
+    log.sync().unwrap();
+    let copy = log.append(&[&disk.take_snapshot()[FIRST_SEGMENT]]).unwrap();
+    log.sync().unwrap();
+    disk.flip_byte(FIRST_SEGMENT, copy.address);
+    let (records, damage_count) = scan_log(&log);
+    assert_eq!((records.len(), damage_count), (1, 1));
+}
+
+#[test]
+fn random_damage_never_yields_a_wrong_record() {
+    for seed in 0..1000 {
+        let (disk, mut random) = (MemoryDisk::new(seed), SmallRng::seed_from_u64(seed));
+        let (log, mut written) = (open_log(&disk), Vec::new());
+        for _ in 0..15 {
+            written.extend(append_random_batch(&log, &mut random).unwrap().records);
+            log.sync().unwrap();
+        }
+        let mut snapshot = disk.take_snapshot();
+        snapshot.retain(|_, _| random.random_ratio(9, 10));
+        for bytes in snapshot.values_mut().filter(|bytes| !bytes.is_empty()) {
+            let start = random.random_range(0..bytes.len());
+            match random.random_range(0..4) {
+                0 => bytes.truncate(start),
+                1 => bytes[start..].iter_mut().take(600).for_each(|byte| *byte = 0),
+                2 => bytes[start..].iter_mut().take(600).for_each(|byte| *byte = random.random()),
+                _ => bytes.extend_from_within(start..),
+            }
+        }
+        disk.restore_snapshot(&snapshot);
+        let log = open_log(&disk);
+        written.push((log.append(&[b"after"]).unwrap().address, b"after".to_vec()));
+        let (records, _) = scan_log(&log);
+        assert!(records.iter().all(|record| written.contains(record)), "seed={seed}");
+        assert_eq!(records.last(), written.last(), "seed={seed}");
+    }
+}
+
+#[test]
+fn removed_segment_is_a_gap_and_truncated_segment_is_damage() {
+    let disk = MemoryDisk::new(0);
+    let (log, mut addresses) = (open_log(&disk), Vec::new());
+    for byte in 0..4 {
+        addresses.push(log.append(&[&[byte]]).unwrap().address);
+        log.seal_segment().unwrap();
+    }
+    let sealed = log.list_sealed_segments();
+    let location = log.locate(addresses[1]).unwrap();
+    log.remove_segment(sealed[1].start).unwrap();
+    location.file.read_exact_at(&mut [0], location.offset).unwrap();
+    assert!(matches!(log.read_record(addresses[1]), Err(StoreError::NotFound)));
+    log.locate(addresses[2]).unwrap().file.set_length(addresses[2] - sealed[2].start).unwrap();
+    disk.close_handles();
+
+    let log = open_log(&disk);
+    let items: Vec<_> = log.scan(0..u64::MAX).map(Result::unwrap).collect();
+    assert_eq!(
+        items[1..3],
+        [ScanItem::Gap(sealed[1].clone()), ScanItem::Damage(addresses[2]..sealed[2].end)]
+    );
+    assert_eq!(scan_log(&log).0, [(addresses[0], vec![0]), (addresses[3], vec![3])]);
+}
+
+#[test]
+fn unfinished_attachment_does_not_delay_records_and_is_removed_at_open() {
+    let disk = MemoryDisk::new(0);
+    let log = open_log(&disk);
+    let mut writer = log.create_attachment().unwrap();
+    writer.write_all(&vec![7; 3 << 20]).unwrap();
+    let address = log.append(&[b"small"]).unwrap().address;
+    log.sync().unwrap();
+    disk.close_handles();
+    assert_eq!(open_log(&disk).read_record(address).unwrap().payload, b"small");
+    assert!(disk.get_used_bytes() < 100);
+}
+
+#[test]
+fn removed_attachment_is_not_found() {
+    let log = open_log(&MemoryDisk::new(0));
+    let (_, id) = append_attachment(&log, b"body").unwrap();
+    log.remove_attachment(id).unwrap();
+    log.remove_attachment(id).unwrap();
+    assert!(matches!(log.open_attachment(id), Err(StoreError::NotFound)));
+    assert!(log.list_attachments().unwrap().is_empty());
+}
