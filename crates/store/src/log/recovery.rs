@@ -56,10 +56,11 @@ pub(super) fn find_tail(segments: &Segments, checkpoint: u64) -> Result<Tail> {
                 if !header.continues {
                     tail.end = header.get_end();
                 }
-                if header.is_control
-                    && let Some(Control::Attach { part_name }) = Control::parse(payload)
-                {
-                    tail.attachments.push((header.address, part_name));
+                match header.is_control.then(|| Control::parse(payload)).flatten() {
+                    Some(Control::Attach { part_name }) => tail.attachments.push((header.address, part_name)),
+                    // The append that overwrote it may be lost although later ones are not.
+                    Some(Control::Watermark) => tears.push((header.address, tail.end)),
+                    _ => {}
                 }
             }
         }
