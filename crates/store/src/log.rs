@@ -135,6 +135,7 @@ impl Log {
             synced_end: AtomicU64::new(tail.watermark),
             part_count: AtomicU64::new(0),
         };
+        log.sync_truncation(&log.writer.lock())?;
         log.remove_orphans(tail.watermark, &tail.attachments)?;
         log.resolve_parts(&file_names, &tail.attachments)?;
         log.sync()?;
@@ -155,11 +156,15 @@ impl Log {
         let end = self.get_synced_end();
         self.end.store(end, Ordering::Release);
         let truncated = recovery::truncate_log(&self.segments, end)?;
+        self.sync_truncation(&truncated)?;
         self.remove_orphans(end, &[])?;
-        self.sync_files(std::slice::from_ref(&truncated.file), true)
-            .map_err(StoreError::NeedsRecovery)?;
         *writer = truncated;
         Ok(())
+    }
+
+    /// Precedes the removal of attachments, whose records could otherwise return after a crash.
+    fn sync_truncation(&self, writer: &Writer) -> Result<()> {
+        self.sync_files(std::slice::from_ref(&writer.file), true).map_err(StoreError::NeedsRecovery)
     }
 
     pub fn get_end(&self) -> u64 {

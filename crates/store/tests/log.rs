@@ -106,7 +106,7 @@ fn run_fault_round(
 
 #[test]
 fn faults_keep_a_prefix_of_whole_batches_with_all_synced_ones() {
-    for seed in 0..2000 {
+    for seed in 0..10_000 {
         let (disk, mut random) = (MemoryDisk::new(seed), SmallRng::seed_from_u64(seed));
         let (mut log, mut batches) = (open_log(&disk), Vec::new());
         for _ in 0..6 {

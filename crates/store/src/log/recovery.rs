@@ -53,11 +53,16 @@ pub(super) fn find_tail(segments: &Segments, checkpoint: u64) -> Result<Tail> {
                     tail.watermark = tail.watermark.max(watermark);
                     tears.retain(|&(start, _)| start >= tail.watermark);
                 }
-                if !header.continues {
+                let control = header.is_control.then(|| Control::parse(payload)).flatten();
+                // A seal without a successor is cut off. Appends behind it could be lost, and would
+                // then look like a removed segment.
+                if !header.continues && control != Some(Control::Seal) {
                     tail.end = header.get_end();
                 }
-                match header.is_control.then(|| Control::parse(payload)).flatten() {
-                    Some(Control::Attach { part_name }) => tail.attachments.push((header.address, part_name)),
+                match control {
+                    Some(Control::Attach { part_name }) => {
+                        tail.attachments.push((header.address, part_name))
+                    }
                     // The append that overwrote it may be lost although later ones are not.
                     Some(Control::Watermark) => tears.push((header.address, tail.end)),
                     _ => {}
