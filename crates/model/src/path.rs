@@ -145,6 +145,10 @@ impl PathPrefix {
         &self.0
     }
 
+    pub fn is_system(&self) -> bool {
+        self.0.starts_with(SYSTEM_DEPOT_PREFIX)
+    }
+
     /// Returns the depot of all matching paths, or `None` if they may be in several.
     pub fn get_depot(&self) -> Option<&str> {
         self.0.split_once('/').map(|(depot, _)| depot)

@@ -1,0 +1,120 @@
+//! The arguments and results of a node's public methods.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use deltastore_model::{
+    ContentHash, CopySource, FileHeads, FilePath, Name, PathPrefix, Result, Version, VersionId,
+};
+use deltastore_store::{ContentInfo, ContentInput};
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+
+use crate::content::{ContentName, Receipt};
+
+/// One version to save.
+#[derive(Clone)]
+pub struct EntryRequest {
+    pub path: FilePath,
+    pub parents: Vec<VersionId>,
+    pub attributes: BTreeMap<String, String>,
+    pub source: EntrySource,
+}
+
+#[derive(Clone)]
+pub enum EntrySource {
+    Deletion,
+    Copy(CopySource),
+    Upload(Upload),
+    Staged(StagedContent),
+}
+
+#[derive(Clone)]
+pub struct Upload {
+    /// The base of an encoded input must be the content of `copied_from`, or else of the first
+    /// parent.
+    pub input: ContentInput,
+    pub expected_hash: Option<ContentHash>,
+    /// The source of a rename or copy that was also edited.
+    pub copied_from: Option<CopySource>,
+}
+
+/// A content to store ahead of the change that will name it.
+#[derive(Clone)]
+pub struct StageRequest {
+    pub path: FilePath,
+    pub first_parent: Option<VersionId>,
+    pub upload: Upload,
+}
+
+/// Proof that this site holds a content. It must be authenticated when it passes through a client.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StagedContent {
+    pub(crate) name: ContentName,
+    pub(crate) receipt: Receipt,
+    pub(crate) copied_from: Option<CopySource>,
+}
+
+impl StagedContent {
+    pub fn get_content(&self) -> deltastore_model::Content {
+        self.name.content
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct SavedVersion {
+    pub version: Version,
+    pub other_heads: Vec<VersionId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LogPage {
+    /// Children precede their parents.
+    pub versions: Vec<Version>,
+    pub next_cursor: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ListRequest {
+    pub prefix: PathPrefix,
+    pub cursor: Option<String>,
+    pub limit: usize,
+    pub includes_deleted: bool,
+    /// Lists the heads among the versions up to this time.
+    pub at_time_us: Option<i64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ListPage {
+    pub files: Vec<FileHeads>,
+    pub next_cursor: Option<String>,
+    /// The cursor of the changes after this listing, if its prefix names one depot.
+    pub feed_cursor: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct FeedPage {
+    pub files: Vec<FileHeads>,
+    pub cursor: String,
+    /// The pages up to the first one without more describe one consistent state.
+    pub has_more: bool,
+}
+
+pub struct ContentStream {
+    /// The depth of the stored form of the first part.
+    pub depth: u8,
+    pub parts: BoxStream<'static, Result<Bytes>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct HolderChains {
+    pub site: Name,
+    pub node: Name,
+    pub contents: Vec<ContentInfo>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SiteCheck {
+    pub site: Name,
+    pub result: Result<ContentInfo>,
+}

@@ -1,0 +1,132 @@
+//! Applying changes after their parents, fetching those that this replica lacks.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use deltastore_model::{ChangeRecord, Partition, Stamp, VersionId};
+use deltastore_runtime::{MESSAGE_BYTES_MAX, Priority};
+use deltastore_store::Applied;
+use serde::{Deserialize, Serialize};
+
+use super::{REPLY_BYTES_TARGET, SHORT_ENTRY_COUNT, compute_encoded_size};
+use crate::node::Node;
+use crate::rpc::{Failure, Outcome, Peer, Request};
+use crate::view::View;
+
+pub(super) const FETCH_ID_COUNT_MAX: usize = 8192;
+const ANCESTOR_COUNT_MAX: usize = 4096;
+
+/// Returns the changes that hold a prefix of `version_ids`, then up to `ancestor_count` changes
+/// that hold their ancestors, children first.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchChanges {
+    pub version_ids: Vec<VersionId>,
+    pub ancestor_count: usize,
+    pub is_background: bool,
+}
+
+impl Request for FetchChanges {
+    type Reply = Vec<ChangeRecord>;
+
+    fn get_priority(&self) -> Priority {
+        if self.is_background { Priority::Background } else { Priority::Interactive }
+    }
+
+    fn get_work_bytes(&self) -> u64 {
+        if self.is_background { REPLY_BYTES_TARGET as u64 } else { 0 }
+    }
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<Vec<ChangeRecord>> {
+        node.run_job(false, move |node| self.read_changes(node)).await
+    }
+}
+
+impl FetchChanges {
+    fn read_changes(self, node: &Node) -> Outcome<Vec<ChangeRecord>> {
+        let mut ancestor_count = self.ancestor_count.min(ANCESTOR_COUNT_MAX);
+        let mut queue = VecDeque::from(self.version_ids);
+        let (mut records, mut seen_ids, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
+        while byte_count < REPLY_BYTES_TARGET
+            && let Some(id) = queue.pop_front()
+        {
+            let Some(version) = node.check_catalog(node.catalog.get_version(id))? else { continue };
+            if !seen_ids.insert(version.change_id) {
+                continue;
+            }
+            let record = node.check_catalog(node.catalog.get_change(id))?.ok_or(Failure::Absent)?;
+            byte_count += compute_encoded_size(&record);
+            debug_assert!(byte_count < MESSAGE_BYTES_MAX);
+            let parents = &version.entry.parents[..version.entry.parents.len().min(ancestor_count)];
+            ancestor_count -= parents.len();
+            queue.extend(parents);
+            records.push(record);
+        }
+        if records.is_empty() { Err(Failure::Absent) } else { Ok(records) }
+    }
+}
+
+impl Node {
+    /// Applies `record` and returns its stored stamp. Missing ancestors come from `source`, or
+    /// else from any replica.
+    pub(super) async fn apply_with_ancestors(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        record: ChangeRecord,
+        source: Option<&Arc<Peer>>,
+    ) -> Outcome<Stamp> {
+        let partition = view.layout.get_partition(record.change.get_depot());
+        let (mut stack, mut ancestor_count) = (vec![record], 0);
+        loop {
+            let top = stack.last().expect("the stack is left when it is empty").clone();
+            let is_short = top.change.get_entries().len() <= SHORT_ENTRY_COUNT;
+            let apply = move |node: &Node| node.check_catalog(node.catalog.apply_change(&top));
+            match self.run_job(is_short, apply).await? {
+                Applied::Stored(stamp) if stack.len() == 1 => return Ok(stamp),
+                Applied::Stored(_) => drop(stack.pop()),
+                Applied::MissingParents(ids) => {
+                    stack.extend(
+                        self.fetch_changes(view, partition, ids, ancestor_count, source).await?,
+                    );
+                    // A gap of any length takes a logarithmic number of round trips.
+                    ancestor_count = (8 * ancestor_count + 8).min(ANCESTOR_COUNT_MAX);
+                }
+            }
+        }
+    }
+
+    /// Applies the changes that hold `version_ids`, where this replica lacks them.
+    pub(super) async fn ensure_versions(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        partition: Partition,
+        version_ids: &[VersionId],
+    ) -> Outcome<()> {
+        for &id in version_ids {
+            while self.check_catalog(self.catalog.get_version(id))?.is_none() {
+                for record in self.fetch_changes(view, partition, vec![id], 0, None).await? {
+                    self.apply_with_ancestors(view, record, None).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_changes(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        partition: Partition,
+        mut version_ids: Vec<VersionId>,
+        ancestor_count: usize,
+        source: Option<&Arc<Peer>>,
+    ) -> Outcome<Vec<ChangeRecord>> {
+        version_ids.truncate(FETCH_ID_COUNT_MAX);
+        let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
+        let sources = source.cloned().into_iter().chain(replicas.filter(|peer| !peer.is_self));
+        let fetch = |peer| {
+            let version_ids = version_ids.clone();
+            let request = FetchChanges { version_ids, ancestor_count, is_background: false };
+            self.call_peer(view, &peer, request)
+        };
+        self.try_in_order(sources.collect(), fetch).await
+    }
+}

@@ -1,0 +1,158 @@
+//! Committing a change on a majority of one site's replicas.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::{ChangeRecord, Name, Partition, Stamp, VersionId};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::SHORT_ENTRY_COUNT;
+use crate::durability::StoreKind;
+use crate::node::Node;
+use crate::rpc::{Failure, FanOut, Outcome, Peer, Request};
+use crate::view::View;
+
+/// The age at which a cached generation is refreshed. A stale one costs a repeated round only.
+const GENERATION_AGE_MAX: Duration = Duration::from_millis(200);
+/// The work that one entry adds to a commit, in the unit of `Request::get_work_bytes`.
+pub(crate) const ENTRY_WORK_BYTES: u64 = 256;
+
+/// The generations of this site's replicas of one partition, fixed before any commit is sent.
+pub(crate) struct Generations(Vec<(Name, u64)>);
+
+/// Returns the generation of a node, which must be ready for the partition if one is named.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetGeneration(pub Option<Partition>);
+
+impl Request for GetGeneration {
+    type Reply = u64;
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<u64> {
+        if let Some(partition) = self.0 {
+            node.check_ready(view, partition)?;
+        }
+        Ok(node.replica.read().generation)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Commit {
+    record: ChangeRecord,
+    /// Whether the reply lists other heads, which only the origin reports.
+    lists_other_heads: bool,
+}
+
+/// States that a change was durable on a ready replica of `generation`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Vote {
+    generation: u64,
+    pub stamp: Stamp,
+    /// The indexes of the entries whose files have other heads, with those heads.
+    pub other_heads: Vec<(usize, Vec<VersionId>)>,
+}
+
+impl Request for Commit {
+    type Reply = Vote;
+    const IS_EPOCH_BOUND: bool = true;
+
+    fn get_work_bytes(&self) -> u64 {
+        self.record.change.get_entries().len() as u64 * ENTRY_WORK_BYTES
+    }
+
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<Vote> {
+        let Self { record, lists_other_heads } = self;
+        let partition = view.layout.get_partition(record.change.get_depot());
+        let start_id = node.check_ready(view, partition)?;
+        let stamp = node.apply_with_ancestors(view, record.clone(), None).await?;
+        node.sync_store(StoreKind::Catalog).await?;
+        let mut other_heads = Vec::new();
+        if lists_other_heads {
+            let is_short = record.change.get_entries().len() <= SHORT_ENTRY_COUNT;
+            other_heads =
+                node.run_job(is_short, move |node| node.find_other_heads(&record)).await?;
+        }
+        // The generation is read after the sync. If it is the one that the driver fixed, then no
+        // catch-up that began since has read this disk without the change.
+        let generation = node.replica.read().generation;
+        node.check_ready(view, partition)?;
+        node.check_start(start_id)?;
+        Ok(Vote { generation, stamp, other_heads })
+    }
+}
+
+fn record_generation(peer: &Peer, generation: u64) {
+    *peer.generation.lock() = Some((generation, Instant::now()));
+}
+
+impl Node {
+    fn find_other_heads(&self, record: &ChangeRecord) -> Outcome<Vec<(usize, Vec<VersionId>)>> {
+        let mut other_heads = Vec::new();
+        for (index, entry) in record.change.get_entries().iter().enumerate() {
+            let own_id = record.change.get_id().get_version_id(index);
+            let mut ids = self.check_catalog(self.catalog.get_head_ids(&entry.path))?;
+            ids.retain(|id| *id != own_id);
+            if !ids.is_empty() {
+                other_heads.push((index, ids));
+            }
+        }
+        Ok(other_heads)
+    }
+
+    /// Returns the generations of this site's replicas of `partition`, from the cache if
+    /// `accepts_cached` and a quorum of them is recent.
+    pub(crate) async fn fix_generations(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        partition: Partition,
+        accepts_cached: bool,
+    ) -> Outcome<Generations> {
+        let site = view.get_site();
+        let (replicas, now) = (view.get_replicas(site, partition), Instant::now());
+        let is_recent = |name: &Name| {
+            let cached = replicas.iter().find(|peer| peer.name == *name);
+            let cached = cached.and_then(|peer| *peer.generation.lock());
+            cached.is_some_and(|(_, time)| now.saturating_duration_since(time) < GENERATION_AGE_MAX)
+        };
+        if !accepts_cached || !site.has_quorum(partition, is_recent) {
+            let refresh = |peer: Arc<Peer>| {
+                let call = self.call_peer(view, &peer, GetGeneration(Some(partition)));
+                async move { call.await.map(|generation| record_generation(&peer, generation)) }
+            };
+            self.gather_quorum(view, (site, partition), FanOut::Complete, refresh).await?;
+        }
+        let read_cache =
+            |peer: &Arc<Peer>| Some((peer.name.clone(), peer.generation.lock().as_ref()?.0));
+        Ok(Generations(replicas.iter().filter_map(read_cache).collect()))
+    }
+
+    /// Commits `record` at this site, and returns the votes of a quorum.
+    pub(crate) async fn commit_locally(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        record: &ChangeRecord,
+        generations: &Generations,
+        lists_other_heads: bool,
+    ) -> Outcome<Vec<Vote>> {
+        let partition = view.layout.get_partition(record.change.get_depot());
+        let request_vote = |peer: Arc<Peer>| {
+            let fixed = generations.0.iter().find(|(name, _)| *name == peer.name);
+            let fixed_generation = fixed.map(|(_, generation)| *generation);
+            let request = Commit { record: record.clone(), lists_other_heads };
+            let call = self.call_peer(view, &peer, request);
+            async move {
+                let vote = call.await?;
+                record_generation(&peer, vote.generation);
+                if fixed_generation == Some(vote.generation) {
+                    Ok(vote)
+                } else {
+                    Err(Failure::Restarted)
+                }
+            }
+        };
+        let target = (view.get_site(), partition);
+        let votes = self.gather_quorum(view, target, FanOut::Complete, request_vote).await?;
+        Ok(votes.into_iter().map(|(_, vote)| vote).collect())
+    }
+}

@@ -1,0 +1,91 @@
+//! Cursors: positions in one replica's log, authenticated because they pass through clients.
+
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use deltastore_model::{Error, ErrorCode, Name, Result};
+use deltastore_store::LogPosition;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+use crate::rpc::{Failure, Outcome, Request, decode_value, encode_value};
+use crate::view::View;
+
+const CODE_BYTES: usize = 16;
+
+/// One state of one replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Pin {
+    pub node: Name,
+    pub position: LogPosition,
+}
+
+pub(super) fn create_expiry_error() -> Error {
+    let message = "the replica of this cursor is unavailable; start again without the cursor";
+    ErrorCode::CursorExpired.with_message(message)
+}
+
+impl Node {
+    /// `scope` names the kind and the subject of the request, so a cursor serves no other.
+    fn compute_code(&self, scope: (&str, &str), payload: &[u8]) -> [u8; CODE_BYTES] {
+        let code = blake3::keyed_hash(&self.cursor_key, &encode_value(&(scope, payload)));
+        *code.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+
+    pub(super) fn encode_cursor(&self, scope: (&str, &str), cursor: &impl Serialize) -> String {
+        let mut bytes = encode_value(cursor);
+        bytes.extend(self.compute_code(scope, &bytes));
+        URL_SAFE_NO_PAD.encode(bytes)
+    }
+
+    pub(super) fn decode_cursor<T: DeserializeOwned>(
+        &self,
+        scope: (&str, &str),
+        text: &str,
+    ) -> Result<T> {
+        let decode = || {
+            let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+            let (payload, code) = bytes.split_last_chunk::<CODE_BYTES>()?;
+            // Hashes compare in constant time.
+            let is_valid = blake3::hash(code) == blake3::hash(&self.compute_code(scope, payload));
+            decode_value(is_valid.then_some(payload)?).ok()
+        };
+        decode().ok_or_else(|| {
+            let (kind, subject) = scope;
+            ErrorCode::InvalidRequest.with_message(format!(
+                "cursor was not returned by the {kind} of {subject:?}; pass one from its last page"
+            ))
+        })
+    }
+
+    /// Runs `read` if the log still includes `positions`, and fails if it loses them meanwhile.
+    pub(super) async fn read_at_positions<T: Send + 'static>(
+        self: &Arc<Self>,
+        positions: Vec<LogPosition>,
+        read: impl FnOnce(&Node) -> std::result::Result<T, deltastore_store::StoreError>
+        + Send
+        + 'static,
+    ) -> Outcome<T> {
+        let start_id = self.replica.read().start_id;
+        if positions
+            .iter()
+            .any(|&position| self.catalog.resolve_position(position) != position.sequence)
+        {
+            return Err(Failure::Restarted);
+        }
+        let result = self.run_job(false, |node| node.check_catalog(read(node))).await?;
+        self.check_start(start_id)?;
+        Ok(result)
+    }
+
+    pub(super) async fn call_pinned<R: Request>(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        name: &str,
+        request: R,
+    ) -> Outcome<R::Reply> {
+        self.call_unless_silent(view, &view.find_peer(name).ok_or(Failure::Absent)?, request).await
+    }
+}

@@ -1,0 +1,149 @@
+//! Listing files by prefix, in one consistent state of each depot.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
+use deltastore_model::{FileHeads, Name, Partition, Result};
+use deltastore_store::{ListQuery, LogPosition};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::cursor::{Pin, create_expiry_error};
+use super::{REPLY_BYTES_TARGET, compute_encoded_size};
+use crate::api::{ListPage, ListRequest};
+use crate::node::Node;
+use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, retry_until};
+use crate::view::View;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListFiles {
+    query: ListQuery,
+    positions: BTreeMap<Partition, LogPosition>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Files {
+    files: Vec<FileHeads>,
+    has_more: bool,
+}
+
+impl Request for ListFiles {
+    type Reply = Files;
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<Files> {
+        let Self { mut query, positions } = self;
+        let limit = query.limit.clamp(1, PAGE_ENTRY_COUNT_MAX);
+        query.limit = limit + 1;
+        let checked_positions = positions.values().copied().collect();
+        let read = move |node: &Node| {
+            let get_as_of = |partition| positions.get(&partition).map(|position| position.sequence);
+            let mut files = node.catalog.list_files(&query, &get_as_of)?;
+            let mut byte_count = 0;
+            let fits = |file: &&FileHeads| {
+                let is_below_target = byte_count < 2 * REPLY_BYTES_TARGET;
+                byte_count += compute_encoded_size(file);
+                is_below_target
+            };
+            let file_count = files.iter().take(limit).take_while(fits).count();
+            let has_more = file_count < files.len();
+            files.truncate(file_count);
+            Ok(Files { files, has_more })
+        };
+        node.read_at_positions(checked_positions, read).await
+    }
+}
+
+/// Keeps the state of the depot within which the previous page ended.
+#[derive(Serialize, Deserialize)]
+struct ListCursor {
+    after: String,
+    partition: Partition,
+    pin: Pin,
+}
+
+fn get_folded_path(file: &FileHeads) -> &str {
+    file.0[0].entry.path.get_folded()
+}
+
+/// Merges the pages of several replicas up to the first path that one of them may have omitted.
+fn merge_pages(pages: Vec<Files>, limit: usize) -> Files {
+    let last_files = pages.iter().filter(|page| page.has_more).filter_map(|page| page.files.last());
+    let bound = last_files.map(get_folded_path).min().map(str::to_owned);
+    let mut files: Vec<_> = pages.into_iter().flat_map(|page| page.files).collect();
+    files.retain(|file| bound.as_deref().is_none_or(|bound| get_folded_path(file) <= bound));
+    files.sort_by(|left, right| get_folded_path(left).cmp(get_folded_path(right)));
+    let has_more = bound.is_some() || files.len() > limit;
+    files.truncate(limit);
+    Files { files, has_more }
+}
+
+impl Node {
+    /// Returns one page of the files with `request.prefix`, in byte order of their folded paths.
+    pub async fn list_files(self: &Arc<Self>, request: ListRequest) -> Result<ListPage> {
+        let scope = ("listing", request.prefix.as_str());
+        let cursor = request.cursor.as_deref().map(|text| self.decode_cursor(scope, text));
+        let cursor: Option<ListCursor> = cursor.transpose()?;
+        let list = |_| async { self.list_page(&self.get_view(), &request, cursor.as_ref()).await };
+        Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, list).await?)
+    }
+
+    async fn list_page(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        request: &ListRequest,
+        cursor: Option<&ListCursor>,
+    ) -> Outcome<ListPage> {
+        let only_partition =
+            request.prefix.get_depot().map(|depot| view.layout.get_partition(depot));
+        let mut partitions =
+            only_partition.map_or_else(|| view.get_all_partitions(), |index| vec![index]);
+        partitions.retain(|&index| cursor.is_none_or(|cursor| cursor.partition != index));
+        let mut pins = self.pin_partitions(view, view.get_site(), &partitions, None).await;
+        // Revocations must load at a site that is catching up, so that it can serve reads by id.
+        for site in view.get_other_active_sites().filter(|_| request.prefix.is_system()) {
+            if pins.is_err() {
+                pins = self.pin_partitions(view, site, &partitions, None).await;
+            }
+        }
+        let mut pins = pins?;
+        pins.extend(cursor.map(|cursor| (cursor.partition, cursor.pin.clone())));
+
+        let query = ListQuery {
+            prefix: request.prefix.clone(),
+            after: cursor.map(|cursor| cursor.after.clone()),
+            limit: request.limit.max(1),
+            includes_deleted: request.includes_deleted,
+            at_time_us: request.at_time_us,
+        };
+        let mut groups = BTreeMap::<&Name, BTreeMap<Partition, LogPosition>>::new();
+        for (&partition, pin) in &pins {
+            groups.entry(&pin.node).or_default().insert(partition, pin.position);
+        }
+        let mut calls = Vec::new();
+        for (name, positions) in groups {
+            let request = ListFiles { query: query.clone(), positions };
+            let is_in_cursor = cursor.is_some_and(|cursor| cursor.pin.node == *name);
+            calls.push(async move {
+                let outcome = self.call_pinned(view, name, request).await;
+                outcome.map_err(|failure| {
+                    if is_in_cursor { Failure::from(create_expiry_error()) } else { failure }
+                })
+            });
+        }
+        let Files { files, has_more } = merge_pages(try_join_all(calls).await?, query.limit);
+
+        let next_cursor = files.last().filter(|_| has_more).map(|file| {
+            let partition = view.layout.get_partition(file.get_path().get_depot());
+            let (after, pin) = (get_folded_path(file).to_owned(), pins[&partition].clone());
+            self.encode_cursor(
+                ("listing", request.prefix.as_str()),
+                &ListCursor { after, partition, pin },
+            )
+        });
+        let feed_cursor =
+            only_partition.map(|index| self.create_feed_cursor(&request.prefix, &pins[&index]));
+        Ok(ListPage { files, next_cursor, feed_cursor })
+    }
+}

@@ -1,0 +1,217 @@
+//! Finding versions by id. Records are immutable, so any replica's positive answer is right; a
+//! negative one needs a ready quorum of every site.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use deltastore_model::{
+    ContentHash, ErrorCode, FilePath, Partition, Result, SiteState, Version, VersionId,
+};
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::SHORT_ENTRY_COUNT;
+use crate::node::Node;
+use crate::rpc::{Failure, Health, Outcome, Peer, REQUEST_TIMEOUT, Request, retry_until};
+use crate::view::View;
+
+const ID_COUNT_PER_REQUEST: usize = 512;
+const REQUEST_CONCURRENCY: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindVersions {
+    partition: Partition,
+    ids: Vec<VersionId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FoundVersions {
+    versions: Vec<Version>,
+    is_ready: bool,
+}
+
+impl Request for FindVersions {
+    type Reply = FoundVersions;
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<FoundVersions> {
+        let start_id = node.check_ready(view, self.partition);
+        let is_short = self.ids.len() <= SHORT_ENTRY_COUNT;
+        let find = move |node: &Node| {
+            let results =
+                self.ids.iter().filter_map(|&id| node.catalog.get_version(id).transpose());
+            node.check_catalog(results.collect())
+        };
+        let versions = node.run_job(is_short, find).await?;
+        Ok(FoundVersions {
+            versions,
+            is_ready: start_id.and_then(|id| node.check_start(id)).is_ok(),
+        })
+    }
+}
+
+type VersionMap = BTreeMap<VersionId, Version>;
+
+fn select_version(found: Option<Version>, path: &FilePath, id: VersionId) -> Result<Version> {
+    found.filter(|version| version.entry.path.get_folded() == path.get_folded()).ok_or_else(|| {
+        let message = format!("path={path:?} has no version={id}; see its log for the ids");
+        ErrorCode::NotFound.with_message(message)
+    })
+}
+
+impl Node {
+    /// Returns version `id` of `path`. The error is `not_found` only if every site has said so.
+    pub async fn get_version(self: &Arc<Self>, path: &FilePath, id: VersionId) -> Result<Version> {
+        if let Ok(Some(version)) = self.check_catalog(self.catalog.get_version(id)) {
+            return select_version(Some(version), path, id);
+        }
+        let partition = self.get_view().layout.get_partition(path.get_depot());
+        let (mut found, outcome) = Box::pin(self.find_versions(partition, &[id])).await;
+        outcome?;
+        select_version(found.remove(&id), path, id)
+    }
+
+    /// Returns the result of `get_version` for each of `requests`.
+    pub async fn get_versions(
+        self: &Arc<Self>,
+        requests: &[(FilePath, VersionId)],
+    ) -> Vec<Result<Version>> {
+        if let [(path, id)] = requests {
+            return vec![self.get_version(path, *id).await];
+        }
+        let layout = self.get_layout();
+        let mut groups = BTreeMap::<Partition, Vec<usize>>::new();
+        for (index, (path, _)) in requests.iter().enumerate() {
+            groups.entry(layout.get_partition(path.get_depot())).or_default().push(index);
+        }
+        let mut batches = Vec::new();
+        for (&partition, indexes) in &groups {
+            for indexes in indexes.chunks(ID_COUNT_PER_REQUEST) {
+                batches.push(async move {
+                    let ids: Vec<_> = indexes.iter().map(|&index| requests[index].1).collect();
+                    (indexes, self.find_versions(partition, &ids).await)
+                });
+            }
+        }
+        let mut results = Vec::with_capacity(requests.len());
+        let mut batches = stream::iter(batches).buffer_unordered(REQUEST_CONCURRENCY);
+        while let Some((indexes, (found, outcome))) = batches.next().await {
+            for &index in indexes {
+                let (path, id) = &requests[index];
+                results.push((
+                    index,
+                    match (found.get(id), &outcome) {
+                        (None, Err(failure)) => Err(failure.clone().into()),
+                        (version, _) => select_version(version.cloned(), path, *id),
+                    },
+                ));
+            }
+        }
+        results.sort_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    /// Returns the content hashes of those of `versions` that a local replica has.
+    pub(crate) async fn find_content_hashes(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        versions: &[(Partition, VersionId)],
+    ) -> BTreeMap<VersionId, ContentHash> {
+        let mut groups = BTreeMap::<Partition, Vec<VersionId>>::new();
+        for &(partition, id) in versions {
+            groups.entry(partition).or_default().push(id);
+        }
+        let mut hashes = BTreeMap::new();
+        for (partition, ids) in groups {
+            let find =
+                |peer| self.call_peer(view, &peer, FindVersions { partition, ids: ids.clone() });
+            let found =
+                self.try_in_order(view.get_replicas(view.get_site(), partition), find).await;
+            let versions = found.into_iter().flat_map(|found| found.versions);
+            hashes.extend(
+                versions.filter_map(|version| Some((version.id, version.entry.content?.hash))),
+            );
+        }
+        hashes
+    }
+
+    /// Returns the versions that were found, and `Ok` if the others certainly do not exist.
+    async fn find_versions(
+        self: &Arc<Self>,
+        partition: Partition,
+        ids: &[VersionId],
+    ) -> (VersionMap, Outcome<()>) {
+        let found = parking_lot::Mutex::new(VersionMap::new());
+        let search = |_| async {
+            let view = self.get_view();
+            let ask_replica = |peer: Arc<Peer>| {
+                let (view, found) = (&view, &found);
+                let mut missing_ids = ids.to_vec();
+                missing_ids.retain(|id| !found.lock().contains_key(id));
+                async move {
+                    let request = FindVersions { partition, ids: missing_ids };
+                    let reply = self.call_peer(view, &peer, request).await?;
+                    let mut found = found.lock();
+                    found.extend(reply.versions.into_iter().map(|version| (version.id, version)));
+                    Ok((ids.iter().all(|id| found.contains_key(id)), reply.is_ready))
+                }
+            };
+            self.search_replicas(&view, partition, ask_replica).await
+        };
+        let outcome = retry_until(Instant::now() + REQUEST_TIMEOUT, search).await;
+        (found.into_inner(), outcome)
+    }
+
+    /// Asks replicas, local ones first, until one reports that the search is complete or a ready
+    /// quorum of every site has replied. `ask_replica` returns `(is_complete, is_ready)`.
+    async fn search_replicas<F: Future<Output = Outcome<(bool, bool)>>>(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        partition: Partition,
+        ask_replica: impl Fn(Arc<Peer>) -> F,
+    ) -> Outcome<()> {
+        let mut local_replicas = view.get_replicas(view.get_site(), partition);
+        if !local_replicas[0].is_self {
+            let shift = self.host.generate_random() as usize % local_replicas.len();
+            local_replicas.rotate_left(shift);
+        }
+        // A suspected replica would delay the search at other sites until it is down.
+        local_replicas.retain(|peer| peer.get_health() == Health::Healthy);
+        let ask_locally = |peer: Arc<Peer>| {
+            let reply = ask_replica(peer.clone());
+            async move {
+                tokio::select! {
+                    biased;
+                    reply = reply => if reply?.0 { Ok(()) } else { Err(Failure::Absent) },
+                    () = self.wait_until_unhealthy(&peer, Health::Suspect) => Err(Failure::Absent),
+                }
+            }
+        };
+        if self.try_in_order(local_replicas, ask_locally).await.is_ok() {
+            return Ok(());
+        }
+        let sites: Vec<_> = view.get_source_sites().collect();
+        let mut replies = FuturesUnordered::new();
+        for peer in sites.iter().flat_map(|site| view.get_replicas(site, partition)) {
+            let reply = ask_replica(peer.clone());
+            replies.push(async move { (peer, reply.await) });
+        }
+        let (mut ready_names, mut failure) = (Vec::new(), Failure::NotReady);
+        while let Some((peer, reply)) = replies.next().await {
+            match reply {
+                Ok((true, _)) => return Ok(()),
+                Ok((false, true)) => ready_names.push(peer.name.clone()),
+                Ok((false, false)) => {}
+                Err(next) => failure = next,
+            }
+            let mut voting_sites = sites.iter().filter(|site| site.state != SiteState::Joining);
+            if voting_sites
+                .all(|site| site.has_quorum(partition, |name| ready_names.contains(name)))
+            {
+                return Ok(());
+            }
+        }
+        Err(failure)
+    }
+}

@@ -1,0 +1,330 @@
+//! Pulling the changes that a peer has and this replica lacks, by range-based set reconciliation.
+//!
+//! Changes are ordered by stamp time, so recent differences fall into a few small ranges, and
+//! parents usually arrive before their children.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use deltastore_model::{ChangeRecord, Name, Partition};
+use deltastore_runtime::Priority;
+use deltastore_store::{Applied, ChangeKey, Summary};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::ancestry::{FETCH_ID_COUNT_MAX, FetchChanges};
+use crate::membership::Acceptor;
+use crate::node::Node;
+use crate::rpc::{Outcome, Peer, Request, encode_value};
+use crate::view::View;
+
+pub(super) const ALL_TIMES_US: Range<u64> = 0..u64::MAX;
+const RANGE_COUNT_PER_REQUEST: usize = 64;
+/// A range with up to this many changes is listed instead of split.
+const SMALL_KEY_COUNT: u64 = 48;
+/// The same, when at least a quarter of the range is missing.
+const LARGE_KEY_COUNT: u64 = 2048;
+
+/// Opens a reconciliation.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetRoots {
+    partitions: Vec<Partition>,
+    /// The digest of the caller's summaries of `partitions`.
+    digest: u128,
+    /// The caller's name and start id, if it is catching up.
+    catch_up: Option<(Name, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Roots {
+    start_id: u64,
+    pub unready_partitions: Vec<Partition>,
+    /// The summaries of the non-empty partitions, or none if the digests are equal.
+    summaries: Vec<(Partition, Summary)>,
+    pub acceptor: Option<Acceptor>,
+}
+
+impl Request for GetRoots {
+    type Reply = Roots;
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<Roots> {
+        let mut roots = {
+            let mut state = node.replica.write();
+            state.check_epoch(view)?;
+            let acceptor = self.catch_up.map(|(name, start_id)| {
+                state.record_catch_up(name, start_id, &*node.host);
+                state.acceptor.clone()
+            });
+            let mut unready_partitions = self.partitions.clone();
+            unready_partitions.retain(|partition| !state.ready_partitions.contains(partition));
+            Roots { start_id: state.start_id, unready_partitions, summaries: Vec::new(), acceptor }
+        };
+        let summaries = node.summarize_partitions(&self.partitions)?;
+        if xxh3_128(&encode_value(&summaries)) != self.digest {
+            roots.summaries = summaries;
+        }
+        node.check_start(roots.start_id)?;
+        Ok(roots)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct SummarizedRange {
+    partition: Partition,
+    times_us: Range<u64>,
+    summary: Summary,
+}
+
+/// Compares ranges with the caller's summaries, within the start that `Roots` reported.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CompareRanges {
+    start_id: u64,
+    ranges: Vec<SummarizedRange>,
+    is_background: bool,
+}
+
+/// The keys or the non-empty subranges of the ranges that differ.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Difference {
+    keys: Vec<ChangeKey>,
+    subranges: Vec<SummarizedRange>,
+}
+
+impl Request for CompareRanges {
+    type Reply = Difference;
+
+    fn get_priority(&self) -> Priority {
+        if self.is_background { Priority::Background } else { Priority::Interactive }
+    }
+
+    fn get_work_bytes(&self) -> u64 {
+        self.ranges.len() as u64 * LARGE_KEY_COUNT * 32
+    }
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<Difference> {
+        let compare = move |node: &Node| {
+            let mut difference = Difference::default();
+            for range in self.ranges.into_iter().take(RANGE_COUNT_PER_REQUEST) {
+                node.compare_range(range, &mut difference)?;
+            }
+            node.check_start(self.start_id)?;
+            Ok(difference)
+        };
+        node.run_job(false, compare).await
+    }
+}
+
+/// Cuts `range` at multiples of powers of 16. A range that includes `now_us` gets parts that
+/// shrink toward it, so one round trip isolates a recent difference.
+fn split_range(range: &Range<u64>, now_us: u64) -> Vec<Range<u64>> {
+    let last = range.end - 1;
+    let shift = (63 - ((range.start ^ last) | 1).leading_zeros()) / 4 * 4;
+    let mut bounds: Vec<u64> =
+        ((range.start >> shift) + 1..=last >> shift).map(|index| index << shift).collect();
+    let recent_us = now_us.min(last);
+    if now_us.abs_diff(recent_us) < 1 << 24 {
+        for shift in (16..shift).step_by(4) {
+            let start_us = recent_us >> shift << shift;
+            bounds.extend([start_us, start_us.saturating_add(1 << shift)]);
+        }
+    }
+    bounds.retain(|bound| range.contains(bound));
+    bounds.extend([range.start, range.end]);
+    bounds.sort_unstable();
+    bounds.dedup();
+    bounds.windows(2).map(|pair| pair[0]..pair[1]).collect()
+}
+
+impl Node {
+    fn summarize_range(
+        &self,
+        partition: Partition,
+        times_us: Range<u64>,
+    ) -> Outcome<SummarizedRange> {
+        if usize::from(partition) >= self.replica.read().view.layout.get_partition_count() {
+            return Err(crate::rpc::Failure::Malformed(format!(
+                "partition={partition} is unknown"
+            )));
+        }
+        let summary = self.check_catalog(self.catalog.summarize(partition, times_us.clone()))?;
+        Ok(SummarizedRange { partition, times_us, summary })
+    }
+
+    /// Returns the summaries of those of `partitions` that are not empty.
+    pub(super) fn summarize_partitions(
+        &self,
+        partitions: &[Partition],
+    ) -> Outcome<Vec<(Partition, Summary)>> {
+        let mut summaries = Vec::new();
+        for &partition in partitions {
+            let summary = self.summarize_range(partition, ALL_TIMES_US)?.summary;
+            if summary.count > 0 {
+                summaries.push((partition, summary));
+            }
+        }
+        Ok(summaries)
+    }
+
+    fn compare_range(&self, theirs: SummarizedRange, difference: &mut Difference) -> Outcome<()> {
+        if theirs.times_us.is_empty() {
+            return Ok(());
+        }
+        let SummarizedRange { partition, mut times_us, summary } =
+            self.summarize_range(theirs.partition, theirs.times_us)?;
+        if summary == theirs.summary || summary.count == 0 {
+            return Ok(());
+        }
+        let is_mostly_missing = theirs.summary.count <= summary.count - summary.count / 4;
+        let key_count_max = if is_mostly_missing { LARGE_KEY_COUNT } else { SMALL_KEY_COUNT };
+        while summary.count > key_count_max && times_us.end - times_us.start > 1 {
+            let mut subranges = Vec::new();
+            for part in split_range(&times_us, self.host.get_time_us()) {
+                subranges.push(self.summarize_range(partition, part)?);
+            }
+            subranges.retain(|subrange| subrange.summary.count > 0);
+            if let [only] = &subranges[..] {
+                times_us = only.times_us.clone();
+                continue;
+            }
+            difference.subranges.extend(subranges);
+            return Ok(());
+        }
+        let keys = self.catalog.list_change_keys(partition, times_us, usize::MAX);
+        difference.keys.extend(self.check_catalog(keys)?);
+        Ok(())
+    }
+
+    pub(super) async fn get_roots(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        partitions: Vec<Partition>,
+        catch_up_start_id: Option<u64>,
+    ) -> Outcome<Roots> {
+        let digest = xxh3_128(&encode_value(&self.summarize_partitions(&partitions)?));
+        let catch_up = catch_up_start_id.map(|start_id| (self.name.clone(), start_id));
+        self.call_peer(view, peer, GetRoots { partitions, digest, catch_up }).await
+    }
+
+    /// Applies every change of `partitions` within `time_ranges_us` that `peer` held when it
+    /// reported `roots`. Does not sync.
+    pub(super) async fn pull_changes(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        (peer, roots): (&Arc<Peer>, &Roots),
+        partitions: &[Partition],
+        time_ranges_us: &[Range<u64>],
+        is_background: bool,
+    ) -> Outcome<()> {
+        // A stack with the earliest range on top.
+        let mut pending = Vec::new();
+        for &(partition, summary) in &roots.summaries {
+            if partitions.contains(&partition)
+                && self.summarize_range(partition, ALL_TIMES_US)?.summary != summary
+            {
+                pending.extend(time_ranges_us.iter().rev().map(|range| (partition, range.clone())));
+            }
+        }
+        while !pending.is_empty() {
+            let batch = pending.split_off(pending.len().saturating_sub(RANGE_COUNT_PER_REQUEST));
+            let summarize = |node: &Node| {
+                let ranges = batch.into_iter().rev();
+                ranges
+                    .map(|(index, range)| node.summarize_range(index, range))
+                    .collect::<Outcome<_>>()
+            };
+            let ranges = self.run_job(false, summarize).await?;
+            let request = CompareRanges { start_id: roots.start_id, ranges, is_background };
+            let difference = self.call_peer(view, peer, request).await?;
+            let (keys, subranges) =
+                self.run_job(false, |node| node.select_missing(difference)).await?;
+            pending.extend(subranges.into_iter().rev());
+            self.pull_keys(view, peer, keys, is_background).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the keys that this replica lacks or stamps later, and the subranges that differ.
+    #[expect(clippy::type_complexity)]
+    fn select_missing(
+        &self,
+        difference: Difference,
+    ) -> Outcome<(Vec<ChangeKey>, Vec<(Partition, Range<u64>)>)> {
+        let (mut keys, mut subranges) = (Vec::new(), Vec::new());
+        for key in difference.keys {
+            let stamp = self.check_catalog(self.catalog.get_stamp(key.id))?;
+            if stamp.is_none_or(|stamp| stamp > key.stamp) {
+                keys.push(key);
+            }
+        }
+        for theirs in difference.subranges {
+            let ours = self.summarize_range(theirs.partition, theirs.times_us)?;
+            if ours.summary != theirs.summary {
+                subranges.push((ours.partition, ours.times_us));
+            }
+        }
+        Ok((keys, subranges))
+    }
+
+    async fn pull_keys(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        mut keys: Vec<ChangeKey>,
+        is_background: bool,
+    ) -> Outcome<()> {
+        while !keys.is_empty() {
+            let _pending = self.missing_record_count.add_term(keys.len() as u64);
+            let batch = keys.iter().take(FETCH_ID_COUNT_MAX);
+            let version_ids = batch.map(|key| key.id.get_version_id(0)).collect();
+            let request = FetchChanges { version_ids, ancestor_count: 0, is_background };
+            let records = self.call_peer(view, peer, request).await?;
+            let received: BTreeSet<_> =
+                records.iter().map(|record| record.change.get_id()).collect();
+            keys.retain(|key| !received.contains(&key.id));
+            for record in self.run_job(false, |node| node.apply_changes(records)).await? {
+                self.apply_with_ancestors(view, record, Some(peer)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies `records` in order and returns those whose parents are missing.
+    fn apply_changes(&self, records: Vec<ChangeRecord>) -> Outcome<Vec<ChangeRecord>> {
+        let mut orphans = Vec::new();
+        for record in records {
+            if let Applied::MissingParents(_) =
+                self.check_catalog(self.catalog.apply_change(&record))?
+            {
+                orphans.push(record);
+            }
+        }
+        Ok(orphans)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn split_parts_cover_the_range_and_are_smaller() {
+        let now_us = 1_800_000_000_123_456;
+        for range in [ALL_TIMES_US, 0..2, 5..300, 0..now_us, now_us..u64::MAX, 255..257] {
+            let parts = split_range(&range, now_us);
+            assert!((2..=48).contains(&parts.len()), "{range:?}: {parts:?}");
+            assert_eq!((parts[0].start, parts[parts.len() - 1].end), (range.start, range.end));
+            assert!(parts.windows(2).all(|pair| pair[0].end == pair[1].start));
+        }
+    }
+
+    #[test]
+    fn one_split_isolates_the_present() {
+        let now_us = 1_800_000_000_123_456;
+        let parts = split_range(&ALL_TIMES_US, now_us);
+        let present = parts.iter().find(|part| part.contains(&now_us)).unwrap();
+        assert_eq!(present.end - present.start, 1 << 16);
+    }
+}

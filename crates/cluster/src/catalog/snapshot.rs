@@ -1,0 +1,173 @@
+//! Pinning, for whole partitions, a replica state that includes every acknowledged save.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use deltastore_model::{Name, Partition, Site};
+use deltastore_store::{LogPosition, Summary};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::cursor::Pin;
+use super::reconcile::ALL_TIMES_US;
+use crate::node::Node;
+use crate::rpc::{Failure, Health, Outcome, Peer, Replies, Request};
+use crate::view::View;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetSnapshot(Vec<Partition>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    position: LogPosition,
+    /// The ready partitions, with their summaries at `position` unless they were changing.
+    summaries: BTreeMap<Partition, Option<Summary>>,
+}
+
+impl Request for GetSnapshot {
+    type Reply = Snapshot;
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(mut self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<Snapshot> {
+        let start_id = node.replica.read().start_id;
+        self.0.retain(|&partition| node.check_ready(view, partition).is_ok());
+        let before = BTreeMap::from_iter(node.summarize_partitions(&self.0)?);
+        let position = node.catalog.get_position();
+        let after = BTreeMap::from_iter(node.summarize_partitions(&self.0)?);
+        node.check_start(start_id)?;
+        let summarize = |partition| {
+            let summary = after.get(&partition);
+            (
+                partition,
+                (before.get(&partition) == summary).then(|| summary.copied().unwrap_or_default()),
+            )
+        };
+        Ok(Snapshot { position, summaries: self.0.into_iter().map(summarize).collect() })
+    }
+}
+
+/// Makes a ready replica pull `partitions` from ready `sources`, and returns its position.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RepairFrom {
+    sources: Vec<Name>,
+    partitions: Vec<Partition>,
+}
+
+impl Request for RepairFrom {
+    type Reply = LogPosition;
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<LogPosition> {
+        let start_id = node.replica.read().start_id;
+        for &partition in &self.partitions {
+            node.check_ready(view, partition)?;
+        }
+        for name in &self.sources {
+            let peer = view.find_peer(name).ok_or(Failure::Absent)?;
+            let roots = node.get_roots(view, &peer, self.partitions.clone(), None).await?;
+            if !roots.unready_partitions.is_empty() {
+                return Err(Failure::NotReady);
+            }
+            node.pull_changes(view, (&peer, &roots), &self.partitions, &[ALL_TIMES_US], false)
+                .await?;
+        }
+        let position = node.catalog.get_position();
+        node.check_start(start_id)?;
+        Ok(position)
+    }
+}
+
+/// Returns the indexes of the first `replies` that are a ready quorum of `partition`.
+fn select_quorum(
+    site: &Site,
+    partition: Partition,
+    replies: &Replies<Snapshot>,
+) -> Option<Vec<usize>> {
+    let mut candidates =
+        (0..replies.len()).filter(|&index| replies[index].1.summaries.contains_key(&partition));
+    let mut indexes: Vec<usize> = Vec::new();
+    while !site
+        .has_quorum(partition, |name| indexes.iter().any(|&index| replies[index].0.name == *name))
+    {
+        indexes.push(candidates.next()?);
+    }
+    Some(indexes)
+}
+
+impl Node {
+    /// Returns for each of `partitions` a state that includes every acknowledged save and is on a
+    /// quorum. The replica `preferred` is pinned if it is healthy and ready.
+    pub(super) async fn pin_partitions(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        site: &Site,
+        partitions: &[Partition],
+        preferred: Option<&Name>,
+    ) -> Outcome<BTreeMap<Partition, Pin>> {
+        let groups = view.group_by_replica([site], partitions);
+        let preferred = preferred.and_then(|name| view.find_peer(name));
+        let preferred = preferred.filter(|peer| peer.get_health() == Health::Healthy);
+        let is_preferred =
+            |peer: &Arc<Peer>| preferred.as_ref().is_some_and(|other| Arc::ptr_eq(peer, other));
+        let ask = |peer: Arc<Peer>| {
+            let request = GetSnapshot(groups[&peer.name].clone());
+            let is_awaited = is_preferred(&peer);
+            async move {
+                if is_awaited {
+                    self.call_pinned(view, &peer.name, request).await
+                } else {
+                    self.call_peer(view, &peer, request).await
+                }
+            }
+        };
+        let is_sufficient = |replies: &Replies<Snapshot>| {
+            (preferred.is_none() || replies.iter().any(|(peer, _)| is_preferred(peer)))
+                && partitions.iter().all(|&index| select_quorum(site, index, replies).is_some())
+        };
+        let mut replies =
+            self.gather_replies(view.get_peers(groups.keys()), ask, is_sufficient).await;
+        replies.sort_by_key(|(peer, _)| !is_preferred(peer));
+
+        let (mut pins, mut repairs) = (BTreeMap::new(), BTreeMap::<_, Vec<Partition>>::new());
+        for &partition in partitions {
+            let quorum = select_quorum(site, partition, &replies).ok_or(Failure::NotReady)?;
+            let get_summary = |index: usize| replies[index].1.summaries[&partition];
+            let first = get_summary(quorum[0]);
+            if quorum[1..].iter().all(|&index| first.is_some() && get_summary(index) == first) {
+                let (peer, snapshot) = &replies[quorum[0]];
+                pins.insert(
+                    partition,
+                    Pin { node: peer.name.clone(), position: snapshot.position },
+                );
+            } else {
+                repairs.entry(quorum).or_default().push(partition);
+            }
+        }
+        let mut repair_futures = Vec::new();
+        for (quorum, partitions) in repairs {
+            let peers = quorum.into_iter().map(|index| replies[index].0.clone()).collect();
+            repair_futures.push(self.repair_quorum(view, peers, partitions));
+        }
+        pins.extend(try_join_all(repair_futures).await?.into_iter().flatten());
+        Ok(pins)
+    }
+
+    /// Merges `partitions` into the first of `peers`, pins that state and copies it to the others.
+    async fn repair_quorum(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peers: Vec<Arc<Peer>>,
+        partitions: Vec<Partition>,
+    ) -> Outcome<Vec<(Partition, Pin)>> {
+        let repair = |peer, sources: &[Arc<Peer>]| {
+            let sources = sources.iter().map(|source| source.name.clone()).collect();
+            self.call_peer(view, peer, RepairFrom { sources, partitions: partitions.clone() })
+        };
+        let position = repair(&peers[0], &peers[1..]).await?;
+        for peer in &peers[1..] {
+            repair(peer, &peers[..1]).await?;
+        }
+        let pin = Pin { node: peers[0].name.clone(), position };
+        Ok(partitions.into_iter().map(|partition| (partition, pin.clone())).collect())
+    }
+}

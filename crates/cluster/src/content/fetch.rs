@@ -1,0 +1,253 @@
+//! Bringing contents to this node: from an offered transfer, or by negotiating a base with a
+//! node that has them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use deltastore_model::Name;
+use deltastore_store::{ContentInput, Encoded, InsertRequest};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::{
+    ContentId, ContentName, ExportContents, ExportForSignature, ExportItem, GetSignature, Transfer,
+};
+use crate::node::Node;
+use crate::rpc::{Failure, Health, Outcome, Peer, Request};
+use crate::view::{Peers, View};
+
+/// The number of held contents that are offered as bases when the parent is absent.
+const OFFERED_BASE_COUNT: usize = 8;
+/// The size from which a signature's extra round trip costs less than a snapshot may.
+const SIGNATURE_CONTENT_BYTES_MIN: u64 = 64 << 10;
+
+/// The contents that are arriving. A channel closes when its arrival ends.
+#[derive(Default)]
+pub(super) struct Arrivals(Arc<Mutex<BTreeMap<ContentId, watch::Sender<()>>>>);
+
+pub(super) struct Arrival(Arrivals, ContentId);
+
+impl Arrivals {
+    /// Returns `None` if `id` is already arriving.
+    pub fn try_begin(&self, id: ContentId) -> Option<Arrival> {
+        let mut arrivals = self.0.lock();
+        let std::collections::btree_map::Entry::Vacant(entry) = arrivals.entry(id) else {
+            return None;
+        };
+        entry.insert(watch::Sender::new(()));
+        Some(Arrival(Self(self.0.clone()), id))
+    }
+
+    async fn wait_until_ended(&self, id: ContentId) {
+        let receiver = self.0.lock().get(&id).map(watch::Sender::subscribe);
+        if let Some(mut receiver) = receiver {
+            let _ = receiver.changed().await;
+        }
+    }
+}
+
+impl Drop for Arrival {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
+    }
+}
+
+/// How a batch of contents is fetched.
+#[derive(Clone, Copy)]
+pub(super) struct FetchOptions<'a> {
+    /// The node to ask first.
+    pub source: Option<&'a Name>,
+    pub is_background: bool,
+    /// Whether to go on to every node of every site.
+    pub is_exhaustive: bool,
+}
+
+impl Node {
+    /// Makes this node hold `name`, verified but not synced: by checking its own copy, from
+    /// `transfer`, or from `source` or any other holder.
+    pub(crate) async fn obtain_content(
+        self: &Arc<Self>,
+        name: ContentName,
+        source: Option<&Name>,
+        transfer: Option<Transfer>,
+    ) -> Outcome<()> {
+        let arrivals = &self.content.arrivals;
+        // A delta may overtake its base. No arrival is held meanwhile, so waits form no cycle.
+        if let Some(parent) = name.parent {
+            arrivals.wait_until_ended((name.key, parent)).await;
+        }
+        let _arrival = loop {
+            match arrivals.try_begin(name.get_id()) {
+                Some(arrival) => break arrival,
+                None => arrivals.wait_until_ended(name.get_id()).await,
+            }
+        };
+        if self.verify_own_copy(name, false).await {
+            return Ok(());
+        }
+        let has_base = |transfer: &Transfer| {
+            transfer.base.is_none_or(|base| self.has_content((name.key, base)))
+        };
+        if let Some(transfer) = transfer.filter(has_base) {
+            match self.insert_transfer(name, transfer, false).await {
+                Err(failure) if !matches!(failure, Failure::Full(_)) => {
+                    tracing::debug!(%failure, "an offered transfer failed");
+                }
+                outcome => return outcome,
+            }
+        }
+        let options = FetchOptions { source, is_background: false, is_exhaustive: false };
+        Box::pin(self.fetch_contents(&[name], options)).await.swap_remove(0)
+    }
+
+    /// Returns whether this node has `name` and can rebuild it from disk.
+    pub(super) async fn verify_own_copy(
+        self: &Arc<Self>,
+        name: ContentName,
+        is_background: bool,
+    ) -> bool {
+        let (key, hash) = name.get_id();
+        let verify = move |node: &Node| node.check_store(node.store.verify(key, hash)).is_ok();
+        self.has_content((key, hash))
+            && self.run_job(name.is_short() && !is_background, verify).await
+    }
+
+    async fn insert_transfer(
+        self: &Arc<Self>,
+        name: ContentName,
+        transfer: Transfer,
+        is_background: bool,
+    ) -> Outcome<()> {
+        let blob = self.pull_payload(transfer.payload, is_background).await?;
+        let request = InsertRequest {
+            key: name.key,
+            parent: transfer.base.or(name.parent),
+            expected_hash: Some(name.content.hash),
+            input: ContentInput::Encoded(Encoded { base: transfer.base, blob }),
+        };
+        let insert = move |node: &Node| node.check_store(node.store.insert_replicated(request));
+        match self.run_job(name.is_short() && !is_background, insert).await {
+            // The user's request is valid; the sending node's copy is not.
+            Err(Failure::Refused(error)) => Err(Failure::Storage(error.message)),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// Fetches `names`, in which parents precede their children, and returns an outcome for each.
+    /// Does not sync.
+    pub(super) async fn fetch_contents(
+        self: &Arc<Self>,
+        names: &[ContentName],
+        options: FetchOptions<'_>,
+    ) -> Vec<Outcome<()>> {
+        let view = self.get_view();
+        let mut sources = BTreeMap::<_, Peers>::new();
+        for name in names {
+            sources.entry(name.key).or_insert_with(|| {
+                let mut peers = view.get_peers(options.source);
+                let others = view.get_content_sources(name.key, options.is_exhaustive).into_iter();
+                peers.extend(others.filter(|peer| Some(&peer.name) != options.source));
+                peers.retain(|peer| !peer.is_self);
+                peers.sort_by_cached_key(|peer| peer.get_health() != Health::Healthy);
+                peers
+            });
+        }
+        let mut outcomes = vec![Err(Failure::Absent); names.len()];
+        for rank in 0..sources.values().map(Vec::len).max().unwrap_or(0) {
+            let mut groups = BTreeMap::<&Name, (&Arc<Peer>, Vec<usize>)>::new();
+            for (index, name) in names.iter().enumerate() {
+                let is_settled = matches!(outcomes[index], Ok(()) | Err(Failure::Full(_)));
+                if let Some(peer) = sources[&name.key].get(rank).filter(|_| !is_settled) {
+                    groups.entry(&peer.name).or_insert((peer, Vec::new())).1.push(index);
+                }
+            }
+            let mut fetches = Vec::new();
+            for (peer, indexes) in groups.into_values() {
+                let (view, group) = (&view, indexes.iter().map(|&index| names[index]).collect());
+                fetches.push(async move {
+                    (indexes, self.fetch_from(view, peer, group, options.is_background).await)
+                });
+            }
+            for (indexes, group_outcomes) in futures::future::join_all(fetches).await {
+                for (index, outcome) in indexes.into_iter().zip(group_outcomes) {
+                    outcomes[index] = outcome;
+                }
+            }
+        }
+        outcomes
+    }
+
+    /// Returns the outcomes of a prefix of `names`, which ends where `peer` fails.
+    async fn fetch_from(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        names: Vec<ContentName>,
+        is_background: bool,
+    ) -> Vec<Outcome<()>> {
+        let mut outcomes = Vec::new();
+        while outcomes.len() < names.len() {
+            let items = self.offer_bases(&names[outcomes.len()..]);
+            let request = ExportContents { items: items.clone(), is_background };
+            let transfers = self.call_peer(view, peer, request).await.unwrap_or_default();
+            if transfers.is_empty() {
+                break;
+            }
+            let payloads = transfers.iter().flatten().map(|transfer| &transfer.payload);
+            let _leases: Vec<_> = payloads.map(|payload| self.lease_payload(payload)).collect();
+            for (item, transfer) in items.into_iter().zip(transfers) {
+                outcomes.push(match transfer {
+                    Ok(transfer) => self.insert_transfer(item.name, transfer, is_background).await,
+                    Err(Failure::MissingBase) => {
+                        self.fetch_by_signature(view, peer, item, is_background).await
+                    }
+                    Err(_) => Err(Failure::Absent),
+                });
+            }
+        }
+        outcomes
+    }
+
+    /// Chooses the bases to offer for each of `names`, counting on the earlier ones to arrive.
+    fn offer_bases(&self, names: &[ContentName]) -> Vec<ExportItem> {
+        let (mut earlier_ids, mut latest_hashes) = (BTreeSet::new(), BTreeMap::new());
+        let create_item = |&name: &ContentName| {
+            let is_held = |hash: &_| {
+                earlier_ids.contains(&(name.key, *hash)) || self.has_content((name.key, *hash))
+            };
+            let mut bases = Vec::from_iter(name.parent.filter(is_held));
+            let is_parent_held = !bases.is_empty();
+            bases.extend(
+                latest_hashes.insert(name.key, name.content.hash).filter(|_| !is_parent_held),
+            );
+            let is_large = name.content.size >= SIGNATURE_CONTENT_BYTES_MIN;
+            if bases.is_empty() || is_large {
+                bases.extend(
+                    self.store.list_recent_hashes(name.key, OFFERED_BASE_COUNT).unwrap_or_default(),
+                );
+            }
+            bases.retain(|&base| base != name.content.hash);
+            earlier_ids.insert(name.get_id());
+            ExportItem { name, accepts_snapshot: bases.is_empty() || !is_large, bases }
+        };
+        names.iter().map(create_item).collect()
+    }
+
+    /// Fetches a content from a node that holds none of the offered bases.
+    async fn fetch_by_signature(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        item: ExportItem,
+        is_background: bool,
+    ) -> Outcome<()> {
+        let (name, base) = (item.name, item.bases[0]);
+        let content = deltastore_model::Content { hash: base, ..name.content };
+        let signature = GetSignature(ContentName { content, ..name }).serve(self, view).await?;
+        let _signature_lease = self.lease_payload(&signature);
+        let request = ExportForSignature { name, signature, is_background };
+        let payload = self.call_peer(view, peer, request).await?;
+        let _lease = self.lease_payload(&payload);
+        self.insert_transfer(name, Transfer { base: Some(base), payload }, is_background).await
+    }
+}

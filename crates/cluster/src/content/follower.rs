@@ -1,0 +1,237 @@
+//! Content anti-entropy: each node reads the logs of its site's catalog replicas and queues the
+//! contents that it owns and lacks. Finding a difference therefore costs no WAN traffic.
+//!
+//! The cursors are stored in the content store, so a rolled-back disk rolls them back too.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::{Name, SiteState};
+use deltastore_runtime::Priority;
+use deltastore_store::{ContentReference, LogPosition};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::ContentName;
+use super::missing::QUEUE_LENGTH_MAX;
+use crate::audit::PassKind;
+use crate::durability::StoreKind;
+use crate::node::Node;
+use crate::rpc::{Failure, Health, Outcome, Peer, Request, decode_value, encode_value};
+use crate::view::{Peers, View};
+
+const METADATA_NAME: &str = "follower";
+const SCAN_VERSION_COUNT: usize = 16_384;
+const CYCLE_INTERVAL: Duration = Duration::from_millis(600);
+/// Keeps an idle node of a large site cheap.
+const POLL_INTERVAL_MIN: Duration = Duration::from_millis(100);
+const STORE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Returns the contents after a position in a replica's log that `owner` owns.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ScanContents {
+    owner: Name,
+    after: Option<LogPosition>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ScannedContents {
+    references: Vec<ContentReference>,
+    position: LogPosition,
+    is_complete: bool,
+}
+
+impl Request for ScanContents {
+    type Reply = ScannedContents;
+    const IS_EPOCH_BOUND: bool = true;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Background
+    }
+
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<ScannedContents> {
+        let (start_id, view) = (node.replica.read().start_id, view.clone());
+        let end = node.catalog.get_position();
+        let after = self.after.map_or(0, |position| node.catalog.resolve_position(position));
+        let scan = move |node: &Node| {
+            let is_owned = |key| view.get_site().get_owner(key).name == self.owner;
+            node.check_catalog(node.catalog.scan_contents(after, SCAN_VERSION_COUNT, &is_owned))
+        };
+        let (references, sequence, is_complete) = node.run_job(after == end.sequence, scan).await?;
+        node.check_start(start_id)?;
+        Ok(ScannedContents { references, position: LogPosition { sequence, ..end }, is_complete })
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Cursors {
+    /// The placement under which this node had what it owned up to `positions`.
+    placement_digest: u64,
+    positions: BTreeMap<Name, LogPosition>,
+}
+
+struct Progress {
+    cursors: Cursors,
+    incarnation: u64,
+    is_stored: bool,
+    store_time: tokio::time::Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Follower {
+    /// The placement digest of the cursors on disk.
+    stored_digest: Mutex<Option<u64>>,
+    /// The placement digest under which every reachable log was read to its end.
+    scanned_digest: Mutex<Option<u64>>,
+}
+
+impl Follower {
+    /// Returns whether the stored cursors claim nothing about contents that `view` assigns to
+    /// other nodes, so that those may be dropped.
+    pub(super) fn permits_drops(&self, view: &View) -> bool {
+        *self.stored_digest.lock() == Some(view.compute_placement_digest())
+    }
+
+    pub fn is_behind(&self, view: &View) -> bool {
+        *self.scanned_digest.lock() != Some(view.compute_placement_digest())
+    }
+}
+
+fn get_catalog_peers(view: &View) -> Peers {
+    let groups = view.group_by_replica([view.get_site()], &view.get_all_partitions());
+    let mut peers = view.get_site_peers(view.get_site());
+    peers.retain(|peer| groups.contains_key(&peer.name));
+    peers
+}
+
+impl Node {
+    pub(super) async fn run_follower(self: Arc<Self>) {
+        let mut progress = self.load_progress();
+        loop {
+            if progress.incarnation != self.content.get_incarnation() {
+                progress = self.load_progress();
+            }
+            let pass = self.audit.get_pass(PassKind::Content);
+            let (ticket, view) = (pass.begin_pass(), self.get_view());
+            match self.follow_logs(&view, &mut progress, ticket.is_some()).await {
+                Ok(()) => pass.complete_pass(ticket),
+                Err(failure) => {
+                    tracing::debug!(%failure, "a catalog log was not read to its end");
+                    self.sleep_with_jitter(POLL_INTERVAL_MIN).await;
+                }
+            }
+        }
+    }
+
+    fn load_progress(&self) -> Progress {
+        let incarnation = self.content.get_incarnation();
+        let stored = self.store.get_metadata(METADATA_NAME).ok().flatten();
+        let cursors: Cursors =
+            stored.and_then(|bytes| decode_value(&bytes).ok()).unwrap_or_default();
+        *self.content.follower.stored_digest.lock() = None;
+        Progress { cursors, incarnation, is_stored: false, store_time: tokio::time::Instant::now() }
+    }
+
+    /// Reads each log once to its end. Unless `is_urgent`, the polls are spread over time.
+    async fn follow_logs(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        progress: &mut Progress,
+        is_urgent: bool,
+    ) -> Outcome<()> {
+        let (follower, digest) = (&self.content.follower, view.compute_placement_digest());
+        if progress.cursors.placement_digest != digest {
+            progress.cursors = Cursors { placement_digest: digest, positions: BTreeMap::new() };
+            *follower.stored_digest.lock() = None;
+        }
+        if !follower.permits_drops(view) {
+            // Without space for the cursors, the logs are still read.
+            let _ = self.store_progress(progress).await;
+        }
+        let peers = get_catalog_peers(view);
+        let interval = (CYCLE_INTERVAL / peers.len().max(1) as u32).max(POLL_INTERVAL_MIN);
+        let is_active = view.accepts_content() && view.get_site().state != SiteState::Lost;
+        let mut outcome = Ok(());
+        for peer in &peers {
+            let pass = self.audit.get_pass(PassKind::Content);
+            if !is_urgent && !follower.is_behind(view) {
+                tokio::select! {
+                    biased;
+                    () = pass.wait_until_requested() => return Ok(()),
+                    () = self.sleep_with_jitter(interval) => {}
+                }
+            }
+            if peer.get_health() != Health::Healthy {
+                outcome = Err(Failure::NotSent(format!("node={} is unreachable", peer.name)));
+            } else if is_active && let Err(failure) = self.follow_log(view, peer, progress).await {
+                outcome = Err(failure);
+            }
+        }
+        *follower.scanned_digest.lock() = Some(digest);
+        // A cursor is stored only when every content before it is.
+        let is_due = !progress.is_stored && progress.store_time.elapsed() > STORE_INTERVAL;
+        if is_due && self.content.missing.get_length() == 0 {
+            let _ = self.store_progress(progress).await;
+        }
+        if progress.incarnation == self.content.get_incarnation() {
+            outcome
+        } else {
+            Err(Failure::Restarted)
+        }
+    }
+
+    async fn follow_log(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        progress: &mut Progress,
+    ) -> Outcome<()> {
+        loop {
+            while self.content.missing.get_length() >= QUEUE_LENGTH_MAX {
+                self.sleep_with_jitter(POLL_INTERVAL_MIN).await;
+            }
+            let after = progress.cursors.positions.get(&peer.name).copied();
+            let request = ScanContents { owner: self.name.clone(), after };
+            let scanned = self.call_peer(view, peer, request).await?;
+            let mut references = scanned.references;
+            let is_short = references.len() <= 64;
+            let select_missing = move |node: &Node| {
+                references
+                    .retain(|reference| !node.has_content((reference.key, reference.content.hash)));
+                references
+            };
+            for reference in self.run_job(is_short, select_missing).await {
+                let name =
+                    ContentName { key: reference.key, content: reference.content, parent: None };
+                let parent = reference.first_parent.map(|id| (reference.partition, id));
+                self.content.missing.add_content(name, parent);
+            }
+            progress.is_stored &=
+                after.is_some_and(|after| after.sequence == scanned.position.sequence);
+            progress.cursors.positions.insert(peer.name.clone(), scanned.position);
+            if scanned.is_complete {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn store_progress(self: &Arc<Self>, progress: &mut Progress) -> Outcome<()> {
+        progress.store_time = tokio::time::Instant::now();
+        self.sync_store(StoreKind::Content).await?;
+        let is_intact = !self.durability.needs_recovery(StoreKind::Content);
+        if !is_intact || progress.incarnation != self.content.get_incarnation() {
+            return Err(Failure::Restarted);
+        }
+        // While contents are missing, only the placement is stored, with no positions.
+        let digest = progress.cursors.placement_digest;
+        let empty = Cursors { placement_digest: digest, positions: BTreeMap::new() };
+        let is_complete = self.content.missing.get_length() == 0;
+        let bytes = encode_value(if is_complete { &progress.cursors } else { &empty });
+        self.check_store(self.store.put_metadata(METADATA_NAME, &bytes))?;
+        self.sync_store(StoreKind::Content).await?;
+        progress.is_stored = is_complete;
+        *self.content.follower.stored_digest.lock() = Some(digest);
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! A holder's acknowledgements: storing an upload, and confirming that a content is still there.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use deltastore_model::{Content, ContentHash, Name, StorageKey};
+use deltastore_runtime::Priority;
+use deltastore_store::{ContentInput, Encoded, InsertRequest, Inserted};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::payload::Payload;
+use super::{BULK_BYTES_MIN, ContentId, ContentName, SHORT_CONTENT_BYTES, Transfer};
+use crate::durability::StoreKind;
+use crate::node::Node;
+use crate::rpc::{Failure, Outcome, Request};
+use crate::view::View;
+
+/// States that one start of a node has verified and synced a content.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub node: Name,
+    incarnation: u64,
+}
+
+/// Stores a user's upload at a local holder.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StoreContent {
+    pub key: StorageKey,
+    pub parent: Option<Content>,
+    pub expected_hash: Option<ContentHash>,
+    /// The size of the content, which a small encoding may far exceed.
+    pub size: u64,
+    pub payload: Payload,
+    /// `Some(base)` if the payload is an encoding.
+    pub encoding_base: Option<Option<ContentHash>>,
+    pub returns_transfer: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredContent {
+    pub content: Content,
+    pub receipt: Receipt,
+    /// What to send to other sites. Without it they ask for a form that suits what they hold.
+    pub transfer: Option<Transfer>,
+}
+
+impl Request for StoreContent {
+    type Reply = StoredContent;
+
+    fn get_priority(&self) -> Priority {
+        if self.payload.get_inline_bytes() < BULK_BYTES_MIN {
+            Priority::Interactive
+        } else {
+            Priority::Bulk
+        }
+    }
+
+    fn get_work_bytes(&self) -> u64 {
+        self.size + self.parent.map_or(0, |parent| parent.size)
+    }
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<StoredContent> {
+        let Self { key, parent, expected_hash, size, .. } = self;
+        let incarnation = node.begin_acknowledgement()?;
+        let blob = node.pull_payload(self.payload, false).await?;
+        let input = match self.encoding_base {
+            None => ContentInput::Raw(blob),
+            Some(base) => ContentInput::Encoded(Encoded { base, blob }),
+        };
+        let is_short = size.max(parent.map_or(0, |parent| parent.size)) <= SHORT_CONTENT_BYTES;
+        let insert = || {
+            let (parent, input) = (parent.map(|parent| parent.hash), input.clone());
+            let request = InsertRequest { key, parent, expected_hash, input };
+            node.run_job(is_short, move |node| node.check_store(node.store.insert(request)))
+        };
+        let Inserted { content, transfer } = match (insert().await, parent) {
+            (Err(Failure::MissingBase), Some(content)) => {
+                Box::pin(node.obtain_content(
+                    ContentName { key, content, parent: None },
+                    None,
+                    None,
+                ))
+                .await?;
+                insert().await?
+            }
+            (outcome, _) => outcome?,
+        };
+        // Without the parent here, the transfer is a snapshot although other sites may hold a base.
+        let lacks_parent = transfer.base.is_none()
+            && size >= BULK_BYTES_MIN
+            && parent.is_some_and(|parent| !node.has_content((key, parent.hash)));
+        let receipt = node.acknowledge_contents(incarnation, [key]).await?;
+        let transfer =
+            (self.returns_transfer && !lacks_parent).then(|| node.publish_encoding(transfer));
+        Ok(StoredContent { content, receipt, transfer: transfer.transpose()? })
+    }
+}
+
+/// Succeeds if the holder has not restarted since `incarnation` and still has `contents`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ConfirmContents {
+    incarnation: u64,
+    contents: Vec<ContentId>,
+}
+
+impl Request for ConfirmContents {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<()> {
+        let Self { incarnation, contents } = self;
+        let is_short = contents.len() <= 64;
+        let has_all = move |node: &Node| contents.into_iter().all(|id| node.has_content(id));
+        if !node.run_job(is_short, has_all).await {
+            return Err(Failure::Absent);
+        }
+        node.check_incarnation(incarnation)
+    }
+}
+
+impl Node {
+    pub(crate) fn has_content(&self, (key, hash): ContentId) -> bool {
+        matches!(self.check_store(self.store.get_info(key, hash)), Ok(Some(_)))
+    }
+
+    /// Returns the incarnation to pass to `acknowledge_contents` after the inserts.
+    pub(crate) fn begin_acknowledgement(&self) -> Outcome<u64> {
+        let incarnation = self.content.get_incarnation();
+        self.check_incarnation(incarnation).map(|()| incarnation)
+    }
+
+    /// A draining node acknowledges nothing, so that it stays empty once it is.
+    fn check_incarnation(&self, incarnation: u64) -> Outcome<()> {
+        let is_intact = !self.durability.needs_recovery(StoreKind::Content)
+            && self.content.get_incarnation() == incarnation;
+        if is_intact && self.get_view().accepts_content() {
+            Ok(())
+        } else {
+            Err(Failure::Restarted)
+        }
+    }
+
+    /// Syncs what was inserted or verified under `keys` since `incarnation` was read.
+    pub(crate) async fn acknowledge_contents(
+        self: &Arc<Self>,
+        incarnation: u64,
+        keys: impl IntoIterator<Item = StorageKey>,
+    ) -> Outcome<Receipt> {
+        for key in keys {
+            self.content.acknowledged_count.fetch_add(1, Ordering::Relaxed);
+            self.schedule_handoff(key);
+        }
+        self.sync_store(StoreKind::Content).await?;
+        self.check_incarnation(incarnation)?;
+        Ok(Receipt { node: self.name.clone(), incarnation })
+    }
+
+    /// Returns the receipts, of this site's nodes, that are no longer valid for their contents.
+    pub(crate) async fn find_invalid_receipts(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        receipts: impl IntoIterator<Item = (Receipt, ContentId)>,
+    ) -> Vec<Receipt> {
+        let mut groups = std::collections::BTreeMap::<Receipt, Vec<ContentId>>::new();
+        for (receipt, id) in receipts {
+            groups.entry(receipt).or_default().push(id);
+        }
+        let mut checks = Vec::new();
+        for (receipt, contents) in groups {
+            let peer = view.find_peer(&receipt.node).filter(|peer| !peer.is_remote);
+            let request = ConfirmContents { incarnation: receipt.incarnation, contents };
+            checks.push(async move {
+                let Some(peer) = peer else { return Some(receipt) };
+                self.call_unless_silent(view, &peer, request).await.is_err().then_some(receipt)
+            });
+        }
+        join_all(checks).await.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,114 @@
+//! The replicated content: holders, reads, transfers, repair and handoff.
+
+mod export;
+mod fetch;
+mod follower;
+mod handoff;
+mod holder;
+mod missing;
+mod payload;
+mod read;
+mod scrub;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use deltastore_model::{Content, ContentHash, StorageKey, Version};
+use deltastore_runtime::Host;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use export::{ExportContents, ExportForSignature, ExportItem, GetSignature, Transfer};
+pub(crate) use follower::ScanContents;
+pub(crate) use handoff::AcceptHandoff;
+pub(crate) use holder::{ConfirmContents, Receipt, StoreContent};
+pub(crate) use payload::{PayloadLease, ReadPayload, ReleasePayload};
+pub(crate) use read::ReadPart;
+
+use crate::node::Node;
+use crate::settings::Settings;
+
+/// The largest content that a store operation handles on an async thread.
+const SHORT_CONTENT_BYTES: u64 = 128 << 10;
+/// The size from which a message is sent as bulk.
+pub(crate) const BULK_BYTES_MIN: u64 = 256 << 10;
+
+/// A content's key in the store.
+pub(crate) type ContentId = (StorageKey, ContentHash);
+
+/// Names a content, with the content that it was probably edited from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ContentName {
+    pub key: StorageKey,
+    pub content: Content,
+    pub parent: Option<ContentHash>,
+}
+
+impl ContentName {
+    /// Returns `None` for a deletion.
+    pub fn from_version(version: &Version) -> Option<Self> {
+        Some(Self { key: version.entry.storage_key, content: version.entry.content?, parent: None })
+    }
+
+    pub fn get_id(&self) -> ContentId {
+        (self.key, self.content.hash)
+    }
+
+    fn is_short(&self) -> bool {
+        self.content.size <= SHORT_CONTENT_BYTES
+    }
+}
+
+pub(crate) struct ContentState {
+    /// Identifies one start of the content store. Recovery counts as a start.
+    incarnation: AtomicU64,
+    /// The number of contents acknowledged since start, which tells whether the node is quiet.
+    acknowledged_count: AtomicU64,
+    payloads: payload::Payloads,
+    arrivals: fetch::Arrivals,
+    part_cache: Option<read::PartCache>,
+    pub missing: missing::MissingContents,
+    pub follower: follower::Follower,
+    pub handoff: handoff::Handoff,
+    /// The end of the last scrub cycle in microseconds since the Unix epoch, or 0.
+    pub last_scrub_time_us: AtomicU64,
+}
+
+impl ContentState {
+    pub fn new(settings: &Settings, host: &dyn Host) -> Self {
+        Self {
+            incarnation: host.generate_random().into(),
+            acknowledged_count: 0.into(),
+            payloads: Default::default(),
+            arrivals: Default::default(),
+            part_cache: read::create_part_cache(settings.content_cache_bytes / 2),
+            missing: Default::default(),
+            follower: Default::default(),
+            handoff: Default::default(),
+            last_scrub_time_us: 0.into(),
+        }
+    }
+
+    pub fn get_incarnation(&self) -> u64 {
+        self.incarnation.load(Ordering::SeqCst)
+    }
+
+    pub fn replace_incarnation(&self, host: &dyn Host) {
+        self.incarnation.store(host.generate_random(), Ordering::SeqCst);
+    }
+}
+
+impl Node {
+    pub(crate) fn start_content_tasks(self: &Arc<Self>) {
+        self.spawn_task(self.clone().expire_payloads());
+        self.spawn_task(self.clone().run_follower());
+        self.spawn_task(self.clone().run_handoff());
+        self.spawn_task(self.clone().run_scrubber());
+        self.spawn_task(self.clone().queue_damaged_contents());
+        if self.settings.recompresses {
+            self.spawn_task(self.clone().run_recompression());
+        }
+        for lane in 0..missing::LANE_COUNT {
+            self.spawn_task(self.clone().fetch_missing_contents(lane));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Scheduled work on the stores: scrubbing, queueing damaged content for repair, and recompression.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use deltastore_store::ScrubCursor;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::ContentName;
+use crate::node::Node;
+use crate::rpc::{Outcome, decode_value, encode_value};
+
+const METADATA_NAME: &str = "scrub";
+const STEP_BYTES: u64 = 4 << 20;
+/// Keeps the scrubber out of the way of catch-up after a start.
+const START_DELAY_MAX: Duration = Duration::from_secs(600);
+const STORE_INTERVAL: Duration = Duration::from_secs(60);
+const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const DAMAGE_BATCH_LENGTH: usize = 1024;
+/// The time without a save after which recompression starts.
+const QUIET_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default, Serialize, Deserialize)]
+struct ScrubProgress {
+    cursor: Option<ScrubCursor>,
+    last_cycle_time_us: u64,
+}
+
+impl Node {
+    pub(super) async fn run_scrubber(self: Arc<Self>) {
+        let stored = self.store.get_metadata(METADATA_NAME).ok().flatten();
+        let mut progress: ScrubProgress =
+            stored.and_then(|bytes| decode_value(&bytes).ok()).unwrap_or_default();
+        self.content.last_scrub_time_us.store(progress.last_cycle_time_us, Ordering::Relaxed);
+        let interval = Duration::from_secs(self.settings.scrub_interval_s);
+        let age =
+            Duration::from_micros(self.host.get_time_us().abs_diff(progress.last_cycle_time_us));
+        let mut delay = interval.saturating_sub(age).max(interval.min(START_DELAY_MAX));
+        loop {
+            sleep(delay.max(DAMAGE_POLL_INTERVAL)).await;
+            delay = match self.scrub_stores(&mut progress).await {
+                Ok(()) => interval,
+                Err(_) => interval.min(STORE_INTERVAL),
+            };
+        }
+    }
+
+    async fn scrub_stores(self: &Arc<Self>, progress: &mut ScrubProgress) -> Outcome<()> {
+        let throttle = |byte_count: u64| {
+            sleep(Duration::from_secs_f64(
+                byte_count as f64 / self.settings.scrub_bytes_per_s.max(1) as f64,
+            ))
+        };
+        let mut catalog_cursor = Some(0);
+        while let Some(cursor) = catalog_cursor {
+            let scrub =
+                move |node: &Node| node.check_catalog(node.catalog.scrub(cursor, STEP_BYTES));
+            catalog_cursor = self.run_job(false, scrub).await?;
+            throttle(STEP_BYTES).await;
+        }
+        let mut store_time = Instant::now();
+        loop {
+            let cursor = progress.cursor.take();
+            let scrub = move |node: &Node| node.check_store(node.store.scrub(cursor, STEP_BYTES));
+            let byte_count;
+            (progress.cursor, byte_count) = self.run_job(false, scrub).await?;
+            let is_complete = progress.cursor.is_none();
+            if is_complete {
+                progress.last_cycle_time_us = self.host.get_time_us();
+                self.content
+                    .last_scrub_time_us
+                    .store(progress.last_cycle_time_us, Ordering::Relaxed);
+            }
+            if is_complete || store_time.elapsed() > STORE_INTERVAL {
+                store_time = Instant::now();
+                // Lost progress only repeats work.
+                let _ = self
+                    .check_store(self.store.put_metadata(METADATA_NAME, &encode_value(progress)));
+            }
+            if is_complete {
+                return Ok(());
+            }
+            throttle(byte_count).await;
+        }
+    }
+
+    /// A node that does not own damaged content hands it off, and its owner fetches another copy.
+    pub(super) async fn queue_damaged_contents(self: Arc<Self>) {
+        loop {
+            sleep(DAMAGE_POLL_INTERVAL).await;
+            for (key, content) in self.store.list_damaged(DAMAGE_BATCH_LENGTH) {
+                self.content.missing.add_content(ContentName { key, content, parent: None }, None);
+            }
+        }
+    }
+
+    pub(super) async fn run_recompression(self: Arc<Self>) {
+        let get_activity = || {
+            self.content.acknowledged_count.load(Ordering::Relaxed)
+                + self.content.missing.fetched_count.load(Ordering::Relaxed)
+        };
+        loop {
+            let activity = get_activity();
+            self.sleep_with_jitter(QUIET_INTERVAL).await;
+            let step = |node: &Node| node.check_store(node.store.recompress(STEP_BYTES));
+            while get_activity() == activity && matches!(self.run_job(false, step).await, Ok(true))
+            {
+            }
+        }
+    }
+}

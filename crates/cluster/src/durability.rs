@@ -1,0 +1,173 @@
+//! Group commit, background maintenance and recovery of the two stores.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use deltastore_model::ErrorCode;
+use deltastore_store::StoreError;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::node::Node;
+use crate::rpc::{Failure, Outcome};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StoreKind {
+    Catalog,
+    Content,
+}
+
+#[derive(Default)]
+struct SyncQueue {
+    waiters: Vec<oneshot::Sender<Outcome<()>>>,
+    is_syncing: bool,
+}
+
+#[derive(Default)]
+struct StoreState {
+    queue: Mutex<SyncQueue>,
+    needs_recovery: AtomicBool,
+}
+
+#[derive(Default)]
+pub(crate) struct Durability([StoreState; 2]);
+
+impl Durability {
+    fn get_state(&self, kind: StoreKind) -> &StoreState {
+        &self.0[kind as usize]
+    }
+
+    pub fn needs_recovery(&self, kind: StoreKind) -> bool {
+        self.get_state(kind).needs_recovery.load(Ordering::SeqCst)
+    }
+}
+
+impl Node {
+    /// Makes all earlier writes to a store durable. Callers that arrive during one sync share the
+    /// next, and a lone caller waits for nothing else.
+    pub(crate) async fn sync_store(self: &Arc<Self>, kind: StoreKind) -> Outcome<()> {
+        let (sender, receiver) = oneshot::channel();
+        let was_syncing = {
+            let mut queue = self.durability.get_state(kind).queue.lock();
+            queue.waiters.push(sender);
+            std::mem::replace(&mut queue.is_syncing, true)
+        };
+        if !was_syncing {
+            let node = self.clone();
+            self.host.spawn_blocking(Box::new(move || node.drain_sync_queue(kind)));
+        }
+        receiver.await.unwrap_or(Err(Failure::Restarted))
+    }
+
+    fn drain_sync_queue(&self, kind: StoreKind) {
+        loop {
+            let waiters = {
+                let mut queue = self.durability.get_state(kind).queue.lock();
+                queue.is_syncing = !queue.waiters.is_empty();
+                std::mem::take(&mut queue.waiters)
+            };
+            if waiters.is_empty() {
+                return;
+            }
+            let outcome = match kind {
+                StoreKind::Catalog => self.check_catalog(self.catalog.sync()),
+                StoreKind::Content => self.check_store(self.store.sync()),
+            };
+            for waiter in waiters {
+                let _ = waiter.send(outcome.clone());
+            }
+        }
+    }
+
+    /// Syncs both stores and their indexes before a graceful shutdown, so the next start replays nothing.
+    pub async fn flush_stores(self: &Arc<Self>) {
+        let flush = |node: &Node| [node.catalog.write_checkpoint(), node.store.write_checkpoint()];
+        for error in self.run_job(false, flush).await.into_iter().filter_map(Result::err) {
+            tracing::warn!(%error, "cannot write a checkpoint");
+        }
+    }
+
+    /// Converts the result of a catalog operation, and starts recovery if it shows damage.
+    pub(crate) fn check_catalog<T>(&self, result: Result<T, StoreError>) -> Outcome<T> {
+        result.map_err(|error| self.classify_error(StoreKind::Catalog, error))
+    }
+
+    /// Converts the result of a content operation, and starts recovery if it needs one.
+    pub(crate) fn check_store<T>(&self, result: Result<T, StoreError>) -> Outcome<T> {
+        result.map_err(|error| self.classify_error(StoreKind::Content, error))
+    }
+
+    fn classify_error(&self, kind: StoreKind, error: StoreError) -> Failure {
+        match error {
+            StoreError::NotFound => Failure::Absent,
+            StoreError::MissingBase => Failure::MissingBase,
+            StoreError::Full => Failure::Full(self.name.to_string()),
+            StoreError::InvalidInput(cause) => ErrorCode::InvalidRequest.with_message(cause).into(),
+            StoreError::HashMismatch { actual } => {
+                let message = format!("the content has hash={actual}, not the expected one");
+                ErrorCode::HashMismatch.with_message(message + "; send it again").into()
+            }
+            error => {
+                tracing::warn!(?kind, %error, "a store operation failed");
+                let is_catalog_damaged =
+                    kind == StoreKind::Catalog && matches!(error, StoreError::Corrupt(_));
+                if is_catalog_damaged || matches!(error, StoreError::NeedsRecovery(_)) {
+                    self.durability.get_state(kind).needs_recovery.store(true, Ordering::SeqCst);
+                    self.invalidate_store(kind);
+                }
+                Failure::Storage(format!("the disk of node={} failed: {error}", self.name))
+            }
+        }
+    }
+
+    /// Withdraws every promise made about the state of a store, as a restart would.
+    fn invalidate_store(&self, kind: StoreKind) {
+        match kind {
+            StoreKind::Catalog => self.restart_replicas(),
+            StoreKind::Content => self.content.replace_incarnation(&*self.host),
+        }
+        self.audit.request_audit();
+    }
+
+    pub(crate) fn start_maintenance(self: &Arc<Self>) {
+        for kind in [StoreKind::Catalog, StoreKind::Content] {
+            let node = self.clone();
+            self.spawn_task(async move {
+                loop {
+                    if !matches!(
+                        node.run_job(false, move |node| node.maintain_store(kind)).await,
+                        Ok(true)
+                    ) {
+                        sleep(MAINTENANCE_INTERVAL).await;
+                    }
+                }
+            });
+        }
+    }
+
+    /// Does one step of recovery or maintenance, and returns whether more remains.
+    fn maintain_store(&self, kind: StoreKind) -> Outcome<bool> {
+        if !self.durability.needs_recovery(kind) {
+            return match kind {
+                StoreKind::Catalog => self.check_catalog(self.catalog.maintain()),
+                StoreKind::Content => self.check_store(self.store.maintain()),
+            };
+        }
+        tracing::warn!(?kind, "recovering a store");
+        match kind {
+            StoreKind::Catalog => {
+                self.check_catalog(self.catalog.recover(self.host.generate_random()))?;
+                let written = self.write_membership(&self.replica.read());
+                self.check_catalog(written)?;
+            }
+            StoreKind::Content => self.check_store(self.store.recover())?,
+        }
+        self.invalidate_store(kind);
+        self.durability.get_state(kind).needs_recovery.store(false, Ordering::SeqCst);
+        Ok(true)
+    }
+}

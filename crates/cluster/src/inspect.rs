@@ -1,0 +1,102 @@
+//! Operators' views of stored content: a file's chains, and a version's integrity at each site.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use deltastore_model::{Error, ErrorCode, FilePath, Result, Site, StorageKey, Version};
+use deltastore_runtime::Priority;
+use deltastore_store::ContentInfo;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{HolderChains, SiteCheck};
+use crate::content::ContentName;
+use crate::node::Node;
+use crate::rpc::{Failure, Outcome, Request};
+use crate::view::View;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListContents(StorageKey);
+
+impl Request for ListContents {
+    type Reply = Vec<ContentInfo>;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Bulk
+    }
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<Vec<ContentInfo>> {
+        node.run_job(false, move |node| node.check_store(node.store.list_contents(self.0))).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VerifyContent(ContentName);
+
+impl Request for VerifyContent {
+    type Reply = ContentInfo;
+
+    fn get_work_bytes(&self) -> u64 {
+        self.0.content.size
+    }
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<ContentInfo> {
+        let (key, hash) = self.0.get_id();
+        node.run_job(false, move |node| node.check_store(node.store.verify(key, hash))).await
+    }
+}
+
+impl Node {
+    /// Returns what each reachable node stores under the storage keys of the heads of `path`.
+    pub async fn inspect_file(self: &Arc<Self>, path: &FilePath) -> Result<Vec<HolderChains>> {
+        let heads = self.get_heads(path).await?;
+        let keys: BTreeSet<_> = heads.iter().map(|head| head.entry.storage_key).collect();
+        let view = self.get_view();
+        let mut calls = Vec::new();
+        for site in view.get_source_sites() {
+            for peer in view.get_site_peers(site) {
+                for &key in &keys {
+                    let (site, node) = (site.name.clone(), peer.name.clone());
+                    let call = self.call_peer(&view, &peer, ListContents(key));
+                    calls.push(async move {
+                        HolderChains { site, node, contents: call.await.unwrap_or_default() }
+                    });
+                }
+            }
+        }
+        let mut chains = join_all(calls).await;
+        chains.retain(|chains| !chains.contents.is_empty());
+        chains.sort_by(|left, right| left.site.cmp(&right.site));
+        Ok(chains)
+    }
+
+    /// Rebuilds `version` from disk at each site that is not marked lost. A deletion has no checks.
+    pub async fn verify_version(self: &Arc<Self>, version: &Version) -> Vec<SiteCheck> {
+        let Some(name) = ContentName::from_version(version) else { return Vec::new() };
+        let view = self.get_view();
+        let checks: Vec<_> =
+            view.get_source_sites().map(|site| self.verify_at_site(&view, site, name)).collect();
+        join_all(checks).await
+    }
+
+    async fn verify_at_site(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        site: &Site,
+        name: ContentName,
+    ) -> SiteCheck {
+        let mut sources = view.get_content_sources(name.key, true);
+        sources.retain(|peer| site.find_node(&peer.name).is_some());
+        let outcome = self
+            .try_in_order(sources, |peer| self.call_peer(view, &peer, VerifyContent(name)))
+            .await;
+        let describe_failure = |failure| match failure {
+            Failure::Absent => ErrorCode::NotFound.with_message(format!(
+                "site={} has no intact copy of hash={} yet; repair fetches one",
+                site.name, name.content.hash
+            )),
+            failure => Error::from(failure),
+        };
+        SiteCheck { site: site.name.clone(), result: outcome.map_err(describe_failure) }
+    }
+}

@@ -1,0 +1,167 @@
+//! Carrying out membership changes. The layout itself says what remains to be done, so any node
+//! can continue where another stopped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::{ErrorCode, Layout, Name, NodeState, Result, Site, SiteState, StorageKey};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+
+use super::MembershipChange;
+use super::plan::{list_retiring_nodes, plan_completion, plan_removal, plan_replica_moves};
+use crate::audit::PassKind;
+use crate::node::Node;
+use crate::rpc::{Failure, Health, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request};
+use crate::view::View;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(400);
+/// How long each candidate leaves a step to the candidates before it.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(2);
+
+/// Returns whether a draining node has handed off everything.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsDrained;
+
+impl Request for IsDrained {
+    type Reply = bool;
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<bool> {
+        Ok(node.check_store(node.store.find_next_key(StorageKey::default()))?.is_none())
+    }
+}
+
+fn is_in_transition(site: &Site) -> bool {
+    matches!(site.state, SiteState::Joining | SiteState::Leaving) || site.next_replicas.is_some()
+}
+
+impl Node {
+    /// Agrees on the first epoch of `change` and returns it. The rest runs in the background.
+    pub async fn change_membership(
+        self: &Arc<Self>,
+        change: MembershipChange,
+    ) -> Result<Arc<Layout>> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let mut last_failure = Failure::from_timeout();
+        while Instant::now() < deadline {
+            let view = self.get_view();
+            let Some(proposal) = change.plan_epoch(&view.layout)? else {
+                return Ok(view.layout.clone());
+            };
+            let agreement = self.agree_on_epoch(
+                &view,
+                proposal.clone(),
+                change.get_excluded_site(&view.layout),
+            );
+            match timeout_at(deadline, agreement).await {
+                Ok(Ok(layout)) if *layout == proposal => return Ok(layout),
+                Ok(Err(failure)) => {
+                    last_failure = failure;
+                    self.sleep_with_jitter(RETRY_INTERVAL).await;
+                }
+                _ => {}
+            }
+        }
+        Err(ErrorCode::OutcomeUnknown.with_message(format!(
+            "a majority of sites has not confirmed the change ({last_failure}); run the command again"
+        )))
+    }
+
+    pub(crate) async fn drive_membership(self: Arc<Self>) {
+        let mut changes = self.replica_changes.subscribe();
+        loop {
+            changes.mark_unchanged();
+            let view = self.get_view();
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                () = self.drive_epoch(&view) => {}
+            }
+        }
+    }
+
+    /// Works toward the epoch after that of `view`, if one is due and this node is a candidate.
+    async fn drive_epoch(self: &Arc<Self>, view: &Arc<View>) {
+        let layout = &view.layout;
+        let candidates = view.get_active_sites().flat_map(|site| site.get_replicas(0));
+        let candidates: Vec<_> = candidates.map(|node| view.get_peer(node)).collect();
+        let rank = candidates.iter().position(|peer| peer.is_self).filter(|_| {
+            layout.sites.iter().any(is_in_transition)
+                || plan_replica_moves(layout).is_some()
+                || !list_retiring_nodes(layout).is_empty()
+        });
+        let Some(rank) = rank else { return std::future::pending().await };
+        for peer in &candidates[..rank] {
+            let _ =
+                tokio::time::timeout(TAKEOVER_DELAY, self.wait_until_unhealthy(peer, Health::Down))
+                    .await;
+        }
+        loop {
+            let agree = async {
+                self.agree_on_epoch(view, self.prepare_next_epoch(view).await?, None).await
+            };
+            if let Err(failure) = agree.await {
+                tracing::debug!(%failure, "the next epoch is not due or not agreed");
+            }
+            self.sleep_with_jitter(RETRY_INTERVAL * (1 + rank as u32)).await;
+        }
+    }
+
+    /// Does the work that must precede the next epoch, and returns that epoch.
+    async fn prepare_next_epoch(self: &Arc<Self>, view: &Arc<View>) -> Outcome<Layout> {
+        let layout = &view.layout;
+        if layout.sites.iter().any(is_in_transition) {
+            self.fence_epoch(view).await?;
+            let has_leaving_site = layout.sites.iter().any(|site| site.state == SiteState::Leaving);
+            let sites = view
+                .get_active_sites()
+                .filter(|site| has_leaving_site || site.next_replicas.is_some());
+            let merges: Vec<_> =
+                sites.map(|site| self.merge_catalogs(view, site, !has_leaving_site)).collect();
+            futures::future::try_join_all(merges).await?;
+            return Ok(plan_completion(layout));
+        }
+        if let Some(next) = plan_replica_moves(layout) {
+            return Ok(next);
+        }
+        for (site, node) in list_retiring_nodes(layout) {
+            if node.state == NodeState::Dead
+                || site.state == SiteState::Lost
+                || matches!(self.call_peer(view, &view.get_peer(node), IsDrained).await, Ok(true))
+            {
+                return Ok(plan_removal(layout, &node.name));
+            }
+        }
+        Err(Failure::NotReady)
+    }
+
+    /// Has a quorum of each partition at `site`, and with `awaits_joiners` each joining replica,
+    /// copy from a quorum of every active site.
+    async fn merge_catalogs(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        site: &Site,
+        awaits_joiners: bool,
+    ) -> Outcome<()> {
+        let partitions = view.get_all_partitions();
+        let mut joiners: Vec<&Name> = Vec::new();
+        for (current, next) in site.replicas.iter().zip(site.next_replicas.iter().flatten()) {
+            let added = next.iter().filter(|index| awaits_joiners && !current.contains(index));
+            joiners.extend(added.map(|&index| &site.nodes[usize::from(index)].name));
+        }
+        let is_sufficient = |replies: &Replies<()>| {
+            let has_merged = |name: &Name| replies.iter().any(|(peer, ())| peer.name == *name);
+            joiners.iter().all(|name| has_merged(name))
+                && partitions.iter().all(|&partition| site.has_quorum(partition, has_merged))
+        };
+        let peers = view.get_peers(view.group_by_replica([site], &partitions).keys());
+        let merge =
+            |peer: Arc<Peer>| async move { self.run_pass_at(view, &peer, PassKind::Catalog).await };
+        if is_sufficient(&self.gather_replies(peers, merge, is_sufficient).await) {
+            Ok(())
+        } else {
+            Err(Failure::NotReady)
+        }
+    }
+}

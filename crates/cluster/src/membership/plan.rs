@@ -1,0 +1,281 @@
+//! The layouts that follow a layout: after an operator's change, and after each step of carrying it out.
+
+use deltastore_model::{
+    Error, ErrorCode, Layout, Name, NodeEntry, NodeState, Result, Site, SiteState,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MembershipChange {
+    AddNode {
+        site: Name,
+        node: NodeEntry,
+    },
+    /// A node that is not dead hands off its content first.
+    RemoveNode {
+        name: Name,
+        is_dead: bool,
+    },
+    AddSite {
+        name: Name,
+        nodes: Vec<NodeEntry>,
+    },
+    /// Of two sites, the survivor is no majority, and its operator must `force` the change.
+    MarkLost {
+        site: Name,
+        force: bool,
+    },
+    Rejoin {
+        site: Name,
+    },
+}
+
+fn create_error(message: String) -> Error {
+    ErrorCode::InvalidRequest.with_message(message)
+}
+
+fn find_site<'a>(layout: &'a mut Layout, name: &str) -> Result<&'a mut Site> {
+    let site = layout.sites.iter_mut().find(|site| *site.name == *name);
+    site.ok_or_else(|| {
+        create_error(format!("site={name} is not in the layout; see `deltastore cluster status`"))
+    })
+}
+
+fn count_voting_sites(layout: &Layout) -> usize {
+    layout
+        .sites
+        .iter()
+        .filter(|site| matches!(site.state, SiteState::Active | SiteState::Joining))
+        .count()
+}
+
+impl MembershipChange {
+    /// Returns the site that does not count toward the majority that agrees on this change.
+    pub(super) fn get_excluded_site(&self, layout: &Layout) -> Option<&Name> {
+        match self {
+            Self::MarkLost { site, force: true } if count_voting_sites(layout) == 2 => Some(site),
+            _ => None,
+        }
+    }
+
+    /// Returns the first epoch of this change, or `None` if `layout` includes the change.
+    pub(super) fn plan_epoch(&self, layout: &Layout) -> Result<Option<Layout>> {
+        let mut next = layout.clone();
+        match self {
+            Self::AddNode { site, node } => {
+                let nodes = &mut find_site(&mut next, site)?.nodes;
+                if !nodes.contains(node) {
+                    nodes.push(node.clone());
+                }
+            }
+            Self::RemoveNode { name, is_dead } => {
+                let mut nodes = next.sites.iter_mut().flat_map(|site| &mut site.nodes);
+                let node = nodes.find(|node| node.name == *name);
+                let node =
+                    node.ok_or_else(|| create_error(format!("node={name} is not in the layout")))?;
+                let is_dead = *is_dead || node.state == NodeState::Dead;
+                node.state = if is_dead { NodeState::Dead } else { NodeState::Draining };
+            }
+            Self::AddSite { name, nodes } => {
+                if layout.find_site(name).is_none_or(|site| site.nodes != *nodes) {
+                    let site = Site::new(name.clone(), nodes.clone(), layout.get_partition_count());
+                    next.sites.push(Site { state: SiteState::Joining, ..site });
+                }
+            }
+            Self::MarkLost { site, force } => {
+                let state = &mut find_site(&mut next, site)?.state;
+                if matches!(state, SiteState::Leaving | SiteState::Lost) {
+                    return Ok(None);
+                }
+                *state = SiteState::Leaving;
+                if !next.sites.iter().any(|site| site.state == SiteState::Active) {
+                    return Err(create_error(format!("site={site} is the last active site")));
+                }
+                if count_voting_sites(layout) == 2 && !force {
+                    return Err(create_error(format!(
+                        "without site={site} there is no majority of sites; add --force, at the surviving site only"
+                    )));
+                }
+            }
+            Self::Rejoin { site } => match &mut find_site(&mut next, site)?.state {
+                state @ SiteState::Lost => *state = SiteState::Joining,
+                SiteState::Leaving => {
+                    let message =
+                        format!("site={site} is still being marked lost; retry when it is lost");
+                    return Err(ErrorCode::Unavailable.with_message(message));
+                }
+                SiteState::Active | SiteState::Joining => {}
+            },
+        }
+        next.validate()?;
+        Ok((next != *layout).then(|| finish_epoch(next)))
+    }
+}
+
+/// Returns `current` with one replica replaced, added or removed, so that it is nearer to `target`.
+fn step_replicas(site: &Site, current: &[u16], target: &[u16]) -> Vec<u16> {
+    let missing = target.iter().find(|index| !current.contains(index));
+    let surplus = current.iter().filter(|index| !target.contains(index));
+    let surplus =
+        surplus.min_by_key(|&&index| site.nodes[usize::from(index)].state != NodeState::Dead);
+    let mut next = current.to_vec();
+    next.retain(|index| Some(index) != surplus);
+    next.extend(missing);
+    next
+}
+
+/// Numbers `layout` as the next epoch, and starts or aborts the moves of replicas that it calls for.
+fn finish_epoch(mut layout: Layout) -> Layout {
+    layout.epoch += 1;
+    for site in &mut layout.sites {
+        let target = site.plan_replicas();
+        let is_active = |index: &u16| site.nodes[usize::from(*index)].state == NodeState::Active;
+        if site.state == SiteState::Lost {
+            (site.replicas, site.next_replicas) = (target, None);
+        } else if let Some(next) = &site.next_replicas {
+            let can_finish = |(current, next): (&Vec<u16>, &Vec<u16>)| {
+                next.iter().all(|index| current.contains(index) || is_active(index))
+            };
+            if !site.replicas.iter().zip(next).all(can_finish) {
+                site.next_replicas = None;
+            }
+        }
+    }
+    layout
+}
+
+/// Returns the epoch that starts a step of replica moves, if a site needs one and none is under way.
+pub(super) fn plan_replica_moves(layout: &Layout) -> Option<Layout> {
+    let mut next = layout.clone();
+    for site in next.sites.iter_mut().filter(|site| site.state == SiteState::Active) {
+        let pairs = site.replicas.iter().zip(site.plan_replicas());
+        let stepped: Vec<_> =
+            pairs.map(|(current, target)| step_replicas(site, current, &target)).collect();
+        site.next_replicas = (stepped != site.replicas).then_some(stepped);
+    }
+    (next != *layout).then(|| finish_epoch(next))
+}
+
+/// Returns the epoch after a fence and a merge: leaving sites are lost or, if there is none,
+/// joining sites are active and the next replicas are current.
+pub(super) fn plan_completion(layout: &Layout) -> Layout {
+    let mut next = layout.clone();
+    let has_leaving_site = layout.sites.iter().any(|site| site.state == SiteState::Leaving);
+    for site in &mut next.sites {
+        match site.state {
+            SiteState::Leaving => site.state = SiteState::Lost,
+            _ if has_leaving_site => {}
+            SiteState::Joining => site.state = SiteState::Active,
+            _ => site.replicas = site.next_replicas.take().unwrap_or_else(|| site.replicas.clone()),
+        }
+    }
+    finish_epoch(next)
+}
+
+/// Returns the nodes that are on their way out and hold no replica.
+pub(super) fn list_retiring_nodes(layout: &Layout) -> Vec<(&Site, &NodeEntry)> {
+    let mut nodes = Vec::new();
+    for site in layout.sites.iter().filter(|site| site.next_replicas.is_none()) {
+        for (index, node) in (0..).zip(&site.nodes) {
+            if node.state != NodeState::Active
+                && !site.replicas.iter().any(|set| set.contains(&index))
+            {
+                nodes.push((site, node));
+            }
+        }
+    }
+    nodes
+}
+
+/// Returns the epoch without the node `name`, which `list_retiring_nodes` returned.
+pub(super) fn plan_removal(layout: &Layout, name: &Name) -> Layout {
+    let mut next = layout.clone();
+    for site in &mut next.sites {
+        if let Some(removed) = site.nodes.iter().position(|node| node.name == *name) {
+            site.nodes.remove(removed);
+            let later =
+                site.replicas.iter_mut().flatten().filter(|index| usize::from(**index) > removed);
+            later.for_each(|index| *index -= 1);
+        }
+    }
+    finish_epoch(next)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_node(name: &str) -> NodeEntry {
+        NodeEntry {
+            name: name.into(),
+            peer_address: name.into(),
+            url: name.into(),
+            capacity: 1,
+            holds_catalog: true,
+            state: NodeState::Active,
+        }
+    }
+
+    fn create_layout(node_count: usize) -> Layout {
+        let create_site = |site: &str| {
+            let nodes = (1..=node_count).map(|number| create_node(&format!("{site}{number}")));
+            Site::new(site.into(), nodes.collect(), 64)
+        };
+        Layout::new(vec![create_site("a"), create_site("b")]).unwrap()
+    }
+
+    /// Carries out `change`, checking that each epoch changes at most one replica of a partition.
+    fn apply_change(layout: &Layout, change: MembershipChange) -> Layout {
+        let mut layout = change.plan_epoch(layout).unwrap().unwrap();
+        while let Some(joint) = plan_replica_moves(&layout) {
+            let next = plan_completion(&joint);
+            for (before, after) in layout.sites[0].replicas.iter().zip(&next.sites[0].replicas) {
+                assert!(after.iter().filter(|index| !before.contains(index)).count() <= 1);
+                assert!(before.iter().filter(|index| !after.contains(index)).count() <= 1);
+            }
+            layout = next;
+        }
+        while let Some(name) =
+            list_retiring_nodes(&layout).first().map(|(_, node)| node.name.clone())
+        {
+            layout = plan_removal(&layout, &name);
+        }
+        layout.validate().unwrap();
+        layout
+    }
+
+    #[test]
+    fn third_node_gives_three_replicas_and_its_removal_one() {
+        let add = MembershipChange::AddNode { site: "a".into(), node: create_node("a3") };
+        let grown = apply_change(&create_layout(2), add);
+        assert!(grown.sites[0].replicas.iter().all(|set| set.len() == 3));
+        let shrunk =
+            apply_change(&grown, MembershipChange::RemoveNode { name: "a1".into(), is_dead: true });
+        assert_eq!(shrunk.sites[0].nodes.len(), 2);
+        assert_eq!(shrunk.sites[0].replicas, shrunk.sites[0].plan_replicas());
+    }
+
+    #[test]
+    fn removal_of_a_joining_node_aborts_its_moves() {
+        let add = MembershipChange::AddNode { site: "a".into(), node: create_node("a4") };
+        let joint =
+            plan_replica_moves(&add.plan_epoch(&create_layout(3)).unwrap().unwrap()).unwrap();
+        let remove = MembershipChange::RemoveNode { name: "a4".into(), is_dead: true };
+        assert_eq!(remove.plan_epoch(&joint).unwrap().unwrap().sites[0].next_replicas, None);
+    }
+
+    #[test]
+    fn one_of_two_sites_is_marked_lost_only_by_force() {
+        let layout = create_layout(1);
+        let mark_lost = |force| MembershipChange::MarkLost { site: "b".into(), force };
+        assert!(mark_lost(false).plan_epoch(&layout).unwrap_err().message.contains("--force"));
+        let leaving = mark_lost(true).plan_epoch(&layout).unwrap().unwrap();
+        assert_eq!(plan_completion(&leaving).sites[1].state, SiteState::Lost);
+    }
+
+    #[test]
+    fn last_node_of_a_site_cannot_be_removed() {
+        let remove = MembershipChange::RemoveNode { name: "a1".into(), is_dead: false };
+        assert!(remove.plan_epoch(&create_layout(1)).is_err());
+    }
+}

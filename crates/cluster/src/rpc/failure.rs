@@ -1,0 +1,71 @@
+//! Why a request between nodes did not succeed.
+
+use std::sync::Arc;
+
+use deltastore_model::{Error, ErrorCode, Layout};
+use serde::{Deserialize, Serialize};
+
+pub(crate) type Outcome<T> = Result<T, Failure>;
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Failure {
+    /// The peer has not received the request and never will.
+    #[error("{0}")]
+    NotSent(String),
+    /// The peer may have received the request.
+    #[error("{0}")]
+    NoReply(String),
+    #[error("a message between nodes is malformed: {0}")]
+    Malformed(String),
+    /// Tells the caller to send its layout first.
+    #[error("the peer has an older layout")]
+    OlderLayout,
+    #[error("the layout changed to epoch={}", .0.epoch)]
+    NewerLayout(Arc<Layout>),
+    #[error("a replica is catching up")]
+    NotReady,
+    #[error("a node restarted or changed its state during the request")]
+    Restarted,
+    #[error("no reachable node holds the requested data")]
+    Absent,
+    #[error("the base of a delta is absent or damaged")]
+    MissingBase,
+    #[error("a node is overloaded")]
+    Overloaded,
+    #[error("the disk of node={0} is full")]
+    Full(String),
+    #[error("{0}")]
+    Storage(String),
+    /// A final answer, which another node or a later attempt would repeat.
+    #[error("{0}")]
+    Refused(Error),
+}
+
+impl Failure {
+    /// Returns whether trying another node is pointless.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Refused(_) | Self::NewerLayout(_))
+    }
+
+    pub fn from_timeout() -> Self {
+        Self::NoReply("the request timed out".into())
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Refused(error)
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        let (code, remedy) = match failure {
+            Failure::Refused(error) => return error,
+            Failure::Overloaded => (ErrorCode::Overloaded, "retry later"),
+            Failure::Full(_) => (ErrorCode::InsufficientStorage, "free space or add a node"),
+            _ => (ErrorCode::Unavailable, "retry, and see `deltastore cluster status`"),
+        };
+        code.with_message(format!("{failure}; {remedy}"))
+    }
+}

@@ -1,0 +1,184 @@
+//! Sending one operation to several nodes: failover, quorums and retries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::{Partition, Site};
+use futures::future::{OptionFuture, select_all};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Failure, Health, Outcome, Peer};
+use crate::node::Node;
+use crate::view::{Peers, View};
+
+pub(crate) type Replies<T> = Vec<(Arc<Peer>, T)>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FanOut {
+    /// Asks as few replicas as possible, and the others when one fails or is suspected.
+    Minimal,
+    /// Asks all replicas, and lets the calls finish after a quorum has replied.
+    Complete,
+}
+
+/// Returns the failure to report. One that never left the sender says the least, and one node's
+/// absence of data says less than another's inability to answer.
+fn select_failure(earlier: Failure, later: Failure) -> Failure {
+    let get_rank = |failure: &Failure| match failure {
+        Failure::Absent => 0,
+        Failure::NotSent(_) => 1,
+        _ => 2,
+    };
+    if get_rank(&later) > get_rank(&earlier) { later } else { earlier }
+}
+
+impl Node {
+    /// Returns the first success of `attempt` on `peers`, healthy ones first. The next peer is
+    /// tried as soon as the latest fails or is suspected, while earlier attempts continue.
+    pub(crate) async fn try_in_order<T, F: Future<Output = Outcome<T>>>(
+        self: &Arc<Self>,
+        mut peers: Peers,
+        attempt: impl Fn(Arc<Peer>) -> F,
+    ) -> Outcome<T> {
+        peers.sort_by_cached_key(|peer| peer.get_health());
+        let (mut attempts, mut failure) = (FuturesUnordered::new(), Failure::Absent);
+        for index in 0..=peers.len() {
+            let peer = peers.get(index);
+            if let Some(peer) = peer {
+                let future = attempt(peer.clone());
+                attempts.push(async move { (index, future.await) });
+            }
+            let suspicion = peer.map(|peer| self.wait_until_unhealthy(peer, Health::Suspect));
+            let mut suspicion = std::pin::pin!(OptionFuture::from(suspicion));
+            while !attempts.is_empty() {
+                tokio::select! {
+                    biased;
+                    Some((finished_index, outcome)) = attempts.next() => {
+                        match outcome {
+                            Err(next) if !next.is_final() => failure = select_failure(failure, next),
+                            outcome => return outcome,
+                        }
+                        if finished_index == index {
+                            break;
+                        }
+                    }
+                    _ = &mut suspicion, if peer.is_some() => break,
+                }
+            }
+        }
+        Err(failure)
+    }
+
+    /// Returns successes of `attempt` from a quorum of the replicas of `partition` at `site`.
+    pub(crate) async fn gather_quorum<T: Send + 'static, F>(
+        self: &Arc<Self>,
+        view: &View,
+        (site, partition): (&Site, Partition),
+        fan_out: FanOut,
+        attempt: impl Fn(Arc<Peer>) -> F,
+    ) -> Outcome<Replies<T>>
+    where
+        F: Future<Output = Outcome<T>> + Send + 'static,
+    {
+        let mut first = view.get_replicas(site, partition);
+        let mut reserve = Vec::new();
+        if fan_out == FanOut::Minimal {
+            let self_count = usize::from(first[0].is_self);
+            if let others @ [_, ..] = &mut first[self_count..] {
+                others.rotate_left(self.host.generate_random() as usize % others.len());
+            }
+            first.sort_by_cached_key(|peer| peer.get_health());
+            let is_quorum = |count: &usize| {
+                site.has_quorum(partition, |name| {
+                    first[..*count].iter().any(|peer| peer.name == *name)
+                })
+            };
+            let count = (1..first.len()).find(is_quorum).unwrap_or(first.len());
+            reserve = first.split_off(count);
+        }
+        let start_attempt = |peer: Arc<Peer>| {
+            let future = attempt(peer.clone());
+            async move { (peer, future.await) }
+        };
+        let mut attempts: FuturesUnordered<_> = first.iter().cloned().map(start_attempt).collect();
+        let mut suspicion = std::pin::pin!(async {
+            let watch = |peer| Box::pin(self.wait_until_unhealthy(peer, Health::Suspect));
+            select_all(first.iter().map(watch)).await;
+        });
+        let (mut replies, mut failure): (Replies<T>, _) = (Vec::new(), Failure::Absent);
+        while !site.has_quorum(partition, |name| replies.iter().any(|(peer, _)| peer.name == *name))
+        {
+            tokio::select! {
+                biased;
+                next = attempts.next() => match next {
+                    Some((peer, Ok(reply))) => {
+                        replies.push((peer, reply));
+                        continue;
+                    }
+                    Some((_, Err(next))) if next.is_final() => return Err(next),
+                    Some((_, Err(next))) => failure = select_failure(failure, next),
+                    None => return Err(failure),
+                },
+                () = &mut suspicion, if !reserve.is_empty() => {}
+            }
+            attempts.extend(reserve.drain(..).map(start_attempt));
+        }
+        if fan_out == FanOut::Complete && !attempts.is_empty() {
+            self.spawn_task(attempts.for_each(|_| async {}));
+        }
+        Ok(replies)
+    }
+
+    /// Runs `attempt` on all `peers` and returns the successes once they satisfy `is_sufficient`,
+    /// or when every attempt has ended.
+    pub(crate) async fn gather_replies<T, F: Future<Output = Outcome<T>>>(
+        &self,
+        peers: Peers,
+        attempt: impl Fn(Arc<Peer>) -> F,
+        is_sufficient: impl Fn(&Replies<T>) -> bool,
+    ) -> Replies<T> {
+        let start_attempt = |peer: Arc<Peer>| {
+            let future = attempt(peer.clone());
+            async move { (peer, future.await) }
+        };
+        let mut attempts: FuturesUnordered<_> = peers.into_iter().map(start_attempt).collect();
+        let mut replies = Vec::new();
+        while let Some((peer, outcome)) = attempts.next().await {
+            if let Ok(reply) = outcome {
+                replies.push((peer, reply));
+                if is_sufficient(&replies) {
+                    break;
+                }
+            }
+        }
+        replies
+    }
+}
+
+/// How long a failed operation is repeated before its error goes to the user.
+const RETRY_DURATION: Duration = Duration::from_secs(1);
+
+/// Repeats `attempt`, which receives its index, until it succeeds, is refused, has failed for
+/// `RETRY_DURATION`, or reaches `deadline`.
+pub(crate) async fn retry_until<T, F: Future<Output = Outcome<T>>>(
+    deadline: Instant,
+    mut attempt: impl FnMut(u32) -> F,
+) -> Outcome<T> {
+    let (mut index, mut first_failure_time) = (0, None);
+    loop {
+        let outcome = timeout_at(deadline, attempt(index)).await;
+        let failure = match outcome.map_err(|_| Failure::from_timeout())? {
+            Ok(result) => return Ok(result),
+            Err(failure @ (Failure::Refused(_) | Failure::Full(_))) => return Err(failure),
+            Err(failure) => failure,
+        };
+        let pause = Duration::from_millis(((1 << (2 * index.min(4))) - 1).min(200));
+        let failure_duration = first_failure_time.get_or_insert_with(Instant::now).elapsed();
+        if failure_duration > RETRY_DURATION || Instant::now() + pause >= deadline {
+            return Err(failure);
+        }
+        sleep(pause).await;
+        index += 1;
+    }
+}

@@ -1,0 +1,173 @@
+//! Failure detection on demand: a peer is probed only while a call to it is slow or after one failed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use deltastore_model::{Name, NodeEntry};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Failure, Outcome, Request};
+use crate::node::Node;
+use crate::view::View;
+
+/// What a reply may take, beyond round trips, before the peer is probed or suspected.
+pub(super) const SILENCE_MARGIN: Duration = Duration::from_millis(20);
+/// The sum of unanswered probes' timeouts at which a peer is down.
+const DOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(1);
+const INITIAL_WAN_ROUND_TRIP_US: u64 = 200_000;
+const INITIAL_LAN_ROUND_TRIP_US: u64 = 20_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Health {
+    Healthy,
+    /// Calls go on, and callers also try another node.
+    Suspect,
+    /// Calls fail at once.
+    Down,
+}
+
+pub(crate) struct Peer {
+    pub name: Name,
+    pub address: String,
+    pub is_remote: bool,
+    pub is_self: bool,
+    /// The peer's catalog generation, and when it was last reported.
+    pub generation: Mutex<Option<(u64, Instant)>>,
+    health: watch::Sender<Health>,
+    reply_count: AtomicU64,
+    round_trip_us: AtomicU64,
+    is_probing: AtomicBool,
+    probe_trigger: Notify,
+}
+
+impl Peer {
+    pub fn new(node: &NodeEntry, is_remote: bool, is_self: bool) -> Arc<Self> {
+        let round_trip_us =
+            if is_remote { INITIAL_WAN_ROUND_TRIP_US } else { INITIAL_LAN_ROUND_TRIP_US };
+        Arc::new(Self {
+            name: node.name.clone(),
+            address: node.peer_address.clone(),
+            is_remote,
+            is_self,
+            generation: Mutex::new(None),
+            health: watch::Sender::new(Health::Healthy),
+            reply_count: AtomicU64::new(0),
+            round_trip_us: AtomicU64::new(round_trip_us),
+            is_probing: AtomicBool::new(false),
+            probe_trigger: Notify::new(),
+        })
+    }
+
+    pub fn get_health(&self) -> Health {
+        *self.health.borrow()
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        Duration::from_micros(self.round_trip_us.load(Ordering::Relaxed))
+    }
+
+    fn set_health(&self, health: Health) {
+        if self.get_health() != health {
+            tracing::debug!(peer = %self.name, ?health, "peer health changed");
+            self.health.send_replace(health);
+        }
+    }
+
+    /// Any reply bounds the round trip from above, so the estimate falls at once and rises slowly.
+    pub(super) fn record_reply(&self, elapsed: Duration) {
+        self.reply_count.fetch_add(1, Ordering::Relaxed);
+        let estimate_us = self.round_trip_us.load(Ordering::Relaxed);
+        let next_us = (elapsed.as_micros() as u64).min(estimate_us + estimate_us / 16 + 1);
+        self.round_trip_us.store(next_us, Ordering::Relaxed);
+        self.set_health(Health::Healthy);
+    }
+
+    /// A request from a peer that is down suggests that it is back.
+    pub(super) fn record_request(&self) {
+        if self.get_health() != Health::Healthy {
+            self.probe_trigger.notify_one();
+        }
+    }
+
+    fn get_silence_timeout(&self) -> Duration {
+        self.get_round_trip() * 5 / 4 + SILENCE_MARGIN
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping;
+
+impl Request for Ping {
+    type Reply = ();
+
+    async fn serve(self, _: &Arc<Node>, _: &Arc<View>) -> Outcome<()> {
+        Ok(())
+    }
+}
+
+impl Node {
+    /// Returns once the health of `peer` is `level` or worse, probing it whenever it is silent.
+    pub(crate) async fn wait_until_unhealthy(self: &Arc<Self>, peer: &Arc<Peer>, level: Health) {
+        if peer.is_self {
+            return std::future::pending().await;
+        }
+        while peer.get_health() < level {
+            let reply_count = peer.reply_count.load(Ordering::Relaxed);
+            sleep(peer.get_silence_timeout()).await;
+            if peer.reply_count.load(Ordering::Relaxed) == reply_count {
+                let mut changes = peer.health.subscribe();
+                self.start_probe(peer);
+                let is_unhealthy = changes.wait_for(|health| *health >= level);
+                let _ = timeout(2 * peer.get_silence_timeout(), is_unhealthy).await;
+            }
+        }
+    }
+
+    /// Pings `peer` until it replies or leaves the layout.
+    pub(crate) fn start_probe(self: &Arc<Self>, peer: &Arc<Peer>) {
+        if peer.is_self || peer.is_probing.swap(true, Ordering::AcqRel) {
+            return;
+        }
+        let (node, peer) = (self.clone(), peer.clone());
+        self.spawn_task(async move {
+            node.probe_peer(&peer).await;
+            peer.is_probing.store(false, Ordering::Release);
+            if peer.get_health() != Health::Healthy && node.is_in_layout(&peer) {
+                node.start_probe(&peer);
+            }
+        });
+    }
+
+    fn is_in_layout(&self, peer: &Arc<Peer>) -> bool {
+        self.get_view().find_peer(&peer.name).is_some_and(|known| Arc::ptr_eq(&known, peer))
+    }
+
+    async fn probe_peer(self: &Arc<Self>, peer: &Arc<Peer>) {
+        let reply_count = peer.reply_count.load(Ordering::Relaxed);
+        // Timeouts are summed, not measured, so that a pause of this node condemns no peer.
+        let (mut interval, mut silence) = (peer.get_silence_timeout(), Duration::ZERO);
+        while self.is_in_layout(peer) {
+            let outcome = timeout(interval, self.send_ping(peer)).await;
+            if peer.reply_count.load(Ordering::Relaxed) != reply_count {
+                return;
+            }
+            silence += interval;
+            let is_refused = matches!(outcome, Ok(Err(Failure::NotSent(_))));
+            let is_down = is_refused || silence >= DOWN_TIMEOUT;
+            peer.set_health(if is_down {
+                Health::Down
+            } else {
+                peer.get_health().max(Health::Suspect)
+            });
+            if outcome.is_ok() {
+                let _ = timeout(interval, peer.probe_trigger.notified()).await;
+            }
+            interval = (2 * interval).min(PROBE_INTERVAL_MAX + peer.get_round_trip());
+        }
+    }
+}

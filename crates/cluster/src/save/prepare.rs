@@ -1,0 +1,293 @@
+//! Turning a user's request into a change whose contents this site holds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX};
+use deltastore_model::{
+    Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, ErrorCode, FilePath, Result,
+    Stamp, StorageKey, Version, VersionId,
+};
+use deltastore_store::ContentInput;
+use futures::stream::{self, StreamExt};
+use tokio::time::Instant;
+
+use super::HeldContent;
+use crate::api::{EntryRequest, EntrySource, SavedVersion, StageRequest, StagedContent, Upload};
+use crate::content::{ContentName, StoreContent};
+use crate::node::Node;
+use crate::rpc::{REQUEST_TIMEOUT, compute_allowance, retry_until};
+
+/// Uploads of one request that are stored at a time. They share syncs.
+const STORE_CONCURRENCY: usize = 256;
+
+/// What a new version inherits from its copy source, or else from its first parent.
+#[derive(Clone, Copy)]
+struct Lineage {
+    key: StorageKey,
+    base: Option<Content>,
+}
+
+/// A path with the versions that its new version refers to.
+struct References<'a> {
+    path: &'a FilePath,
+    parents: &'a [VersionId],
+    copied_from: Option<&'a CopySource>,
+}
+
+impl EntrySource {
+    fn get_copy_source(&self) -> Option<&CopySource> {
+        match self {
+            Self::Deletion => None,
+            Self::Copy(source) => Some(source),
+            Self::Upload(upload) => upload.copied_from.as_ref(),
+            Self::Staged(staged) => staged.copied_from.as_ref(),
+        }
+    }
+}
+
+fn refuse<T>(message: String) -> Result<T> {
+    Err(ErrorCode::InvalidRequest.with_message(message))
+}
+
+impl References<'_> {
+    fn list_versions(&self) -> impl Iterator<Item = (FilePath, VersionId)> {
+        let parents = self.parents.iter().map(|&id| (self.path.clone(), id));
+        parents.chain(self.copied_from.map(|source| (source.path.clone(), source.id)))
+    }
+
+    /// Consumes the results of `list_versions` from `versions`.
+    fn derive_lineage(
+        &self,
+        versions: &mut impl Iterator<Item = Result<Version>>,
+    ) -> Result<Lineage> {
+        let parents: Vec<_> = versions.take(self.parents.len()).collect();
+        let source = self.copied_from.and_then(|_| versions.next()).transpose()?;
+        let mut ancestors = Vec::from_iter(source);
+        if let Some(source) = ancestors.first().filter(|source| source.entry.content.is_none()) {
+            return refuse(format!(
+                "copy_version={} is a deletion; copy another version",
+                source.id
+            ));
+        }
+        for (id, parent) in self.parents.iter().zip(parents) {
+            ancestors.push(parent.map_err(|error| match error.code {
+                ErrorCode::NotFound => ErrorCode::UnknownParent.with_message(format!(
+                    "parent={id} is not a version of path={:?}; name one of its heads",
+                    self.path
+                )),
+                _ => error,
+            })?);
+        }
+        Ok(match ancestors.first() {
+            Some(Version { entry, .. }) => Lineage { key: entry.storage_key, base: entry.content },
+            None => Lineage { key: self.path.compute_storage_key(), base: None },
+        })
+    }
+}
+
+impl Node {
+    /// Saves `requests` as one atomic change, and returns when it is durable at two sites. The
+    /// versions are in order of their folded paths.
+    pub async fn save_change(
+        self: &Arc<Self>,
+        header: ChangeHeader,
+        requests: Vec<EntryRequest>,
+    ) -> Result<Vec<SavedVersion>> {
+        let start_time = Instant::now();
+        let mut entries = check_requests(&header, &requests)?;
+        self.check_writable(&entries[0].path)?;
+        let create_references = |index: usize| {
+            let EntryRequest { path, parents, source, .. } = &requests[index];
+            References { path, parents, copied_from: source.get_copy_source() }
+        };
+        let lineages =
+            self.find_lineages((0..requests.len()).map(create_references).collect()).await;
+        let lineages = lineages.into_iter().collect::<Result<Vec<_>>>()?;
+        let sources =
+            requests.into_iter().map(|request| request.source).zip(lineages.iter().copied());
+        let held_contents = self.hold_contents(sources.collect(), start_time).await?;
+
+        let (mut contents, mut content_ids) = (Vec::new(), BTreeSet::new());
+        for ((entry, lineage), held) in entries.iter_mut().zip(lineages).zip(held_contents) {
+            entry.storage_key = lineage.key;
+            entry.content = held.as_ref().map(|held| held.name.content);
+            contents.extend(held.filter(|held| content_ids.insert(held.name.get_id())));
+        }
+        let stamp = Stamp {
+            time_us: self.host.get_time_us().min(i64::MAX as u64),
+            site: self.site_name.clone(),
+        };
+        let record = ChangeRecord { change: Arc::new(Change::new(header, entries)?), stamp };
+        self.commit_change(record, contents, start_time).await
+    }
+
+    /// Stores contents at this site ahead of the change that will name them.
+    pub async fn stage_contents(
+        self: &Arc<Self>,
+        requests: Vec<StageRequest>,
+    ) -> Vec<Result<StagedContent>> {
+        let start_time = Instant::now();
+        let create_references = |index: usize| {
+            let StageRequest { path, first_parent, upload } = &requests[index];
+            References {
+                path,
+                parents: first_parent.as_slice(),
+                copied_from: upload.copied_from.as_ref(),
+            }
+        };
+        let lineages =
+            self.find_lineages((0..requests.len()).map(create_references).collect()).await;
+        let stage = |(request, lineage): (StageRequest, Result<Lineage>)| {
+            let node = self.clone();
+            self.run_parallel(async move {
+                let copied_from = request.upload.copied_from.clone();
+                let held = node.store_upload(request.upload, lineage?, false, start_time).await?;
+                let receipt = held.receipt.expect("a stored upload has a receipt");
+                Ok(StagedContent { name: held.name, receipt, copied_from })
+            })
+        };
+        stream::iter(requests.into_iter().zip(lineages))
+            .map(stage)
+            .buffered(STORE_CONCURRENCY)
+            .collect()
+            .await
+    }
+
+    async fn find_lineages(
+        self: &Arc<Self>,
+        references: Vec<References<'_>>,
+    ) -> Vec<Result<Lineage>> {
+        let lookups: Vec<_> = references.iter().flat_map(References::list_versions).collect();
+        let mut versions = self.get_versions(&lookups).await.into_iter();
+        references.iter().map(|references| references.derive_lineage(&mut versions)).collect()
+    }
+
+    async fn hold_contents(
+        self: &Arc<Self>,
+        mut sources: Vec<(EntrySource, Lineage)>,
+        start_time: Instant,
+    ) -> Result<Vec<Option<HeldContent>>> {
+        if sources.len() == 1 {
+            let (source, lineage) = sources.swap_remove(0);
+            return Ok(vec![self.hold_content(source, lineage, true, start_time).await?]);
+        }
+        let hold = |(source, lineage)| {
+            let node = self.clone();
+            self.run_parallel(
+                async move { node.hold_content(source, lineage, false, start_time).await },
+            )
+        };
+        let results: Vec<_> =
+            stream::iter(sources).map(hold).buffered(STORE_CONCURRENCY).collect().await;
+        results.into_iter().collect()
+    }
+
+    async fn hold_content(
+        self: &Arc<Self>,
+        source: EntrySource,
+        lineage: Lineage,
+        returns_transfer: bool,
+        start_time: Instant,
+    ) -> Result<Option<HeldContent>> {
+        let Lineage { key, base } = lineage;
+        Ok(match source {
+            EntrySource::Deletion => None,
+            EntrySource::Copy(_) => base.map(|content| HeldContent {
+                name: ContentName { key, content, parent: None },
+                receipt: None,
+                is_copy: true,
+                transfer: None,
+            }),
+            EntrySource::Upload(upload) => {
+                Some(self.store_upload(upload, lineage, returns_transfer, start_time).await?)
+            }
+            EntrySource::Staged(StagedContent { name, receipt, .. }) if name.key == key => {
+                Some(HeldContent { name, receipt: Some(receipt), is_copy: false, transfer: None })
+            }
+            EntrySource::Staged(staged) => {
+                let hash = staged.name.content.hash;
+                return refuse(format!(
+                    "content hash={hash} was staged for another path or parent; stage it again"
+                ));
+            }
+        })
+    }
+
+    /// Stores `upload` at the first local holder that can take it.
+    async fn store_upload(
+        self: &Arc<Self>,
+        upload: Upload,
+        lineage: Lineage,
+        returns_transfer: bool,
+        start_time: Instant,
+    ) -> Result<HeldContent> {
+        let Lineage { key, base: parent } = lineage;
+        let size = self.check_store(upload.input.get_size())?;
+        if size > CONTENT_BYTES_MAX {
+            let message = format!("size={size} exceeds the limit of {CONTENT_BYTES_MAX} bytes");
+            return Err(ErrorCode::TooLarge.with_message(message));
+        }
+        let (blob, encoding_base) = match upload.input {
+            ContentInput::Raw(blob) => (blob, None),
+            ContentInput::Encoded(encoded) => (encoded.blob, Some(encoded.base)),
+        };
+        let parent_hash = parent.map(|parent| parent.hash);
+        if let Some(base) = encoding_base.flatten().filter(|&base| Some(base) != parent_hash) {
+            return refuse(format!(
+                "base={base} is not the content of the first parent; encode against that"
+            ));
+        }
+        let allowance =
+            compute_allowance(size + blob.get_length() + parent.map_or(0, |parent| parent.size));
+        let payload = self.publish_blob(blob)?;
+        let _lease = self.lease_payload(&payload);
+        let expected_hash = upload.expected_hash;
+        let request = StoreContent {
+            key,
+            parent,
+            expected_hash,
+            size,
+            payload,
+            encoding_base,
+            returns_transfer,
+        };
+        let store = |_| {
+            let (view, request) = (self.get_view(), &request);
+            let holders = view.get_holders(view.get_site(), key);
+            self.try_in_order(holders, move |peer| self.call_peer(&view, &peer, request.clone()))
+        };
+        // The uploads of a large request wait for each other, so theirs is a timeout per upload.
+        let start_time = if returns_transfer { start_time } else { Instant::now() };
+        let stored = retry_until(start_time + REQUEST_TIMEOUT + allowance, store).await?;
+        let transfer = stored.transfer.map(|transfer| {
+            let lease = Arc::new(self.lease_payload(&transfer.payload));
+            (transfer, lease)
+        });
+        let name = ContentName { key, content: stored.content, parent: parent_hash };
+        Ok(HeldContent { name, receipt: Some(stored.receipt), is_copy: false, transfer })
+    }
+}
+
+/// Refuses an invalid request before anything is stored, and returns its entries without content.
+fn check_requests(header: &ChangeHeader, requests: &[EntryRequest]) -> Result<Vec<Entry>> {
+    if requests.len() > CHANGE_ENTRY_COUNT_MAX {
+        let message =
+            format!("entry_count={} exceeds the limit of {CHANGE_ENTRY_COUNT_MAX}", requests.len());
+        return Err(ErrorCode::TooLarge.with_message(message));
+    }
+    let create_entry = |request: &EntryRequest| Entry {
+        path: request.path.clone(),
+        parents: request.parents.clone(),
+        content: None,
+        storage_key: StorageKey::default(),
+        copied_from: request.source.get_copy_source().cloned(),
+        attributes: request.attributes.clone(),
+    };
+    let entries: Vec<_> = requests.iter().map(create_entry).collect();
+    match &entries[..] {
+        [entry] => header.check_limits().and_then(|()| entry.check_limits())?,
+        _ => drop(Change::new(header.clone(), entries.clone())?),
+    }
+    Ok(entries)
+}

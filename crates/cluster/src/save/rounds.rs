@@ -1,0 +1,220 @@
+//! The origin's side of a commit. A round fixes the local generations, commits at another site,
+//! commits locally and confirms the local holders, all in one epoch. A failed round is repeated whole.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::{
+    ChangeRecord, Error, ErrorCode, FilePath, Partition, Result, Site, SiteState, VersionId,
+};
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::delivery::{CommitTracker, Delivery};
+use super::{HeldContent, Replicate};
+use crate::api::SavedVersion;
+use crate::catalog::{ENTRY_WORK_BYTES, Vote};
+use crate::content::Receipt;
+use crate::node::Node;
+use crate::rpc::{Failure, Health, Outcome, REQUEST_TIMEOUT, compute_allowance, retry_until};
+use crate::view::View;
+
+const HOLD_CONCURRENCY: usize = 256;
+/// How long an acknowledged save may wait to settle a difference between its voters' heads.
+const HEADS_TIMEOUT: Duration = Duration::from_millis(500);
+
+fn is_reachable(view: &View, site: &Site, partition: Partition) -> bool {
+    site.has_quorum(partition, |name| {
+        view.find_peer(name).is_some_and(|peer| peer.get_health() != Health::Down)
+    })
+}
+
+fn check_sites(view: &View, partition: Partition) -> Result<()> {
+    let site = view.get_site();
+    let cause = if site.state != SiteState::Active {
+        format!("site={} has state={:?}; save at another site", site.name, site.state)
+    } else if !view.get_other_active_sites().any(|site| is_reachable(view, site, partition)) {
+        format!("site={} reaches no second site; retry when one is reachable", site.name)
+    } else {
+        return Ok(());
+    };
+    Err(ErrorCode::InsufficientSites.with_message(format!("the save was refused: {cause}")))
+}
+
+impl Node {
+    /// Fails with `insufficient_sites` if a save of `path` is known to be impossible now.
+    pub fn check_writable(&self, path: &FilePath) -> Result<()> {
+        let view = self.get_view();
+        check_sites(&view, view.layout.get_partition(path.get_depot()))
+    }
+
+    pub(super) async fn commit_change(
+        self: &Arc<Self>,
+        record: ChangeRecord,
+        contents: Vec<HeldContent>,
+        start_time: Instant,
+    ) -> Result<Vec<SavedVersion>> {
+        let entry_bytes = record.change.get_entries().len() as u64 * ENTRY_WORK_BYTES;
+        let work_bytes =
+            contents.iter().map(|held| held.name.content.size).sum::<u64>() + entry_bytes;
+        let deadline = start_time + REQUEST_TIMEOUT + compute_allowance(work_bytes);
+        let (contents, tracker) = (Mutex::new(Arc::new(contents)), CommitTracker::default());
+        let run_round = |index| self.run_round(&record, &contents, &tracker, index > 0);
+        match retry_until(deadline, run_round).await {
+            Ok(votes) => Ok(self.describe_versions(record, votes).await),
+            Err(failure) if tracker.may_have_committed() => Err(ErrorCode::OutcomeUnknown.with_message(format!(
+                "the save may have been stored ({failure}); retry it with the same Idempotency-Key"
+            ))),
+            Err(failure) => {
+                self.check_writable(&record.change.get_entries()[0].path)?;
+                Err(Error::from(failure))
+            }
+        }
+    }
+
+    async fn run_round(
+        self: &Arc<Self>,
+        record: &ChangeRecord,
+        contents: &Mutex<Arc<Vec<HeldContent>>>,
+        tracker: &CommitTracker,
+        is_repeated: bool,
+    ) -> Outcome<Vec<Vote>> {
+        let view = self.get_view();
+        let partition = view.layout.get_partition(record.change.get_depot());
+        if let Err(error) = check_sites(&view, partition) {
+            // After a commit was sent, waiting for a site beats reporting an unknown outcome.
+            return Err(if tracker.may_have_committed() {
+                Failure::NoReply(error.message)
+            } else {
+                error.into()
+            });
+        }
+        let mut held = contents.lock().clone();
+        if is_repeated || held.iter().any(|held| held.transfer.is_none()) {
+            held = Arc::new(Box::pin(self.renew_receipts(&view, &held)).await?);
+            *contents.lock() = held.clone();
+        }
+        let generations = self.fix_generations(&view, partition, !is_repeated).await?;
+        let delivery = Delivery {
+            view: view.clone(),
+            record: record.clone(),
+            contents: held.clone(),
+            tracker: tracker.clone(),
+        };
+        self.deliver_to_first_site(delivery, partition).await?;
+        let (votes, invalid_receipts) = tokio::join!(
+            biased;
+            self.commit_locally(&view, record, &generations, true),
+            self.find_invalid_receipts(&view, list_receipts(&held)),
+        );
+        if invalid_receipts.is_empty() { votes } else { Err(Failure::Restarted) }
+    }
+
+    /// Delivers to every other site and returns when one has committed; the others continue.
+    async fn deliver_to_first_site(
+        self: &Arc<Self>,
+        delivery: Delivery,
+        partition: Partition,
+    ) -> Outcome<()> {
+        let view = delivery.view.clone();
+        let mut deliveries = FuturesUnordered::new();
+        for site in view.get_other_active_sites() {
+            deliveries.push(self.clone().deliver_to_site(delivery.clone(), site.name.clone()));
+        }
+        let mut failure = Failure::NotReady;
+        while let Some(outcome) = deliveries.next().await {
+            match outcome {
+                Ok(()) => {
+                    self.continue_deliveries(&delivery, deliveries);
+                    return Ok(());
+                }
+                Err(next) => failure = next,
+            }
+        }
+        // Later saves are refused at once if these replicas are down too.
+        for site in view.get_other_active_sites() {
+            view.get_replicas(site, partition).iter().for_each(|peer| self.start_probe(peer));
+        }
+        Err(failure)
+    }
+
+    /// Returns `contents` with a valid receipt each, from another local holder where necessary.
+    async fn renew_receipts(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        contents: &[HeldContent],
+    ) -> Outcome<Vec<HeldContent>> {
+        let invalid_receipts = self.find_invalid_receipts(view, list_receipts(contents)).await;
+        let mut renewals = Vec::new();
+        for held in contents.iter().cloned() {
+            let is_valid =
+                held.receipt.as_ref().is_some_and(|receipt| !invalid_receipts.contains(receipt));
+            renewals.push(async move {
+                if is_valid { Ok(held) } else { self.renew_receipt(view, held).await }
+            });
+        }
+        stream::iter(renewals).buffered(HOLD_CONCURRENCY).try_collect().await
+    }
+
+    async fn renew_receipt(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        held: HeldContent,
+    ) -> Outcome<HeldContent> {
+        let source = held.receipt.as_ref().map(|receipt| receipt.node.clone());
+        let transfer = held.transfer.as_ref().map(|(transfer, _)| transfer.clone());
+        let request = Replicate { name: held.name, source, transfer, record: None };
+        let holders = view.get_holders(view.get_site(), held.name.key);
+        match self.try_in_order(holders, |peer| self.call_peer(view, &peer, request.clone())).await
+        {
+            Ok(receipt) => Ok(HeldContent { receipt: Some(receipt), ..held }),
+            Err(Failure::Absent) if held.receipt.is_some() && held.transfer.is_none() => {
+                let hash = held.name.content.hash;
+                let message = format!(
+                    "no reachable node holds the staged content hash={hash}; stage it again"
+                );
+                Err(ErrorCode::Unavailable.with_message(message).into())
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    async fn describe_versions(
+        self: &Arc<Self>,
+        mut record: ChangeRecord,
+        votes: Vec<Vote>,
+    ) -> Vec<SavedVersion> {
+        record.stamp = votes.iter().map(|vote| &vote.stamp).fold(&record.stamp, Ord::min).clone();
+        let create_version =
+            |index| SavedVersion { version: record.get_version(index), other_heads: Vec::new() };
+        let mut saved: Vec<_> =
+            (0..record.change.get_entries().len()).map(create_version).collect();
+        let mut reports = std::collections::BTreeMap::<usize, Vec<&Vec<VersionId>>>::new();
+        for (index, ids) in votes.iter().flat_map(|vote| &vote.other_heads) {
+            reports.entry(*index).or_default().push(ids);
+        }
+        let deadline = Instant::now() + HEADS_TIMEOUT;
+        for (index, reports) in reports {
+            let Some(SavedVersion { version, other_heads }) = saved.get_mut(index) else {
+                continue;
+            };
+            other_heads.clone_from(reports[0]);
+            if reports.len() < votes.len() || reports.iter().any(|ids| *ids != reports[0]) {
+                let read = tokio::time::timeout_at(
+                    deadline,
+                    Box::pin(self.get_heads(&version.entry.path)),
+                );
+                if let Ok(Ok(heads)) = read.await {
+                    *other_heads =
+                        heads.iter().map(|head| head.id).filter(|id| *id != version.id).collect();
+                }
+            }
+        }
+        saved
+    }
+}
+
+fn list_receipts(contents: &[HeldContent]) -> Vec<(Receipt, crate::content::ContentId)> {
+    contents.iter().filter_map(|held| Some((held.receipt.clone()?, held.name.get_id()))).collect()
+}

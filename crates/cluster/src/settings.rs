@@ -1,0 +1,34 @@
+//! A node's tunable values.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub catalog_cache_bytes: usize,
+    /// Rebuilt content kept in memory. 0 turns the cache off.
+    pub content_cache_bytes: usize,
+    /// The size at which the in-memory part of each index is written to disk.
+    pub memtable_bytes: usize,
+    pub segment_bytes: u64,
+    /// The rate at which the scrubber rebuilds content, in rebuilt bytes.
+    pub scrub_bytes_per_s: u64,
+    /// The pause between two scrub cycles.
+    pub scrub_interval_s: u64,
+    /// Whether cold content is compressed again while no save arrives.
+    pub recompresses: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            catalog_cache_bytes: 256 << 20,
+            content_cache_bytes: 512 << 20,
+            memtable_bytes: 32 << 20,
+            segment_bytes: 256 << 20,
+            scrub_bytes_per_s: 1 << 30,
+            scrub_interval_s: 24 * 3600,
+            recompresses: true,
+        }
+    }
+}
