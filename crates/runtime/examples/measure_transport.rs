@@ -1,7 +1,7 @@
 //! Measures the transport on loopback: `measure_transport lan` or `measure_transport wan [OPTIONS]`.
 //!
-//! For `wan`, run it in a network namespace whose loopback device has a netem queue. OPTIONS are
-//! the congestion control algorithm and `warmup_bytes`.
+//! For `wan`, run it under `emulate_wan.py`. OPTIONS are the
+//! congestion control algorithm, `warmup_bytes` and `limits_queue_delay`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -35,8 +35,12 @@ impl Link {
     async fn open(is_remote: bool, options: TransportOptions) -> std::io::Result<Self> {
         let identity = CertificateAuthority::generate()?.issue_identity("a1", &[])?;
         let network = TcpNetwork::new(&identity, options)?;
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-        let address = listener.local_addr()?.to_string().into();
+        let (bind_address, peer_host) = match std::env::var("REFLECTOR_ADDRESS") {
+            Ok(host) => ("0.0.0.0:7000", host),
+            Err(_) => ("127.0.0.1:0", "127.0.0.1".into()),
+        };
+        let listener = tokio::net::TcpListener::bind(bind_address).await?;
+        let address = format!("{peer_host}:{}", listener.local_addr()?.port()).into();
         tokio::spawn(network.clone().serve_peers(listener, Arc::new(EmptyReplies)));
         Ok(Self { network, address, is_remote })
     }
@@ -89,9 +93,10 @@ impl Link {
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let mut options = TransportOptions::default();
-    if let [_, algorithm, warmup_bytes] = &arguments[..] {
+    if let [_, algorithm, warmup_bytes, limits_queue_delay] = &arguments[..] {
         options.congestion_control.clone_from(algorithm);
         options.warmup_bytes = warmup_bytes.parse()?;
+        options.limits_queue_delay = limits_queue_delay.parse()?;
     }
     let link = Link::open(arguments.first().is_some_and(|mode| mode == "wan"), options).await?;
     if !link.is_remote {

@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{sleep, timeout};
 
-use super::connection::{Connection, buffer_socket};
+use super::connection::{Connection, Route, buffer_socket};
 use super::frame::{FrameDecoder, Message, describe_oversize};
 use super::{ByteLimit, Context, HANDSHAKE_TIMEOUT, socket};
 use crate::{MESSAGE_BYTES_MAX, RequestHandler};
@@ -26,13 +26,14 @@ pub(super) async fn serve_socket(
     let address = socket.peer_addr().ok();
     let handshake = timeout(HANDSHAKE_TIMEOUT, accept_connection(&context, socket)).await;
     drop(handshake_permit);
-    let (connection, is_remote) = match handshake.unwrap_or_else(|error| Err(error.into())) {
+    let connection = match handshake.unwrap_or_else(|error| Err(error.into())) {
         Ok(accepted) => accepted,
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             return tracing::warn!(?address, "refused a peer connection: {error}");
         }
         Err(error) => return tracing::debug!(?address, "peer handshake failed: {error}"),
     };
+    let is_remote = connection.route != Route::Local;
     let round_trip_ms = if is_remote { context.options.emulated_wan_rtt_ms } else { 0 };
     let one_way_delay = Duration::from_millis(round_trip_ms) / 2;
     let (replies, queue) = mpsc::unbounded_channel();
@@ -43,12 +44,11 @@ pub(super) async fn serve_socket(
     tracing::debug!(?address, ?result, "peer connection closed");
 }
 
-/// Returns the connection, and whether the caller is at another site.
-async fn accept_connection(context: &Context, socket: TcpStream) -> io::Result<(Connection, bool)> {
+async fn accept_connection(context: &Arc<Context>, socket: TcpStream) -> io::Result<Connection> {
     socket::configure_socket(&socket)?;
     let mut stream = context.acceptor.accept(buffer_socket(socket)).await?;
-    let is_remote = stream.read_u8().await? != 0;
-    Ok((context.create_connection(stream.into(), is_remote), is_remote))
+    let route = Route::parse_byte(stream.read_u8().await?)?;
+    Ok(Connection::new(context.clone(), stream.into(), route))
 }
 
 async fn receive_requests(

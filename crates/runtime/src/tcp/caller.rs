@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::connection::{Connection, buffer_socket};
+use super::connection::{Connection, Route, buffer_socket};
 use super::frame::{FRAME_BYTES, FrameDecoder, Message};
 use super::{ByteLimit, Context, HANDSHAKE_TIMEOUT, socket};
 use crate::tls::PEER_SERVER_NAME;
@@ -164,8 +164,13 @@ impl CallerTask {
         let name = ServerName::try_from(PEER_SERVER_NAME).map_err(io::Error::other)?;
         let handshake = self.context.connector.connect(name, buffer_socket(socket));
         let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-        let connection = self.context.create_connection(stream.into(), self.is_remote);
-        connection.write_bytes(&[self.is_remote.into()]).await?;
+        let route = match self.priority {
+            _ if !self.is_remote => Route::Local,
+            Priority::Interactive => Route::RemoteInteractive,
+            Priority::Bulk | Priority::Background => Route::RemoteBulk,
+        };
+        let connection = Connection::new(self.context.clone(), stream.into(), route);
+        connection.write_bytes(&[route as u8]).await?;
         Ok(connection)
     }
 
@@ -206,10 +211,10 @@ impl CallerTask {
 
     /// Lets BBR measure the link, which it remembers across idle periods. Never returns.
     async fn warm_up(&self, connection: &Connection) {
-        let round_trip = connection.with_socket(socket::get_round_trip).unwrap_or_default();
-        if self.is_remote
-            && self.priority == Priority::Interactive
-            && round_trip >= WARMUP_ROUND_TRIP_MIN
+        if connection.route == Route::RemoteInteractive
+            && connection
+                .sample_link()
+                .is_some_and(|link| link.round_trip_min >= WARMUP_ROUND_TRIP_MIN)
         {
             sleep_until(self.reserve_warmup()).await;
             for _ in 0..(self.context.options.warmup_bytes as usize).div_ceil(FRAME_BYTES) {

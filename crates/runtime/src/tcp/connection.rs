@@ -4,16 +4,20 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::frame::{FRAME_BYTES, FrameDecoder, FrameEncoder, Message};
+use super::pacing::{LinkSample, RateController};
+use super::{Context, socket};
 
 /// rustls alone reads 4 KiB per system call.
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -28,26 +32,56 @@ pub fn buffer_socket(socket: TcpStream) -> BufReader<TcpStream> {
     BufReader::with_capacity(READ_BUFFER_BYTES, socket)
 }
 
+const RATE_UPDATE_INTERVAL_MIN: Duration = Duration::from_millis(10);
+
+/// What a connection carries, and how far.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Route {
+    Local = 0,
+    RemoteInteractive = 1,
+    RemoteBulk = 2,
+}
+
+impl Route {
+    pub fn parse_byte(byte: u8) -> io::Result<Self> {
+        let mut routes = [Self::Local, Self::RemoteInteractive, Self::RemoteBulk].into_iter();
+        let error = || io::Error::new(io::ErrorKind::InvalidData, format!("unknown route={byte}"));
+        routes.find(|route| *route as u8 == byte).ok_or_else(error)
+    }
+}
+
 /// One task polls `send_messages` and `receive_messages` together, so the lock is uncontended.
 pub struct Connection {
     stream: Mutex<TlsStream>,
-    /// Set if the peer is at another site.
-    wan_bytes_sent: Option<Arc<AtomicU64>>,
+    context: Arc<Context>,
+    pub route: Route,
 }
 
 impl Connection {
-    pub fn new(mut stream: TlsStream, wan_bytes_sent: Option<Arc<AtomicU64>>) -> Self {
+    pub(super) fn new(context: Arc<Context>, mut stream: TlsStream, route: Route) -> Self {
+        if route != Route::Local {
+            let algorithm = &context.options.congestion_control;
+            socket::set_congestion_control(stream.get_ref().0.get_ref(), algorithm);
+        }
         // A whole batch then leaves in one `writev`.
         let limit = Some(4 * FRAME_BYTES);
         match &mut stream {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
         }
-        Self { stream: Mutex::new(stream), wan_bytes_sent }
+        Self { stream: Mutex::new(stream), context, route }
     }
 
-    pub fn with_socket<T>(&self, action: impl FnOnce(&TcpStream) -> T) -> T {
-        action(self.stream.lock().get_ref().0.get_ref())
+    pub fn sample_link(&self) -> Option<LinkSample> {
+        socket::sample_link(self.stream.lock().get_ref().0.get_ref())
+    }
+
+    /// Returns when the next update is due.
+    fn update_rate_limit(&self, controller: &mut RateController) -> Option<Instant> {
+        let sample = self.sample_link()?;
+        let limit = controller.update_limit(sample);
+        socket::set_rate_limit(self.stream.lock().get_ref().0.get_ref(), limit);
+        Some(Instant::now() + sample.round_trip_min.max(RATE_UPDATE_INTERVAL_MIN))
     }
 
     /// Writes the messages of `queue` until it closes. Messages that are queued together share
@@ -58,6 +92,9 @@ impl Connection {
     ) -> io::Result<()> {
         let mut encoder = FrameEncoder::default();
         let mut batch = Vec::new();
+        let mut controller = RateController::default();
+        let is_paced = self.route == Route::RemoteBulk && self.context.options.limits_queue_delay;
+        let mut next_rate_update = is_paced.then(Instant::now);
         loop {
             if encoder.is_empty() && queue.is_empty() {
                 batch.shrink_to(IDLE_BUFFER_BYTES);
@@ -70,13 +107,18 @@ impl Connection {
             encoder.write_batch(&mut batch);
             self.write_bytes(&batch).await?;
             batch.clear();
+            if next_rate_update.is_some_and(|time| time <= Instant::now()) {
+                next_rate_update = self.update_rate_limit(&mut controller);
+            }
         }
     }
 
     pub async fn write_bytes(&self, mut bytes: &[u8]) -> io::Result<()> {
-        if let Some(counter) = &self.wan_bytes_sent {
+        if self.route != Route::Local {
             let overhead = bytes.len().div_ceil(TLS_RECORD_BYTES) * TLS_RECORD_OVERHEAD_BYTES;
-            counter.fetch_add((bytes.len() + overhead) as u64, Ordering::Relaxed);
+            self.context
+                .wan_bytes_sent
+                .fetch_add((bytes.len() + overhead) as u64, Ordering::Relaxed);
         }
         poll_fn(|context| {
             let mut stream = self.stream.lock();

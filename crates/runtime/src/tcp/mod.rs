@@ -1,12 +1,13 @@
 //! The `Network` of a real node: multiplexed calls over TCP with mutual TLS.
 //!
-//! After the handshake the caller sends one byte, 1 if it is at another site and 0 if not, and then
-//! request frames. The callee sends reply frames. Each priority has its own connections.
+//! After the handshake the caller sends one byte, a `Route`, and then request frames. The callee
+//! sends reply frames. Each priority has its own connections.
 
 mod callee;
 mod caller;
 mod connection;
 mod frame;
+mod pacing;
 mod socket;
 
 use std::collections::HashMap;
@@ -45,6 +46,8 @@ pub struct TransportOptions {
     /// Padding sent once on a new interactive connection over a long link, so that the first
     /// saves do not wait for slow start. 0 sends none.
     pub warmup_bytes: u32,
+    /// Whether bulk and background transfers between sites slow down when the round trip grows.
+    pub limits_queue_delay: bool,
     /// Delays each call from another site by this round trip. It lets one machine show WAN
     /// latency, so it is 0 except in development clusters; see journal/transport.md.
     pub emulated_wan_rtt_ms: u64,
@@ -52,7 +55,12 @@ pub struct TransportOptions {
 
 impl Default for TransportOptions {
     fn default() -> Self {
-        Self { congestion_control: "bbr".into(), warmup_bytes: 512 << 10, emulated_wan_rtt_ms: 0 }
+        Self {
+            congestion_control: "bbr".into(),
+            warmup_bytes: 512 << 10,
+            limits_queue_delay: true,
+            emulated_wan_rtt_ms: 0,
+        }
     }
 }
 
@@ -61,24 +69,9 @@ struct Context {
     options: TransportOptions,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
-    wan_bytes_sent: Arc<AtomicU64>,
+    wan_bytes_sent: AtomicU64,
     /// When the warm-ups started so far will have been paid for; see `reserve_warmup`.
     warmup_deadline: Mutex<Instant>,
-}
-
-impl Context {
-    fn create_connection(
-        &self,
-        stream: connection::TlsStream,
-        is_remote: bool,
-    ) -> connection::Connection {
-        let counter = is_remote.then(|| self.wan_bytes_sent.clone());
-        let connection = connection::Connection::new(stream, counter);
-        // BBR paces with a timer, which costs CPU and gains nothing inside a site.
-        let algorithm = if is_remote { &self.options.congestion_control } else { "" };
-        connection.with_socket(|socket| socket::set_congestion_control(socket, algorithm));
-        connection
-    }
 }
 
 /// A limit on the memory of the messages that hold its permits.
@@ -116,7 +109,7 @@ impl TcpNetwork {
             options,
             connector: Arc::new(identity.create_peer_client_config()?).into(),
             acceptor: Arc::new(identity.create_peer_server_config()?).into(),
-            wan_bytes_sent: Arc::default(),
+            wan_bytes_sent: AtomicU64::new(0),
             warmup_deadline: Mutex::new(Instant::now()),
         };
         Ok(Arc::new(Self { context: Arc::new(context), peers: RwLock::default() }))

@@ -6,6 +6,8 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
+use super::pacing::LinkSample;
+
 /// Releases the connections of a peer that vanished while they were idle.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 
@@ -16,7 +18,7 @@ pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     platform::set_limits(socket)
 }
 
-pub use platform::{get_round_trip, set_congestion_control};
+pub use platform::{sample_link, set_congestion_control, set_rate_limit};
 
 #[cfg(target_os = "linux")]
 mod platform {
@@ -49,8 +51,7 @@ mod platform {
         }
     }
 
-    /// Returns the kernel's smoothed round-trip time.
-    pub fn get_round_trip(socket: &TcpStream) -> Option<Duration> {
+    pub fn sample_link(socket: &TcpStream) -> Option<LinkSample> {
         // SAFETY: `tcp_info` holds only integers, so all zeros is a valid value.
         let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
         let mut length = size_of_val(&info) as libc::socklen_t;
@@ -65,7 +66,27 @@ mod platform {
                 &mut length,
             )
         };
-        (result == 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
+        (result == 0).then(|| LinkSample {
+            round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+            round_trip_min: Duration::from_micros(info.tcpi_min_rtt.into()),
+            delivered_bytes_per_s: info.tcpi_delivery_rate,
+        })
+    }
+
+    /// A failure leaves the previous limit, which affects only speed.
+    pub fn set_rate_limit(socket: &TcpStream, bytes_per_s: Option<u64>) {
+        let rate = bytes_per_s.and_then(|rate| u32::try_from(rate).ok()).unwrap_or(u32::MAX);
+        let (value, length) = ((&raw const rate).cast(), size_of_val(&rate) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and `value` points to `length` readable bytes.
+        unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_MAX_PACING_RATE,
+                value,
+                length,
+            )
+        };
     }
 }
 
@@ -79,7 +100,9 @@ mod platform {
 
     pub fn set_congestion_control(_: &TcpStream, _: &str) {}
 
-    pub fn get_round_trip(_: &TcpStream) -> Option<Duration> {
+    pub fn set_rate_limit(_: &TcpStream, _: Option<u64>) {}
+
+    pub fn sample_link(_: &TcpStream) -> Option<LinkSample> {
         None
     }
 }

@@ -1,0 +1,62 @@
+//! Limits the rate of a bulk transfer so that the queue at the WAN bottleneck stays short.
+//!
+//! Small saves share that queue, and BBR alone lets it grow to half a round trip or more.
+
+use std::time::Duration;
+
+const QUEUE_DELAY_MIN: Duration = Duration::from_millis(5);
+/// The tolerated queueing delay is the minimum round trip divided by this.
+const QUEUE_DELAY_DIVISOR: u32 = 6;
+
+/// The kernel's measurements of one connection.
+#[derive(Clone, Copy)]
+pub struct LinkSample {
+    pub round_trip: Duration,
+    pub round_trip_min: Duration,
+    pub delivered_bytes_per_s: u64,
+}
+
+#[derive(Default)]
+pub struct RateController {
+    limit_bytes_per_s: Option<f64>,
+    peak_bytes_per_s: f64,
+}
+
+impl RateController {
+    /// Takes one sample per round trip, and returns the rate limit in bytes per second.
+    pub fn update_limit(&mut self, sample: LinkSample) -> Option<u64> {
+        let delivered = sample.delivered_bytes_per_s as f64;
+        self.peak_bytes_per_s = delivered.max(self.peak_bytes_per_s * 0.999);
+        let target = sample.round_trip_min
+            + QUEUE_DELAY_MIN.max(sample.round_trip_min / QUEUE_DELAY_DIVISOR);
+        let gain = target.div_duration_f64(sample.round_trip).min(2.0).sqrt();
+        let base = if gain < 1.0 { Some(delivered) } else { self.limit_bytes_per_s };
+        // The lower bound keeps jitter and other users' traffic from starving the transfer.
+        self.limit_bytes_per_s = base
+            .map(|base| (base * gain).max(self.peak_bytes_per_s / 2.0))
+            .filter(|&limit| limit > 0.0 && limit < 4.0 * self.peak_bytes_per_s);
+        self.limit_bytes_per_s.map(|limit| limit as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_follows_the_queueing_delay_within_bounds() {
+        let mut controller = RateController::default();
+        let mut update = |round_trip_ms, delivered_bytes_per_s| {
+            let [round_trip, round_trip_min] = [round_trip_ms, 80].map(Duration::from_millis);
+            controller.update_limit(LinkSample {
+                round_trip,
+                round_trip_min,
+                delivered_bytes_per_s,
+            })
+        };
+        assert_eq!(update(80, 1000), None);
+        assert!((800..1000).contains(&update(130, 1000).unwrap()));
+        assert!(update(900, 100).unwrap() >= 490);
+        assert!((0..100).any(|_| update(80, 1000).is_none()));
+    }
+}
