@@ -24,12 +24,15 @@ use smallvec::SmallVec;
 use crate::Result;
 use files::IndexFiles;
 use maintenance::Maintenance;
-use memtable::Memtable;
+use memtable::{Memtable, Slot};
 use merge::{MergeCursor, Source};
 use run::{CachePolicy, Run, RunContext, RunCursor};
 
 /// A memtable is also full after this many times its size in log bytes, which bounds a replay.
 const LOG_BYTES_PER_MEMTABLE_BYTE: u64 = 4;
+
+/// A batch with more operations gets a memtable of its own, which is built without blocking readers.
+const INLINE_OPERATION_COUNT_MAX: usize = 4096;
 
 pub type IndexBytes = SmallVec<[u8; 24]>;
 /// A key with its value, or with `None` for a tombstone.
@@ -46,21 +49,33 @@ pub struct IndexOptions {
 
 /// Operations that become visible together. A later one on the same key wins.
 #[derive(Default)]
-pub struct IndexBatch(SmallVec<[(IndexBytes, Option<IndexBytes>); 4]>);
+pub struct IndexBatch(SmallVec<[Slot; 4]>);
 
 impl IndexBatch {
+    fn push_slot(&mut self, key: &[u8], value: Option<&[u8]>, is_ordered: bool) {
+        let (key, value) = (IndexBytes::from_slice(key), value.map(IndexBytes::from_slice));
+        self.0.push(Slot { key, value, is_ordered });
+    }
+
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.0.push((IndexBytes::from_slice(key), Some(IndexBytes::from_slice(value))));
+        self.push_slot(key, Some(value), true);
+    }
+
+    /// A faster `put` for a key that is outside every scanned range.
+    pub fn put_unordered(&mut self, key: &[u8], value: &[u8]) {
+        self.push_slot(key, Some(value), false);
     }
 
     pub fn delete(&mut self, key: &[u8]) {
-        self.0.push((IndexBytes::from_slice(key), None));
+        self.push_slot(key, None, true);
     }
 }
 
 struct FrozenMemtable {
     memtable: Memtable,
-    log_end: u64,
+    /// The checkpoint that this memtable and all older ones make. `None` if a large batch displaced
+    /// it: only the owner knows when the index is complete, and says so with `freeze`.
+    log_end: Option<u64>,
 }
 
 /// The immutable parts of the index, newest first.
@@ -74,9 +89,24 @@ struct Tables {
 struct State {
     memtable: Memtable,
     tables: Arc<Tables>,
-    /// The range of the log that `memtable` reflects.
+    /// The memory of the memtables that were displaced since the last `freeze`.
+    displaced_bytes: usize,
+    /// The range of the log that was written since the last `freeze`.
     log_start: u64,
     log_end: u64,
+}
+
+impl State {
+    fn get_unfrozen_bytes(&self) -> usize {
+        self.displaced_bytes + self.memtable.get_memory_bytes()
+    }
+
+    fn replace_memtable(&mut self, successor: Memtable, log_end: Option<u64>) {
+        let memtable = std::mem::replace(&mut self.memtable, successor);
+        Arc::make_mut(&mut self.tables)
+            .frozen
+            .insert(0, Arc::new(FrozenMemtable { memtable, log_end }));
+    }
 }
 
 pub struct Index {
@@ -130,8 +160,7 @@ impl Index {
         let (log_end, runs) = checkpoint.unwrap_or_default();
         maintenance.checkpoint = log_end;
         let tables = Arc::new(Tables { frozen: Vec::new(), runs });
-        *self.state.write() =
-            State { memtable: Memtable::default(), tables, log_start: log_end, log_end };
+        *self.state.write() = State { tables, log_start: log_end, log_end, ..State::default() };
         Ok(())
     }
 
@@ -159,41 +188,55 @@ impl Index {
 
     /// Applies the effect of the log up to `log_end`. Calls must be in log order.
     pub fn write(&self, batch: IndexBatch, log_end: u64) {
-        let mut state = self.state.write();
-        batch.0.into_iter().for_each(|(key, value)| state.memtable.insert(key, value));
+        let is_inline = batch.0.len() <= INLINE_OPERATION_COUNT_MAX;
+        let insert_slots = |memtable: &mut Memtable| {
+            for slot in batch.0 {
+                let is_hashed = (self.options.needs_filter)(&slot.key);
+                memtable.insert(slot, is_hashed);
+            }
+        };
+        let mut state;
+        if is_inline {
+            state = self.state.write();
+            insert_slots(&mut state.memtable);
+        } else {
+            let mut memtable = Memtable::default();
+            insert_slots(&mut memtable);
+            state = self.state.write();
+            state.displaced_bytes = state.get_unfrozen_bytes();
+            state.replace_memtable(memtable, None);
+        }
         state.log_end = state.log_end.max(log_end);
     }
 
     pub fn is_memtable_full(&self) -> bool {
         let (state, limit) = (self.state.read(), self.options.memtable_bytes.max(1));
-        state.memtable.get_memory_bytes() >= limit
+        state.get_unfrozen_bytes() >= limit
             || (state.log_end - state.log_start) / LOG_BYTES_PER_MEMTABLE_BYTE >= limit as u64
     }
 
     /// Hands the memtable to `maintain`, which makes it the next checkpoint.
     pub fn freeze(&self) {
         let state = &mut *self.state.write();
-        if state.memtable.get_memory_bytes() > 0 || state.log_start < state.log_end {
-            let frozen = FrozenMemtable {
-                memtable: std::mem::take(&mut state.memtable),
-                log_end: state.log_end,
-            };
-            Arc::make_mut(&mut state.tables).frozen.insert(0, Arc::new(frozen));
-            state.log_start = state.log_end;
+        if state.get_unfrozen_bytes() > 0 || state.log_start < state.log_end {
+            state.replace_memtable(Memtable::default(), Some(state.log_end));
+            (state.log_start, state.displaced_bytes) = (state.log_end, 0);
         }
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<IndexBytes>> {
+        let hash = (self.options.needs_filter)(key).then(|| filter::compute_key_hash(key));
         let state = self.state.read();
-        if let Some(value) = state.memtable.get(key) {
+        if let Some(value) = state.memtable.get(key, hash) {
             return Ok(value);
         }
         let tables = state.tables.clone();
         drop(state);
-        if let Some(value) = tables.frozen.iter().find_map(|frozen| frozen.memtable.get(key)) {
+        if let Some(value) = tables.frozen.iter().find_map(|frozen| frozen.memtable.get(key, hash))
+        {
             return Ok(value);
         }
-        let hash = (self.options.needs_filter)(key).then(|| filter::compute_key_hash(key));
+
         for run in &tables.runs {
             if let Some(value) = run.get(key, hash)? {
                 return Ok(value);
@@ -218,14 +261,12 @@ impl Index {
                 break;
             }
             value_count += usize::from(value.is_some());
-            newest.0.push((IndexBytes::from_slice(key), value.map(IndexBytes::from_slice)));
+            newest.push_slot(key, value, true);
         }
         let tables = state.tables.clone();
         drop(state);
 
-        let mut sources = vec![Source::from_entries(
-            newest.0.iter().map(|(key, value)| (&**key, value.as_deref())),
-        )];
+        let mut sources = vec![Source::from_entries(newest.0.iter().map(Slot::get_entry))];
         sources.extend(
             tables
                 .frozen

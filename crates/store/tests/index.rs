@@ -25,8 +25,15 @@ fn open_store(disk: &MemoryDisk, cache_bytes: usize) -> (Log, Index) {
 
 /// A small alphabet gives repeated keys, and keys that are prefixes of others.
 fn create_key(random: &mut SmallRng) -> Vec<u8> {
-    let length = if random.random_ratio(1, 20) { 40 } else { random.random_range(0..7) };
-    (0..length).map(|_| [0, 1, 255][random.random_range(0..3)]).collect()
+    let length = if random.random_ratio(1, 20) {
+        random.random_range(13..40)
+    } else {
+        random.random_range(0..7)
+    };
+    let zero_count = if length > 12 && random.random() { 13 } else { 0 };
+    (0..length)
+        .map(|index| if index < zero_count { 0 } else { [0, 1, 255][random.random_range(0..3)] })
+        .collect()
 }
 
 fn write_random_batch(
@@ -36,7 +43,8 @@ fn write_random_batch(
     random: &mut SmallRng,
 ) -> Result<(), StoreError> {
     let (log_end, mut batch) = (log.append(&[])?.end, IndexBatch::default());
-    for _ in 0..random.random_range(1..60) {
+    let operation_count_max = if random.random_ratio(1, 100) { 10_000 } else { 60 };
+    for _ in 0..random.random_range(1..operation_count_max) {
         let key = create_key(random);
         if random.random_ratio(1, 4) {
             batch.delete(&key);

@@ -8,7 +8,7 @@ use crate::encoding::{Reader, push_varint};
 use crate::index::IndexBytes;
 
 /// 40 bits keep the table small. An id whose prefix is taken goes to `create_full_id_key`.
-pub(super) const ID_PREFIX_BYTES: usize = 5;
+const ID_PREFIX_BYTES: usize = 5;
 const ADDRESS_BYTES: usize = 6;
 const ADDRESS_MAX: u64 = (1 << (8 * ADDRESS_BYTES)) - 1;
 
@@ -44,6 +44,10 @@ pub(super) fn encode_number(number: u64) -> IndexBytes {
     let mut bytes = IndexBytes::new();
     push_varint(&mut bytes, number);
     bytes
+}
+
+pub(super) fn get_id_prefix(id: VersionId) -> u128 {
+    u128::from_be_bytes(id.0) >> (u128::BITS as usize - 8 * ID_PREFIX_BYTES)
 }
 
 /// -> the address of the first stored version whose id has this prefix.

@@ -111,7 +111,9 @@ impl Writer<'_> {
                 return Ok(());
             }
             Some(Payload::Restamp { id, stamp }) => {
-                if let Some(change) = self.catalog.tables.find_change(id)?.into_option() {
+                if let Some(change) =
+                    self.catalog.tables.find_change(id.get_version_id(0))?.into_option()
+                {
                     self.restamp_change(change, &stamp, || Ok(record.end))?;
                 }
                 return Ok(());

@@ -49,11 +49,11 @@ pub(super) enum Planned {
 }
 
 impl Tables {
-    pub(super) fn find_change(&self, id: ChangeId) -> Result<Lookup<ChangeState>> {
-        self.find_version(id.get_version_id(0), |version| {
+    pub(super) fn find_change(&self, first_version_id: VersionId) -> Result<Lookup<ChangeState>> {
+        self.find_version(first_version_id, |version| {
             let (stamp, path) =
                 (self.get_stamp(&version)?, self.require(version.entry.parse_path())?);
-            Ok(ChangeState { id, address: version.address, stamp, path })
+            Ok(ChangeState { id: version.header.id, address: version.address, stamp, path })
         })
     }
 
@@ -88,20 +88,22 @@ impl Writer<'_> {
 
     pub fn plan_change(&self, id: ChangeId, entries: &[Entry]) -> Result<Planned> {
         let tables = self.get_tables();
-        let is_first_prefix_taken = match tables.find_change(id)? {
+        let first_version_id = id.get_version_id(0);
+        let is_first_prefix_taken = match tables.find_change(first_version_id)? {
             Lookup::Found(change) => return Ok(Planned::Stored(change)),
             Lookup::Absent { is_prefix_taken } => is_prefix_taken,
         };
         let (mut plans, mut missing_parents) = (Vec::with_capacity(entries.len()), Vec::new());
-        let mut prefix_keys = BTreeSet::new();
+        let mut prefixes = BTreeSet::new();
         for (entry_index, entry) in entries.iter().enumerate() {
-            let version_id = id.get_version_id(entry_index);
+            let version_id =
+                if entry_index == 0 { first_version_id } else { id.get_version_id(entry_index) };
             let prefix_key = keys::create_id_prefix_key(version_id);
             let is_prefix_taken = match entry_index {
                 0 => is_first_prefix_taken,
                 _ => tables.index.get(&prefix_key)?.is_some(),
             } || (entries.len() > 1
-                && !prefix_keys.insert(prefix_key.clone()));
+                && !prefixes.insert(keys::get_id_prefix(version_id)));
             let file_state = tables.get_file_state(&entry.path)?;
             let mut parent_addresses = SmallVec::new();
             for &parent in &entry.parents {
@@ -139,7 +141,7 @@ impl Writer<'_> {
         let location = append()?;
         let mut batch = IndexBatch::default();
         for ((plan, entry), &address) in plan.0.iter().zip(entries).zip(&location.addresses) {
-            batch.put(&plan.id_key, &keys::encode_number(address));
+            batch.put_unordered(&plan.id_key, &keys::encode_number(address));
             if let Some(state) = &plan.file_state {
                 let mut heads = IndexBytes::new();
                 state.encode_heads(&mut heads);

@@ -35,22 +35,25 @@ pub(super) struct Maintenance {
     pub merges: BTreeMap<u64, Merge>,
 }
 
-impl Merge {
-    /// Returns whether entries remain.
-    fn copy_entries(&mut self, byte_budget: usize) -> Result<bool> {
-        let mut copied_bytes = 0;
-        while let Some((key, value)) = self.cursor.get_entry() {
-            if copied_bytes >= byte_budget {
-                return self.writer.sync().map(|()| true);
-            }
-            copied_bytes += 1 + key.len() + value.map_or(0, <[u8]>::len);
-            if value.is_some() || self.keeps_tombstones {
-                self.writer.push_entry(key, value)?;
-            }
-            self.cursor.advance()?;
+/// Returns whether entries remain after `byte_budget`.
+fn copy_entries(
+    cursor: &mut MergeCursor,
+    writer: &mut RunWriter,
+    keeps_tombstones: bool,
+    byte_budget: usize,
+) -> Result<bool> {
+    let mut copied_bytes = 0;
+    while let Some((key, value)) = cursor.get_entry() {
+        if copied_bytes >= byte_budget {
+            return writer.sync().map(|()| true);
         }
-        Ok(false)
+        copied_bytes += 1 + key.len() + value.map_or(0, <[u8]>::len);
+        if value.is_some() || keeps_tombstones {
+            writer.push_entry(key, value)?;
+        }
+        cursor.advance()?;
     }
+    Ok(false)
 }
 
 impl Index {
@@ -58,8 +61,13 @@ impl Index {
     pub fn maintain(&self, log: &Log) -> Result<bool> {
         let maintenance = &mut *self.maintenance.lock();
         let tables = self.get_tables();
-        if let Some(frozen) = tables.frozen.last() {
-            self.flush_memtable(maintenance, frozen, log)?;
+        let mut checkpoints = tables
+            .frozen
+            .iter()
+            .enumerate()
+            .filter_map(|(index, frozen)| Some((index, frozen.log_end?)));
+        if let Some((index, log_end)) = checkpoints.next_back() {
+            self.flush_memtables(maintenance, &tables.frozen[index..], log_end, log)?;
             return Ok(true);
         }
         for runs in tables.runs.chunk_by(|left, right| left.info.level == right.info.level) {
@@ -78,28 +86,34 @@ impl Index {
         Ok(false)
     }
 
-    fn flush_memtable(
+    fn flush_memtables(
         &self,
         maintenance: &mut Maintenance,
-        frozen: &FrozenMemtable,
+        oldest: &[Arc<FrozenMemtable>],
+        log_end: u64,
         log: &Log,
     ) -> Result<()> {
         // A checkpoint must never refer to log bytes that a crash can take away.
-        if log.get_synced_end() < frozen.log_end {
+        if log.get_synced_end() < log_end {
             log.sync()?;
         }
-        if log.get_synced_end() < frozen.log_end {
+        if log.get_synced_end() < log_end {
             return Err(StoreError::NeedsRecovery("the index is ahead of its log".into()));
         }
+        let sources = oldest.iter().flat_map(|frozen| {
+            let unordered = frozen.memtable.sort_unordered().into_iter();
+            [
+                Source::from_entries(frozen.memtable.iterate_from(&[])),
+                Source::from_entries(unordered),
+            ]
+        });
+        let mut cursor = MergeCursor::new(sources.collect())?;
         let mut writer = maintenance.files.create_run(self.options.needs_filter)?;
-        let result = frozen
-            .memtable
-            .iterate_from(&[])
-            .try_for_each(|(key, value)| writer.push_entry(key, value));
+        let result = copy_entries(&mut cursor, &mut writer, true, usize::MAX);
         result.inspect_err(|_| maintenance.files.remove_run(writer.get_id()))?;
-        let runs = self.commit_run(maintenance, writer, 0, &[], frozen.log_end)?;
+        let runs = self.commit_run(maintenance, writer, 0, &[], log_end)?;
         self.replace_tables(|tables| {
-            tables.frozen.pop();
+            tables.frozen.truncate(tables.frozen.len() - oldest.len());
             tables.runs = runs;
         });
         Ok(())
@@ -131,7 +145,9 @@ impl Index {
         mut merge: Merge,
         level: u64,
     ) -> Result<()> {
-        let result = merge.copy_entries(MERGE_STEP_BYTES.min(self.options.memtable_bytes.max(1)));
+        let byte_budget = self.options.memtable_bytes.clamp(1, MERGE_STEP_BYTES);
+        let result =
+            copy_entries(&mut merge.cursor, &mut merge.writer, merge.keeps_tombstones, byte_budget);
         if result.inspect_err(|_| maintenance.files.remove_run(merge.writer.get_id()))? {
             maintenance.merges.insert(level, merge);
             return Ok(());
