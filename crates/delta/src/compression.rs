@@ -7,7 +7,7 @@ use zstd::zstd_safe::{self, CCtx, DCtx};
 /// Below this length the Zstandard frame header outweighs any gain.
 const MIN_COMPRESSIBLE_BYTES: usize = 48;
 /// Contexts of higher levels take tens of MiB, so threads do not retain them.
-pub(crate) const MAX_RETAINED_LEVEL: i32 = 7;
+pub(crate) const MAX_FAST_LEVEL: i32 = 7;
 /// Compression must save at least 1 / `MIN_SAVING_DIVISOR` of the input.
 const MIN_SAVING_DIVISOR: usize = 128;
 const SAMPLE_COUNT: usize = 1024;
@@ -20,14 +20,14 @@ thread_local! {
 /// Appends `plain` to `output` as one Zstandard frame and returns the frame's length, or appends
 /// nothing and returns `None` if compression does not save enough.
 pub(crate) fn compress(plain: &[u8], level: i32, output: &mut Vec<u8>) -> Option<usize> {
-    if plain.len() < MIN_COMPRESSIBLE_BYTES || (level <= MAX_RETAINED_LEVEL && is_random(plain)) {
+    if plain.len() < MIN_COMPRESSIBLE_BYTES || (level <= MAX_FAST_LEVEL && is_random(plain)) {
         return None;
     }
     let start = output.len();
     output.reserve(zstd_safe::compress_bound(plain.len()));
     let mut cursor = std::io::Cursor::new(&mut *output);
     cursor.set_position(start as u64);
-    let result = if level <= MAX_RETAINED_LEVEL {
+    let result = if level <= MAX_FAST_LEVEL {
         COMPRESSOR.with_borrow_mut(|context| context.compress(&mut cursor, plain, level))
     } else {
         zstd_safe::compress(&mut cursor, plain, level)

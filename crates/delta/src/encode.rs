@@ -1,15 +1,17 @@
 //! Encoding of a snapshot, or of a delta against a readable base.
 
+use crate::compression::MAX_FAST_LEVEL;
 use crate::encoding::{Header, check_content_size, write_encoding};
 use crate::error::Result;
 use crate::matcher::Matcher;
 use crate::source::{ReadAt, read_range};
-use crate::window::{WindowContents, get_window_range};
+use crate::window::{WINDOW_BYTES, WindowContents, get_window_range};
 use std::io::Write;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EncodeOptions {
-    /// The Zstandard level of instructions, literals and differences.
+    /// The Zstandard level of instructions, literals and differences. Levels above 7 also
+    /// search harder for matches in large files, and encode fewer windows at once.
     pub compression_level: i32,
 }
 
@@ -55,7 +57,8 @@ pub fn encode_delta(
 ) -> Result<EncodeSummary> {
     check_content_size(base.get_length(), "base")?;
     let header = Header { is_snapshot: false, target_size: target.get_length() };
-    let matcher = Matcher::new(base)?;
+    let is_small = header.target_size <= WINDOW_BYTES as u64;
+    let matcher = Matcher::new(base, is_small || options.compression_level > MAX_FAST_LEVEL)?;
     write_encoding(header, options, output, |index| {
         let range = get_window_range(header.target_size, index);
         let bytes = read_range(target, range.clone())?;

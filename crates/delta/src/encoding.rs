@@ -5,7 +5,7 @@
 //! table    = u32(window length)+ crc32        present only with two or more windows
 //! ```
 
-use crate::compression::MAX_RETAINED_LEVEL;
+use crate::compression::MAX_FAST_LEVEL;
 use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::error::{DeltaError, Result, ensure_valid};
 use crate::parallel::map_in_order;
@@ -122,7 +122,7 @@ pub(crate) fn write_encoding(
 /// Limits the memory of the windows in flight: outputs, and contexts of high compression levels.
 fn choose_batch_size<T>(previous: &[(EncodedWindow, T)], options: &EncodeOptions) -> usize {
     let previous_bytes: usize = previous.iter().map(|(window, _)| window.body.len()).sum();
-    if options.compression_level > MAX_RETAINED_LEVEL {
+    if options.compression_level > MAX_FAST_LEVEL {
         2
     } else if previous_bytes < previous.len() * (WINDOW_BYTES / 8) {
         64

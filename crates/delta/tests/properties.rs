@@ -3,7 +3,9 @@
 mod common;
 
 use common::*;
-use deltastore_delta::{EncodeOptions, compute_hash};
+use deltastore_delta::{
+    EncodeOptions, FileSource, PartHasher, compute_hash, copy_and_hash, encode_delta, hash_part,
+};
 use rand::Rng;
 
 fn check_history(seed: u64, max_size: usize, max_depth: usize) {
@@ -34,6 +36,11 @@ fn check_history(seed: u64, max_size: usize, max_depth: usize) {
     chain.compose(link_count, &EncodeOptions::default(), &mut composed).unwrap();
     assert!(apply_delta(&composed, &versions[link_count]) == *expected, "seed {seed}");
     assert_eq!(chain.estimate_composed_sizes().unwrap().len(), link_count);
+    assert!(
+        reference_decoder::decode(&composed, &versions[link_count]) == *expected,
+        "seed {seed}"
+    );
+    assert!(reference_decoder::decode(&encodings[0], &versions[1]) == *expected, "seed {seed}");
 
     let (delta, hash) = create_signature_delta(&create_signature(&versions[1]), expected);
     assert!(apply_delta(&delta, &versions[1]) == *expected, "seed {seed}");
@@ -53,4 +60,92 @@ fn single_window_histories_round_trip() {
 #[test]
 fn multi_window_histories_round_trip() {
     (3000..3018).for_each(|seed| check_history(seed, 5 * MIB, 6));
+}
+
+#[test]
+fn sizes_around_every_boundary_round_trip() {
+    let rng = &mut create_rng(1);
+    let boundaries =
+        [1, 4, 32, 48, 128, 256, 1024, 16 << 10, 32 << 10, 128 << 10, MIB, 2 * MIB, 16 * MIB];
+    for size in boundaries.into_iter().flat_map(|boundary| boundary - 1..=boundary + 1) {
+        for kind in [DataKind::Random, DataKind::HalfCompressible] {
+            let base = generate_data(rng, kind, size);
+            let mut target = base.clone();
+            target.iter_mut().step_by(MIB / 2 - 1).for_each(|byte| *byte ^= 1);
+            let snapshot = create_snapshot(&base);
+            assert!(reference_decoder::decode(&snapshot, &[]) == base, "size {size}");
+            let (signature_delta, hash) = create_signature_delta(&create_signature(&base), &target);
+            assert_eq!(hash, blake3::hash(&target), "size {size}");
+            for delta in [create_delta(&base, &target), signature_delta] {
+                let chain = open_chain(&[&delta, &snapshot], None).unwrap();
+                assert_eq!(compute_hash(&chain).unwrap(), hash, "size {size}");
+            }
+        }
+    }
+}
+
+#[test]
+fn part_hashes_combine_to_the_plain_blake3_hash() {
+    let content = generate_data(&mut create_rng(2), DataKind::Random, 9 * MIB);
+    for size in (1..9).flat_map(|count| [count * MIB + 1, (count + 1) * MIB]) {
+        let mut hasher = PartHasher::new();
+        content[..size]
+            .chunks(MIB)
+            .zip(0..)
+            .for_each(|(part, index)| hasher.push(hash_part(index, part)));
+        assert_eq!(hasher.finalize(), blake3::hash(&content[..size]), "size {size}");
+    }
+}
+
+#[test]
+fn cold_encodings_round_trip_and_are_smaller() {
+    let rng = &mut create_rng(3);
+    let base = generate_data(rng, DataKind::Text, 300_000);
+    let target = apply_edits(rng, DataKind::Text, &base, 20, 3000);
+    let mut cold = Vec::new();
+    encode_delta(&base, &target, &EncodeOptions::COLD, &mut cold).unwrap();
+    assert!(apply_delta(&cold, &base) == target);
+    assert!(cold.len() < create_delta(&base, &target).len());
+}
+
+#[test]
+fn composing_through_a_snapshot_gives_a_snapshot() {
+    let rng = &mut create_rng(4);
+    let first = generate_data(rng, DataKind::Records, 50_000);
+    let (versions, encodings) =
+        create_history(first, 3, |base| mutate_content(rng, DataKind::Records, base));
+    let mut composed = Vec::new();
+    open_chain(&encodings, None)
+        .unwrap()
+        .compose(4, &EncodeOptions::default(), &mut composed)
+        .unwrap();
+    assert!(composed == create_snapshot(&versions[0]));
+}
+
+#[test]
+fn deltas_do_not_depend_on_the_source_type_or_thread_count() {
+    let rng = &mut create_rng(5);
+    let base = generate_data(rng, DataKind::HalfCompressible, 18 * MIB);
+    let target = mutate_content(rng, DataKind::HalfCompressible, &base);
+    let mut file = tempfile::tempfile().unwrap();
+    std::io::Write::write_all(&mut file, &target).unwrap();
+    let (chain, file) =
+        (open_chain(&[create_snapshot(&base)], None).unwrap(), FileSource::new(file).unwrap());
+    let mut delta = Vec::new();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.install(|| encode_delta(&chain, &file, &EncodeOptions::default(), &mut delta)).unwrap();
+    assert!(delta == create_delta(&base, &target));
+    assert!(apply_delta(&delta, &base) == target);
+}
+
+#[test]
+fn copy_and_hash_writes_every_byte() {
+    let content = generate_data(&mut create_rng(6), DataKind::Random, 3 * MIB + 5);
+    let copy = std::sync::Mutex::new(vec![0; content.len()]);
+    let hash = copy_and_hash(&OpaqueSource(&content), &|offset, bytes| {
+        copy.lock().unwrap()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    });
+    assert_eq!(hash.unwrap(), blake3::hash(&content));
+    assert!(copy.into_inner().unwrap() == content);
 }

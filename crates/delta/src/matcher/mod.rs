@@ -1,31 +1,126 @@
-//! Finds the matches of a target window in a base.
+//! Finds the matches of a target window in a base, in three stages:
+//!
+//! 1. `sparse` finds long copies anywhere in the base.
+//! 2. `align` assigns a diagonal of the nearby base to every byte between those copies.
+//! 3. `classify` codes each aligned range as copies, adds or literals.
+//!
+//! The cost of stages 2 and 3 is proportional to the bytes that stage 1 leaves unmatched.
+//! `journal/delta-matching.md` has the measurements behind the constants of this module.
 
+mod align;
 mod base;
+mod classify;
 mod compare;
 mod sparse;
 
 pub(crate) use compare::{MULTIPLIER, load_word};
 
+use crate::compression::is_random;
 use crate::error::Result;
+use crate::instruction::{Match, push_match};
 use crate::source::ReadAt;
 use crate::window::WindowContents;
+use align::{Aligner, Reference};
 use base::Base;
+use classify::{Classifier, CostModel};
 use sparse::SparseIndex;
+use std::ops::Range;
+
+/// How far the reference extends on each side of the base range that corresponds to a window.
+const REFERENCE_MARGIN_BYTES: i64 = 512 << 10;
+/// Shorter copies are only candidates for the alignment.
+const MIN_ANCHOR_BYTES: usize = 128;
+/// A window has dense edits if its copies are shorter than this on average,
+const MAX_DENSE_COPY_BYTES: usize = 2 << 10;
+/// or if more than 1 / `DENSE_GAP_DIVISOR` of it is unmatched.
+const DENSE_GAP_DIVISOR: usize = 6;
 
 pub(crate) struct Matcher<'a> {
     base: Base<'a>,
     index: SparseIndex,
+    /// Whether windows without dense edits go through stages 2 and 3.
+    aligns_sparse_edits: bool,
 }
 
 impl<'a> Matcher<'a> {
-    pub fn new(source: &'a dyn ReadAt) -> Result<Self> {
+    pub fn new(source: &'a dyn ReadAt, aligns_sparse_edits: bool) -> Result<Self> {
         let base = Base::load(source)?;
         let index = SparseIndex::build(&base)?;
-        Ok(Self { base, index })
+        Ok(Self { base, index, aligns_sparse_edits })
     }
 
+    /// Matches `target`, the window at `offset`.
     pub fn match_window<'b>(&self, target: &'b [u8], offset: u64) -> Result<WindowContents<'b>> {
-        let matches = self.index.find_matches(&mut self.base.create_cursor(), target, offset)?;
-        Ok(WindowContents::new(target, matches, Vec::new()))
+        let copies = self.index.find_matches(&mut self.base.create_cursor(), target, offset)?;
+        if !self.aligns_sparse_edits && !has_dense_edits(&copies, target.len()) {
+            return Ok(WindowContents::new(target, copies, Vec::new()));
+        }
+        let range = self.choose_reference(&copies, offset, target.len());
+        let (anchors, gaps) = split_at_anchors(target, &copies, &range);
+        let gap_bytes: usize = gaps.iter().map(Range::len).sum();
+        if gap_bytes == 0 {
+            return Ok(WindowContents::new(target, copies, Vec::new()));
+        }
+        let bytes = self.base.read_range(range.clone())?;
+        let reference = Reference { bytes: &bytes, offset: range.start };
+        let mut aligner = Aligner::new(reference, target, &copies, gap_bytes);
+        let mut classifier = Classifier::new(reference, target, CostModel::estimate(target, &gaps));
+        let mut matches = Vec::new();
+        let mut diagonal = offset as i64;
+        for (index, gap) in gaps.into_iter().enumerate() {
+            let anchor = anchors.get(index);
+            let next_diagonal = anchor.map_or(diagonal, Match::get_diagonal);
+            aligner.align_gap(gap, [diagonal, next_diagonal], &mut |segment| {
+                classifier.classify_segment(segment, &mut matches);
+            });
+            if let Some(&anchor) = anchor {
+                push_match(&mut matches, anchor);
+            }
+            diagonal = next_diagonal;
+        }
+        let differences = reference.compute_differences(target, &matches);
+        Ok(WindowContents::new(target, matches, differences))
     }
+
+    /// Returns the range of the base around the diagonal of the longest copy.
+    fn choose_reference(&self, copies: &[Match], offset: u64, length: usize) -> Range<u64> {
+        let longest = copies.iter().max_by_key(|copy| copy.length);
+        let diagonal = longest.map_or(offset as i64, Match::get_diagonal);
+        let length = self.base.size.min(length as u64 + 2 * REFERENCE_MARGIN_BYTES as u64);
+        let start = (diagonal - REFERENCE_MARGIN_BYTES).clamp(0, (self.base.size - length) as i64);
+        start as u64..start as u64 + length
+    }
+}
+
+fn has_dense_edits(copies: &[Match], length: usize) -> bool {
+    let copied_bytes: usize = copies.iter().map(|copy| copy.length).sum();
+    copied_bytes < copies.len() * MAX_DENSE_COPY_BYTES
+        || (length - copied_bytes) * DENSE_GAP_DIVISOR > length
+}
+
+/// Returns the copies that are final, and the range to align before each and after the last.
+/// The range is empty if it is new random data, in which the alignment would find nothing.
+fn split_at_anchors(
+    target: &[u8],
+    copies: &[Match],
+    reference: &Range<u64>,
+) -> (Vec<Match>, Vec<Range<usize>>) {
+    let create_gap = |gap: Range<usize>, has_copies: bool| {
+        if !has_copies && is_random(&target[gap.clone()]) { gap.end..gap.end } else { gap }
+    };
+    let (mut anchors, mut gaps) = (Vec::new(), Vec::new());
+    let (mut gap_start, mut has_copies) = (0, false);
+    for copy in copies {
+        let is_inside = reference.start <= copy.base_offset
+            && copy.base_offset + copy.length as u64 <= reference.end;
+        if is_inside && copy.length < MIN_ANCHOR_BYTES {
+            has_copies = true;
+        } else {
+            gaps.push(create_gap(gap_start..copy.start, has_copies));
+            anchors.push(*copy);
+            (gap_start, has_copies) = (copy.get_end(), false);
+        }
+    }
+    gaps.push(create_gap(gap_start..target.len(), has_copies));
+    (anchors, gaps)
 }

@@ -1,6 +1,8 @@
 //! Seeded inputs and helpers shared by the tests and the benchmark.
 #![allow(dead_code, reason = "each binary uses a subset")]
 
+pub mod reference_decoder;
+
 use deltastore_delta::{
     Chain, EncodeOptions, Encoding, ReadAt, Result, Signature, encode_delta, encode_from_signature,
     encode_snapshot, write_signature,
@@ -198,4 +200,70 @@ pub fn create_history(
         versions.insert(0, next);
     }
     (versions, encodings)
+}
+
+/// Inputs that defeat simple delta encoders.
+#[derive(Clone, Copy, Debug)]
+pub enum Adversary {
+    PrependedMib,
+    ShuffledBlocks,
+    IncrementedFields,
+    RandomizedFields,
+    ZeroRuns,
+    RepeatingPattern,
+    UnrelatedRandom,
+    UnrelatedText,
+}
+
+pub const ADVERSARIES: [Adversary; 8] = [
+    Adversary::PrependedMib,
+    Adversary::ShuffledBlocks,
+    Adversary::IncrementedFields,
+    Adversary::RandomizedFields,
+    Adversary::ZeroRuns,
+    Adversary::RepeatingPattern,
+    Adversary::UnrelatedRandom,
+    Adversary::UnrelatedText,
+];
+
+/// Returns a base of `size` bytes and a target.
+pub fn generate_adversarial_pair(
+    rng: &mut SmallRng,
+    adversary: Adversary,
+    size: usize,
+) -> (Vec<u8>, Vec<u8>) {
+    let kind = match adversary {
+        Adversary::ZeroRuns => DataKind::Zeros,
+        Adversary::RepeatingPattern => DataKind::Periodic,
+        Adversary::UnrelatedText => DataKind::Text,
+        _ => DataKind::Random,
+    };
+    let mut base = generate_data(rng, kind, size);
+    let target = match adversary {
+        Adversary::PrependedMib => [&generate_data(rng, kind, MIB)[..], &base].concat(),
+        Adversary::ShuffledBlocks => {
+            let mut blocks: Vec<_> = base.chunks(4096).collect();
+            rand::seq::SliceRandom::shuffle(&mut blocks[..], rng);
+            blocks.concat()
+        }
+        Adversary::IncrementedFields => map_record_fields(&base, |field| field.wrapping_add(1)),
+        Adversary::RandomizedFields => map_record_fields(&base, |_| rng.random()),
+        Adversary::ZeroRuns | Adversary::RepeatingPattern => {
+            let target = apply_edits(rng, DataKind::Random, &base, size >> 16, 7);
+            base = apply_edits(rng, DataKind::Random, &base, size >> 16, 7);
+            target
+        }
+        Adversary::UnrelatedRandom | Adversary::UnrelatedText => generate_data(rng, kind, size),
+    };
+    (base, target)
+}
+
+/// Replaces one 32-bit field in every 64-byte record.
+fn map_record_fields(base: &[u8], mut map: impl FnMut(u32) -> u32) -> Vec<u8> {
+    let mut target = base.to_vec();
+    for record in target.chunks_exact_mut(64) {
+        let field = record[20..].first_chunk_mut().unwrap();
+        *field = map(u32::from_le_bytes(*field)).to_le_bytes();
+    }
+    target
 }

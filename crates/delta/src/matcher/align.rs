@@ -1,0 +1,242 @@
+//! Approximate alignment of the gaps between long copies with a reference range of the base.
+//!
+//! The scan follows one diagonal through mismatches, and changes to a candidate from a dense index
+//! only if the candidate has more equal bytes in the next `LOOKAHEAD_BYTES`.
+
+use super::compare::{MULTIPLIER, count_common_prefix, load_word};
+use crate::instruction::Match;
+use std::ops::Range;
+
+const LOOKAHEAD_BYTES: usize = 32;
+/// A new diagonal needs this many equal bytes in the lookahead,
+const MIN_SCORE: u8 = 15;
+/// and this many more than the current diagonal.
+const MIN_SCORE_GAIN: u8 = 5;
+/// The scan skips an equal run of this length without consulting the index.
+const MIN_SKIPPED_RUN_BYTES: usize = 8;
+/// The step of the scan grows by 1 for this many bytes without a match, up to `MAX_STEP`.
+const STEP_GROWTH_BYTES: usize = 64;
+const MAX_STEP: usize = 32;
+const KEY_BYTES: u32 = 6;
+const MIN_REFERENCE_STRIDE: usize = 5;
+
+/// A range of the base in memory.
+#[derive(Clone, Copy)]
+pub(super) struct Reference<'a> {
+    pub bytes: &'a [u8],
+    pub offset: u64,
+}
+
+impl<'a> Reference<'a> {
+    pub fn get_bytes(&self, segment: &Match) -> &'a [u8] {
+        &self.bytes[(segment.base_offset - self.offset) as usize..][..segment.length]
+    }
+
+    /// Returns the difference stream of `matches`.
+    pub fn compute_differences(&self, target: &[u8], matches: &[Match]) -> Vec<u8> {
+        let mut differences = Vec::new();
+        for add in matches.iter().filter(|next| next.has_differences) {
+            let pairs = target[add.start..].iter().zip(self.get_bytes(add));
+            differences.extend(pairs.map(|(target, base)| target.wrapping_sub(*base)));
+        }
+        differences
+    }
+}
+
+/// Maps short substrings to their offsets in the reference.
+struct DenseIndex {
+    slots: Vec<u32>,
+    slot_shift: u32,
+}
+
+impl DenseIndex {
+    /// Indexes a sample of the whole reference, then the ranges that no copy uses, which are the
+    /// likely origin of the gaps. The number of entries is proportional to `gap_bytes`.
+    fn build(reference: Reference, copies: &[Match], gap_bytes: usize) -> Self {
+        let budget = gap_bytes + 256;
+        let unused_ranges = list_unused_ranges(reference, copies);
+        let unused_bytes: usize = unused_ranges.iter().map(Range::len).sum();
+        let stride = (reference.bytes.len() / budget).max(MIN_REFERENCE_STRIDE) | 1;
+        let unused_stride = (unused_bytes / budget) | 1;
+        let entry_count = reference.bytes.len() / stride + unused_bytes / unused_stride;
+        let slot_bits = entry_count.next_power_of_two().ilog2().clamp(8, 18);
+        let mut index = Self { slots: vec![0; 1 << slot_bits], slot_shift: 64 - slot_bits };
+        index.insert_range(reference.bytes, 0..reference.bytes.len(), stride);
+        for range in unused_ranges {
+            index.insert_range(reference.bytes, range, unused_stride);
+        }
+        index
+    }
+
+    fn insert_range(&mut self, bytes: &[u8], range: Range<usize>, stride: usize) {
+        let end = range.end.min(bytes.len().saturating_sub(LOOKAHEAD_BYTES));
+        for offset in (range.start..end).step_by(stride) {
+            let slot_index = self.get_slot_index(load_word(bytes, offset));
+            self.slots[slot_index] = offset as u32;
+        }
+    }
+
+    #[inline(always)]
+    fn get_slot_index(&self, word: u64) -> usize {
+        ((word << (64 - 8 * KEY_BYTES)).wrapping_mul(MULTIPLIER) >> self.slot_shift) as usize
+    }
+}
+
+fn list_unused_ranges(reference: Reference, copies: &[Match]) -> Vec<Range<usize>> {
+    let length = reference.bytes.len();
+    let localize =
+        |offset: u64| offset.saturating_sub(reference.offset).min(length as u64) as usize;
+    let mut used_ranges: Vec<_> = copies
+        .iter()
+        .map(|copy| (localize(copy.base_offset), localize(copy.base_offset + copy.length as u64)))
+        .collect();
+    used_ranges.sort_unstable();
+    let (mut unused_ranges, mut position) = (Vec::new(), 0);
+    for (start, end) in used_ranges.into_iter().chain([(length, length)]) {
+        if start > position {
+            unused_ranges.push(position..start);
+        }
+        position = position.max(end);
+    }
+    unused_ranges
+}
+
+pub(super) struct Aligner<'a> {
+    reference: Reference<'a>,
+    target: &'a [u8],
+    index: DenseIndex,
+    /// The copies of the first stage that the scan has not passed. They are candidates too.
+    hints: &'a [Match],
+}
+
+impl<'a> Aligner<'a> {
+    pub fn new(
+        reference: Reference<'a>,
+        target: &'a [u8],
+        copies: &'a [Match],
+        gap_bytes: usize,
+    ) -> Self {
+        Self {
+            reference,
+            target,
+            index: DenseIndex::build(reference, copies, gap_bytes),
+            hints: copies,
+        }
+    }
+
+    /// Passes disjoint segments of `gap` to `emit`, in order. `diagonals` are those of the copies
+    /// before and after the gap. Within this type, a diagonal is relative to the reference.
+    pub fn align_gap(
+        &mut self,
+        gap: Range<usize>,
+        diagonals: [i64; 2],
+        emit: &mut impl FnMut(Match),
+    ) {
+        let [mut diagonal, next_diagonal] =
+            diagonals.map(|diagonal| diagonal - self.reference.offset as i64);
+        let mut previous_diagonal = next_diagonal;
+        let (mut segment_start, mut position, mut last_hit) = (gap.start, gap.start, gap.start);
+        let end = gap.end.min(self.target.len().saturating_sub(LOOKAHEAD_BYTES));
+        while position < end {
+            let run_length = count_common_prefix(
+                self.get_suffix(diagonal, position),
+                &self.target[position..gap.end],
+            );
+            if run_length >= MIN_SKIPPED_RUN_BYTES {
+                position += run_length;
+                last_hit = position;
+                continue;
+            }
+            if let Some(better) = self.find_better_diagonal(position, diagonal, previous_diagonal) {
+                let boundary = self.find_boundary(segment_start..position, diagonal, better);
+                self.emit_segment(segment_start..boundary, diagonal, emit);
+                (segment_start, previous_diagonal, diagonal, last_hit) =
+                    (boundary, diagonal, better, position);
+                position += count_common_prefix(
+                    self.get_suffix(diagonal, position),
+                    &self.target[position..gap.end],
+                );
+            }
+            position += MAX_STEP.min(1 + (position - last_hit) / STEP_GROWTH_BYTES);
+        }
+        let boundary = self.find_boundary(segment_start..gap.end, diagonal, next_diagonal);
+        self.emit_segment(segment_start..boundary, diagonal, emit);
+        self.emit_segment(boundary..gap.end, next_diagonal, emit);
+    }
+
+    /// Returns the reference from `position` on `diagonal`, or nothing if that is out of range.
+    #[inline(always)]
+    fn get_suffix(&self, diagonal: i64, position: usize) -> &'a [u8] {
+        self.reference.bytes.get((diagonal + position as i64) as usize..).unwrap_or_default()
+    }
+
+    #[inline(always)]
+    fn count_equal_bytes(&self, diagonal: i64, position: usize) -> u8 {
+        let base = self.get_suffix(diagonal, position).first_chunk::<LOOKAHEAD_BYTES>();
+        let (Some(base), Some(target)) =
+            (base, self.target[position..].first_chunk::<LOOKAHEAD_BYTES>())
+        else {
+            return 0;
+        };
+        (0..LOOKAHEAD_BYTES).map(|index| u8::from(base[index] == target[index])).sum()
+    }
+
+    #[inline(always)]
+    fn find_better_diagonal(
+        &mut self,
+        position: usize,
+        current: i64,
+        previous: i64,
+    ) -> Option<i64> {
+        while self.hints.first().is_some_and(|hint| hint.get_end() <= position) {
+            self.hints = &self.hints[1..];
+        }
+        let indexed = match self.hints.first() {
+            Some(hint) if hint.start <= position => {
+                hint.get_diagonal() - self.reference.offset as i64
+            }
+            _ => {
+                let slot_index = self.index.get_slot_index(load_word(self.target, position));
+                i64::from(self.index.slots[slot_index]) - position as i64
+            }
+        };
+        let threshold = (self.count_equal_bytes(current, position) + MIN_SCORE_GAIN).max(MIN_SCORE);
+        let indexed_score = self.count_equal_bytes(indexed, position);
+        let previous_score = self.count_equal_bytes(previous, position);
+        let (best, score) = if indexed_score > previous_score {
+            (indexed, indexed_score)
+        } else {
+            (previous, previous_score)
+        };
+        (score >= threshold).then_some(best)
+    }
+
+    /// Returns the position in `range` at which a change of diagonal gives the most equal bytes.
+    fn find_boundary(&self, range: Range<usize>, before: i64, after: i64) -> usize {
+        const MAX_SCORE_DROP: i32 = 12;
+        const MAX_STALL_BYTES: usize = 64;
+        let (mut boundary, mut score, mut best_score) = (range.end, 0, 0);
+        for position in range.rev() {
+            let is_equal = |diagonal| {
+                self.get_suffix(diagonal, position).first() == Some(&self.target[position])
+            };
+            score += i32::from(is_equal(after)) - i32::from(is_equal(before));
+            if score > best_score {
+                (boundary, best_score) = (position, score);
+            } else if score < best_score - MAX_SCORE_DROP || boundary - position > MAX_STALL_BYTES {
+                break;
+            }
+        }
+        boundary
+    }
+
+    /// Emits the part of `range` whose bytes on `diagonal` are inside the reference.
+    fn emit_segment(&self, range: Range<usize>, diagonal: i64, emit: &mut impl FnMut(Match)) {
+        let start = (range.start as i64).max(-diagonal);
+        let end = (range.end as i64).min(self.reference.bytes.len() as i64 - diagonal);
+        if start < end {
+            let base_offset = self.reference.offset + (start + diagonal) as u64;
+            emit(Match::new_copy(start as usize, (end - start) as usize, base_offset));
+        }
+    }
+}

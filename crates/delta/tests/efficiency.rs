@@ -1,0 +1,117 @@
+//! Bounds on encoded sizes and on the bytes that a read decodes.
+
+mod common;
+
+use common::*;
+use deltastore_delta::{DeltaError, EncodeOptions, compute_hash};
+
+#[test]
+fn tiny_encodings_have_little_overhead() {
+    let base = generate_data(&mut create_rng(1), DataKind::Random, 1000);
+    let mut target = base.clone();
+    target[500] ^= 1;
+    assert_eq!(create_snapshot(&[]).len(), 7);
+    assert_eq!(create_snapshot(&base).len(), 1014);
+    assert!(create_delta(&base, &base).len() <= 16);
+    assert!(create_delta(&base, &target).len() <= 28);
+}
+
+#[test]
+fn adversarial_inputs_have_small_deltas() {
+    const SIZE: usize = 3 * MIB;
+    for adversary in ADVERSARIES {
+        let (base, target) = generate_adversarial_pair(&mut create_rng(2), adversary, SIZE);
+        let max_bytes = match adversary {
+            Adversary::PrependedMib => MIB + 1000,
+            Adversary::ShuffledBlocks | Adversary::ZeroRuns | Adversary::RepeatingPattern => {
+                SIZE / 400
+            }
+            Adversary::IncrementedFields => SIZE / 400,
+            Adversary::RandomizedFields => SIZE / 15,
+            Adversary::UnrelatedRandom => SIZE + 1000,
+            Adversary::UnrelatedText => create_snapshot(&target).len() * 105 / 100,
+        };
+        let delta = create_delta(&base, &target);
+        assert!(
+            delta.len() <= max_bytes,
+            "{adversary:?}: {} bytes, limit {max_bytes}",
+            delta.len()
+        );
+        assert!(apply_delta(&delta, &base) == target, "{adversary:?}");
+        let (delta, _) = create_signature_delta(&create_signature(&base), &target);
+        assert!(apply_delta(&delta, &base) == target, "{adversary:?}");
+    }
+}
+
+#[test]
+fn repeated_random_data_is_compressed() {
+    let content = generate_data(&mut create_rng(3), DataKind::Random, 50_000).repeat(4);
+    assert!(create_snapshot(&content).len() < 51_000);
+}
+
+#[test]
+fn signatures_match_blocks_across_window_boundaries() {
+    let base = generate_data(&mut create_rng(4), DataKind::Random, 4 * MIB + 77);
+    let (delta, _) =
+        create_signature_delta(&create_signature(&base), &[b"prefix", &base[..]].concat());
+    assert!(delta.len() < 200, "{} bytes", delta.len());
+}
+
+#[test]
+fn reads_decode_only_the_frames_that_they_need() {
+    let rng = &mut create_rng(5);
+    for (kind, max_range_bytes) in
+        [(DataKind::Random, 64 << 10), (DataKind::HalfCompressible, 320 << 10)]
+    {
+        let first = generate_data(rng, kind, 20 * MIB);
+        let (versions, encodings) =
+            create_history(first, 4, |base| apply_edits(rng, kind, base, 20, 5000));
+        let chain = open_chain(&encodings, None).unwrap();
+        let mut part = vec![0; 1000];
+        chain.read_range(7_000_000, &mut part).unwrap();
+        assert!(
+            chain.get_decoded_bytes() < max_range_bytes,
+            "{kind:?}: {}",
+            chain.get_decoded_bytes()
+        );
+
+        let (chain, size) = (open_chain(&encodings, None).unwrap(), versions[0].len());
+        for (index, expected) in versions[0].chunks(300_000).enumerate() {
+            part.resize(expected.len(), 0);
+            chain.read_range(index as u64 * 300_000, &mut part).unwrap();
+            assert!(part == expected);
+        }
+        assert!(
+            chain.get_decoded_bytes() < size as u64 * 115 / 100,
+            "{kind:?}: {}",
+            chain.get_decoded_bytes()
+        );
+        assert!(chain.get_cached_bytes() <= deltastore_delta::Chain::MAX_CACHED_BYTES);
+    }
+}
+
+#[test]
+fn composed_size_estimates_are_close() {
+    let rng = &mut create_rng(6);
+    let first = generate_data(rng, DataKind::HalfCompressible, 2 * MIB);
+    let (_, encodings) = create_history(first, 8, |base| {
+        apply_edits(rng, DataKind::HalfCompressible, base, 30, 2000)
+    });
+    let chain = open_chain(&encodings, None).unwrap();
+    for (index, estimate) in chain.estimate_composed_sizes().unwrap().into_iter().enumerate() {
+        let summary =
+            chain.compose(index + 1, &EncodeOptions::default(), &mut std::io::sink()).unwrap();
+        let actual = summary.encoded_bytes;
+        assert!(
+            estimate.abs_diff(actual) < actual * 15 / 100,
+            "link {index}: {estimate} against {actual}"
+        );
+    }
+}
+
+#[test]
+fn work_limit_stops_an_expensive_read() {
+    let snapshot = create_snapshot(&vec![7; 8 * MIB]);
+    let chain = open_chain(&[snapshot], None).unwrap().with_work_limit(2 * MIB as u64);
+    assert!(matches!(compute_hash(&chain), Err(DeltaError::InvalidInput(_))));
+}
