@@ -4,6 +4,7 @@
 mod context;
 mod exit_status;
 mod login;
+mod operator;
 mod output;
 
 use std::process::ExitCode;
@@ -32,6 +33,8 @@ struct Arguments {
 enum Command {
     /// Check a token and store it with the URLs of your site
     Login(login::LoginArguments),
+    #[command(flatten)]
+    Operator(operator::Command),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -39,6 +42,7 @@ enum Command {
 fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
     match command {
         Command::Login(arguments) => login::run_login(arguments, context),
+        Command::Operator(command) => operator::run_command(command, context),
         Command::Completions { shell } => print_completions(shell, context),
     }
 }

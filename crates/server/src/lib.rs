@@ -1,1 +1,19 @@
-//! HTTP API, authentication, web page and node start-up.
+//! The HTTP API, authentication, configuration and start-up of a node.
+
+mod admission;
+mod auth;
+mod config;
+mod handlers;
+mod http;
+mod listener;
+mod metrics;
+mod openapi;
+pub mod provision;
+mod routes;
+mod service;
+mod startup;
+mod uploads;
+
+pub use auth::{ClusterSecret, read_token_id};
+pub use config::{Limits, NodeConfig, read_text_file};
+pub use startup::{raise_open_file_limit, run_node, watch_stop_signals};

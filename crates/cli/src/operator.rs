@@ -1,0 +1,40 @@
+//! The commands that run and administer a cluster.
+
+mod cluster;
+mod dev;
+mod membership;
+mod node;
+mod ports;
+mod status;
+mod token;
+
+use crate::context::Context;
+use crate::exit_status::ExitStatus;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a cluster on this machine, one process for each node
+    Dev(dev::DevArguments),
+    /// Run a node, or add or remove one
+    Node(node::NodeArguments),
+    /// Generate the configuration of a cluster, or show its state
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Add a site, mark one lost, or let it rejoin
+    #[command(subcommand)]
+    Site(membership::SiteCommand),
+    /// Create or revoke a token
+    #[command(subcommand)]
+    Token(token::TokenCommand),
+}
+
+pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
+    match command {
+        Command::Dev(arguments) => dev::run_dev(arguments, context),
+        Command::Node(arguments) => node::run_command(arguments, context),
+        Command::Cluster(command) => cluster::run_command(command, context),
+        Command::Site(command) => membership::run_site_command(command, context),
+        Command::Token(command) => token::run_command(command, context),
+    }?;
+    Ok(ExitStatus::Done)
+}

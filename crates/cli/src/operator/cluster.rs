@@ -1,0 +1,93 @@
+//! `deltastore cluster init` and `deltastore cluster status`.
+
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, ensure};
+use deltastore_client::Method;
+use deltastore_model::api::ClusterReply;
+use deltastore_server::provision::ClusterDirectory;
+use deltastore_server::read_text_file;
+use serde_json::json;
+
+use super::status::{describe_cluster, list_problems};
+use crate::context::Context;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Write the keys of a new cluster, and each node's configuration and certificate
+    Init {
+        /// The TOML file that lists the nodes
+        topology: PathBuf,
+        /// The directory to write; keep it private and backed up
+        #[arg(long = "dir", value_name = "DIR", default_value = "cluster")]
+        directory: PathBuf,
+    },
+    /// Show every site and node, and what is degraded or in progress
+    Status {
+        /// Wait up to this long until nothing is degraded or in progress, and fail otherwise
+        #[arg(long, value_name = "SECONDS")]
+        wait: Option<u64>,
+    },
+}
+
+fn initialize_cluster(topology: &Path, directory: &Path, context: &Context) -> anyhow::Result<()> {
+    let cluster = ClusterDirectory::create(directory, &read_text_file(topology)?)
+        .with_context(|| format!("cannot create a cluster from topology={}", topology.display()))?;
+    let nodes = &cluster.topology.nodes;
+    let (token_path, authority_path) = (cluster.get_admin_token_path(), cluster.get_authority_path());
+    let document = json!({
+        "token_file": token_path,
+        "ca_file": authority_path,
+        "nodes": nodes.iter().map(|node| json!({
+            "name": node.name,
+            "site": node.site,
+            "url": node.create_entry().url,
+            "config": cluster.get_config_path(node),
+        })).collect::<Vec<_>>(),
+    });
+    context.print(&document, |text| {
+        let _ = writeln!(
+            text,
+            "Wrote {} node directories in {}. Copy each to its machine and run\n  \
+             deltastore node --config DIRECTORY/node.toml\n\
+             The admin token is in {}, and clients trust {}.",
+            nodes.len(),
+            directory.display(),
+            token_path.display(),
+            authority_path.display()
+        );
+    })
+}
+
+fn show_status(wait_s: Option<u64>, context: &Context) -> anyhow::Result<()> {
+    let (client, start_time) = (context.create_client()?, Instant::now());
+    loop {
+        let request = client.call_json(Method::GET, "/v1/cluster", None::<&()>);
+        let reply: ClusterReply = context.block_on(request)?;
+        let problems = list_problems(&reply);
+        if !problems.is_empty() && start_time.elapsed().as_secs() < wait_s.unwrap_or(0) {
+            std::thread::sleep(POLL_INTERVAL);
+            continue;
+        }
+        ensure!(
+            problems.is_empty() || wait_s.is_none(),
+            "the cluster has not settled:\n{}",
+            problems.join("\n")
+        );
+        let document = json!({"layout": reply.layout, "nodes": reply.nodes, "problems": problems});
+        return context.print(&document, |text| describe_cluster(&reply, &problems, text));
+    }
+}
+
+pub fn run_command(command: ClusterCommand, context: &Context) -> anyhow::Result<()> {
+    match command {
+        ClusterCommand::Init { topology, directory } => {
+            initialize_cluster(&topology, &directory, context)
+        }
+        ClusterCommand::Status { wait } => show_status(wait, context),
+    }
+}

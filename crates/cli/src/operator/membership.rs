@@ -1,0 +1,171 @@
+//! `deltastore node add|remove` and `deltastore site add|mark-lost|rejoin`.
+
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use deltastore_client::{Client, Method};
+use deltastore_model::api::{LayoutReply, MembershipRequest};
+use deltastore_model::{Layout, Name, NodeState, SiteState};
+use deltastore_server::provision::{ClusterDirectory, NodeSpecification};
+use serde_json::json;
+
+use crate::context::Context;
+
+#[derive(clap::Args)]
+pub struct DirectoryArgument {
+    /// The directory that `cluster init` wrote
+    #[arg(long = "dir", value_name = "DIR", default_value = "cluster")]
+    directory: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+pub enum NodeCommand {
+    /// Add a node that is listed in DIR/topology.toml, and write its directory
+    Add {
+        name: String,
+        #[command(flatten)]
+        cluster: DirectoryArgument,
+    },
+    /// Remove a node once it has handed its content to the others
+    Remove {
+        name: String,
+        /// The node will not return; its content is fetched from other sites
+        #[arg(long)]
+        dead: bool,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum SiteCommand {
+    /// Add a site whose nodes are listed in DIR/topology.toml, and write their directories
+    Add {
+        name: String,
+        #[command(flatten)]
+        cluster: DirectoryArgument,
+    },
+    /// Stop counting on a destroyed site, so that the others no longer wait for it
+    MarkLost {
+        name: String,
+        /// Decide without a majority of sites; only for the survivor of two sites
+        #[arg(long)]
+        force: bool,
+    },
+    /// Let a site that was marked lost join again, with or without its old disks
+    Rejoin { name: String },
+}
+
+/// Sends `request` unless `is_applied` already holds, so that a command can be run again.
+async fn apply_change(
+    client: &Client,
+    request: &MembershipRequest,
+    is_applied: impl Fn(&Layout) -> bool,
+) -> anyhow::Result<Layout> {
+    let layout = client.get_layout().await?.layout;
+    if is_applied(&layout) {
+        return Ok(layout);
+    }
+    match client.call_json::<LayoutReply>(Method::POST, "/v1/membership", Some(request)).await {
+        Ok(reply) => Ok(reply.layout),
+        // The client repeats a request whose reply was lost, and the repetition is then refused.
+        Err(error) => match client.get_layout().await {
+            Ok(reply) if is_applied(&reply.layout) => Ok(reply.layout),
+            _ => Err(error.into()),
+        },
+    }
+}
+
+fn print_change(layout: &Layout, configs: &[PathBuf], context: &Context) -> anyhow::Result<()> {
+    context.print(&json!({"epoch": layout.epoch, "configs": configs}), |text| {
+        let _ = writeln!(text, "The change is in epoch {}.", layout.epoch);
+        for path in configs {
+            let _ = writeln!(text, "Copy the directory of {} to its machine and start it.", path.display());
+        }
+        text.push_str("`deltastore cluster status` shows the progress.\n");
+    })
+}
+
+fn change_membership(
+    request: MembershipRequest,
+    is_applied: impl Fn(&Layout) -> bool,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let client = context.create_client()?;
+    print_change(&context.block_on(apply_change(&client, &request, is_applied))?, &[], context)
+}
+
+/// Adds the nodes of the topology that satisfy `is_selected`, and writes their directories.
+fn add_nodes(
+    directory: &Path,
+    selection: &str,
+    is_selected: impl Fn(&NodeSpecification) -> bool,
+    create_request: impl FnOnce(&[&NodeSpecification]) -> MembershipRequest,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let cluster = ClusterDirectory::open(directory)?;
+    let nodes: Vec<_> = cluster.topology.nodes.iter().filter(|node| is_selected(node)).collect();
+    let topology_path = cluster.get_topology_path();
+    ensure!(!nodes.is_empty(), "{} has no [[node]] with {selection}; add it", topology_path.display());
+    let is_applied = |layout: &Layout| {
+        nodes.iter().all(|node| {
+            let member = layout.find_node(&node.name);
+            member.is_some_and(|(site, entry)| site.name == node.site && *entry == node.create_entry())
+        })
+    };
+    let client = context.create_client()?;
+    let layout = context.block_on(apply_change(&client, &create_request(&nodes), is_applied))?;
+    nodes.iter().try_for_each(|node| cluster.write_node(node, &layout))?;
+    let configs: Vec<PathBuf> = nodes.iter().map(|node| cluster.get_config_path(node)).collect();
+    print_change(&layout, &configs, context)
+}
+
+pub fn run_node_command(command: NodeCommand, context: &Context) -> anyhow::Result<()> {
+    match command {
+        NodeCommand::Add { name, cluster } => add_nodes(
+            &cluster.directory,
+            &format!("name={name:?}"),
+            |node| *node.name == name,
+            |nodes| MembershipRequest::AddNode {
+                site: nodes[0].site.clone(),
+                node: nodes[0].create_entry(),
+            },
+            context,
+        ),
+        NodeCommand::Remove { name, dead } => {
+            let state = if dead { NodeState::Dead } else { NodeState::Draining };
+            let is_applied =
+                |layout: &Layout| layout.find_node(&name).is_some_and(|(_, node)| node.state == state);
+            let request = MembershipRequest::RemoveNode { name: Name::from(&*name), is_dead: dead };
+            change_membership(request, is_applied, context)
+        }
+    }
+}
+
+fn has_site_state(layout: &Layout, name: &str, states: &[SiteState]) -> bool {
+    layout.find_site(name).is_some_and(|site| states.contains(&site.state))
+}
+
+pub fn run_site_command(command: SiteCommand, context: &Context) -> anyhow::Result<()> {
+    match command {
+        SiteCommand::Add { name, cluster } => add_nodes(
+            &cluster.directory,
+            &format!("site={name:?}"),
+            |node| *node.site == name,
+            |nodes| MembershipRequest::AddSite {
+                name: Name::from(&*name),
+                nodes: nodes.iter().map(|node| node.create_entry()).collect(),
+            },
+            context,
+        ),
+        SiteCommand::MarkLost { name, force } => change_membership(
+            MembershipRequest::MarkLost { site: Name::from(&*name), force },
+            |layout| has_site_state(layout, &name, &[SiteState::Leaving, SiteState::Lost]),
+            context,
+        ),
+        SiteCommand::Rejoin { name } => change_membership(
+            MembershipRequest::Rejoin { site: Name::from(&*name) },
+            |layout| has_site_state(layout, &name, &[SiteState::Joining, SiteState::Active]),
+            context,
+        ),
+    }
+}

@@ -1,0 +1,144 @@
+//! Admission control. A request over a limit is refused at once; nothing queues.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use deltastore_model::{Error, ErrorCode, Result};
+
+use crate::config::Limits;
+
+/// A request that reserves more than this may not use the last quarter of the memory, so large
+/// transfers cannot lock out small ones.
+const SMALL_REQUEST_BYTES_MAX: usize = 1 << 20;
+
+/// A quantity that requests take from and return to.
+struct Budget {
+    name: &'static str,
+    limit: usize,
+    used: AtomicUsize,
+}
+
+impl Budget {
+    fn new(name: &'static str, limit: usize) -> Self {
+        Self { name, limit, used: AtomicUsize::new(0) }
+    }
+
+    fn acquire(&self, amount: usize, ceiling: usize) -> Result<()> {
+        let add_amount = |used: usize| Some(used + amount).filter(|&sum| sum <= ceiling);
+        let result = self.used.fetch_update(Relaxed, Relaxed, add_amount);
+        result.map(drop).map_err(|_| create_overload_error(self.name, self.limit))
+    }
+
+    fn release(&self, amount: usize) {
+        self.used.fetch_sub(amount, Relaxed);
+    }
+}
+
+pub fn create_overload_error(limit_name: &str, limit: usize) -> Error {
+    ErrorCode::Overloaded.with_message(format!(
+        "this node is at its limit of {limit_name}={limit}; retry later or at another node"
+    ))
+}
+
+pub struct Admission {
+    requests: Budget,
+    saves: Budget,
+    memory: Budget,
+}
+
+impl Admission {
+    pub fn new(limits: &Limits) -> Arc<Self> {
+        Arc::new(Self {
+            requests: Budget::new("request_count_max", limits.request_count_max),
+            saves: Budget::new("save_count_max", limits.save_count_max),
+            memory: Budget::new("request_memory_bytes", limits.request_memory_bytes),
+        })
+    }
+
+    /// Returns a permit that holds nothing yet.
+    pub fn create_permit(self: &Arc<Self>) -> Permit {
+        Permit { admission: self.clone(), request_count: 0, save_count: 0, memory_bytes: 0 }
+    }
+
+    pub fn get_request_count(&self) -> usize {
+        self.requests.used.load(Relaxed)
+    }
+
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.memory.used.load(Relaxed)
+    }
+}
+
+/// What one request holds until its reply is sent.
+pub struct Permit {
+    admission: Arc<Admission>,
+    request_count: usize,
+    save_count: usize,
+    memory_bytes: usize,
+}
+
+impl Permit {
+    pub fn admit_request(&mut self) -> Result<()> {
+        self.admission.requests.acquire(1, self.admission.requests.limit)?;
+        self.request_count += 1;
+        Ok(())
+    }
+
+    pub fn admit_save(&mut self) -> Result<()> {
+        self.admission.saves.acquire(1, self.admission.saves.limit)?;
+        self.save_count += 1;
+        Ok(())
+    }
+
+    /// Adds `byte_count` to the reservation. One request counts as at most half of the memory, so
+    /// an idle node admits every request that is within the stated limits.
+    pub fn reserve_memory(&mut self, byte_count: usize) -> Result<()> {
+        let memory = &self.admission.memory;
+        let total_bytes = self.memory_bytes.saturating_add(byte_count).min(memory.limit / 2);
+        let is_small = total_bytes <= SMALL_REQUEST_BYTES_MAX;
+        let ceiling = if is_small { memory.limit } else { memory.limit - memory.limit / 4 };
+        if total_bytes > self.memory_bytes {
+            memory.acquire(total_bytes - self.memory_bytes, ceiling)?;
+            self.memory_bytes = total_bytes;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.admission.requests.release(self.request_count);
+        self.admission.saves.release(self.save_count);
+        self.admission.memory.release(self.memory_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_requests_leave_memory_for_small_ones() {
+        let admission =
+            Admission::new(&Limits { request_memory_bytes: 16 << 20, ..Limits::default() });
+        let mut permits: Vec<Permit> = (0..3).map(|_| admission.create_permit()).collect();
+        permits[0].reserve_memory(usize::MAX).unwrap();
+        permits[1].reserve_memory(4 << 20).unwrap();
+        assert_eq!(permits[2].reserve_memory(2 << 20).unwrap_err().code, ErrorCode::Overloaded);
+        permits[2].reserve_memory(1 << 20).unwrap();
+        assert_eq!(admission.get_reserved_bytes(), 13 << 20);
+        permits.clear();
+        assert_eq!(admission.get_reserved_bytes(), 0);
+    }
+
+    #[test]
+    fn dropped_permit_admits_the_next_request() {
+        let admission = Admission::new(&Limits { request_count_max: 1, ..Limits::default() });
+        let mut first = admission.create_permit();
+        first.admit_request().unwrap();
+        assert!(admission.create_permit().admit_request().is_err());
+        drop(first);
+        assert!(admission.create_permit().admit_request().is_ok());
+    }
+}

@@ -1,0 +1,147 @@
+//! The revoked tokens: one empty file for each in the system depot, polled by every node.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, Upload};
+use deltastore_model::api::PAGE_ENTRY_COUNT_DEFAULT;
+use deltastore_model::{
+    ChangeHeader, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result,
+};
+use deltastore_store::ContentInput;
+use parking_lot::RwLock;
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::{sleep, timeout};
+
+use super::rights::parse_token_id;
+use super::{Principal, TokenId};
+
+const DIRECTORY: &str = "revocations/";
+/// How long a request waits for the first load after a start.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(20);
+const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Revocations {
+    ids: RwLock<HashSet<TokenId>>,
+    loaded: SetOnce<()>,
+    load_request: Notify,
+}
+
+impl Revocations {
+    pub fn is_loaded(&self) -> bool {
+        self.loaded.initialized()
+    }
+
+    /// Fails until the list has been read once: the node's own disk may predate a revocation.
+    pub async fn wait_until_loaded(&self) -> Result<()> {
+        if self.is_loaded() {
+            return Ok(());
+        }
+        self.load_request.notify_one();
+        timeout(LOAD_TIMEOUT, self.loaded.wait()).await.map(drop).map_err(|_| {
+            ErrorCode::Unavailable.with_message(
+                "this node has not read the revoked tokens since it started; retry, or see \
+                 blocked_on in /v1/status",
+            )
+        })
+    }
+
+    pub fn check_token(&self, principal: &Principal) -> Result<()> {
+        if self.ids.read().contains(&principal.token_id) {
+            return Err(ErrorCode::Unauthenticated.with_message(format!(
+                "token id={} is revoked; ask an operator for a new one",
+                principal.identity.id
+            )));
+        }
+        Ok(())
+    }
+
+    /// Saves the revocation at two sites, and applies it at this node.
+    pub async fn revoke_token(&self, node: &Arc<Node>, author: &str, id: &str) -> Result<()> {
+        let token_id = parse_token_id(id)?;
+        let path = FilePath::create_system_path(&format!("{DIRECTORY}{}", hex::encode(token_id)))?;
+        let header = ChangeHeader {
+            idempotency_key: IdempotencyKey::compute(&token_id),
+            author: author.into(),
+            message: "".into(),
+            authored_time_us: None,
+        };
+        let input = ContentInput::Raw(Bytes::new().into());
+        let source = EntrySource::Upload(Upload { input, expected_hash: None, copied_from: None });
+        let entry = EntryRequest { path, parents: Vec::new(), attributes: BTreeMap::new(), source };
+        node.save_change(header, vec![entry]).await?;
+        self.ids.write().insert(token_id);
+        Ok(())
+    }
+
+    fn insert_files(&self, files: &[FileHeads]) {
+        let names = files.iter().filter_map(|file| file.get_path().get_system_name());
+        let ids = names.filter_map(|name| parse_token_id(name.strip_prefix(DIRECTORY)?).ok());
+        for id in ids {
+            self.ids.write().insert(id);
+        }
+    }
+
+    /// Reads the whole list and returns the cursor of later changes.
+    async fn read_list(&self, node: &Arc<Node>, prefix: &PathPrefix) -> Result<Option<String>> {
+        let mut request = ListRequest {
+            prefix: prefix.clone(),
+            cursor: None,
+            limit: PAGE_ENTRY_COUNT_DEFAULT,
+            includes_deleted: false,
+            at_time_us: None,
+        };
+        loop {
+            let page = node.list_files(request.clone()).await?;
+            self.insert_files(&page.files);
+            request.cursor = page.next_cursor;
+            if request.cursor.is_none() {
+                return Ok(page.feed_cursor);
+            }
+        }
+    }
+
+    async fn read_changes(&self, node: &Arc<Node>, cursor: Option<String>) -> Result<Option<String>> {
+        let prefix = PathPrefix::create_system_prefix(DIRECTORY)?;
+        let Some(mut cursor) = cursor else { return self.read_list(node, &prefix).await };
+        loop {
+            let Ok(page) = node.list_changes(&prefix, &cursor, PAGE_ENTRY_COUNT_DEFAULT).await
+            else {
+                return self.read_list(node, &prefix).await;
+            };
+            self.insert_files(&page.files);
+            cursor = page.cursor;
+            if !page.has_more {
+                return Ok(Some(cursor));
+            }
+        }
+    }
+
+    /// Keeps the list current. While it cannot be read, the last one stays in force.
+    pub async fn poll_forever(&self, node: &Arc<Node>, interval: Duration) {
+        let (mut cursor, mut retry_interval) = (None, RETRY_INTERVAL_MIN);
+        loop {
+            match self.read_changes(node, cursor.take()).await {
+                Ok(next_cursor) => {
+                    cursor = next_cursor;
+                    if self.loaded.set(()).is_ok() {
+                        tracing::info!(count = self.ids.read().len(), "loaded the revoked tokens");
+                    }
+                }
+                Err(error) => tracing::debug!(%error, "cannot read the revoked tokens"),
+            }
+            if self.is_loaded() {
+                // The jitter spreads the polls of nodes that started together.
+                sleep(interval.mul_f64(rand::random_range(0.75..1.0))).await;
+            } else {
+                sleep(RETRY_INTERVAL_MIN).await;
+                let _ = timeout(retry_interval, self.load_request.notified()).await;
+                retry_interval = RETRY_INTERVAL_MAX.min(2 * retry_interval);
+            }
+        }
+    }
+}

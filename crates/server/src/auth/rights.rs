@@ -1,0 +1,198 @@
+//! What a token allows.
+//!
+//! A right ends at a segment boundary: `art` covers the file `art` and everything under `art/`,
+//! but not `artwork/`. The right to write includes the right to read.
+
+use deltastore_model::api::Identity;
+use deltastore_model::limits::AUTHOR_BYTES_MAX;
+use deltastore_model::{Error, ErrorCode, FilePath, PathPrefix, Result};
+
+use super::TokenId;
+
+/// The holder of a valid token.
+#[derive(Clone, Debug)]
+pub struct Principal {
+    pub identity: Identity,
+    pub token_id: TokenId,
+    read: Vec<PathPrefix>,
+    write: Vec<PathPrefix>,
+}
+
+/// Returns whether `right` covers the folded `path`.
+fn covers_path(right: &PathPrefix, path: &str) -> bool {
+    let right = right.as_str();
+    path.strip_prefix(right).is_some_and(|rest| {
+        right.is_empty() || right.ends_with('/') || rest.is_empty() || rest.starts_with('/')
+    })
+}
+
+/// Returns whether `right` covers every path that starts with `prefix`.
+fn covers_prefix(right: &PathPrefix, prefix: &PathPrefix) -> bool {
+    covers_path(right, &format!("{}x", prefix.as_str())) && covers_path(right, prefix.as_str())
+}
+
+fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {
+    let pairs = left.chars().zip(right.chars()).take_while(|(left, right)| left == right);
+    &left[..pairs.map(|(character, _)| character.len_utf8()).sum()]
+}
+
+pub fn parse_token_id(text: &str) -> Result<TokenId> {
+    hex::FromHex::from_hex(text).map_err(|_| {
+        ErrorCode::InvalidRequest.with_message(format!("token id={text:?} is not 32 hex digits"))
+    })
+}
+
+impl Principal {
+    pub fn new(identity: Identity) -> Result<Self> {
+        let user = &identity.grant.user;
+        if !(1..=AUTHOR_BYTES_MAX).contains(&user.len()) || user.contains(char::is_control) {
+            return Err(ErrorCode::InvalidRequest.with_message(format!(
+                "user={user:?} must have 1 to {AUTHOR_BYTES_MAX} bytes and no control character"
+            )));
+        }
+        let parse_prefixes = |texts: &[String]| -> Result<Vec<PathPrefix>> {
+            texts.iter().map(|text| PathPrefix::parse(text)).collect()
+        };
+        Ok(Self {
+            token_id: parse_token_id(&identity.id)?,
+            read: parse_prefixes(&identity.grant.read)?,
+            write: parse_prefixes(&identity.grant.write)?,
+            identity,
+        })
+    }
+
+    pub fn get_user(&self) -> &str {
+        &self.identity.grant.user
+    }
+
+    fn list_read_rights(&self) -> impl Iterator<Item = &PathPrefix> {
+        self.read.iter().chain(&self.write)
+    }
+
+    fn create_refusal(&self, action: std::fmt::Arguments) -> Error {
+        ErrorCode::Forbidden.with_message(format!(
+            "user={:?} may not {action}; ask an operator for a token with that right",
+            self.get_user()
+        ))
+    }
+
+    pub fn can_read(&self, path: &FilePath) -> bool {
+        self.list_read_rights().any(|right| covers_path(right, path.get_folded()))
+    }
+
+    pub fn can_read_all(&self, prefix: &PathPrefix) -> bool {
+        self.list_read_rights().any(|right| covers_prefix(right, prefix))
+    }
+
+    /// Parses a path that the user wants to read.
+    pub fn parse_readable(&self, text: &str) -> Result<FilePath> {
+        let path = FilePath::parse(text)?;
+        if !self.can_read(&path) {
+            return Err(self.create_refusal(format_args!("read path={path:?}")));
+        }
+        Ok(path)
+    }
+
+    /// Parses a path that the user wants to save.
+    pub fn parse_writable(&self, text: &str) -> Result<FilePath> {
+        let path = FilePath::parse(text)?;
+        if !self.write.iter().any(|right| covers_path(right, path.get_folded())) {
+            return Err(self.create_refusal(format_args!("write path={path:?}")));
+        }
+        Ok(path)
+    }
+
+    pub fn check_write_all(&self, prefix: &PathPrefix) -> Result<()> {
+        if !self.write.iter().any(|right| covers_prefix(right, prefix)) {
+            let prefix = prefix.as_str();
+            return Err(self.create_refusal(format_args!("write all of prefix={prefix:?}")));
+        }
+        Ok(())
+    }
+
+    pub fn check_import(&self) -> Result<()> {
+        let refuse = || self.create_refusal(format_args!("set author or time (the import right)"));
+        self.identity.grant.import.then_some(()).ok_or_else(refuse)
+    }
+
+    pub fn check_admin(&self) -> Result<()> {
+        let refuse = || self.create_refusal(format_args!("change the cluster (the admin right)"));
+        self.identity.grant.admin.then_some(()).ok_or_else(refuse)
+    }
+
+    /// Returns disjoint, ascending prefixes that hold all readable files under `prefix`; never
+    /// none. Rights in one depot share a prefix, so that a listing shows one state of the depot.
+    /// The prefixes may hold unreadable files too.
+    pub fn narrow_prefix(&self, prefix: &PathPrefix) -> Result<Vec<PathPrefix>> {
+        if self.can_read_all(prefix) {
+            return Ok(vec![prefix.clone()]);
+        }
+        let text = prefix.as_str();
+        let rights = self.list_read_rights().map(PathPrefix::as_str);
+        let mut rights: Vec<&str> = rights.filter(|right| right.starts_with(text)).collect();
+        rights.sort_unstable();
+        let mut groups: Vec<&str> = Vec::new();
+        for right in rights {
+            match groups.last_mut() {
+                Some(last) if right.starts_with(*last) => {}
+                Some(last) if find_common_prefix(last, right).contains('/') => {
+                    *last = find_common_prefix(last, right);
+                }
+                _ => groups.push(right),
+            }
+        }
+        if groups.is_empty() {
+            return Err(self.create_refusal(format_args!("read under prefix={text:?}")));
+        }
+        groups.into_iter().map(PathPrefix::parse).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_model::api::Grant;
+
+    use super::*;
+
+    fn create_principal(read: &[&str], write: &[&str]) -> Principal {
+        let convert = |texts: &[&str]| texts.iter().map(|text| text.to_string()).collect();
+        let (read, write) = (convert(read), convert(write));
+        let grant = Grant { user: "ada".into(), read, write, ..Grant::default() };
+        Principal::new(Identity { id: "0".repeat(32), grant }).unwrap()
+    }
+
+    fn narrow_prefix(read: &[&str], prefix: &str) -> Result<Vec<String>> {
+        let groups = create_principal(read, &[]).narrow_prefix(&PathPrefix::parse(prefix)?)?;
+        Ok(groups.iter().map(|group| group.as_str().to_owned()).collect())
+    }
+
+    #[test]
+    fn rights_are_folded_and_end_at_a_segment_boundary() {
+        let principal = create_principal(&["Art"], &["game/maps/"]);
+        for path in ["art", "ART/a", "game/Maps/a"] {
+            assert!(principal.parse_readable(path).is_ok(), "{path}");
+        }
+        for path in ["artwork/a", "art.txt", "game/maps", "game/maps2/a"] {
+            assert_eq!(principal.parse_readable(path).unwrap_err().code, ErrorCode::Forbidden);
+        }
+        assert!(principal.parse_writable("game/maps/a").is_ok());
+        assert!(principal.parse_writable("art/a").is_err());
+    }
+
+    #[test]
+    fn right_does_not_cover_the_prefix_of_its_siblings() {
+        let principal = create_principal(&["art"], &[]);
+        for (prefix, expected) in [("", false), ("ar", false), ("art", false), ("art/", true)] {
+            assert_eq!(principal.can_read_all(&PathPrefix::parse(prefix).unwrap()), expected);
+        }
+    }
+
+    #[test]
+    fn listing_is_narrowed_to_one_prefix_for_each_depot() {
+        let rights = ["z/", "game/audio/", "game/art/", "game/art/ui/", "b", "b/c/"];
+        assert_eq!(narrow_prefix(&rights, "").unwrap(), ["b", "game/a", "z/"]);
+        assert_eq!(narrow_prefix(&rights, "game/ar").unwrap(), ["game/art/"]);
+        assert_eq!(narrow_prefix(&rights, "game/art/h").unwrap(), ["game/art/h"]);
+        assert_eq!(narrow_prefix(&rights, "bb").unwrap_err().code, ErrorCode::Forbidden);
+    }
+}

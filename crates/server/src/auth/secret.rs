@@ -1,0 +1,240 @@
+//! The cluster's secret, and the values that it protects while a client holds them.
+//!
+//! ```text
+//! token   = "ds1." base64url(JSON identity, MAC)
+//! receipt = "dr1." base64url(postcard staged content, MAC that also covers the scope)
+//! cursor  = base64url(nonce, ChaCha20-Poly1305 ciphertext)
+//! ```
+//!
+//! A MAC is keyed BLAKE3, and each use has its own derived key.
+
+use std::path::Path;
+
+use anyhow::Context;
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use deltastore_cluster::StagedContent;
+use deltastore_model::api::{Grant, Identity, TokenReply};
+use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+
+use super::Principal;
+use super::rights::parse_token_id;
+use crate::config::read_text_file;
+
+pub type TokenId = [u8; 16];
+
+const TOKEN_PREFIX: &str = "ds1.";
+const RECEIPT_PREFIX: &str = "dr1.";
+const TOKEN_BYTES_MAX: usize = 16 << 10;
+
+/// What a receipt is valid for.
+pub struct ReceiptScope<'a> {
+    pub site: &'a str,
+    pub user: &'a str,
+    pub path: &'a FilePath,
+    pub first_parent: Option<VersionId>,
+}
+
+impl ReceiptScope<'_> {
+    fn encode(&self) -> Vec<u8> {
+        let fields = (self.site, self.user, self.path.get_folded(), self.first_parent);
+        postcard::to_stdvec(&fields).expect("a scope is serializable")
+    }
+}
+
+/// Signs payloads of one kind.
+struct Signer {
+    prefix: &'static str,
+    key: [u8; 32],
+}
+
+impl Signer {
+    /// `scope` must be self-delimiting.
+    fn compute_mac(&self, scope: &[u8], payload: &[u8]) -> blake3::Hash {
+        blake3::Hasher::new_keyed(&self.key).update(scope).update(payload).finalize()
+    }
+
+    fn sign_payload(&self, scope: &[u8], mut payload: Vec<u8>) -> String {
+        let mac = self.compute_mac(scope, &payload);
+        payload.extend_from_slice(mac.as_bytes());
+        let mut text = self.prefix.to_owned();
+        URL_SAFE_NO_PAD.encode_string(payload, &mut text);
+        text
+    }
+
+    fn verify_payload(&self, scope: &[u8], text: &[u8]) -> Option<Vec<u8>> {
+        let mut bytes = URL_SAFE_NO_PAD.decode(text.strip_prefix(self.prefix.as_bytes())?).ok()?;
+        let (payload, mac) = bytes.split_last_chunk::<32>()?;
+        // `blake3::Hash` compares in constant time.
+        let is_authentic = self.compute_mac(scope, payload) == *mac;
+        bytes.truncate(payload.len());
+        is_authentic.then_some(bytes)
+    }
+}
+
+/// Returns the id of a token without checking its signature, or `text` if that is an id.
+pub fn read_token_id(text: &str) -> Option<String> {
+    let Some(encoding) = text.strip_prefix(TOKEN_PREFIX) else {
+        return parse_token_id(text).ok().map(hex::encode);
+    };
+    let bytes = URL_SAFE_NO_PAD.decode(encoding).ok()?;
+    let identity: Identity = serde_json::from_slice(bytes.split_last_chunk::<32>()?.0).ok()?;
+    Some(identity.id)
+}
+
+/// The 32 random bytes that all nodes of a cluster share.
+pub struct ClusterSecret {
+    bytes: [u8; 32],
+    tokens: Signer,
+    receipts: Signer,
+    cursor_cipher: LessSafeKey,
+    cursor_nonce_key: [u8; 32],
+}
+
+impl ClusterSecret {
+    fn new(bytes: [u8; 32]) -> Self {
+        let derive_key = |context| blake3::derive_key(context, &bytes);
+        let cursor_key = UnboundKey::new(&CHACHA20_POLY1305, &derive_key("deltastore 1 cursor"));
+        Self {
+            bytes,
+            tokens: Signer { prefix: TOKEN_PREFIX, key: derive_key("deltastore 1 token") },
+            receipts: Signer { prefix: RECEIPT_PREFIX, key: derive_key("deltastore 1 receipt") },
+            cursor_cipher: LessSafeKey::new(cursor_key.expect("the key has 32 bytes")),
+            cursor_nonce_key: derive_key("deltastore 1 cursor nonce"),
+        }
+    }
+
+    pub(crate) fn generate() -> Self {
+        Self::new(rand::random())
+    }
+
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let mut bytes = [0; 32];
+        hex::decode_to_slice(read_text_file(path)?.trim(), &mut bytes)
+            .with_context(|| format!("secret_file={} is not 64 hex digits", path.display()))?;
+        Ok(Self::new(bytes))
+    }
+
+    pub(crate) fn format_file(&self) -> String {
+        hex::encode(self.bytes) + "\n"
+    }
+
+    pub(crate) fn derive_node_secret(&self) -> [u8; 32] {
+        blake3::derive_key("deltastore 1 node", &self.bytes)
+    }
+
+    /// Returns a token that every node accepts. Nothing is stored.
+    pub fn create_token(&self, grant: Grant) -> Result<TokenReply> {
+        let identity = Identity { id: hex::encode(rand::random::<TokenId>()), grant };
+        let payload = serde_json::to_vec(&identity).expect("an identity is serializable");
+        let token = self.tokens.sign_payload(&[], payload);
+        if token.len() > TOKEN_BYTES_MAX {
+            return Err(ErrorCode::TooLarge.with_message(format!(
+                "token_bytes={} exceeds the limit of {TOKEN_BYTES_MAX}; use fewer prefixes",
+                token.len()
+            )));
+        }
+        let Identity { id, grant } = Principal::new(identity)?.identity;
+        Ok(TokenReply { token, id, grant })
+    }
+
+    /// Checks the signature and the expiry, but not the revocation.
+    pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Principal> {
+        let refuse = |cause: &str| {
+            let message = format!("the token {cause}; ask an operator for `deltastore token create`");
+            ErrorCode::Unauthenticated.with_message(message)
+        };
+        let identity: Identity = (self.tokens.verify_payload(&[], token))
+            .and_then(|payload| serde_json::from_slice(&payload).ok())
+            .ok_or_else(|| refuse("was not issued by this cluster"))?;
+        match identity.grant.expires {
+            Some(time) if time <= jiff::Timestamp::now() => {
+                Err(refuse(&format!("expired at {time}")))
+            }
+            _ => Principal::new(identity),
+        }
+    }
+
+    pub(crate) fn create_receipt(&self, scope: &ReceiptScope, staged: &StagedContent) -> String {
+        let payload = postcard::to_stdvec(staged).expect("a staged content is serializable");
+        self.receipts.sign_payload(&scope.encode(), payload)
+    }
+
+    pub(crate) fn verify_receipt(&self, scope: &ReceiptScope, text: &str) -> Result<StagedContent> {
+        let payload = self.receipts.verify_payload(&scope.encode(), text.as_bytes());
+        payload.and_then(|payload| postcard::from_bytes(&payload).ok()).ok_or_else(|| {
+            ErrorCode::InvalidRequest.with_message(format!(
+                "the receipt for path={:?} is of another site, user, path or first parent; \
+                 stage it again",
+                scope.path
+            ))
+        })
+    }
+
+    /// Encrypts a listing cursor, which may name a file that the reader must not see.
+    pub(crate) fn seal_cursor(&self, mut cursor: Vec<u8>) -> String {
+        // A nonce that is derived from the plaintext repeats only with that plaintext.
+        let digest = blake3::keyed_hash(&self.cursor_nonce_key, &cursor);
+        let nonce: [u8; NONCE_LEN] = *digest.as_bytes().first_chunk().expect("a longer digest");
+        self.cursor_cipher
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut cursor)
+            .expect("a cursor is shorter than the cipher's limit");
+        URL_SAFE_NO_PAD.encode([&nonce[..], &cursor].concat())
+    }
+
+    pub(crate) fn open_cursor(&self, text: &str) -> Option<Vec<u8>> {
+        let mut bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (nonce, ciphertext) = bytes.split_first_chunk_mut::<NONCE_LEN>()?;
+        let nonce = Nonce::assume_unique_for_key(*nonce);
+        Some(self.cursor_cipher.open_in_place(nonce, Aad::empty(), ciphertext).ok()?.to_vec())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn create_grant() -> Grant {
+        Grant { user: "ada".into(), read: vec!["art/".into()], ..Grant::default() }
+    }
+
+    fn mutate_text(text: &str, rng: &mut StdRng) -> Vec<u8> {
+        let mut bytes = text.as_bytes().to_vec();
+        let index = rng.random_range(0..bytes.len());
+        match rng.random_range(0..3) {
+            0 => bytes.truncate(index),
+            1 => bytes.insert(index, rng.random()),
+            _ => bytes[index] ^= rng.random_range(1..=255),
+        }
+        bytes
+    }
+
+    #[test]
+    fn token_is_valid_only_in_its_cluster_and_before_its_expiry() {
+        let secret = ClusterSecret::new([1; 32]);
+        let token = secret.create_token(create_grant()).unwrap().token;
+        assert_eq!(secret.verify_token(token.as_bytes()).unwrap().identity.grant, create_grant());
+        assert!(ClusterSecret::new([2; 32]).verify_token(token.as_bytes()).is_err());
+        let expired = Grant { expires: Some(jiff::Timestamp::UNIX_EPOCH), ..create_grant() };
+        let token = secret.create_token(expired).unwrap().token;
+        assert!(secret.verify_token(token.as_bytes()).unwrap_err().message.contains("expired"));
+    }
+
+    #[test]
+    fn mutated_tokens_and_cursors_are_refused() {
+        let (secret, mut rng) = (ClusterSecret::new([1; 32]), StdRng::seed_from_u64(1));
+        let token = secret.create_token(create_grant()).unwrap().token;
+        let cursor = secret.seal_cursor(b"art/secret.png".to_vec());
+        assert_eq!(secret.open_cursor(&cursor).unwrap(), b"art/secret.png");
+        for _ in 0..10_000 {
+            let error = secret.verify_token(&mutate_text(&token, &mut rng)).unwrap_err();
+            assert_eq!(error.code, ErrorCode::Unauthenticated);
+            let mutated_cursor = mutate_text(&cursor, &mut rng);
+            assert_eq!(secret.open_cursor(&String::from_utf8_lossy(&mutated_cursor)), None);
+        }
+    }
+}

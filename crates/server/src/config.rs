@@ -1,0 +1,201 @@
+//! A node's configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use deltastore_cluster::Settings;
+use deltastore_model::{Layout, Name};
+use deltastore_runtime::{TlsIdentity, TransportOptions};
+use serde::{Deserialize, Serialize};
+
+pub const CONFIG_FORMAT: u32 = 1;
+
+/// The contents of `node.toml`. Relative paths start at the file's directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub format: u32,
+    pub name: Name,
+    pub data_directory: PathBuf,
+    pub http_listen: SocketAddr,
+    pub peer_listen: SocketAddr,
+    /// The layout at the first start. The node learns later epochs from its peers.
+    pub layout_file: PathBuf,
+    pub secret_file: PathBuf,
+    pub authority_file: PathBuf,
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+    /// The threads that serve requests; by default, one for each core.
+    pub worker_thread_count: Option<usize>,
+    /// Absent for plain HTTP, which only a loopback address may serve.
+    pub https: Option<HttpsFiles>,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub settings: Settings,
+    #[serde(default)]
+    pub transport: TransportOptions,
+}
+
+/// The certificate chain and the key that clients see.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpsFiles {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+/// The bounds on what clients can make a node hold.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub connection_count_max: usize,
+    /// Requests in progress, saves included.
+    pub request_count_max: usize,
+    pub save_count_max: usize,
+    /// The memory that requests in progress may reserve for their bodies and replies.
+    pub request_memory_bytes: usize,
+    /// How long a request body may deliver no byte.
+    pub body_idle_timeout_ms: u64,
+    /// Resumable uploads; one user may hold half of them.
+    pub upload_count_max: usize,
+    pub upload_idle_timeout_s: u64,
+    /// The pause between two reads of the revocation list.
+    pub revocation_interval_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connection_count_max: 16_384,
+            request_count_max: 4096,
+            save_count_max: 2048,
+            request_memory_bytes: 1 << 30,
+            body_idle_timeout_ms: 10_000,
+            upload_count_max: 128,
+            upload_idle_timeout_s: 3600,
+            revocation_interval_ms: 5000,
+        }
+    }
+}
+
+/// Returns the text of `path` without a byte order mark.
+pub fn read_text_file(path: &Path) -> anyhow::Result<String> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read file={}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+impl NodeConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let directory = path.parent().unwrap_or(Path::new(""));
+        Self::parse(&read_text_file(path)?, directory)
+            .with_context(|| format!("config={} is invalid", path.display()))
+    }
+
+    fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
+        let mut config: Self = toml::from_str(text)?;
+        config.validate()?;
+        let https_paths = config.https.iter_mut();
+        let https_paths =
+            https_paths.flat_map(|files| [&mut files.certificate_file, &mut files.key_file]);
+        let paths = [
+            &mut config.data_directory,
+            &mut config.layout_file,
+            &mut config.secret_file,
+            &mut config.authority_file,
+            &mut config.certificate_file,
+            &mut config.key_file,
+        ];
+        for path in paths.into_iter().chain(https_paths) {
+            *path = directory.join(&*path);
+        }
+        Ok(config)
+    }
+
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.format == CONFIG_FORMAT,
+            "format={} is not supported; this release reads format={CONFIG_FORMAT}",
+            self.format
+        );
+        ensure!(
+            self.https.is_some() || self.http_listen.ip().is_loopback(),
+            "http_listen={} is not a loopback address, so it needs TLS; add the [https] table",
+            self.http_listen
+        );
+        ensure!(self.worker_thread_count != Some(0), "worker_thread_count=0; use at least 1");
+        for (name, value) in toml::Table::try_from(&self.limits)? {
+            ensure!(value.as_integer() != Some(0), "limits.{name}=0; use at least 1");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn load_layout(&self) -> anyhow::Result<Layout> {
+        let describe = || format!("layout_file={} is invalid", self.layout_file.display());
+        let layout: Layout =
+            serde_json::from_str(&read_text_file(&self.layout_file)?).with_context(describe)?;
+        layout.validate().with_context(describe)?;
+        Ok(layout)
+    }
+
+    pub(crate) fn load_identity(
+        &self,
+        certificate_file: &Path,
+        key_file: &Path,
+    ) -> anyhow::Result<TlsIdentity> {
+        Ok(TlsIdentity {
+            authority_pem: read_text_file(&self.authority_file)?,
+            certificate_pem: read_text_file(certificate_file)?,
+            key_pem: read_text_file(key_file)?,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CONFIG: &str = r#"
+format = 1
+name = "a1"
+data_directory = "data"
+http_listen = "127.0.0.1:7400"
+peer_listen = "0.0.0.0:7401"
+
+layout_file = "layout.json"
+secret_file = "cluster.secret"
+authority_file = "ca.pem"
+certificate_file = "node.pem"
+key_file = "node.key"
+"#;
+
+    fn get_error(text: &str) -> String {
+        NodeConfig::parse(text, Path::new("")).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn file_with_crlf_and_byte_order_mark_is_read_relative_to_its_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        std::fs::write(&path, format!("\u{feff}{}", CONFIG.replace('\n', "\r\n"))).unwrap();
+        let config = NodeConfig::load(&path).unwrap();
+        assert_eq!(config.data_directory, directory.path().join("data"));
+        assert_eq!(config.limits, Limits::default());
+    }
+
+    #[test]
+    fn plain_http_is_refused_on_other_addresses_than_loopback() {
+        assert!(get_error(&CONFIG.replace("127.0.0.1", "0.0.0.0")).contains("needs TLS"));
+    }
+
+    #[test]
+    fn invalid_values_are_named() {
+        assert!(get_error(&CONFIG.replace("format = 1", "format = 2")).contains("format=2"));
+        assert!(get_error(&format!("{CONFIG}[settings]\ncache = 1")).contains("`cache`"));
+        let error = get_error(&format!("{CONFIG}[limits]\nsave_count_max = 0"));
+        assert!(error.contains("limits.save_count_max=0"));
+    }
+}

@@ -1,0 +1,167 @@
+//! Status, membership, tokens, inspection and verification.
+
+use bytes::Bytes;
+use deltastore_cluster::{HolderChains, MembershipChange, NodeStatus, SiteCheck};
+use deltastore_model::api::*;
+use deltastore_model::{ErrorCode, Layout, Result, Version};
+use deltastore_store::ContentInfo;
+use futures::{StreamExt, stream};
+use hyper::StatusCode;
+
+use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size, look_up_versions};
+use crate::http::*;
+use crate::service::{Call, Service};
+
+const ADMINISTRATION_BODY_BYTES_MAX: usize = 1 << 20;
+const CONCURRENT_VERIFICATION_COUNT: usize = 16;
+
+fn convert_status(status: NodeStatus) -> StatusReply {
+    StatusReply {
+        name: status.name,
+        site: status.site,
+        state: if status.is_ready { Readiness::Ready } else { Readiness::CatchingUp },
+        blocked_on: status.blocked_on,
+        content_bytes: status.content_bytes,
+        metadata_bytes: status.metadata_bytes,
+        logical_bytes: status.logical_bytes,
+        free_bytes: status.free_bytes,
+        wan_bytes_sent: status.wan_bytes_sent,
+        pending_replication: status.pending_replication,
+        epoch: status.epoch,
+        damaged_count: status.damaged_count,
+        missing_count: status.missing_count,
+        fetched_count: status.fetched_count,
+        fetched_bytes: status.fetched_bytes,
+        handoff_count: status.handoff_count,
+        rewritten_bytes: status.rewritten_bytes,
+        rebuilt_bytes: status.rebuilt_bytes,
+        disk_read_bytes: status.disk_read_bytes,
+        last_scrub_time: status.last_scrub_time_us.map(|time_us| convert_time(time_us as i64)),
+        oldest_missing_age_ms: status.oldest_missing_age_ms,
+        fetch_contents_per_s: status.fetch_contents_per_s,
+        uptime_ms: status.uptime_ms,
+    }
+}
+
+/// Returns this node's status. It is ready only once it can also check tokens.
+pub fn describe_node(service: &Service) -> StatusReply {
+    let mut status = service.node.get_status();
+    status.is_ready &= service.revocations.is_loaded();
+    convert_status(status)
+}
+
+pub async fn get_status(call: &mut Call) -> HandlerResult {
+    reply_json(&describe_node(&call.service))
+}
+
+pub fn check_health(service: &Service) -> HandlerResult {
+    if describe_node(service).state != Readiness::Ready {
+        Err(ErrorCode::Unavailable.with_message("this node is catching up; see /v1/status"))?;
+    }
+    Ok(create_response(StatusCode::OK, "text/plain", Bytes::from_static(b"ready\n")))
+}
+
+fn reply_layout(service: &Service, layout: &Layout) -> HandlerResult {
+    let (name, site) = (service.name.clone(), service.node.get_site_name().clone());
+    reply_json(&LayoutReply { name, site, layout: layout.clone() })
+}
+
+pub async fn get_layout(call: &mut Call) -> HandlerResult {
+    reply_layout(&call.service, &call.service.node.get_layout())
+}
+
+pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
+    // Unlike the other monitoring requests, this one waits for other nodes.
+    call.permit.reserve_memory(64 << 10)?;
+    let node = &call.service.node;
+    let reports = node.get_cluster_status().await.into_iter().map(|(name, result)| NodeReport {
+        name,
+        failure: result.as_ref().err().map(|error| error.clone().into()),
+        status: result.ok().map(convert_status),
+    });
+    let nodes = reports.collect();
+    reply_json(&ClusterReply { layout: (*node.get_layout()).clone(), nodes })
+}
+
+pub async fn change_membership(call: &mut Call) -> HandlerResult {
+    let request: MembershipRequest = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
+    if !matches!(request, MembershipRequest::MarkLost { .. }) {
+        call.service.revocations.wait_until_loaded().await?;
+    }
+    tracing::info!(user = ?call.principal.get_user(), ?request, "changing the membership");
+    let change = match request {
+        MembershipRequest::AddNode { site, node } => MembershipChange::AddNode { site, node },
+        MembershipRequest::RemoveNode { name, is_dead } => {
+            MembershipChange::RemoveNode { name, is_dead }
+        }
+        MembershipRequest::AddSite { name, nodes } => MembershipChange::AddSite { name, nodes },
+        MembershipRequest::MarkLost { site, force } => MembershipChange::MarkLost { site, force },
+        MembershipRequest::Rejoin { site } => MembershipChange::Rejoin { site },
+    };
+    let layout = call.service.node.change_membership(change).await?;
+    reply_layout(&call.service, &layout)
+}
+
+pub async fn get_identity(call: &mut Call) -> HandlerResult {
+    reply_json(&call.principal.identity)
+}
+
+pub async fn create_token(call: &mut Call) -> HandlerResult {
+    let grant: Grant = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
+    let reply = call.service.secret.create_token(grant)?;
+    let user = call.principal.get_user();
+    tracing::info!(?user, token_id = reply.id, grant = ?reply.grant, "created a token");
+    Ok(create_json_response(StatusCode::CREATED, &reply))
+}
+
+pub async fn revoke_token(call: &mut Call) -> HandlerResult {
+    let (user, token_id) = (call.principal.get_user(), call.get_parameter()?);
+    call.service.revocations.revoke_token(&call.service.node, user, &token_id).await?;
+    tracing::info!(?user, token_id = &*token_id, "revoked a token");
+    Ok(create_empty_response())
+}
+
+fn describe_content(info: ContentInfo) -> StoredContent {
+    let ContentInfo { content, base, depth, stored_bytes } = info;
+    StoredContent { hash: content.hash, size: content.size, base, depth, stored_bytes }
+}
+
+pub async fn inspect_file(call: &mut Call) -> HandlerResult {
+    let holders = call.service.node.inspect_file(&call.get_readable_path()?).await?;
+    let holders = holders.into_iter().map(|HolderChains { site, node, contents }| HolderDocument {
+        site,
+        node,
+        contents: contents.into_iter().map(describe_content).collect(),
+    });
+    reply_json(&InspectReply { holders: holders.collect() })
+}
+
+fn describe_check(check: SiteCheck) -> SiteResult {
+    let failure = check.result.as_ref().err().map(|error| error.clone().into());
+    SiteResult { site: check.site, content: check.result.ok().map(describe_content), failure }
+}
+
+async fn verify_version(
+    service: &Service,
+    reference: VersionReference,
+    version: Result<Version>,
+) -> VerifyResult {
+    let checks = match &version {
+        Ok(version) if version.entry.content.is_some() => service.node.verify_version(version).await,
+        _ => Vec::new(),
+    };
+    let (failure, sites) = (version.err().map(Into::into), checks.into_iter().map(describe_check));
+    VerifyResult { path: reference.path, id: reference.id, failure, sites: sites.collect() }
+}
+
+pub async fn verify_versions(call: &mut Call) -> HandlerResult {
+    let request: VerifyRequest = call.read_json(BATCH_JSON_BYTES_MAX).await?;
+    check_batch_size(request.versions.len())?;
+    let references: Vec<_> = request.versions.iter().map(|entry| (&*entry.path, entry.id)).collect();
+    let versions = look_up_versions(call, references.into_iter()).await;
+    let verifications: Vec<_> = (request.versions.into_iter().zip(versions))
+        .map(|(reference, version)| verify_version(&call.service, reference, version))
+        .collect();
+    let results = stream::iter(verifications).buffered(CONCURRENT_VERIFICATION_COUNT);
+    reply_json(&VerifyReply { results: results.collect().await })
+}

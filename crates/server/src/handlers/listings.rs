@@ -1,0 +1,122 @@
+//! Heads, logs, listings and the change feed.
+
+use deltastore_cluster::ListRequest;
+use deltastore_model::api::*;
+use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
+use deltastore_model::{FileHeads, PathPrefix, Result};
+use hyper::StatusCode;
+use serde::{Deserialize, Serialize};
+
+use super::downloads::resolve_version;
+use crate::http::*;
+use crate::service::Call;
+
+/// The memory of one version in a page, with its copies in replies between nodes.
+const PAGE_ENTRY_MEMORY_BYTES: usize = 1024;
+
+/// Returns the size of a page, and reserves its memory.
+pub fn reserve_page(call: &mut Call, limit: Option<usize>) -> Result<usize> {
+    let limit = limit.unwrap_or(PAGE_ENTRY_COUNT_DEFAULT).min(PAGE_ENTRY_COUNT_MAX);
+    if limit == 0 {
+        return Err(create_request_error("limit=0; use at least 1"));
+    }
+    call.permit.reserve_memory(limit * PAGE_ENTRY_MEMORY_BYTES)?;
+    Ok(limit)
+}
+
+pub async fn get_heads(call: &mut Call) -> HandlerResult {
+    let heads = call.service.node.get_heads(&call.get_readable_path()?).await?;
+    reply_json(&HeadsReply { heads: heads.into_iter().map(Into::into).collect() })
+}
+
+pub async fn get_version(call: &mut Call) -> HandlerResult {
+    let query: VersionQuery = call.parse_query()?;
+    reply_json(&VersionDocument::from(resolve_version(call, query.version).await?))
+}
+
+pub async fn get_log(call: &mut Call) -> HandlerResult {
+    let (path, query) = (call.get_readable_path()?, call.parse_query::<PageQuery>()?);
+    let limit = reserve_page(call, query.limit)?;
+    let page = call.service.node.get_log(&path, query.cursor.as_deref(), limit).await?;
+    let envelope = LogReply { versions: Vec::new(), next_cursor: page.next_cursor };
+    let versions = serialize_elements(page.versions.into_iter().map(VersionDocument::from));
+    Ok(create_array_response(StatusCode::OK, &envelope, versions))
+}
+
+/// A position in a listing that the token's rights have narrowed to several prefixes.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ListCursor {
+    pub prefix_index: usize,
+    pub inner: Option<String>,
+}
+
+impl ListCursor {
+    pub fn open(call: &Call, text: Option<&str>, prefix_count: usize) -> Result<Self> {
+        let Some(text) = text else { return Ok(Self::default()) };
+        (call.service.secret.open_cursor(text))
+            .and_then(|bytes| postcard::from_bytes::<Self>(&bytes).ok())
+            .filter(|cursor| cursor.prefix_index < prefix_count)
+            .ok_or_else(|| {
+                create_request_error("cursor is not the next_cursor of this listing; start again")
+            })
+    }
+
+    /// Returns the cursor after a page of this prefix that ended with `next_inner`.
+    pub fn seal_next(
+        &self,
+        call: &Call,
+        next_inner: Option<String>,
+        prefix_count: usize,
+    ) -> Option<String> {
+        let prefix_index = self.prefix_index + usize::from(next_inner.is_none());
+        let bytes = postcard::to_stdvec(&Self { prefix_index, inner: next_inner });
+        let bytes = bytes.expect("a cursor is serializable");
+        (prefix_index < prefix_count).then(|| call.service.secret.seal_cursor(bytes))
+    }
+}
+
+fn create_files_response(
+    call: &Call,
+    envelope: &impl Serialize,
+    mut files: Vec<FileHeads>,
+) -> Response {
+    files.retain(|file| call.principal.can_read(file.get_path()));
+    let files = serialize_elements(files.into_iter().map(FileDocument::from));
+    create_array_response(StatusCode::OK, envelope, files)
+}
+
+pub async fn list_files(call: &mut Call) -> HandlerResult {
+    let query: ListQuery = call.parse_query()?;
+    let prefix = PathPrefix::parse(&query.prefix)?;
+    let prefixes = call.principal.narrow_prefix(&prefix)?;
+    let cursor = ListCursor::open(call, query.cursor.as_deref(), prefixes.len())?;
+    let request = ListRequest {
+        prefix: prefixes[cursor.prefix_index].clone(),
+        cursor: cursor.inner.clone(),
+        limit: reserve_page(call, query.limit)?,
+        includes_deleted: query.deleted,
+        at_time_us: query.at.map(jiff::Timestamp::as_microsecond),
+    };
+    let page = call.service.node.list_files(request).await?;
+    let envelope = ListReply {
+        files: Vec::new(),
+        next_cursor: cursor.seal_next(call, page.next_cursor, prefixes.len()),
+        feed_cursor: page.feed_cursor.filter(|_| prefix.get_depot().is_some()),
+    };
+    Ok(create_files_response(call, &envelope, page.files))
+}
+
+pub async fn list_changes(call: &mut Call) -> HandlerResult {
+    let query: FeedQuery = call.parse_query()?;
+    let prefix = PathPrefix::parse(&query.prefix)?;
+    if prefix.get_depot().is_none() {
+        let message = format!("prefix={:?} does not name one depot; add a '/'", query.prefix);
+        Err(create_request_error(message))?;
+    }
+    // Within one depot, the rights narrow to one prefix.
+    let prefix = call.principal.narrow_prefix(&prefix)?.swap_remove(0);
+    let limit = reserve_page(call, query.limit)?;
+    let page = call.service.node.list_changes(&prefix, &query.cursor, limit).await?;
+    let envelope = FeedReply { files: Vec::new(), cursor: page.cursor, has_more: page.has_more };
+    Ok(create_files_response(call, &envelope, page.files))
+}

@@ -1,0 +1,219 @@
+//! Saves, deletions, copies and atomic changes.
+
+use std::collections::BTreeMap;
+
+use deltastore_cluster::{EntryRequest, EntrySource, SavedVersion, Upload};
+use deltastore_model::api::*;
+use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX, PARENT_COUNT_MAX};
+use deltastore_model::{ChangeHeader, ContentHash, CopySource, ErrorCode, IdempotencyKey, Result};
+use deltastore_store::{BLOB_MEMORY_BYTES_MAX, Blob, ContentInput, Encoded};
+use hyper::StatusCode;
+use jiff::Timestamp;
+
+use crate::auth::{Principal, ReceiptScope};
+use crate::http::*;
+use crate::service::Call;
+
+/// A content in memory is held as received, as its base and as encoded.
+pub const CONTENT_MEMORY_FACTOR: usize = 3;
+const INLINE_ENTRY_COUNT_MAX: usize = 256;
+
+pub fn create_input(format: BodyFormat, blob: Blob) -> ContentInput {
+    match format {
+        BodyFormat::Raw => ContentInput::Raw(blob),
+        BodyFormat::Snapshot => ContentInput::Encoded(Encoded { base: None, blob }),
+        BodyFormat::Delta(base) => ContentInput::Encoded(Encoded { base: Some(base), blob }),
+    }
+}
+
+pub fn parse_copy_source(principal: &Principal, source: &VersionReference) -> Result<CopySource> {
+    Ok(CopySource { path: principal.parse_readable(&source.path)?, id: source.id })
+}
+
+fn create_header(
+    call: &Call,
+    message: &str,
+    author: Option<&str>,
+    time: Option<Timestamp>,
+) -> Result<ChangeHeader> {
+    if author.is_some() || time.is_some() {
+        call.principal.check_import()?;
+    }
+    let key = call.parts.headers.get(header::IDEMPOTENCY_KEY).filter(|key| !key.is_empty());
+    let header = ChangeHeader {
+        idempotency_key: key.map_or_else(
+            || IdempotencyKey(rand::random()),
+            |key| IdempotencyKey::compute(key.as_bytes()),
+        ),
+        author: author.unwrap_or(call.principal.get_user()).into(),
+        message: message.into(),
+        authored_time_us: time.map(Timestamp::as_microsecond),
+    };
+    header.check_limits()?;
+    Ok(header)
+}
+
+fn parse_attributes(texts: &[String]) -> Result<BTreeMap<String, String>> {
+    let parse_attribute = |text: &String| match text.split_once('=') {
+        Some((name, value)) => Ok((name.to_owned(), value.to_owned())),
+        None => Err(create_request_error(format!("attribute={text:?} is not NAME=VALUE"))),
+    };
+    texts.iter().map(parse_attribute).collect()
+}
+
+/// Returns the change of a single-file request, with a deletion as its source.
+fn parse_save(call: &Call) -> Result<(SaveQuery, ChangeHeader, EntryRequest)> {
+    let path = call.principal.parse_writable(&call.get_parameter()?)?;
+    let mut query: SaveQuery = call.parse_query()?;
+    check_limit("parent_count", query.parent.len() as u64, PARENT_COUNT_MAX as u64)?;
+    let header = create_header(call, &query.message, query.author.as_deref(), query.time)?;
+    let (parents, attributes) =
+        (std::mem::take(&mut query.parent), parse_attributes(&query.attribute)?);
+    Ok((query, header, EntryRequest { path, parents, attributes, source: EntrySource::Deletion }))
+}
+
+fn parse_expected_hash(call: &Call) -> Result<Option<ContentHash>> {
+    let Some(value) = call.parts.headers.get(header::HASH) else { return Ok(None) };
+    let hash = String::from_utf8_lossy(value.as_bytes()).parse();
+    hash.map(Some).map_err(|error| create_request_error(format!("Deltastore-Hash: {error}")))
+}
+
+/// Refuses a body that cannot be written from `offset` on, before it is read.
+pub fn prepare_spooling(call: &mut Call, offset: u64) -> Result<()> {
+    let length = call.body.get_length().unwrap_or(0);
+    check_limit("content_bytes", offset.saturating_add(length), CONTENT_BYTES_MAX)?;
+    let free_bytes = call.service.node.get_status().free_bytes;
+    if length > free_bytes {
+        return Err(ErrorCode::InsufficientStorage.with_message(format!(
+            "body_bytes={length} exceeds free_bytes={free_bytes} of this node; use another node, \
+             or add capacity"
+        )));
+    }
+    call.permit.reserve_memory(SPOOL_MEMORY_BYTES)
+}
+
+async fn receive_content(call: &mut Call) -> Result<Blob> {
+    if call.body.get_length().is_some_and(|length| length <= BLOB_MEMORY_BYTES_MAX as u64) {
+        let body = call.body.read_all(BLOB_MEMORY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
+        return Ok(body.await?.into());
+    }
+    prepare_spooling(call, 0)?;
+    let writer = call.service.node.create_blob_writer();
+    let spooling = call.body.spool_into(writer, 0, std::future::pending(), drop);
+    // The box keeps the future of a small save small.
+    let (writer, result) = Box::pin(spooling).await?;
+    result?;
+    run_blocking(|| writer.finish()).await.map_err(convert_io_error)
+}
+
+async fn check_empty_body(call: &mut Call, request_kind: &str) -> Result<()> {
+    match call.body.read_chunk().await? {
+        None => Ok(()),
+        Some(_) => Err(create_request_error(format!("{request_kind} takes no body; remove it"))),
+    }
+}
+
+/// `Deltastore-Hash` protects a copy as it does a body.
+async fn check_source_hash(call: &Call, source: &CopySource, expected: ContentHash) -> Result<()> {
+    let version = call.service.node.get_version(&source.path, source.id).await?;
+    match version.entry.content {
+        Some(content) if content.hash != expected => {
+            Err(ErrorCode::HashMismatch.with_message(format!(
+                "copy_version={} has hash={}, not Deltastore-Hash={expected}",
+                source.id, content.hash
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn describe_saved(saved: SavedVersion) -> SavedDocument {
+    SavedDocument { version: saved.version.into(), other_heads: saved.other_heads }
+}
+
+async fn commit_entry(call: &Call, header: ChangeHeader, entry: EntryRequest) -> HandlerResult {
+    let saved = call.service.node.save_change(header, vec![entry]).await?.swap_remove(0);
+    Ok(create_json_response(StatusCode::CREATED, &describe_saved(saved)))
+}
+
+pub async fn save_file(call: &mut Call) -> HandlerResult {
+    let (query, header, mut entry) = parse_save(call)?;
+    let expected_hash = parse_expected_hash(call)?;
+    let copied_from = match (query.copy_path, query.copy_version) {
+        (Some(path), Some(id)) => {
+            Some(parse_copy_source(&call.principal, &VersionReference { path, id })?)
+        }
+        (None, None) => None,
+        _ => Err(create_request_error("a copy needs both copy_path and copy_version"))?,
+    };
+    if let (Some(source), None, None) = (&copied_from, query.format, &query.upload) {
+        check_empty_body(call, "a copy without `format`").await?;
+        if let Some(expected) = expected_hash {
+            Box::pin(check_source_hash(call, source, expected)).await?;
+        }
+        entry.source = EntrySource::Copy(source.clone());
+        return commit_entry(call, header, entry).await;
+    }
+    call.service.node.check_writable(&entry.path)?;
+    let (uploads, user) = (&call.service.uploads, call.principal.get_user());
+    let upload = query.upload.map(|id| uploads.get_upload(user, &id)).transpose()?;
+    let blob = match &upload {
+        Some(upload) => {
+            check_empty_body(call, "a save with `upload`").await?;
+            upload.seal().await?
+        }
+        None => receive_content(call).await?,
+    };
+    let input = create_input(query.format.unwrap_or_default(), blob);
+    entry.source = EntrySource::Upload(Upload { input, expected_hash, copied_from });
+    let response = commit_entry(call, header, entry).await?;
+    upload.inspect(|upload| upload.mark_stored());
+    Ok(response)
+}
+
+pub async fn delete_file(call: &mut Call) -> HandlerResult {
+    let (query, header, entry) = parse_save(call)?;
+    let names_copy = query.copy_path.is_some() || query.copy_version.is_some();
+    if names_copy || query.format.is_some() || query.upload.is_some() {
+        Err(create_request_error("a deletion takes no copy_path, copy_version, format or upload"))?;
+    }
+    commit_entry(call, header, entry).await
+}
+
+fn parse_entry(call: &Call, entry: ChangeEntry) -> Result<EntryRequest> {
+    let ChangeEntry { path, parents, attributes, source } = entry;
+    let path = call.principal.parse_writable(&path)?;
+    let source = match source {
+        ChangeSource::Deletion => EntrySource::Deletion,
+        ChangeSource::Copy(source) => {
+            EntrySource::Copy(parse_copy_source(&call.principal, &source)?)
+        }
+        ChangeSource::Receipt(receipt) => {
+            let scope = ReceiptScope {
+                site: call.service.node.get_site_name(),
+                user: call.principal.get_user(),
+                path: &path,
+                first_parent: parents.first().copied(),
+            };
+            EntrySource::Staged(call.service.secret.verify_receipt(&scope, &receipt)?)
+        }
+    };
+    Ok(EntryRequest { path, parents, attributes, source })
+}
+
+pub async fn save_change(call: &mut Call) -> HandlerResult {
+    let request: ChangeRequest = call.read_json(JSON_BODY_BYTES_MAX).await?;
+    let entry_count = request.entries.len();
+    check_limit("entry_count", entry_count as u64, CHANGE_ENTRY_COUNT_MAX as u64)?;
+    if entry_count == 0 {
+        Err(create_request_error("a change needs at least one entry"))?;
+    }
+    let header = create_header(call, &request.message, request.author.as_deref(), request.time)?;
+    let entries = run_inline(entry_count > INLINE_ENTRY_COUNT_MAX, || {
+        request.entries.into_iter().map(|entry| parse_entry(call, entry)).collect::<Result<_>>()
+    })?;
+    let saved = call.service.node.save_change(header, entries).await?;
+    let envelope = ChangeReply { versions: Vec::new(), change: saved[0].version.change_id };
+    let versions = serialize_elements(saved.into_iter().map(describe_saved));
+    Ok(create_array_response(StatusCode::CREATED, &envelope, versions))
+}

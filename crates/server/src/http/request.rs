@@ -1,0 +1,165 @@
+//! Request bodies, with limits on their size, memory and idle time.
+
+use std::io::{self, Write};
+use std::pin::Pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltastore_model::limits::CONTENT_BYTES_MAX;
+use deltastore_model::{Error, ErrorCode, Result};
+use deltastore_store::{BLOB_MEMORY_BYTES_MAX, BlobWriter};
+use hyper::body::{Body, Incoming};
+use tokio::time::timeout;
+
+use super::{check_limit, run_blocking};
+use crate::admission::Permit;
+
+/// The bytes that `spool_into` receives while it writes the previous ones.
+const SPOOL_BATCH_BYTES: usize = 1 << 20;
+/// The memory that `spool_into` needs.
+pub const SPOOL_MEMORY_BYTES: usize = BLOB_MEMORY_BYTES_MAX + 2 * SPOOL_BATCH_BYTES;
+/// How long the rest of a refused body is discarded. Closing a socket with unread bytes resets
+/// the connection, and the client would lose the reply.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn convert_io_error(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorCode::InsufficientStorage
+            .with_message("this node's disk is full; use another node, or add capacity"),
+        _ => ErrorCode::Unavailable
+            .with_message(format!("a temporary file failed ({error}); retry at another node")),
+    }
+}
+
+async fn receive_chunk(body: &mut Incoming) -> hyper::Result<Option<Bytes>> {
+    while let Some(frame) = std::future::poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await {
+        if let Ok(chunk) = frame?.into_data() {
+            return Ok(Some(chunk));
+        }
+    }
+    Ok(None)
+}
+
+pub struct RequestBody {
+    /// `None` after the end or an error.
+    incoming: Option<Incoming>,
+    idle_timeout: Duration,
+    /// Whether the client sends nothing until the first read answers `Expect: 100-continue`.
+    awaits_continue: bool,
+}
+
+impl RequestBody {
+    pub fn new(incoming: Incoming, idle_timeout: Duration, awaits_continue: bool) -> Self {
+        let incoming = Some(incoming).filter(|incoming| !incoming.is_end_stream());
+        Self { incoming, idle_timeout, awaits_continue }
+    }
+
+    /// Returns the number of unread bytes, if the request states it.
+    pub fn get_length(&self) -> Option<u64> {
+        self.incoming.as_ref().map_or(Some(0), |incoming| incoming.size_hint().exact())
+    }
+
+    /// Returns the next bytes, or `None` at the end. Cancellation loses no byte.
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        let Some(incoming) = &mut self.incoming else { return Ok(None) };
+        self.awaits_continue = false;
+        let result = match timeout(self.idle_timeout, receive_chunk(incoming)).await {
+            Ok(Ok(Some(chunk))) if !incoming.is_end_stream() => return Ok(Some(chunk)),
+            Ok(Ok(last_chunk)) => Ok(last_chunk),
+            Ok(Err(error)) => Err(ErrorCode::InvalidRequest
+                .with_message(format!("the body is incomplete ({error}); send it again"))),
+            Err(_) => Err(ErrorCode::Unavailable.with_message(format!(
+                "the body delivered no byte for body_idle_timeout_ms={}; send it again",
+                self.idle_timeout.as_millis()
+            ))),
+        };
+        self.incoming = None;
+        result
+    }
+
+    /// Returns the whole body, and reserves `memory_factor` times its size.
+    pub async fn read_all(
+        &mut self,
+        bytes_max: usize,
+        memory_factor: usize,
+        permit: &mut Permit,
+    ) -> Result<Bytes> {
+        let stated_length = self.get_length().unwrap_or(0);
+        check_limit("body_bytes", stated_length, bytes_max as u64)?;
+        permit.reserve_memory(memory_factor * stated_length as usize)?;
+        let mut body = Vec::with_capacity(stated_length as usize);
+        while let Some(chunk) = self.read_chunk().await? {
+            if stated_length == 0 {
+                check_limit("body_bytes", (body.len() + chunk.len()) as u64, bytes_max as u64)?;
+                permit.reserve_memory(memory_factor * chunk.len())?;
+            }
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body.into())
+    }
+
+    /// Fills `batch`, and returns whether the body has ended.
+    async fn read_batch(&mut self, batch: &mut Vec<Bytes>, skip_bytes: &mut u64) -> Result<bool> {
+        // The chunk limit bounds the receive buffers that very short chunks keep alive.
+        let mut batch_bytes = 0;
+        while batch_bytes < SPOOL_BATCH_BYTES && batch.len() < 256 {
+            let Some(chunk) = self.read_chunk().await? else { return Ok(true) };
+            let skipped_bytes = (*skip_bytes).min(chunk.len() as u64);
+            *skip_bytes -= skipped_bytes;
+            batch_bytes += chunk.len();
+            batch.push(chunk.slice(skipped_bytes as usize..));
+        }
+        Ok(false)
+    }
+
+    /// Appends the body, without its first `skip_bytes`, to `writer`, until it ends or
+    /// `interruption` completes. The outer error is the writer's, which is then lost. After the
+    /// inner error, the writer holds every byte that arrived. `report_length` sees each new length.
+    pub async fn spool_into(
+        &mut self,
+        mut writer: BlobWriter,
+        mut skip_bytes: u64,
+        interruption: impl Future<Output = Error>,
+        report_length: impl Fn(u64),
+    ) -> Result<(BlobWriter, Result<()>)> {
+        let mut interruption = std::pin::pin!(interruption);
+        let mut batch: Vec<Bytes> = Vec::new();
+        loop {
+            let mut next_batch = Vec::new();
+            let read = async {
+                tokio::select! {
+                    result = self.read_batch(&mut next_batch, &mut skip_bytes) => result,
+                    error = &mut interruption => Err(error),
+                }
+            };
+            let (written, has_ended) = tokio::join!(write_batch(writer, batch), read);
+            (writer, batch) = (written?, next_batch);
+            report_length(writer.get_length());
+            if has_ended != Ok(false) {
+                writer = write_batch(writer, batch).await?;
+                report_length(writer.get_length());
+                return Ok((writer, has_ended.map(drop)));
+            }
+        }
+    }
+}
+
+async fn write_batch(mut writer: BlobWriter, batch: Vec<Bytes>) -> Result<BlobWriter> {
+    let length = writer.get_length() + batch.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+    check_limit("content_bytes", length, CONTENT_BYTES_MAX)?;
+    let write = move || {
+        batch.iter().try_for_each(|chunk| writer.write_all(chunk)).map_err(convert_io_error)?;
+        Ok(writer)
+    };
+    if length <= BLOB_MEMORY_BYTES_MAX as u64 { write() } else { run_blocking(write).await }
+}
+
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        if let Some(mut incoming) = self.incoming.take().filter(|_| !self.awaits_continue) {
+            tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
+                while let Ok(Some(_)) = receive_chunk(&mut incoming).await {}
+            }));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Client connections: accepting, TLS, timeouts and graceful shutdown.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_io_timeout::TimeoutStream;
+use tokio_rustls::TlsAcceptor;
+
+use crate::service::Service;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection may wait for the complete head of its next request. It exceeds the 90 s
+/// for which common clients pool a connection, so that the client is the one that closes.
+const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a client may accept no byte of a reply.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long requests in progress may take after a stop signal.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+async fn serve_requests(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    service: Arc<Service>,
+    watcher: Watcher,
+) -> anyhow::Result<()> {
+    let handle_request = service_fn(move |request| {
+        let service = service.clone();
+        async move { Ok::<_, Infallible>(service.dispatch_request(request).await) }
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_HEAD_TIMEOUT)
+        // Otherwise a client that disconnects cancels its save at an arbitrary step.
+        .half_close(true)
+        .serve_connection(TokioIo::new(stream), handle_request);
+    Ok(watcher.watch(connection).await?)
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+    service: Arc<Service>,
+    watcher: Watcher,
+) -> anyhow::Result<()> {
+    stream.set_nodelay(true)?;
+    let mut stream = TimeoutStream::new(stream);
+    stream.set_write_timeout(Some(WRITE_TIMEOUT));
+    let stream = Box::pin(stream);
+    let Some(acceptor) = acceptor else { return serve_requests(stream, service, watcher).await };
+    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    serve_requests(stream, service, watcher).await
+}
+
+async fn accept_forever(
+    listener: TcpListener,
+    acceptor: Option<TlsAcceptor>,
+    service: Arc<Service>,
+    shutdown: &GracefulShutdown,
+) {
+    let connection_limit = Arc::new(Semaphore::new(service.limits.connection_count_max));
+    loop {
+        let (stream, client) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_INTERVAL).await;
+                continue;
+            }
+        };
+        // Closing at once sends the client to another node sooner than a full backlog would.
+        let Ok(permit) = connection_limit.clone().try_acquire_owned() else { continue };
+        let (acceptor, service, watcher) = (acceptor.clone(), service.clone(), shutdown.watcher());
+        tokio::spawn(async move {
+            if let Err(error) = serve_connection(stream, acceptor, service, watcher).await {
+                tracing::debug!(%client, %error, "a connection failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+/// Serves clients until `stop_signal`, then closes the port and finishes the requests in progress.
+pub async fn serve_clients(
+    listener: TcpListener,
+    acceptor: Option<TlsAcceptor>,
+    service: Arc<Service>,
+    stop_signal: impl Future<Output = ()>,
+) {
+    let shutdown = GracefulShutdown::new();
+    tokio::select! {
+        () = accept_forever(listener, acceptor, service, &shutdown) => {}
+        () = stop_signal => tracing::info!("stopping"),
+    }
+    if timeout(SHUTDOWN_TIMEOUT, shutdown.shutdown()).await.is_err() {
+        tracing::warn!("cut the requests that were still in progress");
+    }
+}

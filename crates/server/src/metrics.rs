@@ -1,0 +1,108 @@
+//! Prometheus metrics: the node's status, and the count and duration of requests.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltastore_model::ErrorCode;
+use deltastore_model::api::{Readiness, StatusReply};
+use hyper::StatusCode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::handlers::administration::describe_node;
+use crate::http::{HandlerResult, create_response};
+use crate::routes::ROUTES;
+use crate::service::{Call, Service};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Labels = Vec<(&'static str, String)>;
+
+pub struct Metrics {
+    durations: Family<Labels, Histogram>,
+    /// The members of `durations` by route index, so that a request needs no lookup.
+    route_durations: Vec<Histogram>,
+    errors: Family<Labels, Counter>,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let durations = Family::<Labels, Histogram>::new_with_constructor(|| {
+            Histogram::new(exponential_buckets(0.000_5, 2.0, 16))
+        });
+        let get_histogram = |operation: &str| {
+            durations.get_or_create(&vec![("operation", operation.to_owned())]).clone()
+        };
+        let route_durations = ROUTES.iter().map(|route| get_histogram(route.operation)).collect();
+        Self { durations, route_durations, errors: Family::default() }
+    }
+
+    pub fn record_request(&self, route_index: usize, error: Option<ErrorCode>, duration: Duration) {
+        let Some(code) = error else {
+            return self.route_durations[route_index].observe(duration.as_secs_f64());
+        };
+        let code = serde_json::json!(code).as_str().unwrap_or_default().to_owned();
+        let labels = vec![("operation", ROUTES[route_index].operation.to_owned()), ("code", code)];
+        self.errors.get_or_create(&labels).inc();
+    }
+}
+
+fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusReply) {
+    let scrub_time_s = status.last_scrub_time.map_or(0, |time| time.as_second() as u64);
+    let admission = &service.admission;
+    for (name, help, value) in [
+        ("ready", "1 if the node is ready", u64::from(status.state == Readiness::Ready)),
+        ("blocking_nodes", "Nodes that catch-up waits for", status.blocked_on.len() as u64),
+        ("epoch", "The epoch of the layout", status.epoch),
+        ("uptime_seconds", "Time since the start", status.uptime_ms / 1000),
+        ("content_bytes", "Snapshots and deltas as stored", status.content_bytes),
+        ("metadata_bytes", "The rest of the data directory", status.metadata_bytes),
+        ("logical_bytes", "The stored contents as full copies", status.logical_bytes),
+        ("free_bytes", "Free space of the data directory", status.free_bytes),
+        ("pending_replication", "Records and contents to fetch or send", status.pending_replication),
+        ("damaged_contents", "Contents that await repair", status.damaged_count),
+        ("missing_contents", "Contents yet to fetch", status.missing_count),
+        ("handoff_contents", "Contents yet to hand to their owners", status.handoff_count),
+        (
+            "replication_lag_seconds",
+            "Age of the oldest missing content",
+            status.oldest_missing_age_ms / 1000,
+        ),
+        ("last_scrub_timestamp_seconds", "End of the last complete scrub, or 0", scrub_time_s),
+        ("requests_in_progress", "Admitted requests", admission.get_request_count() as u64),
+        ("request_memory_bytes", "Memory reserved by requests", admission.get_reserved_bytes() as u64),
+        ("uploads", "Resumable uploads", service.uploads.get_count() as u64),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+}
+
+fn register_counters(registry: &mut Registry, status: &StatusReply) {
+    for (name, help, value) in [
+        ("wan_sent_bytes", "Bytes sent to other sites", status.wan_bytes_sent),
+        ("fetched_contents", "Contents fetched by repair", status.fetched_count),
+        ("fetched_bytes", "Bytes fetched by repair", status.fetched_bytes),
+        ("rewritten_bytes", "Bytes rewritten in the background", status.rewritten_bytes),
+        ("rebuilt_bytes", "Bytes rebuilt from snapshots and deltas", status.rebuilt_bytes),
+        ("disk_read_bytes", "Bytes read from segments", status.disk_read_bytes),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+pub async fn get_metrics(call: &mut Call) -> HandlerResult {
+    let (service, mut registry) = (&call.service, Registry::with_prefix("deltastore"));
+    let status = describe_node(service);
+    register_gauges(&mut registry, service, &status);
+    register_counters(&mut registry, &status);
+    let Metrics { durations, errors, .. } = &service.metrics;
+    let help = "Time until the headers of a successful reply";
+    registry.register("request_duration_seconds", help, durations.clone());
+    registry.register("request_errors", "Failed requests", errors.clone());
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a String accepts text");
+    Ok(create_response(StatusCode::OK, CONTENT_TYPE, Bytes::from(text)))
+}

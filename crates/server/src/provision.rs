@@ -1,0 +1,157 @@
+//! The operator's cluster directory: the keys of a cluster, and one directory to copy to each node.
+//!
+//! ```text
+//! topology.toml  ca.pem  ca.key  cluster.secret  admin.token
+//! NODE/  node.toml  layout.json  ca.pem  node.pem  node.key  cluster.secret
+//! ```
+
+mod topology;
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use deltastore_model::Layout;
+use deltastore_model::api::Grant;
+use deltastore_runtime::CertificateAuthority;
+pub use topology::{NodeSpecification, Topology, merge_tables};
+
+use crate::{ClusterSecret, read_text_file};
+
+const TOPOLOGY_FILE: &str = "topology.toml";
+const AUTHORITY_FILE: &str = "ca.pem";
+const AUTHORITY_KEY_FILE: &str = "ca.key";
+const SECRET_FILE: &str = "cluster.secret";
+const ADMIN_TOKEN_FILE: &str = "admin.token";
+const CONFIG_FILE: &str = "node.toml";
+const LAYOUT_FILE: &str = "layout.json";
+const CERTIFICATE_FILE: &str = "node.pem";
+const KEY_FILE: &str = "node.key";
+
+/// Replaces `path` atomically and durably with a file that only its owner can read.
+pub fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
+    let write = || -> std::io::Result<()> {
+        let directory = path.parent().expect("a file has a directory");
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        #[cfg(unix)]
+        fs::File::open(directory)?.sync_all()?;
+        Ok(())
+    };
+    write().with_context(|| format!("cannot write file={}", path.display()))
+}
+
+pub struct ClusterDirectory {
+    path: PathBuf,
+    pub topology: Topology,
+    authority: CertificateAuthority,
+    pub secret: ClusterSecret,
+}
+
+impl ClusterDirectory {
+    pub fn holds_cluster(path: &Path) -> bool {
+        path.join(ADMIN_TOKEN_FILE).exists()
+    }
+
+    /// Generates the keys of a new cluster, and the directory of each node of `topology_text`.
+    pub fn create(path: &Path, topology_text: &str) -> anyhow::Result<Self> {
+        let topology = Topology::parse(topology_text)?;
+        let layout = topology.create_layout()?;
+        let path = std::path::absolute(path)?;
+        ensure!(
+            !path.join(SECRET_FILE).exists(),
+            "directory={} already holds the keys of a cluster; use another directory",
+            path.display()
+        );
+        let topology_path = path.join(TOPOLOGY_FILE);
+        ensure!(
+            !topology_path.exists() || read_text_file(&topology_path)? == topology_text,
+            "file={} exists and has another topology; use another directory",
+            topology_path.display()
+        );
+        let (authority, secret) = (CertificateAuthority::generate()?, ClusterSecret::generate());
+        let directory = Self { path, topology, authority, secret };
+        for node in &directory.topology.nodes {
+            directory.write_node(node, &layout)?;
+        }
+        let token = directory.create_admin_token()?;
+        // The secret comes late, so that an interrupted run can be repeated.
+        for (name, text) in [
+            (TOPOLOGY_FILE, topology_text),
+            (AUTHORITY_FILE, &directory.authority.certificate_pem),
+            (AUTHORITY_KEY_FILE, &directory.authority.key_pem),
+            (SECRET_FILE, &directory.secret.format_file()),
+            (ADMIN_TOKEN_FILE, &token),
+        ] {
+            write_private_file(&directory.path.join(name), text)?;
+        }
+        Ok(directory)
+    }
+
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let read_file = |name| read_text_file(&path.join(name));
+        let topology = Topology::parse(&read_file(TOPOLOGY_FILE)?)
+            .with_context(|| format!("file={} is invalid", path.join(TOPOLOGY_FILE).display()))?;
+        let authority = CertificateAuthority {
+            certificate_pem: read_file(AUTHORITY_FILE)?,
+            key_pem: read_file(AUTHORITY_KEY_FILE)?,
+        };
+        Ok(Self { secret: ClusterSecret::load(&path.join(SECRET_FILE))?, path, topology, authority })
+    }
+
+    fn create_admin_token(&self) -> anyhow::Result<String> {
+        let write = vec![String::new()];
+        let grant = Grant { user: "admin".into(), write, import: true, admin: true, ..Grant::default() };
+        Ok(self.secret.create_token(grant)?.token + "\n")
+    }
+
+    pub fn read_admin_token(&self) -> anyhow::Result<String> {
+        Ok(read_text_file(&self.get_admin_token_path())?.trim().to_owned())
+    }
+
+    pub fn get_admin_token_path(&self) -> PathBuf {
+        self.path.join(ADMIN_TOKEN_FILE)
+    }
+
+    pub fn get_authority_path(&self) -> PathBuf {
+        self.path.join(AUTHORITY_FILE)
+    }
+
+    pub fn get_topology_path(&self) -> PathBuf {
+        self.path.join(TOPOLOGY_FILE)
+    }
+
+    pub fn get_node_path(&self, node: &NodeSpecification) -> PathBuf {
+        self.path.join(&*node.name)
+    }
+
+    pub fn get_config_path(&self, node: &NodeSpecification) -> PathBuf {
+        self.get_node_path(node).join(CONFIG_FILE)
+    }
+
+    /// Writes `node.toml` from the topology.
+    pub fn write_config(&self, node: &NodeSpecification) -> anyhow::Result<()> {
+        let text = toml::to_string(&self.topology.create_config(node)?)?;
+        write_private_file(&self.get_config_path(node), &text)
+    }
+
+    /// Writes everything that `node` needs to start in `layout`, with a new certificate.
+    pub fn write_node(&self, node: &NodeSpecification, layout: &Layout) -> anyhow::Result<()> {
+        let identity = self.authority.issue_identity(&node.name, std::slice::from_ref(&node.host))?;
+        for (name, text) in [
+            (LAYOUT_FILE, &serde_json::to_string(layout)?),
+            (AUTHORITY_FILE, &identity.authority_pem),
+            (CERTIFICATE_FILE, &identity.certificate_pem),
+            (KEY_FILE, &identity.key_pem),
+            (SECRET_FILE, &self.secret.format_file()),
+        ] {
+            write_private_file(&self.get_node_path(node).join(name), text)?;
+        }
+        self.write_config(node)
+    }
+}

@@ -1,0 +1,306 @@
+//! The table of routes, from which both dispatch and the OpenAPI document derive.
+
+use std::sync::LazyLock;
+
+use deltastore_model::ErrorCode;
+use deltastore_model::api::*;
+use futures::future::BoxFuture;
+use hyper::header::{ALLOW, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+
+use crate::handlers::{administration, batches, downloads, listings, saves, tags, uploads};
+use crate::http::*;
+use crate::service::{Call, Service};
+use crate::{metrics, openapi};
+
+/// What a route requires besides a valid token. Handlers check the rights to paths.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// Answers in any state: under overload, and before the revocations are loaded.
+    Monitor,
+    Read,
+    /// Counts toward `save_count_max`.
+    Save,
+    Admin,
+    /// Needs the admin right and answers in any state, because a node that waits for a lost site
+    /// can load the revocations only after that site is marked lost.
+    Recovery,
+}
+
+#[derive(Clone, Copy)]
+pub enum Handler {
+    Public(fn(&Service) -> HandlerResult),
+    Authenticated(Access, for<'a> fn(&'a mut Call) -> BoxFuture<'a, HandlerResult>),
+}
+
+pub type SchemaFunction = fn(&mut SchemaGenerator) -> Schema;
+
+#[derive(Clone, Copy)]
+pub enum Payload {
+    Empty,
+    Json(SchemaFunction),
+    /// Frames whose headers have this schema.
+    Frames(SchemaFunction),
+    /// Bytes of this media type.
+    Media(&'static str),
+}
+
+fn describe_json<T: JsonSchema>() -> Payload {
+    Payload::Json(SchemaGenerator::subschema_for::<T>)
+}
+
+fn describe_frames<T: JsonSchema>() -> Payload {
+    Payload::Frames(SchemaGenerator::subschema_for::<T>)
+}
+
+const BINARY: Payload = Payload::Media(BINARY_CONTENT_TYPE);
+
+pub struct Route {
+    pub method: Method,
+    /// A parameter comes last and takes the rest of the path.
+    pub path: &'static str,
+    pub operation: &'static str,
+    pub summary: &'static str,
+    pub handler: Handler,
+    pub query: Option<SchemaFunction>,
+    pub headers: &'static [&'static str],
+    pub request: Payload,
+    pub status: StatusCode,
+    pub reply: Payload,
+    fixed_length: usize,
+}
+
+impl Route {
+    fn new(method: Method, path: &'static str, handler: (&'static str, Handler)) -> Self {
+        Self {
+            method,
+            path,
+            operation: handler.0,
+            summary: "",
+            handler: handler.1,
+            query: None,
+            headers: &[],
+            request: Payload::Empty,
+            status: StatusCode::NO_CONTENT,
+            reply: Payload::Empty,
+            fixed_length: path.find('{').unwrap_or(path.len()),
+        }
+    }
+
+    fn with_summary(self, summary: &'static str) -> Self {
+        Self { summary, ..self }
+    }
+
+    fn with_query<T: JsonSchema>(self) -> Self {
+        Self { query: Some(T::json_schema), ..self }
+    }
+
+    fn with_headers(self, headers: &'static [&'static str]) -> Self {
+        Self { headers, ..self }
+    }
+
+    fn with_request(self, request: Payload) -> Self {
+        Self { request, ..self }
+    }
+
+    fn with_reply(self, reply: Payload) -> Self {
+        Self { status: StatusCode::OK, reply, ..self }
+    }
+
+    fn with_created<T: JsonSchema>(self) -> Self {
+        Self { status: StatusCode::CREATED, reply: describe_json::<T>(), ..self }
+    }
+
+    /// Returns the path without its parameter.
+    pub fn get_fixed_path(&self) -> &'static str {
+        &self.path[..self.fixed_length]
+    }
+
+    fn matches_path(&self, path: &str) -> bool {
+        let has_parameter = self.fixed_length < self.path.len();
+        if has_parameter { path.starts_with(self.get_fixed_path()) } else { path == self.path }
+    }
+}
+
+macro_rules! route {
+    ($method:ident $path:literal, Public, $module:ident::$function:ident) => {{
+        let handler = Handler::Public($module::$function);
+        Route::new(Method::$method, $path, (stringify!($function), handler))
+    }};
+    ($method:ident $path:literal, $access:ident, $module:ident::$function:ident) => {{
+        let handler =
+            Handler::Authenticated(Access::$access, |call| Box::pin($module::$function(call)));
+        Route::new(Method::$method, $path, (stringify!($function), handler))
+    }};
+}
+
+const DOWNLOAD_HEADERS: &[&str] = &["Range", "If-Range", "If-None-Match"];
+
+fn list_file_routes() -> Vec<Route> {
+    vec![
+        route!(GET "/v1/files/{path}", Read, downloads::get_file)
+            .with_summary("Read the content of a version, or of the only head")
+            .with_query::<VersionQuery>()
+            .with_headers(DOWNLOAD_HEADERS)
+            .with_reply(BINARY),
+        route!(PUT "/v1/files/{path}", Save, saves::save_file)
+            .with_summary("Save or copy a version; replies once it is durable at two sites")
+            .with_query::<SaveQuery>()
+            .with_headers(&["Idempotency-Key", "Deltastore-Hash"])
+            .with_request(BINARY)
+            .with_created::<SavedDocument>(),
+        route!(DELETE "/v1/files/{path}", Save, saves::delete_file)
+            .with_summary("Save a deletion; the history stays")
+            .with_query::<SaveQuery>()
+            .with_headers(&["Idempotency-Key"])
+            .with_created::<SavedDocument>(),
+        route!(GET "/v1/heads/{path}", Read, listings::get_heads)
+            .with_summary("List every unmerged head of a file")
+            .with_reply(describe_json::<HeadsReply>()),
+        route!(GET "/v1/versions/{path}", Read, listings::get_version)
+            .with_summary("Describe a version, or the only head")
+            .with_query::<VersionQuery>()
+            .with_reply(describe_json::<VersionDocument>()),
+        route!(GET "/v1/log/{path}", Read, listings::get_log)
+            .with_summary("List the versions of a file, children before parents")
+            .with_query::<PageQuery>()
+            .with_reply(describe_json::<LogReply>()),
+        route!(GET "/v1/list", Read, listings::list_files)
+            .with_summary("List the readable files under a prefix")
+            .with_query::<ListQuery>()
+            .with_reply(describe_json::<ListReply>()),
+        route!(GET "/v1/feed", Read, listings::list_changes)
+            .with_summary("List the readable files that changed after a cursor")
+            .with_query::<FeedQuery>()
+            .with_reply(describe_json::<FeedReply>()),
+        route!(PUT "/v1/tags/{name}", Save, tags::create_tag)
+            .with_summary("Create an immutable manifest of one version per path")
+            .with_request(describe_json::<TagRequest>())
+            .with_created::<TagDocument>(),
+        route!(GET "/v1/tags/{name}", Read, tags::get_tag)
+            .with_summary("Read the readable entries of a tag")
+            .with_query::<TagQuery>()
+            .with_reply(describe_json::<TagReply>()),
+        route!(GET "/v1/tags", Read, tags::list_tags)
+            .with_summary("List the tags whose prefix is at least partly readable")
+            .with_query::<PageQuery>()
+            .with_reply(describe_json::<TagListReply>()),
+    ]
+}
+
+fn list_transfer_routes() -> Vec<Route> {
+    vec![
+        route!(POST "/v1/stage", Save, batches::stage_contents)
+            .with_summary("Store contents ahead of the change that will name them")
+            .with_request(describe_frames::<StageHeader>())
+            .with_reply(describe_json::<StageReply>()),
+        route!(POST "/v1/changes", Save, saves::save_change)
+            .with_summary("Save versions of several files of one depot atomically")
+            .with_headers(&["Idempotency-Key"])
+            .with_request(describe_json::<ChangeRequest>())
+            .with_created::<ChangeReply>(),
+        route!(POST "/v1/read", Read, batches::read_contents)
+            .with_summary("Read many small versions, whole or as deltas")
+            .with_request(describe_json::<ReadRequest>())
+            .with_reply(describe_frames::<ReadHeader>()),
+        route!(GET "/v1/delta/{path}", Read, downloads::get_delta)
+            .with_summary("Read a version as a delta against one that the client has")
+            .with_query::<DeltaQuery>()
+            .with_headers(DOWNLOAD_HEADERS)
+            .with_reply(BINARY),
+        route!(GET "/v1/signature/{path}", Read, downloads::get_signature)
+            .with_summary("Read the signature of a version, to encode a delta without its content")
+            .with_query::<VersionQuery>()
+            .with_headers(DOWNLOAD_HEADERS)
+            .with_reply(BINARY),
+        route!(PUT "/v1/uploads/{id}", Save, uploads::create_upload)
+            .with_summary("Create a resumable upload at this node, or return the existing one")
+            .with_query::<CreateUploadQuery>()
+            .with_reply(describe_json::<UploadReply>()),
+        route!(PATCH "/v1/uploads/{id}", Save, uploads::append_upload)
+            .with_summary("Append to a resumable upload")
+            .with_query::<AppendUploadQuery>()
+            .with_request(BINARY)
+            .with_reply(describe_json::<UploadReply>()),
+        route!(GET "/v1/uploads/{id}", Read, uploads::get_upload)
+            .with_summary("Get the offset of a resumable upload")
+            .with_reply(describe_json::<UploadReply>()),
+        route!(DELETE "/v1/uploads/{id}", Read, uploads::delete_upload)
+            .with_summary("Discard a resumable upload"),
+    ]
+}
+
+fn list_administration_routes() -> Vec<Route> {
+    vec![
+        route!(GET "/v1/status", Monitor, administration::get_status)
+            .with_summary("Describe this node")
+            .with_reply(describe_json::<StatusReply>()),
+        route!(GET "/v1/layout", Monitor, administration::get_layout)
+            .with_summary("Get the sites and nodes, to send requests straight to the holders")
+            .with_reply(describe_json::<LayoutReply>()),
+        route!(GET "/v1/cluster", Monitor, administration::get_cluster_status)
+            .with_summary("Describe every node")
+            .with_reply(describe_json::<ClusterReply>()),
+        route!(GET "/v1/whoami", Read, administration::get_identity)
+            .with_summary("Describe the request's token")
+            .with_reply(describe_json::<Identity>()),
+        route!(GET "/v1/inspect/{path}", Read, administration::inspect_file)
+            .with_summary("Show how each site stores the contents of a file")
+            .with_reply(describe_json::<InspectReply>()),
+        route!(POST "/v1/verify", Read, administration::verify_versions)
+            .with_summary("Rebuild versions from disk at each site")
+            .with_request(describe_json::<VerifyRequest>())
+            .with_reply(describe_json::<VerifyReply>()),
+        route!(POST "/v1/tokens", Admin, administration::create_token)
+            .with_summary("Create a token")
+            .with_request(describe_json::<Grant>())
+            .with_created::<TokenReply>(),
+        route!(DELETE "/v1/tokens/{id}", Admin, administration::revoke_token)
+            .with_summary("Revoke a token"),
+        route!(POST "/v1/membership", Recovery, administration::change_membership)
+            .with_summary("Add or remove a node, or add, mark lost or rejoin a site")
+            .with_request(describe_json::<MembershipRequest>())
+            .with_reply(describe_json::<LayoutReply>()),
+        route!(GET "/healthz", Public, administration::check_health)
+            .with_summary("Succeed if this node is ready")
+            .with_reply(Payload::Media("text/plain")),
+        route!(GET "/metrics", Monitor, metrics::get_metrics)
+            .with_summary("Get this node's metrics for Prometheus")
+            .with_reply(Payload::Media(metrics::CONTENT_TYPE)),
+        route!(GET "/v1/openapi.json", Public, openapi::get_openapi_document)
+            .with_summary("Get this document")
+            .with_reply(Payload::Media(JSON_CONTENT_TYPE)),
+    ]
+}
+
+/// The most frequent requests come first.
+pub static ROUTES: LazyLock<Vec<Route>> = LazyLock::new(|| {
+    [list_file_routes, list_transfer_routes, list_administration_routes]
+        .into_iter()
+        .flat_map(|list_routes| list_routes())
+        .collect()
+});
+
+/// Returns the route of a request, with its index. `HEAD` takes the route of `GET`.
+pub fn find_route(method: &Method, path: &str) -> Option<(usize, &'static Route)> {
+    let method = if method == Method::HEAD { &Method::GET } else { method };
+    ROUTES.iter().enumerate().find(|(_, route)| route.method == method && route.matches_path(path))
+}
+
+/// Returns the reply to a request that has no route.
+pub fn refuse_request(parts: &Parts) -> Response {
+    let (method, path) = (&parts.method, parts.uri.path());
+    let routes = ROUTES.iter().filter(|route| route.matches_path(path));
+    let methods = routes.map(|route| route.method.as_str()).collect::<Vec<_>>().join(", ");
+    if methods.is_empty() {
+        let message = format!("path={path:.200} is not an endpoint; see /v1/openapi.json");
+        return create_error_response(&ErrorCode::NotFound.with_message(message).into());
+    }
+    let error = create_request_error(format!("method={method} is not allowed; use {methods}"));
+    let mut response = create_error_response(&error.into());
+    *response.status_mut() = StatusCode::METHOD_NOT_ALLOWED;
+    response.headers_mut().insert(ALLOW, HeaderValue::try_from(methods).expect("ASCII methods"));
+    response
+}

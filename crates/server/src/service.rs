@@ -1,0 +1,165 @@
+//! The state that requests share, and the steps that every request takes.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltastore_cluster::Node;
+use deltastore_model::{ErrorCode, FilePath, Name, Result};
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, EXPECT};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Request};
+use serde::de::DeserializeOwned;
+
+use crate::admission::{Admission, Permit};
+use crate::auth::{ClusterSecret, Principal, Revocations};
+use crate::config::Limits;
+use crate::http::*;
+use crate::metrics::Metrics;
+use crate::routes::{Access, Handler, Route, find_route, refuse_request};
+use crate::uploads::Uploads;
+
+/// The memory that a parsed JSON request and the work on it need, for each byte of its body.
+const JSON_MEMORY_FACTOR: usize = 8;
+const INLINE_JSON_BYTES_MAX: usize = 256 << 10;
+
+pub struct Service {
+    pub name: Name,
+    pub node: Arc<Node>,
+    pub secret: ClusterSecret,
+    pub limits: Limits,
+    pub revocations: Revocations,
+    pub admission: Arc<Admission>,
+    pub uploads: Uploads,
+    pub metrics: Metrics,
+}
+
+/// One authenticated request.
+pub struct Call {
+    pub service: Arc<Service>,
+    pub principal: Principal,
+    pub parts: Parts,
+    pub body: RequestBody,
+    pub permit: Permit,
+    /// The offset of the route's parameter in the request's path.
+    parameter_offset: usize,
+}
+
+impl Call {
+    /// Returns the percent-decoded end of the request's path.
+    pub fn get_parameter(&self) -> Result<Cow<'_, str>> {
+        let text = &self.parts.uri.path()[self.parameter_offset..];
+        percent_encoding::percent_decode_str(text).decode_utf8().map_err(|_| {
+            ErrorCode::InvalidPath.with_message(format!("path={text:?} is not encoded UTF-8"))
+        })
+    }
+
+    pub fn get_readable_path(&self) -> Result<FilePath> {
+        self.principal.parse_readable(&self.get_parameter()?)
+    }
+
+    pub fn parse_query<T: DeserializeOwned>(&self) -> Result<T> {
+        let query = self.parts.uri.query().unwrap_or("");
+        // The form decoder would replace invalid bytes, and so change a path or a message.
+        if query.contains('%') && percent_encoding::percent_decode_str(query).decode_utf8().is_err()
+        {
+            return Err(create_request_error("the query is not encoded UTF-8"));
+        }
+        serde_html_form::from_str(query).map_err(|error| {
+            create_request_error(format!("query={query:.200} is invalid: {error}"))
+        })
+    }
+
+    pub async fn read_json<T: DeserializeOwned>(&mut self, bytes_max: usize) -> Result<T> {
+        let body = self.body.read_all(bytes_max, JSON_MEMORY_FACTOR, &mut self.permit).await?;
+        run_inline(body.len() > INLINE_JSON_BYTES_MAX, || serde_json::from_slice(&body))
+            .map_err(|error| create_request_error(format!("the JSON body is invalid: {error}")))
+    }
+}
+
+fn find_bearer_token(headers: &HeaderMap) -> Result<&[u8]> {
+    let value = headers.get(AUTHORIZATION).map(|value| value.as_bytes());
+    match value.and_then(|value| value.split_at_checked(7)) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"bearer ") => Ok(token.trim_ascii()),
+        _ => Err(ErrorCode::Unauthenticated
+            .with_message("the request has no token; send `Authorization: Bearer TOKEN`")),
+    }
+}
+
+impl Service {
+    pub fn new(name: Name, node: Arc<Node>, secret: ClusterSecret, limits: Limits) -> Arc<Self> {
+        Arc::new(Self {
+            name,
+            node,
+            secret,
+            revocations: Revocations::default(),
+            admission: Admission::new(&limits),
+            uploads: Uploads::new(&limits),
+            metrics: Metrics::new(),
+            limits,
+        })
+    }
+
+    pub async fn dispatch_request(self: Arc<Self>, request: Request<Incoming>) -> Response {
+        let (parts, incoming) = request.into_parts();
+        let idle_timeout = Duration::from_millis(self.limits.body_idle_timeout_ms);
+        let body = RequestBody::new(incoming, idle_timeout, parts.headers.contains_key(EXPECT));
+        let Some((route_index, route)) = find_route(&parts.method, parts.uri.path()) else {
+            return refuse_request(&parts);
+        };
+        let start_time = Instant::now();
+        let result = self.run_route(route, parts, body).await;
+        let error_code = result.as_ref().err().map(|error| error.error);
+        self.metrics.record_request(route_index, error_code, start_time.elapsed());
+        result.unwrap_or_else(|error| {
+            let (operation, code, reason) = (route.operation, error.error, &error.message);
+            if matches!(code, ErrorCode::OutcomeUnknown | ErrorCode::InsufficientStorage) {
+                tracing::warn!(operation, ?code, ?reason, "request failed");
+            } else {
+                tracing::debug!(operation, ?code, ?reason, "request failed");
+            }
+            create_error_response(&error)
+        })
+    }
+
+    async fn run_route(
+        self: &Arc<Self>,
+        route: &Route,
+        parts: Parts,
+        body: RequestBody,
+    ) -> HandlerResult {
+        let (access, handler) = match route.handler {
+            Handler::Public(handler) => return handler(self),
+            Handler::Authenticated(access, handler) => (access, handler),
+        };
+        let principal = self.secret.verify_token(find_bearer_token(&parts.headers)?)?;
+        let permit = self.admit_request(access, &principal).await?;
+        let parameter_offset = route.get_fixed_path().len();
+        let service = self.clone();
+        let mut call = Call { service, principal, parts, body, permit, parameter_offset };
+        let mut response = handler(&mut call).await?;
+        response.body_mut().permit = Some(call.permit);
+        Ok(response)
+    }
+
+    async fn admit_request(&self, access: Access, principal: &Principal) -> Result<Permit> {
+        let mut permit = self.admission.create_permit();
+        match access {
+            Access::Monitor => {}
+            Access::Recovery => drop(self.revocations.wait_until_loaded().await),
+            Access::Read | Access::Save | Access::Admin => {
+                permit.admit_request()?;
+                self.revocations.wait_until_loaded().await?;
+            }
+        }
+        self.revocations.check_token(principal)?;
+        match access {
+            Access::Save => permit.admit_save()?,
+            Access::Admin | Access::Recovery => principal.check_admin()?,
+            Access::Monitor | Access::Read => {}
+        }
+        Ok(permit)
+    }
+}
+

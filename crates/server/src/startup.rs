@@ -1,0 +1,124 @@
+//! Starting and stopping a node.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use deltastore_cluster::{Node, NodeOptions};
+use deltastore_runtime::{SystemDisk, SystemHost, TcpNetwork};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio_rustls::TlsAcceptor;
+
+use crate::auth::ClusterSecret;
+use crate::config::NodeConfig;
+use crate::listener::serve_clients;
+use crate::service::Service;
+
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Returns a future that completes on SIGINT or SIGTERM. It sees every signal after this call.
+pub fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {
+    #[cfg(unix)]
+    let (mut interrupt, mut terminate) = {
+        use tokio::signal::unix::{SignalKind, signal};
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)
+    };
+    #[cfg(windows)]
+    let (mut interrupt, mut terminate) =
+        (tokio::signal::windows::ctrl_c()?, tokio::signal::windows::ctrl_break()?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Raises the soft limit to the hard one. The usual 1,024 are too few for a node's sockets.
+pub fn raise_open_file_limit() -> anyhow::Result<()> {
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit of open files")?;
+    Ok(())
+}
+
+fn bind_listener(setting: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    // On Unix this allows a restart despite closing connections; on Windows it would share the port.
+    socket.set_reuseaddr(cfg!(unix))?;
+    (socket.bind(address).and_then(|()| socket.listen(LISTEN_BACKLOG)))
+        .with_context(|| format!("cannot listen on {setting}={address}"))
+}
+
+fn create_acceptor(config: &NodeConfig) -> anyhow::Result<Option<TlsAcceptor>> {
+    let Some(files) = &config.https else { return Ok(None) };
+    let identity = config.load_identity(&files.certificate_file, &files.key_file)?;
+    let tls_config = identity.create_https_config().context("the [https] files are invalid")?;
+    Ok(Some(Arc::new(tls_config).into()))
+}
+
+fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Result<Arc<Service>> {
+    let secret = ClusterSecret::load(&config.secret_file)?;
+    let options = NodeOptions {
+        name: config.name.clone(),
+        initial_layout: config.load_layout()?,
+        settings: config.settings.clone(),
+        secret: secret.derive_node_secret(),
+    };
+    let describe = || format!("cannot open data_directory={}", config.data_directory.display());
+    let disk = SystemDisk::open(&config.data_directory).with_context(describe)?;
+    let node = Node::start(options, Arc::new(SystemHost::new()), Arc::new(disk), network)
+        .with_context(describe)?;
+    let service = Service::new(config.name.clone(), node, secret, config.limits.clone());
+    let background = service.clone();
+    tokio::spawn(async move {
+        let Service { revocations, uploads, node, limits, .. } = &*background;
+        let interval = Duration::from_millis(limits.revocation_interval_ms);
+        tokio::join!(revocations.poll_forever(node, interval), uploads.expire_forever());
+    });
+    Ok(service)
+}
+
+async fn serve_node(config: NodeConfig) -> anyhow::Result<()> {
+    let stop_signal = watch_stop_signals()?;
+    let acceptor = create_acceptor(&config)?;
+    let identity = config.load_identity(&config.certificate_file, &config.key_file)?;
+    let network = TcpNetwork::new(&identity, config.transport.clone())
+        .context("authority_file, certificate_file, key_file or [transport] is invalid")?;
+    // The ports open after the stores, so that peers and clients fail over instead of waiting.
+    let service = start_service(&config, network.clone())?;
+    let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
+    let client_listener = bind_listener("http_listen", config.http_listen)?;
+    let node = service.node.clone();
+    tokio::spawn(network.serve_peers(peer_listener, node.clone()));
+    tracing::info!(
+        node = &*config.name,
+        site = &**node.get_site_name(),
+        http_listen = %config.http_listen,
+        peer_listen = %config.peer_listen,
+        "started"
+    );
+    serve_clients(client_listener, acceptor, service, stop_signal).await;
+    node.flush_stores().await;
+    tracing::info!(node = &*config.name, "stopped");
+    Ok(())
+}
+
+/// Runs a node in this process until SIGINT or SIGTERM.
+pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
+    // After a panic the state in memory is unknown, whereas a restart is always safe.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::abort();
+    }));
+    raise_open_file_limit()?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(thread_count) = config.worker_thread_count {
+        builder.worker_threads(thread_count);
+    }
+    let runtime = builder.enable_all().build().context("cannot start the worker threads")?;
+    let result = runtime.block_on(serve_node(config));
+    runtime.shutdown_background();
+    result
+}

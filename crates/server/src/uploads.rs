@@ -1,0 +1,213 @@
+//! The resumable uploads of one node. Their bytes are in temporary files, which a restart removes.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use deltastore_model::api::UploadReply;
+use deltastore_model::{Error, ErrorCode, Result};
+use deltastore_store::{Blob, BlobWriter};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::admission::create_overload_error;
+use crate::config::Limits;
+use crate::http::{RequestBody, convert_io_error, create_request_error, run_blocking};
+
+const ID_BYTES_MAX: usize = 128;
+/// How long an upload stays after it was stored, for a retry whose reply was lost.
+const STORED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+enum State {
+    Open(BlobWriter),
+    Sealed(Blob),
+    /// The temporary file failed.
+    Lost,
+}
+
+pub struct Upload {
+    /// Held for a whole append.
+    state: tokio::sync::Mutex<State>,
+    /// Changes when a request wants `state`, which interrupts the append that holds it.
+    lock_requests: watch::Sender<()>,
+    offset: AtomicU64,
+    is_sealed: AtomicBool,
+    is_stored: AtomicBool,
+    is_lost: AtomicBool,
+    last_use_time: Mutex<Instant>,
+}
+
+fn create_missing_error() -> Error {
+    ErrorCode::NotFound.with_message(
+        "this node has no such upload; it expired or the node restarted, so create it again",
+    )
+}
+
+impl Upload {
+    fn new(writer: BlobWriter) -> Self {
+        Self {
+            state: State::Open(writer).into(),
+            lock_requests: watch::Sender::new(()),
+            offset: 0.into(),
+            is_sealed: false.into(),
+            is_stored: false.into(),
+            is_lost: false.into(),
+            last_use_time: Instant::now().into(),
+        }
+    }
+
+    pub fn describe(&self) -> UploadReply {
+        UploadReply { offset: self.offset.load(Relaxed), is_sealed: self.is_sealed.load(Relaxed) }
+    }
+
+    fn record_use(&self) {
+        *self.last_use_time.lock() = Instant::now();
+    }
+
+    fn record_loss(&self, _: &Error) {
+        self.is_lost.store(true, Relaxed);
+    }
+
+    /// Lets the upload expire soon, or make room for another.
+    pub fn mark_stored(&self) {
+        self.record_use();
+        self.is_stored.store(true, Relaxed);
+    }
+
+    /// Appends `body`, which starts at `offset`.
+    pub async fn append_body(&self, offset: u64, body: &mut RequestBody) -> Result<()> {
+        // The previous append may hang on a connection that its client has given up.
+        self.lock_requests.send_replace(());
+        let mut lock_requests = self.lock_requests.subscribe();
+        let mut state = self.state.lock().await;
+        let length = self.offset.load(Relaxed);
+        let writer = match std::mem::replace(&mut *state, State::Lost) {
+            State::Open(writer) if offset <= length => writer,
+            State::Lost => return Err(create_missing_error()),
+            unchanged => {
+                *state = unchanged;
+                return Err(create_request_error(match *state {
+                    State::Open(_) => format!("offset={offset} is past the end; use {length}"),
+                    _ => "the upload is sealed; save it, or create another".into(),
+                }));
+            }
+        };
+        let interruption = async {
+            let _ = lock_requests.changed().await;
+            ErrorCode::Unavailable.with_message("a newer request took over this upload")
+        };
+        let report_length = |length| self.offset.store(length, Relaxed);
+        let spooled = body.spool_into(writer, length - offset, interruption, report_length).await;
+        let (writer, result) = spooled.inspect_err(|error| self.record_loss(error))?;
+        *state = State::Open(writer);
+        self.record_use();
+        result
+    }
+
+    /// Ends the upload and returns its bytes; a repeated call returns them again.
+    pub async fn seal(&self) -> Result<Blob> {
+        self.lock_requests.send_replace(());
+        let mut state = self.state.lock().await;
+        let blob = match std::mem::replace(&mut *state, State::Lost) {
+            State::Open(writer) => run_blocking(|| writer.finish()).await.map_err(convert_io_error),
+            State::Sealed(blob) => Ok(blob),
+            State::Lost => Err(create_missing_error()),
+        };
+        let blob = blob.inspect_err(|error| self.record_loss(error))?;
+        *state = State::Sealed(blob.clone());
+        self.is_sealed.store(true, Relaxed);
+        Ok(blob)
+    }
+}
+
+/// The user and the id.
+type UploadKey = (String, String);
+
+pub struct Uploads {
+    entries: Mutex<HashMap<UploadKey, Arc<Upload>>>,
+    count_max: usize,
+    idle_timeout: Duration,
+}
+
+fn create_key(user: &str, id: &str) -> Result<UploadKey> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-';
+    if !(1..=ID_BYTES_MAX).contains(&id.len()) || !id.bytes().all(is_allowed) {
+        return Err(create_request_error(format!(
+            "upload id={id:?} must be 1 to {ID_BYTES_MAX} letters, digits, '_' or '-'"
+        )));
+    }
+    Ok((user.to_owned(), id.to_owned()))
+}
+
+/// Closing a large temporary file blocks while its pages are freed.
+fn discard_uploads(uploads: Vec<Arc<Upload>>) {
+    if !uploads.is_empty() {
+        tokio::task::spawn_blocking(|| drop(uploads));
+    }
+}
+
+impl Uploads {
+    pub fn new(limits: &Limits) -> Self {
+        let idle_timeout = Duration::from_secs(limits.upload_idle_timeout_s);
+        Self { entries: Mutex::default(), count_max: limits.upload_count_max, idle_timeout }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.entries.lock().len()
+    }
+
+    pub fn get_upload(&self, user: &str, id: &str) -> Result<Arc<Upload>> {
+        let upload = self.entries.lock().get(&create_key(user, id)?).cloned();
+        let upload = upload.filter(|upload| !upload.is_lost.load(Relaxed));
+        upload.inspect(|upload| upload.record_use()).ok_or_else(create_missing_error)
+    }
+
+    /// Returns the existing upload, or a new one that writes to `writer`.
+    pub fn open_upload(&self, user: &str, id: &str, writer: BlobWriter) -> Result<Arc<Upload>> {
+        let key = create_key(user, id)?;
+        let mut entries = self.entries.lock();
+        if let Some(upload) = entries.get(&key).filter(|upload| !upload.is_lost.load(Relaxed)) {
+            upload.record_use();
+            return Ok(upload.clone());
+        }
+        let is_full = |entries: &HashMap<UploadKey, _>| {
+            let user_count = entries.keys().filter(|key| key.0 == user).count();
+            entries.len() >= self.count_max || 2 * user_count >= self.count_max
+        };
+        if is_full(&entries) {
+            let finished = entries.extract_if(|_, upload| {
+                upload.is_stored.load(Relaxed) || upload.is_lost.load(Relaxed)
+            });
+            discard_uploads(finished.map(|(_, upload)| upload).collect());
+        }
+        if is_full(&entries) {
+            return Err(create_overload_error("upload_count_max", self.count_max));
+        }
+        Ok(entries.entry(key).insert_entry(Arc::new(Upload::new(writer))).get().clone())
+    }
+
+    pub fn delete_upload(&self, user: &str, id: &str) -> Result<()> {
+        let upload = self.entries.lock().remove(&create_key(user, id)?);
+        upload.iter().for_each(|upload| upload.lock_requests.send_replace(()));
+        discard_uploads(upload.into_iter().collect());
+        Ok(())
+    }
+
+    fn is_expired(&self, upload: &Arc<Upload>) -> bool {
+        let is_finished = upload.is_stored.load(Relaxed) || upload.is_lost.load(Relaxed);
+        let timeout = if is_finished { STORED_IDLE_TIMEOUT } else { self.idle_timeout };
+        let is_in_use = Arc::strong_count(upload) > 1;
+        !is_in_use && upload.last_use_time.lock().elapsed() > timeout
+    }
+
+    pub async fn expire_forever(&self) {
+        loop {
+            tokio::time::sleep(self.idle_timeout.min(STORED_IDLE_TIMEOUT) / 4).await;
+            let mut entries = self.entries.lock();
+            let expired = entries.extract_if(|_, upload| self.is_expired(upload));
+            discard_uploads(expired.map(|(_, upload)| upload).collect());
+        }
+    }
+}
