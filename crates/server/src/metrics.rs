@@ -62,7 +62,11 @@ fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusRe
         ("metadata_bytes", "The rest of the data directory", status.metadata_bytes),
         ("logical_bytes", "The stored contents as full copies", status.logical_bytes),
         ("free_bytes", "Free space of the data directory", status.free_bytes),
-        ("pending_replication", "Records and contents to fetch or send", status.pending_replication),
+        (
+            "pending_replication",
+            "Records and contents to fetch or send",
+            status.pending_replication,
+        ),
         ("damaged_contents", "Contents that await repair", status.damaged_count),
         ("missing_contents", "Contents yet to fetch", status.missing_count),
         ("handoff_contents", "Contents yet to hand to their owners", status.handoff_count),
@@ -73,7 +77,11 @@ fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusRe
         ),
         ("last_scrub_timestamp_seconds", "End of the last complete scrub, or 0", scrub_time_s),
         ("requests_in_progress", "Admitted requests", admission.get_request_count() as u64),
-        ("request_memory_bytes", "Memory reserved by requests", admission.get_reserved_bytes() as u64),
+        (
+            "request_memory_bytes",
+            "Memory reserved by requests",
+            admission.get_reserved_bytes() as u64,
+        ),
         ("uploads", "Resumable uploads", service.uploads.get_count() as u64),
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));

@@ -38,7 +38,8 @@ fn list_parameters(route: &Route, generator: &mut SchemaGenerator) -> Vec<Value>
         let is_required = query["required"].as_array().into_iter().flatten().any(|key| key == name);
         parameters.push(describe(name, "query", is_required, schema));
     }
-    parameters.extend(route.headers.iter().map(|name| describe(name, "header", false, &string_schema)));
+    parameters
+        .extend(route.headers.iter().map(|name| describe(name, "header", false, &string_schema)));
     parameters
 }
 

@@ -101,12 +101,18 @@ impl ClusterDirectory {
             certificate_pem: read_file(AUTHORITY_FILE)?,
             key_pem: read_file(AUTHORITY_KEY_FILE)?,
         };
-        Ok(Self { secret: ClusterSecret::load(&path.join(SECRET_FILE))?, path, topology, authority })
+        Ok(Self {
+            secret: ClusterSecret::load(&path.join(SECRET_FILE))?,
+            path,
+            topology,
+            authority,
+        })
     }
 
     fn create_admin_token(&self) -> anyhow::Result<String> {
         let write = vec![String::new()];
-        let grant = Grant { user: "admin".into(), write, import: true, admin: true, ..Grant::default() };
+        let grant =
+            Grant { user: "admin".into(), write, import: true, admin: true, ..Grant::default() };
         Ok(self.secret.create_token(grant)?.token + "\n")
     }
 
@@ -142,7 +148,8 @@ impl ClusterDirectory {
 
     /// Writes everything that `node` needs to start in `layout`, with a new certificate.
     pub fn write_node(&self, node: &NodeSpecification, layout: &Layout) -> anyhow::Result<()> {
-        let identity = self.authority.issue_identity(&node.name, std::slice::from_ref(&node.host))?;
+        let identity =
+            self.authority.issue_identity(&node.name, std::slice::from_ref(&node.host))?;
         for (name, text) in [
             (LAYOUT_FILE, &serde_json::to_string(layout)?),
             (AUTHORITY_FILE, &identity.authority_pem),

@@ -162,4 +162,3 @@ impl Service {
         Ok(permit)
     }
 }
-

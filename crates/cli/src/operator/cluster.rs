@@ -38,7 +38,8 @@ fn initialize_cluster(topology: &Path, directory: &Path, context: &Context) -> a
     let cluster = ClusterDirectory::create(directory, &read_text_file(topology)?)
         .with_context(|| format!("cannot create a cluster from topology={}", topology.display()))?;
     let nodes = &cluster.topology.nodes;
-    let (token_path, authority_path) = (cluster.get_admin_token_path(), cluster.get_authority_path());
+    let (token_path, authority_path) =
+        (cluster.get_admin_token_path(), cluster.get_authority_path());
     let document = json!({
         "token_file": token_path,
         "ca_file": authority_path,

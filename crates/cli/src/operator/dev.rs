@@ -90,7 +90,10 @@ fn share_machine(node_count: usize) -> Table {
     }
 }
 
-fn create_topology(arguments: &DevArguments, ports: &mut PortReservations) -> anyhow::Result<Topology> {
+fn create_topology(
+    arguments: &DevArguments,
+    ports: &mut PortReservations,
+) -> anyhow::Result<Topology> {
     let mut topology = Topology::default();
     let node_count = usize::from(arguments.sites) * usize::from(arguments.nodes_per_site);
     for (index, ports) in ports.reserve_free_ports(2 * node_count)?.chunks(2).enumerate() {
@@ -107,7 +110,10 @@ fn create_topology(arguments: &DevArguments, ports: &mut PortReservations) -> an
     Ok(topology)
 }
 
-fn open_cluster(arguments: &DevArguments, ports: &mut PortReservations) -> anyhow::Result<ClusterDirectory> {
+fn open_cluster(
+    arguments: &DevArguments,
+    ports: &mut PortReservations,
+) -> anyhow::Result<ClusterDirectory> {
     if !ClusterDirectory::holds_cluster(&arguments.directory) {
         let topology = toml::to_string(&create_topology(arguments, ports)?)?;
         return ClusterDirectory::create(&arguments.directory, &topology);

@@ -79,7 +79,11 @@ fn print_change(layout: &Layout, configs: &[PathBuf], context: &Context) -> anyh
     context.print(&json!({"epoch": layout.epoch, "configs": configs}), |text| {
         let _ = writeln!(text, "The change is in epoch {}.", layout.epoch);
         for path in configs {
-            let _ = writeln!(text, "Copy the directory of {} to its machine and start it.", path.display());
+            let _ = writeln!(
+                text,
+                "Copy the directory of {} to its machine and start it.",
+                path.display()
+            );
         }
         text.push_str("`deltastore cluster status` shows the progress.\n");
     })
@@ -105,11 +109,17 @@ fn add_nodes(
     let cluster = ClusterDirectory::open(directory)?;
     let nodes: Vec<_> = cluster.topology.nodes.iter().filter(|node| is_selected(node)).collect();
     let topology_path = cluster.get_topology_path();
-    ensure!(!nodes.is_empty(), "{} has no [[node]] with {selection}; add it", topology_path.display());
+    ensure!(
+        !nodes.is_empty(),
+        "{} has no [[node]] with {selection}; add it",
+        topology_path.display()
+    );
     let is_applied = |layout: &Layout| {
         nodes.iter().all(|node| {
             let member = layout.find_node(&node.name);
-            member.is_some_and(|(site, entry)| site.name == node.site && *entry == node.create_entry())
+            member.is_some_and(|(site, entry)| {
+                site.name == node.site && *entry == node.create_entry()
+            })
         })
     };
     let client = context.create_client()?;
@@ -133,8 +143,9 @@ pub fn run_node_command(command: NodeCommand, context: &Context) -> anyhow::Resu
         ),
         NodeCommand::Remove { name, dead } => {
             let state = if dead { NodeState::Dead } else { NodeState::Draining };
-            let is_applied =
-                |layout: &Layout| layout.find_node(&name).is_some_and(|(_, node)| node.state == state);
+            let is_applied = |layout: &Layout| {
+                layout.find_node(&name).is_some_and(|(_, node)| node.state == state)
+            };
             let request = MembershipRequest::RemoveNode { name: Name::from(&*name), is_dead: dead };
             change_membership(request, is_applied, context)
         }

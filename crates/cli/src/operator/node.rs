@@ -51,6 +51,8 @@ pub fn run_command(arguments: NodeArguments, context: &Context) -> anyhow::Resul
     match (arguments.config, arguments.command) {
         (Some(path), None) => run_node(&path, context),
         (None, Some(command)) => run_node_command(command, context),
-        _ => Err(UsageError("`node` takes one of `--config FILE`, `add` and `remove`".into()).into()),
+        _ => {
+            Err(UsageError("`node` takes one of `--config FILE`, `add` and `remove`".into()).into())
+        }
     }
 }

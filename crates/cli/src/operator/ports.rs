@@ -39,7 +39,8 @@ impl PortReservations {
     pub fn reserve_free_ports(&mut self, port_count: usize) -> anyhow::Result<Vec<u16>> {
         let mut candidates: Vec<u16> = PORTS.collect();
         candidates.shuffle(&mut rand::rng());
-        let free_ports = candidates.into_iter().filter(|&port| self.bind_socket(port, true).is_ok());
+        let free_ports =
+            candidates.into_iter().filter(|&port| self.bind_socket(port, true).is_ok());
         let ports: Vec<u16> = free_ports.take(port_count).collect();
         ensure!(ports.len() == port_count, "cannot bind port_count={port_count} loopback ports");
         Ok(ports)

@@ -128,7 +128,8 @@ fn write_table(rows: &[Vec<String>], text: &mut String) {
 
 fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {
     let statuses = || site.nodes.iter().filter_map(|node| find_status(reply, node));
-    let sum_bytes = |get_bytes: fn(&StatusReply) -> u64| format_bytes(statuses().map(get_bytes).sum());
+    let sum_bytes =
+        |get_bytes: fn(&StatusReply) -> u64| format_bytes(statuses().map(get_bytes).sum());
     let _ = writeln!(
         text,
         "\nsite {} ({}): {} of {} nodes ready, {} stored for {} of full copies, {} free",

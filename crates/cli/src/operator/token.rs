@@ -56,7 +56,9 @@ fn parse_expiry(text: &str) -> Result<Option<Timestamp>, UsageError> {
     let span = text.parse::<Span>().ok().filter(|span| span.is_positive());
     match span.and_then(|span| Timestamp::now().to_zoned(TimeZone::UTC).checked_add(span).ok()) {
         Some(time) => Ok(Some(time.timestamp())),
-        None => Err(UsageError(format!("--expires={text:?} is not a duration such as 30d, or never"))),
+        None => {
+            Err(UsageError(format!("--expires={text:?} is not a duration such as 30d, or never")))
+        }
     }
 }
 
@@ -84,7 +86,8 @@ fn revoke_token(token_or_id: &str, context: &Context) -> anyhow::Result<()> {
     let id = read_token_id(token_or_id.trim()).ok_or_else(|| {
         UsageError("the argument is neither a token nor a token id of 32 hex digits".into())
     })?;
-    let (client, target) = (context.create_client()?, format!("/v1/tokens/{}", encode_url_text(&id)));
+    let (client, target) =
+        (context.create_client()?, format!("/v1/tokens/{}", encode_url_text(&id)));
     context.block_on(client.call_json::<()>(Method::DELETE, &target, None::<&()>))?;
     context.print(&json!({"revoked": id}), |text| *text = format!("revoked token id {id}\n"))
 }

@@ -105,7 +105,11 @@ impl Revocations {
         }
     }
 
-    async fn read_changes(&self, node: &Arc<Node>, cursor: Option<String>) -> Result<Option<String>> {
+    async fn read_changes(
+        &self,
+        node: &Arc<Node>,
+        cursor: Option<String>,
+    ) -> Result<Option<String>> {
         let prefix = PathPrefix::create_system_prefix(DIRECTORY)?;
         let Some(mut cursor) = cursor else { return self.read_list(node, &prefix).await };
         loop {

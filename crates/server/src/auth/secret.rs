@@ -142,7 +142,8 @@ impl ClusterSecret {
     /// Checks the signature and the expiry, but not the revocation.
     pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Principal> {
         let refuse = |cause: &str| {
-            let message = format!("the token {cause}; ask an operator for `deltastore token create`");
+            let message =
+                format!("the token {cause}; ask an operator for `deltastore token create`");
             ErrorCode::Unauthenticated.with_message(message)
         };
         let identity: Identity = (self.tokens.verify_payload(&[], token))
@@ -178,7 +179,11 @@ impl ClusterSecret {
         let digest = blake3::keyed_hash(&self.cursor_nonce_key, &cursor);
         let nonce: [u8; NONCE_LEN] = *digest.as_bytes().first_chunk().expect("a longer digest");
         self.cursor_cipher
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut cursor)
+            .seal_in_place_append_tag(
+                Nonce::assume_unique_for_key(nonce),
+                Aad::empty(),
+                &mut cursor,
+            )
             .expect("a cursor is shorter than the cipher's limit");
         URL_SAFE_NO_PAD.encode([&nonce[..], &cursor].concat())
     }

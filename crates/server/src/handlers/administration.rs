@@ -147,7 +147,9 @@ async fn verify_version(
     version: Result<Version>,
 ) -> VerifyResult {
     let checks = match &version {
-        Ok(version) if version.entry.content.is_some() => service.node.verify_version(version).await,
+        Ok(version) if version.entry.content.is_some() => {
+            service.node.verify_version(version).await
+        }
         _ => Vec::new(),
     };
     let (failure, sites) = (version.err().map(Into::into), checks.into_iter().map(describe_check));
@@ -157,7 +159,8 @@ async fn verify_version(
 pub async fn verify_versions(call: &mut Call) -> HandlerResult {
     let request: VerifyRequest = call.read_json(BATCH_JSON_BYTES_MAX).await?;
     check_batch_size(request.versions.len())?;
-    let references: Vec<_> = request.versions.iter().map(|entry| (&*entry.path, entry.id)).collect();
+    let references: Vec<_> =
+        request.versions.iter().map(|entry| (&*entry.path, entry.id)).collect();
     let versions = look_up_versions(call, references.into_iter()).await;
     let verifications: Vec<_> = (request.versions.into_iter().zip(versions))
         .map(|(reference, version)| verify_version(&call.service, reference, version))

@@ -48,8 +48,11 @@ pub async fn look_up_versions<'a>(
 ) -> Vec<Result<Version>> {
     let authorize = |(path, id)| Ok((call.principal.parse_readable(path)?, id));
     let requests: Vec<Result<(FilePath, VersionId)>> = references.map(authorize).collect();
-    process_valid(requests, |requests| async move { call.service.node.get_versions(&requests).await })
-        .await
+    process_valid(
+        requests,
+        |requests| async move { call.service.node.get_versions(&requests).await },
+    )
+    .await
 }
 
 fn split_frames(mut body: Bytes) -> Result<Vec<(StageHeader, Bytes)>> {
@@ -80,7 +83,8 @@ async fn parse_frame(
     let (path, first_parent) = (principal.parse_writable(&header.path)?, header.parent);
     let source = header.copied_from.as_ref();
     let copied_from = source.map(|source| parse_copy_source(principal, source)).transpose()?;
-    let upload = header.upload.map(|id| uploads.get_upload(principal.get_user(), &id)).transpose()?;
+    let upload =
+        header.upload.map(|id| uploads.get_upload(principal.get_user(), &id)).transpose()?;
     let blob = match &upload {
         Some(upload) if payload.is_empty() => upload.seal().await?,
         Some(_) => return Err(create_request_error("a frame with `upload` takes no payload")),
@@ -170,7 +174,11 @@ impl ReadGroup {
             let (result, parts) =
                 result.unwrap_or_else(|error| (ReadResult::Failure(error.into()), Vec::new()));
             let payload_length = parts.iter().map(Bytes::len).sum();
-            write_frame_header(&mut frames, &ReadHeader { index: job.index, result }, payload_length);
+            write_frame_header(
+                &mut frames,
+                &ReadHeader { index: job.index, result },
+                payload_length,
+            );
             parts.iter().for_each(|part| frames.extend_from_slice(part));
         }
         frames.into()

@@ -94,7 +94,8 @@ pub fn prepare_spooling(call: &mut Call, offset: u64) -> Result<()> {
 
 async fn receive_content(call: &mut Call) -> Result<Blob> {
     if call.body.get_length().is_some_and(|length| length <= BLOB_MEMORY_BYTES_MAX as u64) {
-        let body = call.body.read_all(BLOB_MEMORY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
+        let body =
+            call.body.read_all(BLOB_MEMORY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
         return Ok(body.await?.into());
     }
     prepare_spooling(call, 0)?;

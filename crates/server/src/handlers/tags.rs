@@ -69,7 +69,10 @@ fn list_manifests(mut heads: Vec<Version>) -> Vec<Version> {
 
 fn describe_manifests(manifests: &[Version]) -> String {
     let describe = |tag: TagDocument| {
-        format!("manifest={} by {:?} at site={} on {}", tag.manifest, tag.author, tag.site, tag.time)
+        format!(
+            "manifest={} by {:?} at site={} on {}",
+            tag.manifest, tag.author, tag.site, tag.time
+        )
     };
     manifests.iter().map(describe_tag).map(describe).collect::<Vec<_>>().join(" and ")
 }
@@ -78,8 +81,9 @@ fn describe_manifests(manifests: &[Version]) -> String {
 async fn find_manifest(call: &Call, path: &FilePath) -> Result<Version> {
     let name = call.get_parameter()?;
     let heads = call.service.node.get_heads(path).await.map_err(|error| match error.code {
-        ErrorCode::NotFound => ErrorCode::NotFound
-            .with_message(format!("tag={name:?} is unknown at this site; see `deltastore tag list`")),
+        ErrorCode::NotFound => ErrorCode::NotFound.with_message(format!(
+            "tag={name:?} is unknown at this site; see `deltastore tag list`"
+        )),
         _ => error,
     })?;
     let mut manifests = list_manifests(heads);
@@ -207,13 +211,12 @@ async fn write_manifest(
 
 async fn check_name_is_free(call: &Call, path: &FilePath, hash: ContentHash) -> Result<()> {
     match find_manifest(call, path).await {
-        Ok(existing) if get_content(&existing)?.hash != hash => {
-            Err(ErrorCode::MultipleHeads.with_message(format!(
+        Ok(existing) if get_content(&existing)?.hash != hash => Err(ErrorCode::MultipleHeads
+            .with_message(format!(
                 "tag={:?} already names {}, and not manifest={hash}; use another name",
                 call.get_parameter()?,
                 describe_manifests(&[existing])
-            )))
-        }
+            ))),
         Err(error) if error.code != ErrorCode::NotFound => Err(error),
         _ => Ok(()),
     }
@@ -241,7 +244,8 @@ pub async fn create_tag(call: &mut Call) -> HandlerResult {
         (ENTRY_COUNT_ATTRIBUTE.into(), manifest.entry_count.to_string()),
     ]);
     let input = ContentInput::Raw(manifest.writer.finish().map_err(convert_io_error)?);
-    let source = EntrySource::Upload(Upload { input, expected_hash: Some(hash), copied_from: None });
+    let source =
+        EntrySource::Upload(Upload { input, expected_hash: Some(hash), copied_from: None });
     let entry = EntryRequest { path: path.clone(), parents: Vec::new(), attributes, source };
     let saved = call.service.node.save_change(header, vec![entry]).await?.swap_remove(0);
     if !saved.other_heads.is_empty()
@@ -326,7 +330,9 @@ pub async fn list_tags(call: &mut Call) -> HandlerResult {
     };
     let page = call.service.node.list_files(request).await?;
     let is_visible = |tag: &TagDocument| {
-        PathPrefix::parse(&tag.prefix).and_then(|prefix| call.principal.narrow_prefix(&prefix)).is_ok()
+        PathPrefix::parse(&tag.prefix)
+            .and_then(|prefix| call.principal.narrow_prefix(&prefix))
+            .is_ok()
     };
     let manifests = page.files.into_iter().flat_map(|file| list_manifests(file.0));
     let tags = manifests.map(|version| describe_tag(&version)).filter(is_visible).collect();

@@ -16,7 +16,8 @@ pub async fn create_upload(call: &mut Call) -> HandlerResult {
 
 pub async fn append_upload(call: &mut Call) -> HandlerResult {
     let query: AppendUploadQuery = call.parse_query()?;
-    let upload = call.service.uploads.get_upload(call.principal.get_user(), &call.get_parameter()?)?;
+    let upload =
+        call.service.uploads.get_upload(call.principal.get_user(), &call.get_parameter()?)?;
     prepare_spooling(call, query.offset)?;
     upload.append_body(query.offset, &mut call.body).await?;
     reply_json(&upload.describe())

@@ -32,7 +32,9 @@ pub fn convert_io_error(error: io::Error) -> Error {
 }
 
 async fn receive_chunk(body: &mut Incoming) -> hyper::Result<Option<Bytes>> {
-    while let Some(frame) = std::future::poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await {
+    while let Some(frame) =
+        std::future::poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await
+    {
         if let Ok(chunk) = frame?.into_data() {
             return Ok(Some(chunk));
         }

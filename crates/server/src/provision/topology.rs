@@ -122,7 +122,8 @@ impl NodeSpecification {
         check_name("name", &self.name)?;
         check_name("site", &self.site)?;
         let is_label = |label: &str| {
-            !label.is_empty() && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+            !label.is_empty()
+                && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
         };
         ensure!(
             self.host.parse::<IpAddr>().is_ok() || self.host.split('.').all(is_label),
