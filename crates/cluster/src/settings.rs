@@ -17,6 +17,13 @@ pub struct Settings {
     pub scrub_interval_s: u64,
     /// Whether cold content is compressed again while no save arrives.
     pub recompresses: bool,
+    /// How long the first fallback holder keeps a second local copy of saved content; 0 is off.
+    ///
+    /// It keeps a dead node's recent content off the WAN: those reads stay local, and its saves
+    /// still find their bases. It is off because it doubles the inserts of every save and stores a
+    /// snapshot of each recently edited file twice. Turn it on where the WAN is slow for the size
+    /// of the files. See `journal/second-local-copy.md`.
+    pub second_copy_retention_s: u64,
 }
 
 impl Default for Settings {
@@ -29,6 +36,7 @@ impl Default for Settings {
             scrub_bytes_per_s: 1 << 30,
             scrub_interval_s: 24 * 3600,
             recompresses: true,
+            second_copy_retention_s: 0,
         }
     }
 }

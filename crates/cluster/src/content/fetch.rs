@@ -241,7 +241,7 @@ impl Node {
         item: ExportItem,
         is_background: bool,
     ) -> Outcome<()> {
-        let (name, base) = (item.name, item.bases[0]);
+        let (name, base) = (item.name, *item.bases.first().ok_or(Failure::MissingBase)?);
         let content = deltastore_model::Content { hash: base, ..name.content };
         let signature = GetSignature(ContentName { content, ..name }).serve(self, view).await?;
         let _signature_lease = self.lease_payload(&signature);

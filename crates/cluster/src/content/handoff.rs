@@ -31,10 +31,22 @@ pub(crate) struct Handoff {
     slots: Mutex<BTreeMap<u16, Instant>>,
     /// The epoch and the incarnation in which `slots` was last computed from the store.
     scanned: Mutex<Option<(u64, u64)>>,
+    /// The slots with second copies, and the time of their first.
+    cached_slots: Mutex<BTreeMap<u16, Instant>>,
     pub completed_count: AtomicU64,
 }
 
 impl Handoff {
+    pub(super) fn schedule_eviction(&self, key: StorageKey) {
+        self.cached_slots.lock().entry(key.get_slot()).or_insert_with(Instant::now);
+    }
+
+    fn queue_evictions(&self, retention: Duration) {
+        let mut cached_slots = self.cached_slots.lock();
+        let expired = cached_slots.extract_if(.., |_, time| time.elapsed() >= retention);
+        self.slots.lock().extend(expired);
+    }
+
     pub fn get_pending_count(&self, view: &View) -> u64 {
         let is_scanned = self.scanned.lock().is_some_and(|(epoch, _)| epoch == view.get_epoch());
         self.slots.lock().len() as u64 + u64::from(!is_scanned)
@@ -95,6 +107,9 @@ impl Node {
                     *handoff.scanned.lock() = state;
                 }
             }
+            let retention_s =
+                if view.accepts_content() { self.settings.second_copy_retention_s } else { 0 };
+            handoff.queue_evictions(Duration::from_secs(retention_s));
             let slots: Vec<_> =
                 handoff.slots.lock().iter().map(|(&slot, &time)| (slot, time)).collect();
             let hand_off = |(slot, insert_time): (u16, Instant)| {

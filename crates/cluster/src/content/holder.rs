@@ -60,7 +60,7 @@ impl Request for StoreContent {
         self.size + self.parent.map_or(0, |parent| parent.size)
     }
 
-    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<StoredContent> {
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<StoredContent> {
         let Self { key, parent, expected_hash, size, .. } = self;
         let incarnation = node.begin_acknowledgement()?;
         let blob = node.pull_payload(self.payload, false).await?;
@@ -93,7 +93,10 @@ impl Request for StoreContent {
         let receipt = node.acknowledge_contents(incarnation, [key]).await?;
         let transfer =
             (self.returns_transfer && !lacks_parent).then(|| node.publish_encoding(transfer));
-        Ok(StoredContent { content, receipt, transfer: transfer.transpose()? })
+        let transfer = transfer.transpose()?;
+        let name = ContentName { key, content, parent: parent.map(|parent| parent.hash) };
+        node.send_second_copy(view, name, transfer.as_ref());
+        Ok(StoredContent { content, receipt, transfer })
     }
 }
 

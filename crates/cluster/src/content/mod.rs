@@ -9,6 +9,7 @@ mod missing;
 mod payload;
 mod read;
 mod scrub;
+mod second_copy;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,6 +24,7 @@ pub(crate) use handoff::AcceptHandoff;
 pub(crate) use holder::{ConfirmContents, Receipt, StoreContent};
 pub(crate) use payload::{PayloadLease, ReadPayload, ReleasePayload};
 pub(crate) use read::ReadPart;
+pub(crate) use second_copy::KeepSecondCopy;
 
 use crate::node::Node;
 use crate::settings::Settings;

@@ -82,6 +82,7 @@ define_request_kinds! {
     39 => content::AcceptHandoff,
     40 => save::Replicate,
     41 => save::CommitAtSite,
+    42 => content::KeepSecondCopy,
     50 => inspect::ListContents,
     51 => inspect::VerifyContent,
 }

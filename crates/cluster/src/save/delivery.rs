@@ -99,8 +99,9 @@ impl Request for Replicate {
             return Err(Failure::Overloaded);
         }
         let incarnation = node.begin_acknowledgement()?;
-        node.obtain_content(self.name, self.source.as_ref(), self.transfer).await?;
+        node.obtain_content(self.name, self.source.as_ref(), self.transfer.clone()).await?;
         let receipt = node.acknowledge_contents(incarnation, [self.name.key]).await?;
+        node.send_second_copy(view, self.name, self.transfer.as_ref());
         if let Some(record) = self.record {
             let receipts = vec![(receipt.clone(), self.name.get_id())];
             CommitAtSite { record, receipts }.serve(node, view).await?;
