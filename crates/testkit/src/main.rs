@@ -1,0 +1,78 @@
+//! The `deltastore-bench` command.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use clap::{Parser, Subcommand};
+use deltastore_testkit::cluster::ClusterOptions;
+use deltastore_testkit::faults::FaultCommand;
+use deltastore_testkit::results::Results;
+use deltastore_testkit::scenarios::{Bench, Scenario};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Benchmarks and fault tests of a deltastore cluster, through its public interface
+#[derive(Parser)]
+#[command(name = "deltastore-bench", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[arg(long, global = true, default_value_t = 1)]
+    seed: u64,
+    /// Also write the results to this file
+    #[arg(long, global = true, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// The worker threads of the load generator
+    #[arg(long, global = true, default_value = "8")]
+    threads: std::num::NonZeroUsize,
+    #[command(flatten)]
+    options: ClusterOptions,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Scenario(Scenario),
+    #[command(flatten)]
+    Fault(FaultCommand),
+    /// Combine the JSON results of generators that ran at the same time
+    Merge {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+/// A signal drops the command's future, which stops the cluster that it started.
+async fn run_command(command: Command, bench: &mut Bench) -> Result<()> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let run = async {
+        match command {
+            Command::Scenario(scenario) => bench.run_scenario(scenario).await,
+            Command::Fault(command) => command.run(bench).await,
+            Command::Merge { files } => bench.results.merge_files(&files),
+        }
+    };
+    tokio::select! {
+        result = run => result,
+        _ = interrupt.recv() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+    }
+}
+
+fn main() -> Result<()> {
+    let Arguments { command, seed, json, threads, options } = Arguments::parse();
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.get())
+        .enable_all()
+        .build()?;
+    let mut bench = Bench { options, seed, results: Results::new(std::env::args().collect()) };
+    let outcome = runtime.block_on(run_command(command, &mut bench));
+    runtime.shutdown_background();
+    if let Some(path) = json {
+        bench.results.save_json(&path)?;
+    }
+    outcome
+}
