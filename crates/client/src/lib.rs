@@ -1,15 +1,19 @@
 //! The client library: routing, failover, delta transfers and workspaces.
-#![allow(dead_code, reason = "the transfers that use these helpers follow")]
 
+mod batch;
 mod catalog;
 mod client;
+mod download;
 mod endpoint;
 mod error;
 mod failover;
 mod history;
 mod options;
 mod routing;
+mod save;
+mod source;
 mod transport;
+mod upload;
 
 pub use catalog::{Changes, ListOptions, Listing, VersionReference};
 pub use client::{Client, create_idempotency_key};
@@ -17,8 +21,11 @@ pub use deltastore_model::api::{
     FileDocument as ListedFile, SavedDocument as SavedVersion, TagDocument as TagSummary,
     TagReply as Tag, VersionDocument as Version,
 };
+pub use download::{Download, FinishDownload, LocalBase};
 pub use error::{Error, Result};
 pub use history::list_predecessors;
 pub use hyper::Method;
 pub use options::{ClientOptions, Progress};
+pub use save::{SaveEntry, SaveRequest, SaveSource, Upload};
+pub use source::UploadInput;
 pub use transport::encode_url_text;

@@ -1,0 +1,82 @@
+//! The files of an unfinished download.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::{Error, Result};
+
+/// Opens or creates `path` for reading and writing. It never writes through a symbolic link.
+pub(super) fn open_output(path: &Path, truncates: bool) -> Result<File> {
+    let open_file = || {
+        let mut options = OpenOptions::new();
+        match options.read(true).write(true).clone().create_new(true).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            result => return result,
+        }
+        if path.symlink_metadata()?.is_file() && !truncates {
+            return options.open(path);
+        }
+        std::fs::remove_file(path)?;
+        options.create_new(true).open(path)
+    };
+    open_file().map_err(|error| Error::from_io(path, error))
+}
+
+/// A file that several threads read and write at given offsets.
+pub(super) struct PartialFile {
+    pub path: PathBuf,
+    pub file: File,
+}
+
+impl PartialFile {
+    /// Opens `output` with `suffix` appended to its name, and keeps its bytes.
+    pub fn open(output: &Path, suffix: &str) -> Result<Self> {
+        let mut path = output.as_os_str().to_owned();
+        path.push(suffix);
+        let path = PathBuf::from(path);
+        Ok(Self { file: open_output(&path, false)?, path })
+    }
+
+    pub fn convert_error(&self, error: io::Error) -> Error {
+        Error::from_io(&self.path, error)
+    }
+
+    pub fn get_length(&self) -> Result<u64> {
+        Ok(self.file.metadata().map_err(|error| self.convert_error(error))?.len())
+    }
+
+    pub fn set_length(&self, length: u64) -> Result<()> {
+        self.file.set_len(length).map_err(|error| self.convert_error(error))
+    }
+
+    pub fn open_reader(&self) -> Result<deltastore_delta::FileSource> {
+        let reader = self.file.try_clone().and_then(deltastore_delta::FileSource::new);
+        reader.map_err(|error| self.convert_error(error))
+    }
+
+    pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        write_all_at(&self.file, bytes, offset).map_err(|error| self.convert_error(error))
+    }
+
+    pub fn remove(&self) -> Result<()> {
+        std::fs::remove_file(&self.path).map_err(|error| self.convert_error(error))
+    }
+}
+
+#[cfg(unix)]
+fn write_all_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    std::os::unix::fs::FileExt::write_all_at(file, bytes, offset)
+}
+
+#[cfg(windows)]
+fn write_all_at(file: &File, mut bytes: &[u8], mut offset: u64) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let count = std::os::windows::fs::FileExt::seek_write(file, bytes, offset)?;
+        if count == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        (bytes, offset) = (&bytes[count..], offset + count as u64);
+    }
+    Ok(())
+}

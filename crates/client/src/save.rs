@@ -1,0 +1,360 @@
+//! Atomic saves of any number of files.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use deltastore_model::api::{
+    self, BodyFormat, ChangeEntry, ChangeReply, ChangeRequest, ChangeSource, SaveQuery,
+    StageHeader, StageReply, StageResult, header,
+};
+use deltastore_model::limits::CONTENT_BYTES_MAX;
+use deltastore_model::{
+    Change, ChangeHeader, ContentHash, CopySource, Entry, ErrorCode, FilePath, VersionId,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use hyper::Method;
+use jiff::Timestamp;
+use tokio::sync::Semaphore;
+
+use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, get_transfer_weight, plan_batches};
+use crate::client::{check_result_count, run_blocking};
+use crate::endpoint::Endpoint;
+use crate::failover::Policy;
+use crate::routing::Route;
+use crate::source::{Source, UploadInput};
+use crate::transport::Request;
+use crate::upload::{CompleteUpload, Transfer};
+use crate::{Client, Error, Progress, Result, SavedVersion, VersionReference};
+
+/// Up to this size an input is sent whole: a delta costs three more round trips to the node.
+const INLINE_BYTES_MAX: u64 = 256 << 10;
+/// The same for an input without a base, where streaming only adds the ability to resume.
+const INLINE_ROOT_BYTES_MAX: u64 = 2 << 20;
+const UPLOAD_PERMIT_COUNT: u32 = 16;
+/// Longer queries go in the body of a change, since servers and proxies limit a URL.
+const QUERY_TEXT_BYTES_MAX: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub struct SaveRequest {
+    /// The same key with the same entries gives the same versions.
+    pub idempotency_key: String,
+    pub message: String,
+    /// Needs the import right.
+    pub author: Option<String>,
+    /// Needs the import right.
+    pub time: Option<Timestamp>,
+    /// Distinct files of one depot.
+    pub entries: Vec<SaveEntry>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SaveEntry {
+    pub path: FilePath,
+    pub parents: Vec<VersionId>,
+    pub attributes: BTreeMap<String, String>,
+    pub source: SaveSource,
+}
+
+#[derive(Clone, Debug)]
+pub enum SaveSource {
+    Deletion,
+    Copy(CopySource),
+    Upload(Upload),
+}
+
+#[derive(Clone, Debug)]
+pub struct Upload {
+    pub input: UploadInput,
+    /// `copied_from` or else the first parent, if it has content. It selects the holder, and is
+    /// the base of a delta.
+    pub base: Option<VersionReference>,
+    /// The source of a renamed and edited file.
+    pub copied_from: Option<CopySource>,
+    /// If the file has other bytes, the save fails with `Error::FileChanged`.
+    pub expected_hash: Option<ContentHash>,
+}
+
+/// An entry that has content to send.
+#[derive(Clone)]
+struct PlannedUpload {
+    entry_index: usize,
+    transfer: Transfer,
+    header: StageHeader,
+}
+
+impl PlannedUpload {
+    fn new(entry_index: usize, entry: &SaveEntry, upload: &Upload) -> Result<Self> {
+        let (path, base) = (entry.path.clone(), upload.base.clone());
+        let source = Source::new(&upload.input, upload.expected_hash)?;
+        if source.get_size() > CONTENT_BYTES_MAX {
+            return Err(Error::Api(ErrorCode::TooLarge.with_message(format!(
+                "path={path:?} has size={}, and the limit is {CONTENT_BYTES_MAX} bytes",
+                source.get_size()
+            ))));
+        }
+        let storage_key =
+            base.as_ref().map_or_else(|| path.compute_storage_key(), |base| base.storage_key);
+        let header = StageHeader {
+            path: path.to_string(),
+            parent: entry.parents.first().copied(),
+            copied_from: upload.copied_from.as_ref().map(convert_copy_source),
+            ..StageHeader::default()
+        };
+        Ok(Self { entry_index, transfer: Transfer { path, storage_key, source, base }, header })
+    }
+
+    fn get_size(&self) -> u64 {
+        self.transfer.source.get_size()
+    }
+
+    fn is_inline(&self) -> bool {
+        let has_base = self.transfer.base.is_some();
+        self.get_size() <= if has_base { INLINE_BYTES_MAX } else { INLINE_ROOT_BYTES_MAX }
+    }
+
+    fn read_frame(&self) -> Result<Vec<u8>> {
+        let (content, hash) = self.transfer.source.read_all()?;
+        let mut frame = Vec::new();
+        let header = StageHeader { hash: Some(hash), ..self.header.clone() };
+        api::write_frame(&mut frame, &header, &content);
+        Ok(frame)
+    }
+}
+
+fn convert_copy_source(source: &CopySource) -> api::VersionReference {
+    api::VersionReference { path: source.path.to_string(), id: source.id }
+}
+
+/// Applies the server's rules for a change before any content is sent, and examines the inputs.
+fn plan_uploads(request: &SaveRequest) -> Result<Vec<PlannedUpload>> {
+    let header = ChangeHeader {
+        idempotency_key: Default::default(),
+        author: request.author.as_deref().unwrap_or_default().into(),
+        message: request.message.as_str().into(),
+        authored_time_us: None,
+    };
+    let convert_entry = |entry: &SaveEntry| Entry {
+        path: entry.path.clone(),
+        parents: entry.parents.clone(),
+        content: None,
+        storage_key: Default::default(),
+        copied_from: None,
+        attributes: entry.attributes.clone(),
+    };
+    Change::new(header, request.entries.iter().map(convert_entry).collect())?;
+    let plan_upload = |(index, entry): (usize, &SaveEntry)| match &entry.source {
+        SaveSource::Upload(upload) => Some(PlannedUpload::new(index, entry, upload)),
+        _ => None,
+    };
+    request.entries.iter().enumerate().filter_map(plan_upload).collect()
+}
+
+fn fits_in_query(request: &SaveRequest) -> bool {
+    matches!(&request.entries[..], [entry] if request.message.len() <= QUERY_TEXT_BYTES_MAX
+        && entry.attributes.keys().all(|name| !name.contains('=')))
+}
+
+impl Client {
+    /// Saves `request.entries` as one atomic change, durable at two sites, and returns the versions
+    /// in the order of the entries.
+    pub async fn save_change(
+        &self,
+        request: SaveRequest,
+        progress: &Progress,
+    ) -> Result<Vec<SavedVersion>> {
+        let (request, uploads) =
+            run_blocking(move || plan_uploads(&request).map(|uploads| (request, uploads))).await?;
+        if let [upload] = &uploads[..]
+            && fits_in_query(&request)
+        {
+            return Ok(vec![self.save_file(&request, upload, progress).await?]);
+        }
+        let receipts = self.stage_uploads(&uploads, progress).await?;
+        match self.commit_change(&request, receipts).await {
+            // A holder has lost its disk since it gave a receipt.
+            Err(Error::Api(error))
+                if error.code == ErrorCode::InvalidRequest && !uploads.is_empty() =>
+            {
+                let receipts = self.stage_uploads(&uploads, &Progress::default()).await?;
+                self.commit_change(&request, receipts).await
+            }
+            result => result,
+        }
+    }
+
+    /// Sends content and record in one request, which takes one WAN round trip instead of two.
+    async fn save_file(
+        &self,
+        request: &SaveRequest,
+        upload: &PlannedUpload,
+        progress: &Progress,
+    ) -> Result<SavedVersion> {
+        let (entry, copied_from) = (&request.entries[0], upload.header.copied_from.as_ref());
+        let create_request = |format, upload, hash: ContentHash| {
+            let query = SaveQuery {
+                parent: entry.parents.clone(),
+                message: request.message.clone(),
+                attribute: entry
+                    .attributes
+                    .iter()
+                    .map(|(name, value)| format!("{name}={value}"))
+                    .collect(),
+                copy_path: copied_from.map(|source| source.path.clone()),
+                copy_version: copied_from.map(|source| source.id),
+                format: Some(format),
+                upload,
+                author: request.author.clone(),
+                time: request.time,
+            };
+            Request::for_path(Method::PUT, "files", entry.path.as_str())
+                .with_query(&query)
+                .with_header(header::IDEMPOTENCY_KEY, &request.idempotency_key)
+                .with_header(header::HASH, hash)
+        };
+        if upload.is_inline() {
+            let source = upload.transfer.source.clone();
+            let (content, hash) = run_blocking(move || source.read_all()).await?;
+            let put_request = create_request(BodyFormat::Raw, None, hash).with_body(content);
+            let route = Route::Content(upload.transfer.storage_key);
+            let version = self.commit_json(route, put_request).await?;
+            progress.add_bytes(upload.get_size());
+            return Ok(version);
+        }
+        let commit = |endpoint, upload: CompleteUpload| {
+            let put_request = create_request(upload.format, Some(upload.id), upload.hash);
+            async move { self.send_for_json(endpoint, &put_request).await }
+        };
+        let policy = Policy::for_commit(upload.get_size());
+        self.upload_input(&upload.transfer, policy, progress, commit).await
+    }
+
+    /// Returns the receipt of each upload by the index of its entry.
+    async fn stage_uploads(
+        &self,
+        uploads: &[PlannedUpload],
+        progress: &Progress,
+    ) -> Result<HashMap<usize, String>> {
+        let inline_items = (0..uploads.len())
+            .filter(|&index| uploads[index].is_inline())
+            .map(|index| (index, uploads[index].transfer.storage_key, uploads[index].get_size()));
+        let batches = plan_batches(&*self.get_topology().await?, inline_items);
+        let staging_batches = stream::iter(batches)
+            .map(|batch| self.stage_batch(uploads, batch, progress))
+            .buffer_unordered(CONCURRENT_BATCH_COUNT)
+            .try_concat();
+        let permits = Semaphore::new(UPLOAD_PERMIT_COUNT as usize);
+        let staging_streams = stream::iter(0..uploads.len())
+            .filter(|&index| std::future::ready(!uploads[index].is_inline()))
+            .map(|index| self.stage_stream(&uploads[index], &permits, progress))
+            .buffer_unordered(UPLOAD_PERMIT_COUNT as usize)
+            .try_collect::<Vec<_>>();
+        let (inline, streamed) = tokio::try_join!(staging_batches, staging_streams)?;
+        Ok(inline.into_iter().chain(streamed).collect())
+    }
+
+    async fn stage_batch(
+        &self,
+        uploads: &[PlannedUpload],
+        batch: Batch,
+        progress: &Progress,
+    ) -> Result<Vec<(usize, String)>> {
+        let members: Vec<_> = batch.indexes.iter().map(|&index| uploads[index].clone()).collect();
+        let read_frames = move || members.iter().map(PlannedUpload::read_frame).collect();
+        let frames: Vec<Vec<u8>> = run_blocking::<Result<_>>(read_frames).await?;
+        let stage = |endpoint, indexes: Vec<usize>| {
+            let pending: Vec<&[u8]> = indexes.iter().map(|&index| &frames[index][..]).collect();
+            self.stage_frames(endpoint, pending.concat())
+        };
+        let (route, policy) =
+            (Route::Content(batch.storage_key), Policy::for_transfer(batch.total_bytes));
+        let receipts = self.run_batch(route, policy, frames.len(), stage).await;
+        progress.add_bytes(batch.total_bytes);
+        let entry_indexes = batch.indexes.iter().map(|&index| uploads[index].entry_index);
+        entry_indexes.zip(receipts).map(|(index, receipt)| Ok((index, receipt?))).collect()
+    }
+
+    async fn stage_stream(
+        &self,
+        upload: &PlannedUpload,
+        permits: &Semaphore,
+        progress: &Progress,
+    ) -> Result<(usize, String)> {
+        let _permit =
+            permits.acquire_many(get_transfer_weight(upload.get_size(), UPLOAD_PERMIT_COUNT)).await;
+        let stage = |endpoint, complete: CompleteUpload| async move {
+            let (hash, format) = (Some(complete.hash), complete.format);
+            let header =
+                StageHeader { hash, format, upload: Some(complete.id), ..upload.header.clone() };
+            let mut frame = Vec::new();
+            api::write_frame(&mut frame, &header, &[]);
+            let mut receipts = self.stage_frames(endpoint, frame).await?;
+            check_result_count(receipts.len(), 1)?;
+            receipts.remove(0)
+        };
+        let policy = Policy::for_transfer(upload.get_size());
+        let receipt = self.upload_input(&upload.transfer, policy, progress, stage).await?;
+        Ok((upload.entry_index, receipt))
+    }
+
+    async fn stage_frames(
+        &self,
+        endpoint: Arc<Endpoint>,
+        frames: Vec<u8>,
+    ) -> Result<Vec<Result<String>>> {
+        let request = Request::new(Method::POST, "/v1/stage")
+            .with_header("content-type", api::FRAMES_CONTENT_TYPE)
+            .with_body(frames);
+        let reply: StageReply = self.send_for_json(endpoint, &request).await?;
+        let convert_result = |result| match result {
+            StageResult::Receipt(receipt) => Ok(receipt),
+            StageResult::Failure(failure) => Err(failure.into()),
+        };
+        Ok(reply.results.into_iter().map(convert_result).collect())
+    }
+
+    async fn commit_change(
+        &self,
+        request: &SaveRequest,
+        mut receipts: HashMap<usize, String>,
+    ) -> Result<Vec<SavedVersion>> {
+        let convert_entry = |(index, entry): (usize, &SaveEntry)| ChangeEntry {
+            path: entry.path.to_string(),
+            parents: entry.parents.clone(),
+            attributes: entry.attributes.clone(),
+            source: match &entry.source {
+                SaveSource::Deletion => ChangeSource::Deletion,
+                SaveSource::Copy(source) => ChangeSource::Copy(convert_copy_source(source)),
+                SaveSource::Upload(_) => {
+                    ChangeSource::Receipt(receipts.remove(&index).expect("every upload is staged"))
+                }
+            },
+        };
+        let body = ChangeRequest {
+            message: request.message.clone(),
+            author: request.author.clone(),
+            time: request.time,
+            entries: request.entries.iter().enumerate().map(convert_entry).collect(),
+        };
+        let post_request = &Request::new(Method::POST, "/v1/changes")
+            .with_header(header::IDEMPOTENCY_KEY, &request.idempotency_key)
+            .with_json(&body)?;
+        let commit = |endpoint| async move {
+            let reply: ChangeReply = self.send_for_json(endpoint, post_request).await?;
+            check_result_count(reply.versions.len(), request.entries.len())?;
+            Ok(reply.versions)
+        };
+        let route = Route::Catalog(request.entries[0].path.get_depot());
+        let policy = Policy::for_commit(post_request.get_body_size());
+        let versions = self.run_attempts(route, policy, commit).await?;
+        Ok(restore_entry_order(&request.entries, versions))
+    }
+}
+
+/// Reorders `versions`, which are in order of their folded paths, like `entries`.
+fn restore_entry_order(entries: &[SaveEntry], versions: Vec<SavedVersion>) -> Vec<SavedVersion> {
+    let mut entry_indexes: Vec<usize> = (0..entries.len()).collect();
+    entry_indexes.sort_unstable_by_key(|&index| entries[index].path.get_folded());
+    let mut indexed_versions: Vec<_> = entry_indexes.into_iter().zip(versions).collect();
+    indexed_versions.sort_by_cached_key(|(index, _)| *index);
+    indexed_versions.into_iter().map(|(_, version)| version).collect()
+}

@@ -1,0 +1,176 @@
+//! The input of an upload, and the guard against a file that changes while it is read.
+
+use std::fs::{File, Metadata};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use deltastore_delta::{FileSource, ReadAt, compute_hash};
+use deltastore_model::ContentHash;
+
+use crate::{Error, Result};
+
+/// The coarsest resolution of modification times, that of FAT. A write to a file that is younger
+/// than this may leave its metadata unchanged.
+const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub enum UploadInput {
+    File(PathBuf),
+    Bytes(Bytes),
+}
+
+/// The metadata that a write to a file changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct FileStamp {
+    size: u64,
+    modification_time: Option<SystemTime>,
+    /// The inode number and its change time, where the platform has them.
+    inode_state: [i64; 3],
+}
+
+impl FileStamp {
+    fn new(metadata: &Metadata) -> Self {
+        #[cfg(unix)]
+        let inode_state = {
+            use std::os::unix::fs::MetadataExt;
+            [metadata.ino() as i64, metadata.ctime(), metadata.ctime_nsec()]
+        };
+        #[cfg(not(unix))]
+        let inode_state = [0; 3];
+        Self { size: metadata.len(), modification_time: metadata.modified().ok(), inode_state }
+    }
+
+    fn is_recent(&self) -> bool {
+        let age = self.modification_time.and_then(|time| time.elapsed().ok());
+        age.is_none_or(|age| age < TIMESTAMP_RESOLUTION)
+    }
+}
+
+#[derive(Clone)]
+enum Origin {
+    File(Arc<Path>, FileStamp),
+    Memory(Bytes),
+}
+
+/// An input as it was when the save began. All methods block.
+#[derive(Clone)]
+pub(crate) struct Source {
+    origin: Origin,
+    expected_hash: Option<ContentHash>,
+}
+
+impl Source {
+    pub fn new(input: &UploadInput, expected_hash: Option<ContentHash>) -> Result<Self> {
+        let origin = match input {
+            UploadInput::Bytes(bytes) => Origin::Memory(bytes.clone()),
+            UploadInput::File(path) => {
+                let metadata = path.metadata().map_err(|error| Error::from_io(path, error))?;
+                if !metadata.is_file() {
+                    return Err(Error::from_io(path, io::Error::other("not a regular file")));
+                }
+                Origin::File(path.as_path().into(), FileStamp::new(&metadata))
+            }
+        };
+        Ok(Self { origin, expected_hash })
+    }
+
+    pub fn get_size(&self) -> u64 {
+        match &self.origin {
+            Origin::File(_, stamp) => stamp.size,
+            Origin::Memory(bytes) => bytes.len() as u64,
+        }
+    }
+
+    /// Returns text that another process derives too if the file has not changed.
+    pub fn describe_state(&self) -> Option<String> {
+        match &self.origin {
+            Origin::File(path, stamp) => Some(format!("{:?} {stamp:?}", path.file_name())),
+            Origin::Memory(_) => None,
+        }
+    }
+
+    /// Runs `consume`, which returns the hash of what it read, and checks that those bytes are one
+    /// state of the input.
+    pub fn read_guarded(
+        &self,
+        consume: impl FnOnce(&dyn ReadAt) -> io::Result<ContentHash>,
+    ) -> Result<ContentHash> {
+        let (path, stamp) = match &self.origin {
+            Origin::File(path, stamp) => (&**path, stamp),
+            Origin::Memory(bytes) => {
+                let hash = consume(bytes).map_err(|error| Error::Connection(error.to_string()))?;
+                return match self.expected_hash.filter(|expected| *expected != hash) {
+                    None => Ok(hash),
+                    Some(expected) => Err(Error::Api(
+                        deltastore_model::ErrorCode::HashMismatch
+                            .with_message(format!("the bytes have hash={hash}, not {expected}")),
+                    )),
+                };
+            }
+        };
+        let convert_error = |error| Error::from_io(path, error);
+        let needs_second_read = stamp.is_recent();
+        let file = File::open(path).and_then(FileSource::new).map_err(convert_error)?;
+        let hashes = consume(&file).and_then(|hash| match self.expected_hash {
+            Some(expected) => Ok((hash, expected)),
+            None if needs_second_read => Ok((hash, compute_hash(&file)?.into())),
+            None => Ok((hash, hash)),
+        });
+        let metadata = file.get_file().metadata().map_err(convert_error)?;
+        let is_unchanged = FileStamp::new(&metadata) == *stamp && file.get_length() == stamp.size;
+        match hashes {
+            Ok((hash, expected)) if is_unchanged && hash == expected => Ok(hash),
+            Err(error) if is_unchanged => Err(convert_error(error)),
+            _ => Err(Error::FileChanged { path: path.to_owned() }),
+        }
+    }
+
+    /// Returns the whole input, which the caller knows to be small, and its hash.
+    pub fn read_all(&self) -> Result<(Vec<u8>, ContentHash)> {
+        let mut bytes = vec![0; self.get_size() as usize];
+        let hash = self.read_guarded(|input| {
+            input.read_exact_at(&mut bytes, 0)?;
+            Ok(ContentHash::compute(&bytes))
+        })?;
+        Ok((bytes, hash))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_source(directory: &Path, expected_hash: Option<ContentHash>) -> (PathBuf, Source) {
+        let path = directory.join("scene");
+        std::fs::write(&path, b"first").unwrap();
+        let source = Source::new(&UploadInput::File(path.clone()), expected_hash).unwrap();
+        (path, source)
+    }
+
+    #[test]
+    fn write_during_the_read_is_detected() {
+        for replacement in [&b"other"[..], b"", b"first and more"] {
+            let directory = tempfile::tempdir().unwrap();
+            let (path, source) = create_source(directory.path(), None);
+            let result = source.read_guarded(|input| {
+                let hash = compute_hash(input)?;
+                std::fs::write(&path, replacement)?;
+                Ok(hash.into())
+            });
+            assert!(matches!(result, Err(Error::FileChanged { .. })), "{result:?}");
+        }
+    }
+
+    #[test]
+    fn expected_hash_is_enforced() {
+        let directory = tempfile::tempdir().unwrap();
+        let hash = ContentHash::compute(b"first");
+        let (_, source) = create_source(directory.path(), Some(hash));
+        assert_eq!(source.read_all().unwrap(), (b"first".to_vec(), hash));
+        let (_, source) = create_source(directory.path(), Some(ContentHash::compute(b"other")));
+        assert!(matches!(source.read_all(), Err(Error::FileChanged { .. })));
+    }
+}

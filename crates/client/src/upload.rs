@@ -1,0 +1,312 @@
+//! The resumable upload of one large input, as a delta if the site holds its base.
+//!
+//! The encoding is streamed and never stored. It is deterministic, so an upload resumes by encoding
+//! again and skipping the bytes that the node has; the node's hash check covers that assumption.
+
+use std::io::{self, BufWriter, Write};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use deltastore_delta::{
+    EncodeOptions, MAX_SIGNATURE_BYTES, ReadAt, Signature, encode_from_signature,
+};
+use deltastore_model::api::{AppendUploadQuery, BodyFormat, CreateUploadQuery, UploadReply};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, StorageKey};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::Method;
+use hyper::body::Frame;
+use tokio::sync::mpsc;
+
+use crate::client::run_blocking;
+use crate::endpoint::Endpoint;
+use crate::failover::Policy;
+use crate::routing::Route;
+use crate::source::Source;
+use crate::transport::Request;
+use crate::{Client, Error, Progress, Result, VersionReference, create_idempotency_key};
+
+const CHUNK_BYTES: usize = 1 << 20;
+const QUEUED_CHUNK_COUNT: usize = 4;
+const RESUME_DELAY: Duration = Duration::from_millis(20);
+/// A base that is this many times smaller than the input cannot repay the search for its blocks.
+const BASE_SIZE_RATIO_MAX: u64 = 64;
+
+/// One input on its way to the holder of `storage_key`.
+#[derive(Clone)]
+pub(crate) struct Transfer {
+    pub path: FilePath,
+    pub storage_key: StorageKey,
+    pub source: Source,
+    pub base: Option<VersionReference>,
+}
+
+/// An upload that a node has received in full, for a save or a staging at that node.
+pub(crate) struct CompleteUpload {
+    pub id: String,
+    pub format: BodyFormat,
+    pub hash: ContentHash,
+}
+
+/// Reports the highest offset read, so that encoding again adds no progress.
+struct ProgressTracker {
+    progress: Progress,
+    reported_bytes: AtomicU64,
+}
+
+struct TrackedInput<'a>(&'a dyn ReadAt, &'a ProgressTracker);
+
+impl ReadAt for TrackedInput<'_> {
+    fn get_length(&self) -> u64 {
+        self.0.get_length()
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let end = offset + buffer.len() as u64;
+        let reported_bytes = self.1.reported_bytes.fetch_max(end, Ordering::Relaxed);
+        self.1.progress.add_bytes(end.saturating_sub(reported_bytes));
+        self.0.read_exact_at(buffer, offset)
+    }
+}
+
+/// Passes what is written after the first `skip_bytes` to a request's body.
+struct BodyWriter {
+    sender: mpsc::Sender<Bytes>,
+    skip_bytes: u64,
+}
+
+impl Write for BodyWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let skipped_count = self.skip_bytes.min(bytes.len() as u64);
+        self.skip_bytes -= skipped_count;
+        for chunk in bytes[skipped_count as usize..].chunks(CHUNK_BYTES) {
+            let chunk = Bytes::copy_from_slice(chunk);
+            self.sender.blocking_send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// The bytes of one upload id.
+struct UploadStream {
+    id: String,
+    path: FilePath,
+    source: Source,
+    base: Option<(ContentHash, Signature)>,
+    tracker: Arc<ProgressTracker>,
+    /// Set by the first pass that read one state of the input.
+    hash: OnceLock<ContentHash>,
+}
+
+impl UploadStream {
+    fn write_to(&self, writer: BodyWriter) -> Result<ContentHash> {
+        let hash = self.source.read_guarded(|input| {
+            let input = TrackedInput(input, &self.tracker);
+            let mut output = BufWriter::with_capacity(64 << 10, writer);
+            let hash = match &self.base {
+                Some((_, signature)) => {
+                    encode_from_signature(
+                        signature,
+                        &input,
+                        &EncodeOptions::default(),
+                        &mut output,
+                    )?
+                    .1
+                }
+                None => copy_raw(&input, &mut output)?,
+            };
+            output.flush()?;
+            Ok(hash.into())
+        })?;
+        Ok(*self.hash.get_or_init(|| hash))
+    }
+
+    fn create_request(&self, method: Method) -> Request {
+        Request::for_path(method, "uploads", &self.id)
+    }
+}
+
+fn copy_raw(input: &dyn ReadAt, output: &mut dyn Write) -> io::Result<blake3::Hash> {
+    let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; CHUNK_BYTES]);
+    for offset in (0..input.get_length()).step_by(CHUNK_BYTES) {
+        let chunk = &mut buffer[..(input.get_length() - offset).min(CHUNK_BYTES as u64) as usize];
+        input.read_exact_at(chunk, offset)?;
+        hasher.update(chunk);
+        output.write_all(chunk)?;
+    }
+    Ok(hasher.finalize())
+}
+
+impl Client {
+    /// Uploads `transfer` to one node, then calls `finish` to save or stage it at that node.
+    pub(crate) async fn upload_input<T, F: Future<Output = Result<T>>>(
+        &self,
+        transfer: &Transfer,
+        policy: Policy,
+        progress: &Progress,
+        finish: impl Fn(Arc<Endpoint>, CompleteUpload) -> F,
+    ) -> Result<T> {
+        let tracker =
+            Arc::new(ProgressTracker { progress: progress.clone(), reported_bytes: 0.into() });
+        let run_upload = |id, base| {
+            let (path, source) = (transfer.path.clone(), transfer.source.clone());
+            let (tracker, hash, finish) = (tracker.clone(), OnceLock::new(), &finish);
+            let stream = Arc::new(UploadStream { id, path, source, base, tracker, hash });
+            self.run_attempts(Route::Content(transfer.storage_key), policy, move |endpoint| {
+                let stream = stream.clone();
+                async move {
+                    let upload = self.complete_upload(&endpoint, &stream).await?;
+                    finish(endpoint, upload).await.map_err(retry_if_upload_is_lost)
+                }
+            })
+        };
+        let base = self.fetch_signature(transfer).await?;
+        let id = derive_upload_id(transfer, base.as_ref().map(|(hash, _)| *hash));
+        match run_upload(id, base).await {
+            // Block hashes collided, the node lost the base, or the resumed bytes were not ours.
+            Err(Error::Api(error))
+                if matches!(error.code, ErrorCode::HashMismatch | ErrorCode::InvalidRequest) =>
+            {
+                run_upload(create_idempotency_key(), None).await
+            }
+            result => result,
+        }
+    }
+
+    async fn fetch_signature(
+        &self,
+        transfer: &Transfer,
+    ) -> Result<Option<(ContentHash, Signature)>> {
+        let size_min = transfer.source.get_size() / BASE_SIZE_RATIO_MAX;
+        let Some(base) = transfer.base.as_ref().filter(|base| base.content.size >= size_min) else {
+            return Ok(None);
+        };
+        let request = &base.create_request("signature");
+        let policy = Policy::for_transfer(base.content.size);
+        let fetch = |endpoint| async move {
+            let mut response = self.transport.send(&endpoint, request).await?;
+            let bytes = response.read_body(MAX_SIGNATURE_BYTES).await?;
+            let signature = run_blocking(move || Signature::parse(&bytes)).await;
+            signature.map_err(|error| response.create_reply_error(format!("is invalid: {error}")))
+        };
+        match self.run_attempts(Route::Content(transfer.storage_key), policy, fetch).await {
+            Ok(signature) => Ok(Some((base.content.hash, signature))),
+            // The full content needs no base, and the save reports a parent that does not exist.
+            Err(Error::Api(error))
+                if matches!(error.code, ErrorCode::Unavailable | ErrorCode::NotFound) =>
+            {
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Sends the bytes that `endpoint` lacks. After a cut it stays with this node, which holds the
+    /// earlier bytes; if the node is really gone, the hedge at the next node finishes first.
+    async fn complete_upload(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        stream: &Arc<UploadStream>,
+    ) -> Result<CompleteUpload> {
+        let create_request = stream
+            .create_request(Method::PUT)
+            .with_query(&CreateUploadQuery { path: stream.path.to_string() });
+        // The highest offset that the node has reported, and the first cut since then.
+        let (mut highest_offset, mut first_cut_time) = (None, None);
+        loop {
+            let result =
+                match self.send_for_json::<UploadReply>(endpoint.clone(), &create_request).await {
+                    Ok(state) => {
+                        if Some(state.offset) > highest_offset {
+                            (highest_offset, first_cut_time) = (Some(state.offset), None);
+                        }
+                        self.append_upload(endpoint, stream, &state).await
+                    }
+                    Err(error) => Err(error),
+                };
+            let message = match result {
+                Ok(hash) => {
+                    let base_hash = stream.base.as_ref().map(|(hash, _)| *hash);
+                    let format = base_hash.map_or(BodyFormat::Raw, BodyFormat::Delta);
+                    return Ok(CompleteUpload { id: stream.id.clone(), format, hash });
+                }
+                Err(
+                    Error::Connection(text) | Error::Unreachable(text) | Error::InvalidReply(text),
+                ) => text,
+                Err(error) => return Err(retry_if_upload_is_lost(error)),
+            };
+            let stall_duration = first_cut_time.get_or_insert_with(Instant::now).elapsed();
+            if highest_offset.is_none() || stall_duration >= self.retry_timeout {
+                // No commit was sent, so the outcome of the save is not in doubt.
+                return Err(Error::Unreachable(message));
+            }
+            tokio::time::sleep(RESUME_DELAY).await;
+        }
+    }
+
+    /// Appends everything after `state.offset`, and returns the hash of the content.
+    async fn append_upload(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        stream: &Arc<UploadStream>,
+        state: &UploadReply,
+    ) -> Result<ContentHash> {
+        let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNK_COUNT);
+        let skip_bytes = if state.is_sealed { u64::MAX } else { state.offset };
+        let writer_stream = stream.clone();
+        let writing =
+            run_blocking(move || writer_stream.write_to(BodyWriter { sender, skip_bytes }));
+        if state.is_sealed {
+            return match stream.hash.get() {
+                Some(hash) => Ok(*hash),
+                None => writing.await,
+            };
+        }
+        let frames = futures::stream::poll_fn(move |context| {
+            receiver.poll_recv(context).map(|chunk| chunk.map(|chunk| Ok(Frame::data(chunk))))
+        });
+        let query = AppendUploadQuery { offset: state.offset };
+        let request = stream.create_request(Method::PATCH).with_query(&query);
+        let sending = async {
+            let body = StreamBody::new(frames).boxed_unsync();
+            self.transport
+                .send_stream(endpoint, &request, body)
+                .await?
+                .read_json::<UploadReply>()
+                .await
+        };
+        // A failed request makes the writer fail too, so its error is the cause.
+        let (mut writing, mut sending) = (std::pin::pin!(writing), std::pin::pin!(sending));
+        tokio::select! {
+            reply = &mut sending => {
+                reply?;
+                writing.await
+            }
+            hash = &mut writing => sending.await.and(hash),
+        }
+    }
+}
+
+/// A node that restarts discards its uploads, and the next attempt creates this one again.
+fn retry_if_upload_is_lost(error: Error) -> Error {
+    match error {
+        Error::Api(error)
+            if error.code == ErrorCode::NotFound && error.message.contains("upload") =>
+        {
+            ErrorCode::Unavailable.with_message(error.message).into()
+        }
+        error => error,
+    }
+}
+
+/// Returns an id that a later process derives too for the same unchanged file, and so resumes.
+fn derive_upload_id(transfer: &Transfer, base_hash: Option<ContentHash>) -> String {
+    let Some(state) = transfer.source.describe_state() else { return create_idempotency_key() };
+    let text = format!("{} {:?} {base_hash:?} {state}", env!("CARGO_PKG_VERSION"), transfer.path);
+    blake3::hash(text.as_bytes()).to_hex()[..32].to_owned()
+}
