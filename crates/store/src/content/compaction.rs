@@ -89,8 +89,8 @@ impl ContentStore {
         if rows.is_empty() {
             return Ok(None);
         }
-        let last_address = log.get_end().saturating_sub(1);
-        let active = last_address - log.locate(last_address)?.offset..last_address + 1;
+        let end = log.get_end();
+        let active = end - log.locate(end)?.offset..end;
         let sealed = log.list_sealed_segments();
         let mut candidates = Vec::new();
         for (index_key, value) in rows {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltastore_model::StorageKey;
 use deltastore_store::{BasePolicy, ContentOptions, Result, StoreError};
 use fastrand::Rng;
+use rayon::prelude::*;
 
 use crate::support::*;
 
@@ -265,6 +266,8 @@ impl Simulation {
                 }
                 this.store.insert(create_raw_request(key, parent.replace(bytes), bytes))?;
             }
+            // Only a durable later append tells damage in the last synced batch from a torn tail.
+            this.store.put_metadata("marker", &[])?;
             this.store.sync()
         };
         self.retry_operation(repair);
@@ -300,7 +303,7 @@ impl Simulation {
 
 fn run_seeds(allows_flips: bool) {
     let seed_count = std::env::var("CONTENT_MODEL_SEED_COUNT").map(|text| text.parse().unwrap());
-    for seed in 0..seed_count.unwrap_or(DEFAULT_SEED_COUNT) {
+    (0..seed_count.unwrap_or(DEFAULT_SEED_COUNT)).into_par_iter().for_each(|seed| {
         let result = std::panic::catch_unwind(|| {
             let mut simulation = Simulation::new(seed);
             (0..STEP_COUNT).for_each(|_| simulation.run_step(allows_flips));
@@ -308,7 +311,7 @@ fn run_seeds(allows_flips: bool) {
             simulation.resolve_state();
         });
         assert!(result.is_ok(), "seed={seed}");
-    }
+    });
 }
 
 #[test]
