@@ -49,12 +49,15 @@ fn read_ca_file(path: &Path) -> anyhow::Result<String> {
     std::fs::read_to_string(path).with_context(|| format!("cannot read ca_file={path:?}"))
 }
 
-fn get_login_path() -> anyhow::Result<PathBuf> {
-    let directory = get_variable("DELTASTORE_CONFIG_DIR")
+pub fn get_config_directory() -> anyhow::Result<PathBuf> {
+    get_variable("DELTASTORE_CONFIG_DIR")
         .map(PathBuf::from)
         .or_else(|| Some(dirs::config_dir()?.join("deltastore")))
-        .context("this user has no configuration directory; set DELTASTORE_CONFIG_DIR")?;
-    Ok(directory.join("login.toml"))
+        .context("this user has no configuration directory; set DELTASTORE_CONFIG_DIR")
+}
+
+fn get_login_path() -> anyhow::Result<PathBuf> {
+    Ok(get_config_directory()?.join("login.toml"))
 }
 
 fn read_login() -> anyhow::Result<Option<SavedLogin>> {

@@ -1,8 +1,8 @@
 //! The `deltastore` command.
-#![allow(dead_code, reason = "the transfers that use these helpers follow")]
 
 mod context;
 mod exit_status;
+mod files;
 mod login;
 mod operator;
 mod output;
@@ -35,6 +35,8 @@ enum Command {
     Login(login::LoginArguments),
     #[command(flatten)]
     Operator(operator::Command),
+    #[command(flatten)]
+    File(files::FileCommand),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -43,6 +45,7 @@ fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus
     match command {
         Command::Login(arguments) => login::run_login(arguments, context),
         Command::Operator(command) => operator::run_command(command, context),
+        Command::File(command) => files::run_command(command, context),
         Command::Completions { shell } => print_completions(shell, context),
     }
 }

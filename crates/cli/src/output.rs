@@ -45,9 +45,22 @@ pub struct ProgressBar(indicatif::ProgressBar);
 impl ProgressBar {
     pub fn new(label: &str, total_bytes: u64) -> Self {
         let template = "{prefix} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec}";
+        Self::from_template(template, label, total_bytes)
+    }
+
+    /// Returns a bar that counts calls of `increment`.
+    pub fn for_count(label: &str, total_count: u64) -> Self {
+        Self::from_template("{prefix} {wide_bar} {pos}/{len}", label, total_count)
+    }
+
+    fn from_template(template: &str, label: &str, total: u64) -> Self {
         let style = indicatif::ProgressStyle::with_template(template).expect("a valid template");
-        let bar = indicatif::ProgressBar::new(total_bytes).with_style(style);
+        let bar = indicatif::ProgressBar::new(total).with_style(style);
         Self(bar.with_prefix(escape_text(label)))
+    }
+
+    pub fn increment(&self) {
+        self.0.inc(1);
     }
 
     pub fn get_progress(&self) -> Progress {

@@ -161,7 +161,11 @@ impl Client {
                 let stream = stream.clone();
                 async move {
                     let upload = self.complete_upload(&endpoint, &stream).await?;
-                    finish(endpoint, upload).await.map_err(retry_if_upload_is_lost)
+                    let result = finish(endpoint.clone(), upload).await;
+                    if result.is_ok() {
+                        self.discard_upload(endpoint, &stream);
+                    }
+                    result.map_err(retry_if_upload_is_lost)
                 }
             })
         };
@@ -176,6 +180,12 @@ impl Client {
             }
             result => result,
         }
+    }
+
+    /// Frees the node's copy in the background. If that fails, the upload expires.
+    fn discard_upload(&self, endpoint: Arc<Endpoint>, stream: &UploadStream) {
+        let (transport, request) = (self.transport.clone(), stream.create_request(Method::DELETE));
+        tokio::spawn(async move { transport.send(&endpoint, &request).await.is_ok() });
     }
 
     async fn fetch_signature(

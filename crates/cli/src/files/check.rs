@@ -1,0 +1,127 @@
+//! `deltastore inspect` and `verify`.
+
+use deltastore_client::{Client, ListOptions, Version};
+use deltastore_model::api::{ErrorReply, HolderDocument, VerifyResult};
+use deltastore_model::{FilePath, Name, VersionId};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+
+use super::{convert_separators, parse_path};
+use crate::context::Context;
+use crate::exit_status::ExitStatus;
+use crate::output::{ProgressBar, SHORT_ID_DIGITS, escape_text, format_bytes};
+
+const CONCURRENT_FILE_COUNT: usize = 16;
+/// One request stays within both limits, or has one version, so that it ends within seconds.
+const REQUEST_VERSION_COUNT_MAX: usize = 64;
+const REQUEST_BYTES_MAX: u64 = 256 << 20;
+
+fn describe_holder(holder: &HolderDocument, text: &mut String) {
+    let HolderDocument { site, node, contents } = holder;
+    let full_bytes: u64 = contents.iter().map(|content| content.size).sum();
+    let stored_bytes: u64 = contents.iter().map(|content| content.stored_bytes).sum();
+    *text += &escape_text(&format!(
+        "site {site}, node {node}: {} contents, {} stored as {}",
+        contents.len(),
+        format_bytes(full_bytes),
+        format_bytes(stored_bytes),
+    ));
+    *text += "\n  hash                 size       stored  depth  base\n";
+    for content in contents {
+        let base = content.base.map(|base| format!("{base:.SHORT_ID_DIGITS$}"));
+        *text += &format!(
+            "  {:.SHORT_ID_DIGITS$}  {:>11}  {:>11}  {:>5}  {}\n",
+            content.hash,
+            format_bytes(content.size),
+            format_bytes(content.stored_bytes),
+            content.depth,
+            base.as_deref().unwrap_or("(snapshot)"),
+        );
+    }
+}
+
+pub async fn inspect_file(path: &str, context: &Context) -> anyhow::Result<ExitStatus> {
+    let reply = context.create_client()?.inspect_file(&parse_path(path)?).await?;
+    context.print(&reply, |text| {
+        reply.holders.iter().for_each(|holder| describe_holder(holder, text));
+    })?;
+    Ok(ExitStatus::Done)
+}
+
+#[derive(Serialize)]
+struct Failure {
+    path: String,
+    id: VersionId,
+    /// `None` if the version could not be looked up.
+    site: Option<Name>,
+    #[serde(flatten)]
+    cause: ErrorReply,
+}
+
+#[derive(Default, Serialize)]
+struct VerifyReport {
+    file_count: usize,
+    version_count: usize,
+    /// The number of times that a site rebuilt a version and matched its hash.
+    verified_count: usize,
+    depth_max: u8,
+    failures: Vec<Failure>,
+}
+
+impl VerifyReport {
+    fn add_result(&mut self, result: VerifyResult) {
+        let VerifyResult { path, id, failure, sites } = result;
+        let create_failure = |site, cause| Failure { path: path.clone(), id, site, cause };
+        self.version_count += 1;
+        self.failures.extend(failure.map(|cause| create_failure(None, cause)));
+        for check in sites {
+            self.verified_count += usize::from(check.content.is_some());
+            self.depth_max = self.depth_max.max(check.content.map_or(0, |content| content.depth));
+            self.failures
+                .extend(check.failure.map(|cause| create_failure(Some(check.site), cause)));
+        }
+    }
+
+    fn write_text(&self, text: &mut String) {
+        for Failure { path, id, site, cause } in &self.failures {
+            let site = site.as_deref().map_or(String::new(), |site| format!(" at site {site}"));
+            *text += &escape_text(&format!("FAILED {path} {id}{site}: {}", cause.message));
+            text.push('\n');
+        }
+        let Self { file_count, version_count, verified_count, depth_max, failures } = self;
+        *text += &format!(
+            "{version_count} versions of {file_count} files: {verified_count} copies verified at \
+             depth <= {depth_max}, {} failed\n",
+            failures.len()
+        );
+    }
+}
+
+async fn verify_file(client: &Client, path: &FilePath) -> anyhow::Result<Vec<VerifyResult>> {
+    let versions: Vec<Version> = client.get_log(path, None).await?;
+    let size_max = versions.iter().map(|version| version.size).max().unwrap_or(0);
+    let chunk_length = (REQUEST_BYTES_MAX / size_max.max(1)) as usize;
+    let mut results = Vec::with_capacity(versions.len());
+    for chunk in versions.chunks(chunk_length.clamp(1, REQUEST_VERSION_COUNT_MAX)) {
+        results.extend(client.verify_versions(chunk).await?);
+    }
+    Ok(results)
+}
+
+pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<ExitStatus> {
+    let client = context.create_client()?;
+    let options = ListOptions { includes_deleted: true, at: None };
+    let files = client.list_files(&convert_separators(prefix), &options).await?.files;
+    let mut report = VerifyReport { file_count: files.len(), ..VerifyReport::default() };
+    let bar = ProgressBar::for_count("verifying", files.len() as u64);
+    let mut checks = stream::iter(&files)
+        .map(|file| verify_file(&client, &file.path))
+        .buffered(CONCURRENT_FILE_COUNT);
+    while let Some(results) = checks.try_next().await? {
+        results.into_iter().for_each(|result| report.add_result(result));
+        bar.increment();
+    }
+    drop(bar);
+    context.print(&report, |text| report.write_text(text))?;
+    Ok(if report.failures.is_empty() { ExitStatus::Done } else { ExitStatus::Failed })
+}

@@ -1,0 +1,174 @@
+//! `deltastore get`.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use deltastore_client::{Client, Download, LocalBase, VersionReference, create_idempotency_key};
+use deltastore_model::{ContentHash, ErrorCode, FilePath};
+
+use super::parse_path;
+use crate::context::Context;
+use crate::exit_status::{ExitStatus, UsageError};
+use crate::output::{ProgressBar, escape_text};
+
+const TERMINAL_BYTES_MAX: u64 = 4 << 20;
+
+#[derive(clap::Args)]
+pub struct GetArguments {
+    path: String,
+    /// An id or a unique prefix; by default the only head
+    #[arg(long, value_name = "ID")]
+    version: Option<String>,
+    /// The file to create or replace; by default stdout
+    #[arg(short, long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// The version that the output holds now, so that only a delta is downloaded
+    #[arg(long, value_name = "ID", requires = "output")]
+    base: Option<String>,
+}
+
+/// The temporary file beside an output. Its name is stable, so an interrupted download resumes.
+struct PartialOutput {
+    path: PathBuf,
+    /// Locked against another `get` of the same version to the same output.
+    file: File,
+}
+
+impl PartialOutput {
+    fn open(output: &Path, version: &VersionReference) -> io::Result<Self> {
+        let identity = format!("{:?} {}", output.file_name(), version.content.hash);
+        let stable_name = format!("{:.16}", ContentHash::compute(identity.as_bytes()));
+        let partial = Self::open_named(output, &stable_name)?;
+        match partial.file.try_lock() {
+            Ok(()) => Ok(partial),
+            Err(_) => Self::open_named(output, &create_idempotency_key()),
+        }
+    }
+
+    fn open_named(output: &Path, name: &str) -> io::Result<Self> {
+        let path = output.with_file_name(format!(".deltastore-{name}.partial"));
+        let file = match File::create_new(path.with_added_extension("lock")) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                File::open(path.with_added_extension("lock"))?
+            }
+            result => result?,
+        };
+        Ok(Self { path, file })
+    }
+}
+
+impl Drop for PartialOutput {
+    fn drop(&mut self) {
+        // A lock file that stays behind is reused by the next download.
+        let _ = std::fs::remove_file(self.path.with_added_extension("lock"));
+    }
+}
+
+async fn download_file(client: &Client, download: Download) -> anyhow::Result<()> {
+    let bar = ProgressBar::new("reading", download.version.content.size);
+    let mut results =
+        client.download_files(vec![download], Arc::new(|_| Ok(())), &bar.get_progress()).await;
+    Ok(results.remove(0)?)
+}
+
+/// Downloads beside `output`, then renames over it. An existing file keeps its permissions, and a
+/// symbolic link to it stays a link.
+async fn replace_file(
+    client: &Client,
+    version: VersionReference,
+    base: Option<VersionReference>,
+    output: &Path,
+) -> anyhow::Result<()> {
+    let describe_failure = || format!("cannot write file={output:?}");
+    let target = output.canonicalize().unwrap_or_else(|_| output.to_owned());
+    let partial = PartialOutput::open(&target, &version).with_context(describe_failure)?;
+    let base = base.map(|version| LocalBase { file: target.clone(), version });
+    download_file(client, Download { version, output: partial.path.clone(), base }).await?;
+    let rename_file = || {
+        if let Ok(metadata) = target.metadata() {
+            std::fs::set_permissions(&partial.path, metadata.permissions())?;
+        }
+        std::fs::rename(&partial.path, &target)
+    };
+    let discard_download = |_: &io::Error| drop(std::fs::remove_file(&partial.path));
+    rename_file().inspect_err(discard_download).with_context(describe_failure)
+}
+
+/// Writes to a pipe or a device, only after the whole content has passed its hash check.
+async fn write_stream(
+    client: &Client,
+    version: VersionReference,
+    mut stream: impl Write,
+) -> anyhow::Result<()> {
+    let directory = tempfile::tempdir().context("cannot create a temporary directory")?;
+    let output = directory.path().join("content");
+    download_file(client, Download { version, output: output.clone(), base: None }).await?;
+    match io::copy(&mut File::open(output)?, &mut stream).and_then(|_| stream.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write the content"),
+    }
+}
+
+/// Prints a text file with its control characters escaped.
+async fn print_text(
+    client: &Client,
+    version: VersionReference,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let refuse =
+        || UsageError("the content is large or binary; add -o FILE or redirect stdout".into());
+    anyhow::ensure!(version.content.size <= TERMINAL_BYTES_MAX, refuse());
+    let bytes = client.read_bytes(&version).await?;
+    let content = std::str::from_utf8(&bytes).map_err(|_| refuse())?;
+    context.print(&content, |text| {
+        for line in content.lines() {
+            *text += &line.split('\t').map(escape_text).collect::<Vec<_>>().join("\t");
+            text.push('\n');
+        }
+    })
+}
+
+async fn resolve_base(
+    client: &Client,
+    path: &FilePath,
+    id: Option<&str>,
+) -> deltastore_client::Result<Option<VersionReference>> {
+    let Some(id) = id else { return Ok(None) };
+    Ok(VersionReference::from_version(&client.resolve_version(path, id).await?))
+}
+
+pub async fn get_file(arguments: GetArguments, context: &Context) -> anyhow::Result<ExitStatus> {
+    let output = arguments.output.filter(|output| output != "-");
+    if context.json && output.is_none() {
+        return Err(UsageError("--json prints the version to stdout, so add -o FILE".into()).into());
+    }
+    let (path, client) = (parse_path(&arguments.path)?, context.create_client()?);
+    let version = match &arguments.version {
+        Some(id) => client.resolve_version(&path, id).await?,
+        None => client.get_only_head(&path).await?,
+    };
+    let reference = VersionReference::from_version(&version).ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format!(
+            "version={} of path={path:?} is a deletion; `deltastore log` lists earlier versions",
+            version.id
+        ))
+    })?;
+    match output {
+        None if io::stdout().is_terminal() => print_text(&client, reference, context).await?,
+        None => write_stream(&client, reference, io::stdout()).await?,
+        Some(output) if output.metadata().is_ok_and(|metadata| !metadata.is_file()) => {
+            let stream = OpenOptions::new().write(true).open(&output);
+            let stream = stream.with_context(|| format!("cannot write file={output:?}"))?;
+            write_stream(&client, reference, stream).await?;
+        }
+        Some(output) => {
+            let base = resolve_base(&client, &path, arguments.base.as_deref()).await?;
+            replace_file(&client, reference, base, &output).await?;
+        }
+    }
+    context.print(&version, |_| {})?;
+    Ok(ExitStatus::Done)
+}

@@ -1,0 +1,97 @@
+//! `deltastore heads`, `log` and `ls`.
+
+use std::collections::HashSet;
+
+use deltastore_client::{ListOptions, ListedFile, Version, list_predecessors};
+use deltastore_model::{ErrorCode, FilePath, VersionId};
+use serde_json::json;
+
+use super::graph::Graph;
+use super::{convert_separators, parse_path};
+use crate::context::Context;
+use crate::exit_status::ExitStatus;
+use crate::output::{SHORT_ID_DIGITS, describe_version, escape_text, format_bytes};
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    /// By default, all depots
+    prefix: Option<String>,
+    /// Include the files whose heads are all deletions
+    #[arg(long)]
+    deleted: bool,
+    /// List the state at an RFC 3339 time, such as 2026-01-31T18:00:00Z
+    #[arg(long, value_name = "TIME")]
+    at: Option<jiff::Timestamp>,
+}
+
+pub async fn print_heads(path: &str, context: &Context) -> anyhow::Result<ExitStatus> {
+    let path = parse_path(path)?;
+    let heads = context.create_client()?.get_heads(&path).await?;
+    let message = format!("path={path:?} does not exist at this site; `deltastore ls` lists files");
+    anyhow::ensure!(!heads.is_empty(), ErrorCode::NotFound.with_message(message));
+    context.print(&json!({"heads": heads}), |text| {
+        text.extend(heads.iter().map(|head| describe_version(head) + "\n"));
+    })?;
+    Ok(ExitStatus::Done)
+}
+
+pub async fn print_log(
+    path: &str,
+    limit: Option<usize>,
+    context: &Context,
+) -> anyhow::Result<ExitStatus> {
+    let path = parse_path(path)?;
+    let versions = context.create_client()?.get_history(&path, limit).await?;
+    #[derive(serde::Serialize)]
+    struct Log<'a> {
+        versions: &'a [Version],
+    }
+    context.print(&Log { versions: &versions }, |text| draw_log(&path, &versions, text))?;
+    Ok(ExitStatus::Done)
+}
+
+/// Marks the heads of `path` with `@`, and names the source of each copy or rename.
+fn draw_log(path: &FilePath, versions: &[Version], text: &mut String) {
+    let parent_ids: HashSet<VersionId> =
+        versions.iter().flat_map(|version| version.parents.iter().copied()).collect();
+    let mut graph = Graph::new();
+    for version in versions {
+        let is_own = version.path.get_folded() == path.get_folded();
+        let marker = if is_own && !parent_ids.contains(&version.id) { '@' } else { 'o' };
+        *text += &graph.draw_row(version.id, &list_predecessors(version), marker);
+        *text += &describe_version(version);
+        if let Some(source) = &version.copied_from {
+            *text += &format!("  (from {})", escape_text(&source.path));
+        }
+        text.push('\n');
+    }
+}
+
+fn describe_file(file: &ListedFile) -> String {
+    let path = escape_text(file.path.as_str());
+    let Some(head) = file.heads.iter().max_by_key(|head| head.time) else { return path };
+    let size = if head.deleted { "deleted".into() } else { format_bytes(head.size) };
+    let (id, time) = (head.id, head.time.strftime("%Y-%m-%d %H:%M:%SZ"));
+    let line = format!("{id:.SHORT_ID_DIGITS$}  {time}  {size:>11}  {path}");
+    match file.heads.len() {
+        1 => line,
+        head_count => format!("{line}  ({head_count} heads)"),
+    }
+}
+
+pub async fn print_listing(
+    arguments: ListArguments,
+    context: &Context,
+) -> anyhow::Result<ExitStatus> {
+    let prefix = convert_separators(&arguments.prefix.unwrap_or_default());
+    let options = ListOptions { includes_deleted: arguments.deleted, at: arguments.at };
+    let files = context.create_client()?.list_files(&prefix, &options).await?.files;
+    #[derive(serde::Serialize)]
+    struct Files<'a> {
+        files: &'a [ListedFile],
+    }
+    context.print(&Files { files: &files }, |text| {
+        text.extend(files.iter().map(|file| describe_file(file) + "\n"));
+    })?;
+    Ok(ExitStatus::Done)
+}
