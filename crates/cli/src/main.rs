@@ -6,6 +6,7 @@ mod files;
 mod login;
 mod operator;
 mod output;
+mod workspace;
 
 use std::process::ExitCode;
 
@@ -31,6 +32,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Workspace(workspace::Command),
     /// Check a token and store it with the URLs of your site
     Login(login::LoginArguments),
     #[command(flatten)]
@@ -43,6 +46,7 @@ enum Command {
 
 fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
     match command {
+        Command::Workspace(command) => workspace::run_command(command, context),
         Command::Login(arguments) => login::run_login(arguments, context),
         Command::Operator(command) => operator::run_command(command, context),
         Command::File(command) => files::run_command(command, context),

@@ -14,6 +14,7 @@ mod save;
 mod source;
 mod transport;
 mod upload;
+pub mod workspace;
 
 pub use catalog::{Changes, ListOptions, Listing, VersionReference};
 pub use client::{Client, create_idempotency_key};

@@ -1,0 +1,201 @@
+//! The commands that create and use workspaces.
+
+mod arguments;
+mod print;
+
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+
+use deltastore_client::workspace::{
+    ImportOptions, Remote, ResolveOptions, STATE_DIRECTORY, SaveOptions, Selection, SyncOptions,
+    Workspace, import_git,
+};
+use deltastore_model::api::TagRequest;
+use serde_json::json;
+
+pub use self::arguments::Command;
+use self::arguments::{CloneArguments, ImportCommand, InnerCommand, TagCommand};
+use self::print::Printer;
+use crate::context::Context;
+use crate::exit_status::ExitStatus;
+use crate::output::{ProgressBar, escape_text};
+
+/// Runs `operation` with a connection, and with a bar from `create_bar` for each transfer.
+fn run_with_bars<T>(
+    context: &Context,
+    create_bar: impl Fn(u64) -> ProgressBar,
+    operation: impl AsyncFnOnce(Remote<'_>) -> deltastore_client::Result<T>,
+) -> anyhow::Result<T> {
+    let (client, bar) = (context.create_client()?, RefCell::new(None));
+    let start_progress = |total| bar.borrow_mut().insert(create_bar(total)).get_progress();
+    Ok(context.block_on(operation(Remote { client: &client, start_progress: &start_progress }))?)
+}
+
+fn run_remote<T>(
+    context: &Context,
+    label: &str,
+    operation: impl AsyncFnOnce(Remote<'_>) -> deltastore_client::Result<T>,
+) -> anyhow::Result<T> {
+    run_with_bars(context, |total_bytes| ProgressBar::new(label, total_bytes), operation)
+}
+
+pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
+    match command {
+        Command::Init { prefix } => run_init(&prefix, context),
+        Command::Clone(arguments) => run_clone(arguments, context),
+        Command::Inner(command) => Session::open(context)?.run_command(command),
+        Command::Tag(command) => run_tag(command, context),
+        Command::Import(command) => run_import(command, context),
+    }
+}
+
+fn run_init(prefix: &str, context: &Context) -> anyhow::Result<ExitStatus> {
+    let workspace = Workspace::create(Path::new("."), prefix)?;
+    let (prefix, root) = (workspace.get_prefix(), workspace.get_root().to_string_lossy());
+    context.print(&json!({"prefix": prefix, "root": root}), |text| {
+        *text = escape_text(&format!("{root} now tracks {prefix}")) + "\n";
+    })?;
+    Ok(ExitStatus::Done)
+}
+
+fn run_clone(arguments: CloneArguments, context: &Context) -> anyhow::Result<ExitStatus> {
+    let CloneArguments { prefix, directory, target } = arguments;
+    let (existed, state_directory) = (directory.exists(), directory.join(STATE_DIRECTORY));
+    let was_workspace = state_directory.exists();
+    let mut workspace = Workspace::create_for_clone(&directory, &prefix)?;
+    let (selection, options) = (Selection::select_all(), SyncOptions::from(target));
+    let result = run_remote(context, "clone", async |remote| {
+        workspace.sync_files(remote, &selection, &options).await
+    });
+    drop(workspace);
+    if result.is_err() && !was_workspace && std::fs::read_dir(&directory)?.count() == 1 {
+        std::fs::remove_dir_all(&state_directory)?;
+        if !existed {
+            std::fs::remove_dir(&directory)?;
+        }
+    }
+    Printer::new(context, "").print_sync(&result?, options.on_conflict)
+}
+
+fn run_tag(command: TagCommand, context: &Context) -> anyhow::Result<ExitStatus> {
+    let client = context.create_client()?;
+    match command {
+        TagCommand::Create { name, prefix, message } => {
+            let prefix = match prefix {
+                Some(prefix) => format!("{}/", prefix.trim_end_matches('/')),
+                None => Workspace::open(Path::new("."))?.get_prefix().into(),
+            };
+            let request = TagRequest { prefix, message, entries: None };
+            let tag = context.block_on(client.put_tag(&name, &request))?;
+            context.print(&tag, |text| print::write_tag(text, &tag))?;
+        }
+        TagCommand::List => {
+            let tags = context.block_on(client.list_tags())?;
+            context.print(&json!({"tags": tags}), |text| {
+                tags.iter().for_each(|tag| print::write_tag(text, tag));
+            })?;
+        }
+    }
+    Ok(ExitStatus::Done)
+}
+
+fn run_import(command: ImportCommand, context: &Context) -> anyhow::Result<ExitStatus> {
+    let ImportCommand::Git { repository, prefix, revision, tagged_revisions } = command;
+    let options = ImportOptions { revision, tagged_revisions };
+    let create_bar = |commit_count| ProgressBar::for_count("commits", commit_count);
+    let report = run_with_bars(context, create_bar, async |remote| {
+        import_git(remote, &repository, &prefix, &options).await
+    })?;
+    Printer::new(context, "").print_import(&report)
+}
+
+/// The workspace around the current directory.
+struct Session<'a> {
+    context: &'a Context,
+    workspace: Workspace,
+    current_directory: PathBuf,
+    printer: Printer<'a>,
+}
+
+impl<'a> Session<'a> {
+    fn open(context: &'a Context) -> anyhow::Result<Self> {
+        let current_directory = std::env::current_dir()?;
+        let workspace = Workspace::open(&current_directory)?;
+        let relative_directory = workspace.convert_path(&current_directory, Path::new(""))?;
+        let printer = Printer::new(context, &relative_directory);
+        Ok(Self { context, workspace, current_directory, printer })
+    }
+
+    fn convert_path(&self, path: &Path) -> anyhow::Result<String> {
+        Ok(self.workspace.convert_path(&self.current_directory, path)?)
+    }
+
+    fn convert_paths(&self, paths: &[PathBuf]) -> anyhow::Result<Vec<String>> {
+        paths.iter().map(|path| self.convert_path(path)).collect()
+    }
+
+    fn select_paths(&self, paths: &[PathBuf]) -> anyhow::Result<Selection> {
+        Ok(Selection::new(&self.convert_paths(paths)?))
+    }
+
+    fn run_command(mut self, command: InnerCommand) -> anyhow::Result<ExitStatus> {
+        let context = self.context;
+        match command {
+            InnerCommand::Status { paths } => {
+                let selection = self.select_paths(&paths)?;
+                self.printer.print_status(&self.workspace.get_status(&selection)?)
+            }
+            InnerCommand::Save { paths, message, keep_open } => {
+                let selection = self.select_paths(&paths)?;
+                let options = SaveOptions { message, keeps_open: keep_open };
+                self.printer.print_save(&run_remote(context, "save", async |remote| {
+                    self.workspace.save_files(remote, &selection, &options).await
+                })?)
+            }
+            InnerCommand::Sync { paths, target } => {
+                let (selection, options) = (self.select_paths(&paths)?, SyncOptions::from(target));
+                let report = run_remote(context, "sync", async |remote| {
+                    self.workspace.sync_files(remote, &selection, &options).await
+                })?;
+                self.printer.print_sync(&report, options.on_conflict)
+            }
+            InnerCommand::Edit { paths, close } => {
+                let paths = self.convert_paths(&paths)?;
+                self.printer.print_marks(&self.workspace.mark_files(&paths, !close)?, !close)
+            }
+            InnerCommand::Resolve { path, take, message, force } => {
+                let path = self.convert_path(&path)?;
+                let options = ResolveOptions { message, is_forced: force };
+                self.printer.print_resolve(&run_remote(context, "resolve", async |remote| {
+                    self.workspace.resolve_file(remote, &path, take.as_deref(), &options).await
+                })?)
+            }
+            InnerCommand::Revert { paths } => {
+                let selection = self.select_paths(&paths)?;
+                let report = run_remote(context, "revert", async |remote| {
+                    self.workspace.revert_files(remote, &selection).await
+                })?;
+                self.printer.print_sync(&report, Default::default())
+            }
+            InnerCommand::Restore { path, version, force } => {
+                let path = self.convert_path(&path)?;
+                let report = run_remote(context, "restore", async |remote| {
+                    self.workspace.restore_file(remote, &path, &version, force).await
+                })?;
+                self.printer.print_unsaved(&report.files, &report.failures)
+            }
+            InnerCommand::Mv { source, destination } => {
+                let paths = self.convert_paths(&[source, destination])?;
+                self.printer.print_unsaved(&self.workspace.move_path(&paths[0], &paths[1])?, &[])
+            }
+            InnerCommand::Cp { source, destination } => {
+                let paths = self.convert_paths(&[source, destination])?;
+                self.printer.print_unsaved(&self.workspace.copy_path(&paths[0], &paths[1])?, &[])
+            }
+            InnerCommand::Rm { paths, force } => {
+                let paths = self.convert_paths(&paths)?;
+                self.printer.print_unsaved(&self.workspace.remove_paths(&paths, force)?, &[])
+            }
+        }
+    }
+}

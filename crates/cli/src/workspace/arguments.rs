@@ -1,0 +1,178 @@
+//! The arguments of the workspace commands.
+
+use std::path::PathBuf;
+
+use clap::builder::NonEmptyStringValueParser;
+use clap::{Args, Subcommand, ValueEnum};
+use deltastore_client::workspace::{ConflictPolicy, SyncOptions, SyncTarget};
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, civil};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make the current directory a workspace of PREFIX, keeping its files
+    Init {
+        /// A depot or a directory in one, such as game or game/levels
+        prefix: String,
+    },
+    /// Create a workspace and fetch the files under PREFIX
+    Clone(CloneArguments),
+    #[command(flatten)]
+    Inner(InnerCommand),
+    /// Create and list immutable manifests of one version per path
+    #[command(subcommand)]
+    Tag(TagCommand),
+    /// Import history from another system
+    #[command(subcommand)]
+    Import(ImportCommand),
+}
+
+/// The commands that run inside a workspace.
+#[derive(Subcommand)]
+pub enum InnerCommand {
+    /// Show unsaved changes, open files and conflicts, without using the network
+    Status { paths: Vec<PathBuf> },
+    /// Save new, changed and deleted files as one atomic change
+    Save {
+        /// Files or directories [default: the whole workspace]
+        paths: Vec<PathBuf>,
+        #[arg(short, long)]
+        message: String,
+        /// Keep the marks of `edit` on the saved files
+        #[arg(long)]
+        keep_open: bool,
+    },
+    /// Fetch other versions of the files, never overwriting unsaved work
+    Sync {
+        /// Files or directories [default: the whole workspace]
+        paths: Vec<PathBuf>,
+        #[command(flatten)]
+        target: TargetArguments,
+    },
+    /// Mark files as open in an editor, so that `sync` leaves them and their parents alone
+    Edit {
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+        /// Remove the marks
+        #[arg(long)]
+        close: bool,
+    },
+    /// Save the working file as the merge of the heads that you were shown
+    Resolve {
+        path: PathBuf,
+        /// Use the content of this head instead of the working file
+        #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
+        take: Option<String>,
+        #[arg(short, long, default_value = "Merge heads")]
+        message: String,
+        /// Let --take replace unsaved changes
+        #[arg(long, requires = "take")]
+        force: bool,
+    },
+    /// Drop the unsaved changes of files; files that were never saved stay
+    Revert {
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+    },
+    /// Put an old version in the working file, for the next save
+    Restore {
+        path: PathBuf,
+        /// A version id or a unique prefix of one
+        #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
+        version: String,
+        /// Replace unsaved changes
+        #[arg(long)]
+        force: bool,
+    },
+    /// Rename a file or a directory, for the next save
+    Mv { source: PathBuf, destination: PathBuf },
+    /// Copy a file or a directory, for the next save
+    Cp { source: PathBuf, destination: PathBuf },
+    /// Delete files or directories, for the next save; their history stays
+    Rm {
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+        /// Delete files with unsaved changes too
+        #[arg(long, short)]
+        force: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct CloneArguments {
+    /// A depot or a directory in one, such as game or game/levels
+    pub prefix: String,
+    /// An absent or empty directory
+    #[arg(value_name = "DIR")]
+    pub directory: PathBuf,
+    #[command(flatten)]
+    pub target: TargetArguments,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum OnConflict {
+    /// Leave the file as it is, and exit with status 3
+    Fail,
+    /// Write the most recently saved head
+    Newest,
+}
+
+#[derive(Args)]
+pub struct TargetArguments {
+    /// Fetch the versions of this tag instead of the heads
+    #[arg(long, value_name = "NAME", conflicts_with = "at")]
+    tag: Option<String>,
+    /// Fetch the heads as of this time, such as 2026-03-01T18:00:00Z; local time without an offset
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<Timestamp>,
+    /// What to do with a file whose heads differ
+    #[arg(long, value_enum, default_value = "fail")]
+    on_conflict: OnConflict,
+}
+
+fn parse_time(text: &str) -> Result<Timestamp, jiff::Error> {
+    let parse_local_time = |_| text.parse::<civil::DateTime>()?.to_zoned(TimeZone::system());
+    text.parse().or_else(|error| parse_local_time(error).map(|time| time.timestamp()))
+}
+
+impl From<TargetArguments> for SyncOptions {
+    fn from(arguments: TargetArguments) -> Self {
+        let target = arguments.tag.map(SyncTarget::Tag).or(arguments.at.map(SyncTarget::Time));
+        let on_conflict = match arguments.on_conflict {
+            OnConflict::Fail => ConflictPolicy::Fail,
+            OnConflict::Newest => ConflictPolicy::Newest,
+        };
+        Self { target: target.unwrap_or_default(), on_conflict }
+    }
+}
+
+#[derive(Subcommand)]
+pub enum TagCommand {
+    /// Tag the current heads of the workspace's prefix
+    Create {
+        name: String,
+        /// Tag this prefix instead, without a workspace
+        #[arg(long)]
+        prefix: Option<String>,
+        #[arg(short, long, default_value = "")]
+        message: String,
+    },
+    /// List all tags
+    List,
+}
+
+#[derive(Subcommand)]
+pub enum ImportCommand {
+    /// Import every version of every file, with authors and times; run it again to continue
+    Git {
+        #[arg(value_name = "REPO")]
+        repository: PathBuf,
+        prefix: String,
+        /// The commit to import with its ancestors
+        #[arg(long, default_value = "HEAD")]
+        revision: String,
+        /// Also tag this commit as PREFIX/REVISION; git's own tags are always imported
+        #[arg(long = "tag", value_name = "REVISION")]
+        tagged_revisions: Vec<String>,
+    },
+}

@@ -1,0 +1,77 @@
+//! A loopback proxy in front of one node, to act at an exact point of a command.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Verdict {
+    Forward,
+    /// Close the connection without forwarding the request.
+    DropRequest,
+    /// Forward the request, and close the connection when the reply starts.
+    DropReply,
+}
+
+type Hook = dyn Fn(&str) -> Verdict + Send + Sync;
+
+pub struct Proxy {
+    pub url: String,
+    byte_count: Arc<AtomicU64>,
+}
+
+impl Proxy {
+    /// Calls `hook` with the first line of each request, such as `GET /v1/list HTTP/1.1`.
+    pub fn start(node_url: &str, hook: impl Fn(&str) -> Verdict + Send + Sync + 'static) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (hook, byte_count): (Arc<Hook>, Arc<AtomicU64>) = (Arc::new(hook), Arc::default());
+        let (address, counter) = (node_url.replace("http://", ""), byte_count.clone());
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let (address, hook, counter) = (address.clone(), hook.clone(), counter.clone());
+                thread::spawn(move || relay_connection(&client, &address, &*hook, &counter));
+            }
+        });
+        Self { url, byte_count }
+    }
+
+    /// Returns the bytes forwarded in both directions since the last call.
+    pub fn take_byte_count(&self) -> u64 {
+        self.byte_count.swap(0, Ordering::SeqCst)
+    }
+}
+
+fn relay_connection(
+    client: &TcpStream,
+    address: &str,
+    hook: &Hook,
+    counter: &AtomicU64,
+) -> io::Result<()> {
+    let (node, drops_reply) = (&TcpStream::connect(address)?, AtomicBool::new(false));
+    let relay_bytes =
+        |mut input: &TcpStream, mut output: &TcpStream, is_allowed: &dyn Fn(&[u8]) -> bool| {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(length @ 1..) = input.read(&mut buffer) {
+                counter.fetch_add(length as u64, Ordering::SeqCst);
+                if !is_allowed(&buffer[..length]) || output.write_all(&buffer[..length]).is_err() {
+                    break;
+                }
+            }
+            let _ = (input.shutdown(Shutdown::Both), output.shutdown(Shutdown::Both));
+        };
+    let is_request_allowed = |bytes: &[u8]| {
+        let line = bytes.split(|byte| *byte == b'\r').next().map(String::from_utf8_lossy);
+        let line = line.filter(|line| line.ends_with(" HTTP/1.1"));
+        let verdict = line.map_or(Verdict::Forward, |line| hook(&line));
+        drops_reply.fetch_or(verdict == Verdict::DropReply, Ordering::SeqCst);
+        verdict != Verdict::DropRequest
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| relay_bytes(node, client, &|_| !drops_reply.load(Ordering::SeqCst)));
+        relay_bytes(client, node, &is_request_allowed);
+    });
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! Concurrent saves, and how they are shown and merged.
+
+use crate::user::{User, list_fields, start_pair};
+
+#[test]
+fn a_second_head_is_reported_with_its_origin_and_the_remedy() {
+    let (_cluster, ann, bob) = start_pair(&[("my scene", "1")]);
+    let ann_id = ann.save_file("my scene", "ann", 0);
+    bob.write_file("my scene", "bob");
+    let text = bob.run_text(&["save", "-m", "second"], 3);
+    let head = bob.get_heads("my scene").into_iter().find(|head| head["id"] == *ann_id).unwrap();
+    let (author, date) = (head["author"].as_str().unwrap(), &head["time"].as_str().unwrap()[..10]);
+    assert!(
+        text.contains(&format!("{}  saved by {author} at site a on {date}", &ann_id[..12])),
+        "{text}"
+    );
+    assert!(text.contains("`deltastore resolve 'my scene'`"), "{text}");
+    assert_eq!(list_fields(&bob.run_json(&["status"], 0)["conflicts"], "path"), ["my scene"]);
+    bob.write_file("my scene", "both");
+    bob.run_json(&["resolve", "my scene", "--take", &ann_id], 1);
+    assert_eq!(bob.read_text("my scene"), "both");
+    bob.run_json(&["resolve", "my scene"], 0);
+    assert_eq!(bob.get_heads("my scene")[0]["parents"].as_array().unwrap().len(), 2);
+    ann.run_json(&["sync"], 0);
+    assert_eq!(ann.read_text("my scene"), "both");
+}
+
+#[test]
+fn resolve_never_merges_a_head_that_arrived_later() {
+    let (cluster, ann, bob) = start_pair(&[("a", "1")]);
+    let eve = User::create_clone(&cluster, "a");
+    let ann_id = ann.save_file("a", "ann", 0);
+    bob.save_file("a", "bob", 3);
+    let eve_id = eve.save_file("a", "eve", 3);
+    bob.run_json(&["resolve", "a", "--take", &eve_id], 1);
+    let report = bob.run_json(&["resolve", "a", "--take", &ann_id[..8]], 3);
+    assert!(list_fields(&report["conflicts"][0]["heads"], "id").contains(&&*eve_id));
+    assert_eq!((bob.read_text("a"), bob.get_heads("a").len()), ("ann".into(), 2));
+    // Ann was shown nothing, so her first attempt only shows the heads.
+    assert!(list_fields(&ann.run_json(&["resolve", "a"], 3)["files"], "id").is_empty());
+    ann.run_json(&["resolve", "a", "--take", &eve_id], 0);
+    assert_eq!((ann.read_text("a"), ann.get_heads("a").len()), ("eve".into(), 1));
+}
+
+#[test]
+fn equal_resolutions_at_two_sites_are_no_conflict() {
+    let (cluster, ann, bob) = start_pair(&[("a", "1")]);
+    let ann_id = ann.save_file("a", "ann", 0);
+    bob.save_file("a", "bob", 3);
+    ann.run_json(&["sync"], 3);
+    for user in [&ann, &bob] {
+        user.run_json(&["resolve", "a", "--take", &ann_id], 0);
+    }
+    assert_eq!(ann.get_heads("a").len(), 2);
+    for user in [&ann, &bob, &User::create_clone(&cluster, "b")] {
+        assert!(list_fields(&user.run_json(&["sync"], 0)["conflicts"], "path").is_empty());
+        assert_eq!(user.read_text("a"), "ann");
+    }
+    ann.save_file("a", "next", 0);
+    assert_eq!(ann.get_heads("a").len(), 1);
+}
+
+#[test]
+fn an_edit_of_a_deleted_file_stays_on_disk() {
+    let (cluster, ann, bob) = start_pair(&[("a", "1")]);
+    ann.run_json(&["rm", "a"], 0);
+    ann.run_json(&["save", "-m", "delete"], 0);
+    bob.write_file("a", "edit");
+    assert_eq!(bob.run_json(&["sync"], 3)["unsaved"][0]["heads"][0]["deleted"], true);
+    let edit_id = bob.save_file("a", "edit", 3);
+    for user in [&ann, &bob] {
+        let text = user.run_text(&["sync"], 3);
+        assert!(text.contains("deleted by") && text.contains("saved by"), "{text}");
+    }
+    assert_eq!(bob.read_text("a"), "edit");
+    let farm = User::new(&cluster, "a");
+    farm.run_json(&["clone", "game", "."], 3);
+    farm.run_json(&["resolve", "a"], 1);
+    farm.run_json(&["sync", "--on-conflict", "newest"], 0);
+    assert_eq!(farm.read_text("a"), "edit");
+    farm.run_json(&["tag", "create", "ambiguous"], 3);
+    ann.run_json(&["resolve", "a", "--take", &edit_id], 0);
+    bob.run_json(&["sync"], 0);
+    assert_eq!((ann.read_text("a"), bob.read_text("a")), ("edit".into(), "edit".into()));
+}
+
+#[test]
+fn sync_leaves_an_open_file_and_its_parent_alone() {
+    let (_cluster, ann, bob) = start_pair(&[("a", "1"), ("b", "1")]);
+    bob.run_json(&["edit", "a", "b"], 0);
+    ann.save_file("a", "ann", 0);
+    ann.save_file("b", "ann", 0);
+    assert_eq!(list_fields(&bob.run_json(&["sync"], 0)["open"], "path"), ["a", "b"]);
+    assert_eq!(bob.read_text("a"), "1");
+    bob.save_file("a", "bob", 3);
+    bob.run_json(&["edit", "--close", "b"], 0);
+    bob.run_json(&["sync", "b"], 0);
+    assert_eq!(bob.read_text("b"), "ann");
+}

@@ -1,0 +1,12 @@
+//! The workspace commands, run as processes against real clusters.
+#![cfg(unix)]
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod commands;
+mod conflicts;
+mod import;
+mod interruptions;
+mod names;
+mod user;

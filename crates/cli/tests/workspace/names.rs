@@ -1,0 +1,108 @@
+//! Case, Unicode, long names, symbolic links, and names that cannot be created.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use crate::user::{list_fields, start_pair};
+
+#[test]
+fn spellings_of_one_path_at_two_sites_are_heads_of_one_file() {
+    let (_cluster, ann, bob) = start_pair(&[]);
+    for (first, second) in [("Hero.png", "hero.png"), ("caf\u{e9}", "cafe\u{301}")] {
+        let ann_id = ann.save_file(first, "ann", 0);
+        bob.save_file(second, "bob", 3);
+        assert_eq!(ann.get_heads(first).len(), 2);
+        bob.run_json(&["resolve", second, "--take", &ann_id], 0);
+    }
+    ann.run_json(&["sync"], 0);
+    assert_eq!(ann.take_snapshot().len(), 2);
+    assert_eq!(bob.take_snapshot(), ann.take_snapshot());
+}
+
+#[test]
+fn directories_that_differ_in_case_are_one_and_a_name_can_change_its_case() {
+    let (_cluster, ann, bob) = start_pair(&[]);
+    ann.save_file("Art/a", "1", 0);
+    bob.save_file("art/b", "2", 0);
+    ann.run_json(&["sync"], 0);
+    assert_eq!(ann.take_snapshot().into_keys().collect::<Vec<_>>(), ["Art/a", "Art/b"]);
+    ann.run_json(&["mv", "Art/b", "Art/B"], 0);
+    ann.run_json(&["save", "-m", "case"], 0);
+    bob.run_json(&["sync"], 0);
+    assert_eq!(bob.take_snapshot().into_keys().collect::<Vec<_>>(), ["art/B", "art/a"]);
+    assert!(ann.list_unsaved().is_empty() && bob.list_unsaved().is_empty());
+}
+
+#[test]
+fn long_paths_and_names_work() {
+    let (name, path) = ("\u{e9}".repeat(127) + "x", "directory/".repeat(30) + "file");
+    let (_cluster, ann, bob) = start_pair(&[(&name, "1"), (&path, "2")]);
+    ann.save_file(&name, "3", 0);
+    bob.run_json(&["sync"], 0);
+    assert_eq!((bob.read_text(&name), bob.read_text(&path)), ("3".into(), "2".into()));
+}
+
+#[test]
+fn a_file_that_cannot_be_saved_is_never_skipped() {
+    use std::os::unix::ffi::OsStrExt;
+    let (_cluster, ann, _) = start_pair(&[("tracked", "1")]);
+    ann.write_file("valid", "1");
+    let too_long = format!("{}/", "d".repeat(250)).repeat(5) + "file";
+    let names =
+        [&b"back\\slash"[..], b"line\nfeed", b"\xff", b"TRACKED", b"VALID", too_long.as_bytes()];
+    for name in names {
+        let path = ann.root.join(std::ffi::OsStr::from_bytes(name));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, "2").unwrap();
+        let report = ann.run_json(&["save", "-m", "all"], 1);
+        assert_eq!(list_fields(&report["failures"], "path").len(), 1, "{report}");
+        fs::remove_file(path).unwrap();
+    }
+    symlink("valid", ann.root.join("link")).unwrap();
+    assert!(ann.run_text(&["save", "-m", "all"], 1).contains("link: symbolic links"));
+    assert!(ann.get_heads("valid").is_empty());
+}
+
+#[test]
+fn a_name_that_cannot_be_created_fails_alone() {
+    let (_cluster, ann, bob) = start_pair(&[]);
+    ann.write_file("content", "1");
+    let too_long = "n".repeat(256);
+    for path in ["a", "a/b", ".DeltaStore/state", "x/.deltastore/state", &too_long, "z"] {
+        ann.run_json(&["put", "content", &format!("game/{path}")], 0);
+    }
+    for _ in 0..2 {
+        let report = bob.run_json(&["sync"], 1);
+        let expected = [".DeltaStore/state", "a/b", &too_long, "x/.deltastore/state"];
+        let mut paths = list_fields(&report["failures"], "path");
+        paths.sort();
+        assert_eq!(paths, expected);
+        assert_eq!(bob.take_snapshot().into_keys().collect::<Vec<_>>(), ["a", "z"]);
+    }
+}
+
+#[test]
+fn a_symbolic_link_never_lets_a_command_write_outside() {
+    let (cluster, ann, bob) = start_pair(&[("art/a", "1"), ("art/b", "1"), ("file", "1")]);
+    let outside = crate::user::User::new(&cluster, "b");
+    for path in ["a", "b", "file"] {
+        outside.write_file(path, "1");
+    }
+    let snapshot = outside.take_snapshot();
+    fs::remove_dir_all(bob.root.join("art")).unwrap();
+    fs::remove_file(bob.root.join("file")).unwrap();
+    for (target, link) in [("", "art"), ("file", "file"), ("absent", "dangling")] {
+        symlink(outside.root.join(target), bob.root.join(link)).unwrap();
+    }
+    ann.run_json(&["rm", "art/b"], 0);
+    for path in ["art/a", "art/new", "file", "dangling", "other"] {
+        ann.write_file(path, "2");
+    }
+    ann.run_json(&["save", "-m", "second"], 0);
+    assert_eq!(list_fields(&bob.run_json(&["sync"], 1)["failures"], "path").len(), 5);
+    assert_eq!(bob.read_text("other"), "2");
+    let commands: [&[&str]; 4] =
+        [&["revert", "."], &["rm", "-f", "art/a"], &["mv", "other", "art/c"], &["save", "-m", "x"]];
+    commands.iter().for_each(|arguments| drop(bob.run_text(arguments, 1)));
+    assert_eq!(outside.take_snapshot(), snapshot);
+}

@@ -1,0 +1,245 @@
+//! Workspaces: directories that track a prefix, with their state in `.deltastore/`.
+//!
+//! Paths in this API are `/`-separated and relative to the workspace root. The `async` methods
+//! also do blocking file I/O, so call them with `Runtime::block_on`, not from a spawned task.
+
+mod apply;
+mod import;
+mod inspect;
+mod local;
+mod plan;
+mod platform;
+mod report;
+mod resolve;
+mod save;
+mod scan;
+mod selection;
+mod state;
+mod status;
+mod submit;
+mod sync;
+mod table;
+mod tree;
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltastore_model::FilePath;
+
+pub use self::import::{ImportOptions, ImportReport, import_git};
+use self::inspect::Clock;
+pub use self::plan::ConflictPolicy;
+pub use self::report::*;
+pub use self::resolve::ResolveOptions;
+pub use self::save::SaveOptions;
+pub use self::selection::Selection;
+use self::state::{Base, Head, Setting, State, Update};
+pub use self::sync::{SyncOptions, SyncTarget};
+use self::tree::Tree;
+use crate::{Client, Error, Progress, Result, Version, VersionReference};
+
+pub const STATE_DIRECTORY: &str = ".deltastore";
+pub const IGNORE_FILE: &str = ".deltastoreignore";
+const STATE_FILE: &str = "state";
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The requests for single files that are in flight at once.
+const CONCURRENT_REQUEST_COUNT: usize = 32;
+
+/// The server side of a command.
+#[derive(Clone, Copy)]
+pub struct Remote<'a> {
+    pub client: &'a Client,
+    /// Called with the total of each transfer when it starts.
+    pub start_progress: &'a dyn Fn(u64) -> Progress,
+}
+
+/// An open workspace. It holds a lock that excludes other commands until it is dropped.
+pub struct Workspace {
+    tree: Arc<Tree>,
+    /// Ends with `/`.
+    prefix: String,
+    state: State,
+    clock: Clock,
+    _lock: File,
+}
+
+/// Returns `prefix` as a directory: valid, in one depot, and ending with `/`.
+fn normalize_prefix(prefix: &str) -> Result<String> {
+    Ok(format!("{}/", FilePath::parse(prefix.strip_suffix('/').unwrap_or(prefix))?))
+}
+
+fn canonicalize_path(path: &Path) -> Result<PathBuf> {
+    fs::canonicalize(path).map_err(|error| Error::from_io(path, error))
+}
+
+fn find_root(directory: &Path) -> Option<&Path> {
+    directory.ancestors().find(|root| root.join(STATE_DIRECTORY).join(STATE_FILE).exists())
+}
+
+fn acquire_lock(root: &Path) -> Result<File> {
+    let path = root.join(STATE_DIRECTORY).join("lock");
+    let file = File::create(&path).map_err(|error| Error::from_io(&path, error))?;
+    let start = Instant::now();
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(error)) => return Err(Error::from_io(&path, error)),
+            Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_TIMEOUT => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            Err(TryLockError::WouldBlock) => {
+                return Err(Error::Workspace(format!(
+                    "another command is running in workspace={root:?}; wait for it to finish"
+                )));
+            }
+        }
+    }
+}
+
+impl Workspace {
+    /// Makes `directory` a workspace of `prefix`, creating it if necessary. Its files stay.
+    pub fn create(directory: &Path, prefix: &str) -> Result<Self> {
+        let prefix = normalize_prefix(prefix)?;
+        let create_directory =
+            |path: &Path| fs::create_dir_all(path).map_err(|error| Error::from_io(path, error));
+        let check_outside_workspace = |path: &Path| match find_root(path) {
+            None => Ok(()),
+            Some(root) => Err(Error::Workspace(format!(
+                "directory={directory:?} is already in workspace={root:?}; run `deltastore sync` \
+                 there, or choose another directory"
+            ))),
+        };
+        create_directory(directory)?;
+        let root = canonicalize_path(directory)?;
+        check_outside_workspace(&root)?;
+        create_directory(&root.join(STATE_DIRECTORY))?;
+        let lock = acquire_lock(&root)?;
+        check_outside_workspace(&root)?;
+        let mut update = Update::default();
+        update.put_setting(Setting::Prefix, &prefix);
+        Self::load(
+            &root,
+            State::create(&root.join(STATE_DIRECTORY).join(STATE_FILE), update)?,
+            lock,
+        )
+    }
+
+    /// Like `create`, for a directory that is absent or empty. A workspace of the same prefix is
+    /// opened instead, so that an interrupted clone can be run again.
+    pub fn create_for_clone(directory: &Path, prefix: &str) -> Result<Self> {
+        if directory.join(STATE_DIRECTORY).join(STATE_FILE).exists() {
+            let workspace = Self::open(directory)?;
+            if workspace.prefix == normalize_prefix(prefix)? {
+                return Ok(workspace);
+            }
+        }
+        let is_user_file = |entry: io::Result<fs::DirEntry>| {
+            !entry.is_ok_and(|entry| entry.file_name() == STATE_DIRECTORY)
+        };
+        if fs::read_dir(directory).is_ok_and(|mut entries| entries.any(is_user_file)) {
+            return Err(Error::Workspace(format!(
+                "directory={directory:?} is not empty; to keep its files, run `deltastore init \
+                 {prefix}` and `deltastore sync` in it"
+            )));
+        }
+        Self::create(directory, prefix)
+    }
+
+    /// Opens the workspace that contains `directory`, and completes the bookkeeping of a command
+    /// that was interrupted.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let directory = canonicalize_path(directory)?;
+        let root = find_root(&directory).ok_or_else(|| {
+            Error::Workspace(format!(
+                "directory={directory:?} is in no workspace; run `deltastore clone PREFIX DIR` or \
+                 `deltastore init PREFIX`"
+            ))
+        })?;
+        let lock = acquire_lock(root)?;
+        let state = State::open(&root.join(STATE_DIRECTORY).join(STATE_FILE))?;
+        let mut workspace = Self::load(root, state, lock)?;
+        workspace.recover_writes()?;
+        Ok(workspace)
+    }
+
+    fn load(root: &Path, state: State, lock: File) -> Result<Self> {
+        let prefix: Option<String> = state.get_setting(Setting::Prefix)?;
+        Ok(Self {
+            tree: Arc::new(Tree::open(root)?),
+            prefix: normalize_prefix(&prefix.unwrap_or_default())?,
+            state,
+            clock: Clock::new(root.join(STATE_DIRECTORY).join("clock")),
+            _lock: lock,
+        })
+    }
+
+    pub fn get_root(&self) -> &Path {
+        self.tree.get_root()
+    }
+
+    /// Returns the tracked prefix, which ends with `/`.
+    pub fn get_prefix(&self) -> &str {
+        &self.prefix
+    }
+
+    /// Converts a path of this platform, absolute or relative to `directory`, to a path of this API.
+    pub fn convert_path(&self, directory: &Path, path: &Path) -> Result<String> {
+        let mut absolute = PathBuf::new();
+        for component in directory.join(path).components() {
+            match component {
+                Component::ParentDir => drop(absolute.pop()),
+                _ => absolute.push(component),
+            }
+        }
+        // The root may be reached through a symbolic link; links below it are not followed.
+        let is_root =
+            |path: &&Path| fs::canonicalize(path).is_ok_and(|path| path == self.get_root());
+        let relative = absolute
+            .strip_prefix(self.get_root())
+            .ok()
+            .or_else(|| absolute.strip_prefix(absolute.ancestors().filter(is_root).last()?).ok());
+        let relative = relative.ok_or_else(|| {
+            Error::Workspace(format!("path={path:?} is outside workspace={:?}", self.get_root()))
+        })?;
+        let segments: Option<Vec<_>> = relative.iter().map(|segment| segment.to_str()).collect();
+        let segments =
+            segments.ok_or_else(|| Error::Workspace(format!("path={path:?} is not UTF-8")))?;
+        segments.iter().try_for_each(|segment| tree::check_name(segment))?;
+        if !segments.is_empty() {
+            self.get_server_path(&segments.join("/"))?;
+        }
+        Ok(segments.join("/"))
+    }
+
+    fn get_server_path(&self, path: &str) -> Result<FilePath> {
+        Ok(FilePath::parse(&[&self.prefix, path].concat())?)
+    }
+
+    /// Returns the spelling of a server path without the prefix, whose spelling may differ.
+    fn get_relative_path<'a>(&self, path: &'a FilePath) -> &'a str {
+        let segment_count = self.prefix.matches('/').count();
+        path.as_str().splitn(segment_count + 1, '/').last().unwrap_or_default()
+    }
+
+    /// Returns a reference to the version `base` of `path`, or `None` if it is a deletion.
+    fn create_reference(&self, path: &str, base: Option<Base>) -> Result<Option<VersionReference>> {
+        let Some(Base { id, storage_key, value: Some(value) }) = base else { return Ok(None) };
+        let path = self.get_server_path(path)?;
+        Ok(Some(VersionReference { path, id, content: value.content, storage_key }))
+    }
+
+    fn convert_heads(&self, versions: &[Version]) -> Vec<Head> {
+        let convert_head = |version: &Version| Head {
+            base: Base::from_version(version),
+            path: self.get_relative_path(&version.path).into(),
+            author: version.author.clone(),
+            site: version.site.to_string(),
+            time_us: version.time.as_microsecond(),
+            message: version.message.clone(),
+        };
+        versions.iter().map(convert_head).collect()
+    }
+}

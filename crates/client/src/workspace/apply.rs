@@ -1,0 +1,256 @@
+//! Writing versions into working files, so that a kill at any point loses nothing.
+//!
+//! The intended states are made durable first. Each file is then downloaded into `.deltastore/`
+//! and renamed into place. After an interruption, the next command gives each working file its
+//! intended state if it has the intended value, and leaves it its old state otherwise.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use deltastore_model::StorageKey;
+use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
+
+use super::inspect::{LocalFile, get_local_value};
+use super::platform::Signature;
+use super::report::{ChangeKind, Failure, FileChange};
+use super::state::{FileState, FileValue, Setting, Update};
+use super::tree::{Locator, Tree, join_path, split_path};
+use super::{Remote, STATE_DIRECTORY, Workspace};
+use crate::{Download, Error, LocalBase, Result, VersionReference};
+
+/// The replacement, creation or removal of one working file.
+pub(super) struct Write {
+    pub key: String,
+    /// The state before the write.
+    pub file: FileState,
+    /// The working file that may be overwritten, provided that it has not changed since.
+    pub local: Option<LocalFile>,
+    /// The state after the write.
+    pub target: FileState,
+    /// The new value of the working file: that of `target.source`, or else of `target.base`.
+    pub value: Option<FileValue>,
+}
+
+impl Write {
+    /// Returns a write that gives the working file the value of `target.base`.
+    pub fn new(key: String, file: FileState, local: Option<LocalFile>, target: FileState) -> Self {
+        Self { key, file, local, value: target.get_base_value(), target }
+    }
+}
+
+type PendingWrite = (String, FileState, Option<FileValue>);
+
+/// The last step of a download.
+struct Installation {
+    temporary_path: PathBuf,
+    location: String,
+    expected: Option<Signature>,
+    /// The location with the new spelling, if only the case of the name changes.
+    new_location: Option<String>,
+    is_executable: bool,
+    signature: OnceLock<Signature>,
+}
+
+impl Installation {
+    fn install_file(&self, tree: &Tree) -> Result<()> {
+        let Self { temporary_path, location, expected, is_executable, .. } = self;
+        let signature = tree.install_file(temporary_path, location, *expected, *is_executable)?;
+        match (&self.new_location, signature) {
+            (Some(new_location), _) => tree.move_file(location, new_location)?,
+            (None, Some(signature)) => drop(self.signature.set(signature)),
+            (None, None) => {}
+        }
+        Ok(())
+    }
+}
+
+/// The result of `apply_writes`.
+#[derive(Default)]
+pub(super) struct Applied {
+    pub files: Vec<FileChange>,
+    pub failures: Vec<Failure>,
+}
+
+impl Workspace {
+    /// Commits `update`, performs `writes`, and commits their states with `final_update`. A file
+    /// that fails keeps the state `Write::file`.
+    pub(super) async fn apply_writes(
+        &mut self,
+        remote: Remote<'_>,
+        writes: Vec<Write>,
+        mut update: Update,
+        mut final_update: Update,
+    ) -> Result<Applied> {
+        if writes.is_empty() {
+            update.append_update(final_update);
+            return self.state.commit_update(update).map(|()| Applied::default());
+        }
+        let pending: Vec<_> = writes.iter().map(|w| (&w.key, &w.target, w.value)).collect();
+        update.put_setting(Setting::PendingWrites, &pending);
+        self.state.commit_update(update)?;
+        let directory = self.get_root().join(STATE_DIRECTORY).join("downloads");
+        fs::create_dir_all(&directory).map_err(|error| Error::from_io(&directory, error))?;
+        let mut results: Vec<Result<Option<Signature>>> = vec![Ok(None); writes.len()];
+        let moved_bases = self.remove_files(&writes, &directory, &mut results);
+        self.download_files(remote, &writes, &directory, &moved_bases, &mut results).await;
+
+        let mut applied = Applied::default();
+        for (write, result) in writes.into_iter().zip(results) {
+            let Write { key, file, local, mut target, value } = write;
+            match result {
+                Ok(signature) => {
+                    target.signature = signature.filter(|_| value == target.get_base_value());
+                    final_update.put_file(&key, &target);
+                    let kind = ChangeKind::classify(local.is_some(), value.is_some());
+                    let id =
+                        target.source.as_ref().map(|source| source.id).or(target.get_base_id());
+                    applied.files.push(FileChange {
+                        path: target.path,
+                        kind,
+                        id,
+                        copied_from: None,
+                    });
+                }
+                Err(error) => {
+                    final_update.put_file(&key, &file);
+                    applied.failures.push(Failure::new(&target.path, &error));
+                }
+            }
+        }
+        final_update.remove_setting(Setting::PendingWrites);
+        self.state.commit_update(final_update)?;
+        if applied.failures.is_empty() {
+            // Only saved content is here, and the next command that writes files tries again.
+            let _ = fs::remove_dir_all(&directory);
+        }
+        Ok(applied)
+    }
+
+    /// Performs the removals. A large file whose lineage continues at a new path is moved to
+    /// `directory` instead, to be the base of that download.
+    fn remove_files(
+        &self,
+        writes: &[Write],
+        directory: &Path,
+        results: &mut [Result<Option<Signature>>],
+    ) -> HashMap<StorageKey, LocalBase> {
+        let is_large = |value: FileValue| value.content.size > BATCH_CONTENT_BYTES_MAX;
+        let added_keys: Vec<_> = writes
+            .iter()
+            .filter(|write| write.local.is_none() && write.value.is_some_and(is_large))
+            .filter_map(|write| Some(write.target.base?.storage_key))
+            .collect();
+        let (mut moved_bases, mut directories) = (HashMap::new(), Vec::new());
+        for (write, result) in writes.iter().zip(results) {
+            let (Some(local), None) = (&write.local, write.value) else { continue };
+            let base = self.find_local_base(write).map(|base| base.version);
+            let base =
+                base.filter(|version| added_keys.contains(&version.storage_key)).map(|version| {
+                    LocalBase { file: directory.join(format!("{}.base", version.id)), version }
+                });
+            let destination = base.as_ref().map(|base| base.file.as_path());
+            match self.tree.remove_file(&local.location, local.signature, destination) {
+                Ok(()) => moved_bases.extend(base.map(|base| (base.version.storage_key, base))),
+                Err(error) => *result = Err(error),
+            }
+            directories.push(local.location.as_str());
+        }
+        directories.dedup_by_key(|location| split_path(location).0);
+        directories.into_iter().for_each(|location| self.tree.prune_directories(location));
+        moved_bases
+    }
+
+    /// Returns the working file of `write` if it holds its parent version.
+    fn find_local_base(&self, write: &Write) -> Option<LocalBase> {
+        let local = write.local.as_ref()?;
+        let version = self.create_reference(&write.file.path, write.file.base).ok()??;
+        let file = self.tree.get_path(&local.location);
+        (version.content == local.value.content).then_some(LocalBase { file, version })
+    }
+
+    fn prepare_download(
+        &self,
+        write: &Write,
+        directory: &Path,
+        locator: &mut Locator,
+    ) -> Result<Option<(VersionReference, Installation)>> {
+        let Write { target, local, .. } = write;
+        let base = self.create_reference(&target.path, target.base)?;
+        let (Some(value), Some(version)) = (write.value, target.source.clone().or(base)) else {
+            return Ok(None);
+        };
+        let location = match local {
+            Some(local) => local.location.clone(),
+            None => locator.reserve_file(&target.path)?,
+        };
+        let is_respelled = local.is_some() && write.file.get_name() != target.get_name();
+        let installation = Installation {
+            temporary_path: directory.join(version.id.to_string()),
+            expected: local.as_ref().map(|local| local.signature),
+            new_location: is_respelled
+                .then(|| join_path(split_path(&location).0, target.get_name())),
+            location,
+            is_executable: value.is_executable,
+            signature: OnceLock::new(),
+        };
+        Ok(Some((version, installation)))
+    }
+
+    async fn download_files(
+        &self,
+        remote: Remote<'_>,
+        writes: &[Write],
+        directory: &Path,
+        moved_bases: &HashMap<StorageKey, LocalBase>,
+        results: &mut [Result<Option<Signature>>],
+    ) {
+        let mut locator = self.tree.create_locator();
+        let (mut indexes, mut downloads, mut installations) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, write) in writes.iter().enumerate() {
+            match self.prepare_download(write, directory, &mut locator) {
+                Ok(Some((version, installation))) => {
+                    let moved_base = || moved_bases.get(&version.storage_key).cloned();
+                    let base = self.find_local_base(write).or_else(moved_base);
+                    let output = installation.temporary_path.clone();
+                    downloads.push(Download { version, output, base });
+                    installations.push(installation);
+                    indexes.push(index);
+                }
+                Ok(None) => {}
+                Err(error) => results[index] = Err(error),
+            }
+        }
+        let total_bytes = downloads.iter().map(|download| download.version.content.size).sum();
+        let progress = (remote.start_progress)(total_bytes);
+        let installations = Arc::new(installations);
+        let (tree, shared) = (self.tree.clone(), installations.clone());
+        let finish = Arc::new(move |index: usize| shared[index].install_file(&tree));
+        let outcomes = remote.client.download_files(downloads, finish, &progress).await;
+        for ((index, outcome), installation) in
+            indexes.into_iter().zip(outcomes).zip(&*installations)
+        {
+            results[index] = outcome.map(|()| installation.signature.get().copied());
+        }
+    }
+
+    /// Records the writes that an interrupted command completed.
+    pub(super) fn recover_writes(&mut self) -> Result<()> {
+        let pending: Option<Vec<PendingWrite>> = self.state.get_setting(Setting::PendingWrites)?;
+        let Some(pending) = pending else { return Ok(()) };
+        let find_file = |(key, target, _): &PendingWrite| self.state.find_file(key, &target.path);
+        let files = pending.iter().map(find_file).collect::<Result<Vec<_>>>()?;
+        let locals = self.inspect_files(pending.iter().map(|write| write.0.as_str()).zip(&files));
+        let mut update = Update::default();
+        for ((key, mut target, value), local) in pending.into_iter().zip(locals) {
+            if let Some(local) = local.ok().filter(|local| get_local_value(local) == value) {
+                let local = local.filter(|_| value == target.get_base_value());
+                target.signature = local.and_then(|local| local.get_reliable_signature());
+                update.put_file(&key, &target);
+            }
+        }
+        update.remove_setting(Setting::PendingWrites);
+        self.state.commit_update(update)
+    }
+}

@@ -1,0 +1,71 @@
+//! The paths that a command applies to.
+
+use std::collections::BTreeSet;
+
+use deltastore_model::fold_path;
+
+/// A set of files and directories, relative to the workspace root. The empty path is the root.
+#[derive(Clone, Debug)]
+pub struct Selection {
+    keys: BTreeSet<String>,
+}
+
+impl Selection {
+    /// Selects `paths`, which are `/`-separated. No paths select the whole workspace.
+    pub fn new<T: AsRef<str>>(paths: &[T]) -> Self {
+        match paths {
+            [] => Self::select_all(),
+            _ => Self { keys: paths.iter().map(|path| fold_path(path.as_ref())).collect() },
+        }
+    }
+
+    pub fn select_all() -> Self {
+        Self { keys: BTreeSet::from([String::new()]) }
+    }
+
+    pub(super) fn is_all(&self) -> bool {
+        self.keys.first().is_some_and(String::is_empty)
+    }
+
+    pub(super) fn get_keys(&self) -> &BTreeSet<String> {
+        &self.keys
+    }
+
+    /// Returns a prefix of every selected key.
+    pub(super) fn get_common_prefix(&self) -> &str {
+        let (Some(first), Some(last)) = (self.keys.first(), self.keys.last()) else { return "" };
+        let pairs = first.chars().zip(last.chars()).take_while(|(left, right)| left == right);
+        &first[..pairs.map(|(character, _)| character.len_utf8()).sum()]
+    }
+
+    /// Returns the selected paths that are `key` or one of its ancestors.
+    pub(super) fn find_matches<'a>(&'a self, key: &'a str) -> impl Iterator<Item = &'a str> {
+        let ancestors = key.match_indices('/').map(|(index, _)| &key[..index]);
+        ancestors.chain([key]).filter(|path| self.keys.contains(*path))
+    }
+
+    pub(super) fn contains(&self, key: &str) -> bool {
+        self.is_all() || self.find_matches(key).next().is_some()
+    }
+
+    /// Returns whether `key` or any path below it is selected.
+    pub(super) fn intersects(&self, key: &str) -> bool {
+        self.contains(key) || {
+            let prefix = format!("{key}/");
+            self.keys.range(prefix.clone()..).next().is_some_and(|next| next.starts_with(&prefix))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paths_match_whole_segments_in_any_case() {
+        let selection = Selection::new(&["Art/Hero", "art.txt"]);
+        assert!(selection.contains("art/hero") && selection.contains("art/hero/a.png"));
+        assert!(!selection.contains("art/hero.png") && !selection.contains("art"));
+        assert!(selection.intersects("art") && !selection.intersects("ar"));
+    }
+}
