@@ -6,11 +6,14 @@
 //! root  = block                            maps each group's last key to its extent
 //! ```
 //!
-//! Only the root stays in memory. Groups and data blocks go through the block cache.
+//! The root stays in memory. Groups are pinned when first used, until they take half of the cache's
+//! size; further groups and all data blocks go through the block cache, which has the other half.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use deltastore_runtime::DiskFile;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -87,12 +90,15 @@ impl Weighter<u128, Arc<[u8]>> for BlockWeighter {
 /// The state that the runs of one index share.
 pub(super) struct RunContext {
     cache: Cache<u128, Arc<[u8]>, BlockWeighter, Xxh3DefaultBuilder>,
-    pub is_damaged: AtomicBool,
+    /// How many more bytes of groups may be pinned.
+ pinnable_bytes: AtomicUsize,
+ pub is_damaged: AtomicBool,
 }
 
 impl RunContext {
     /// The hasher and the shard count are fixed, so that evictions repeat in a simulation.
-    pub fn new(cache_bytes: usize) -> Self {
+    pub fn new(total_bytes: usize) -> Self {
+ let cache_bytes = total_bytes / 2;
         let options = OptionsBuilder::new()
             .shards((cache_bytes / CACHE_SHARD_BYTES_MIN).clamp(1, CACHE_SHARD_COUNT_MAX))
             .estimated_items_capacity(cache_bytes / super::run_writer::DATA_BLOCK_BYTES + 1)
@@ -105,7 +111,8 @@ impl RunContext {
             Xxh3DefaultBuilder::new(),
             DefaultLifecycle::default(),
         );
-        Self { cache, is_damaged: AtomicBool::new(false) }
+        let pinnable_bytes = AtomicUsize::new(total_bytes - cache_bytes);
+ Self { cache, pinnable_bytes, is_damaged: AtomicBool::new(false) }
     }
 }
 
@@ -120,24 +127,56 @@ pub(super) struct Run {
     pub info: RunInfo,
     file: Arc<dyn DiskFile>,
     context: Arc<RunContext>,
-    /// The last key and the extent of each group.
-    groups: Vec<(IndexBytes, Extent)>,
+    groups: Vec<GroupSlot>,
+    /// `compute_key_head` of each group's last key, which a search touches instead of `groups`.
+    key_heads: Vec<u64>,
 }
 
-/// Returns the filter of a group and the offset of its block.
-fn split_group(bytes: &[u8]) -> Option<(&[u8], usize)> {
-    let mut reader = Reader::new(bytes);
-    Some((reader.read_sized_bytes()?, bytes.len() - reader.get_rest().len()))
+#[derive(Clone)]
+struct Group {
+    bytes: Arc<[u8]>,
+    /// The range of `bytes` that holds the filter. The block follows it.
+    filter: Range<usize>,
+}
+
+struct GroupSlot {
+    last_key: IndexBytes,
+    extent: Extent,
+    pinned: OnceLock<Group>,
+}
+
+impl Group {
+    fn parse(bytes: Arc<[u8]>) -> Option<Self> {
+        let mut reader = Reader::new(&bytes);
+        let filter_bytes = reader.read_sized_bytes()?.len();
+        let filter_end = bytes.len() - reader.get_rest().len();
+        Some(Self { bytes, filter: filter_end - filter_bytes..filter_end })
+    }
+}
+
+/// Returns the first bytes of `key` as a number. A smaller head implies a smaller key.
+fn compute_key_head(key: &[u8]) -> u64 {
+    (0..size_of::<u64>()).fold(0, |head, index| head << 8 | u64::from(*key.get(index).unwrap_or(&0)))
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        let pinned_groups = self.groups.iter().filter_map(|slot| slot.pinned.get());
+        let pinned_bytes = pinned_groups.map(|group| group.bytes.len()).sum();
+        self.context.pinnable_bytes.fetch_add(pinned_bytes, Ordering::Relaxed);
+    }
 }
 
 impl Run {
     pub fn open(info: RunInfo, file: Arc<dyn DiskFile>, context: Arc<RunContext>) -> Result<Self> {
-        let mut run = Self { info, file, context, groups: Vec::new() };
+        let mut run = Self { info, file, context, groups: Vec::new(), key_heads: Vec::new() };
         run.require((run.file.get_length()? >= info.get_file_bytes()).then_some(()))?;
         let root = run.read_part(info.root, CachePolicy::Bypass)?;
         let mut cursor = run.require(BlockCursor::seek(root, 0, &[]))?;
         while let Some((key, value)) = cursor.get_entry() {
-            run.groups.push((key.into(), run.require(Extent::parse(value))?));
+            let extent = run.require(Extent::parse(value))?;
+ run.groups.push(GroupSlot { last_key: key.into(), extent, pinned: OnceLock::new() });
+ run.key_heads.push(compute_key_head(key));
             run.require(cursor.advance())?;
         }
         Ok(run)
@@ -178,20 +217,44 @@ impl Run {
     }
 
     fn find_group(&self, key: &[u8]) -> usize {
-        self.groups.partition_point(|(last_key, _)| **last_key < *key)
+        let head = compute_key_head(key);
+        let start = self.key_heads.partition_point(|&other| other < head);
+        if self.key_heads.get(start) != Some(&head) {
+            return start;
+        }
+        let count = self.key_heads[start..].partition_point(|&other| other == head);
+        start + self.groups[start..][..count].partition_point(|slot| *slot.last_key < *key)
+    }
+
+    /// Returns `None` for the index after the last group.
+    fn read_group(&self, group_index: usize, policy: CachePolicy) -> Result<Option<Cow<'_, Group>>> {
+        let Some(slot) = self.groups.get(group_index) else { return Ok(None) };
+        if let Some(group) = slot.pinned.get().filter(|_| policy == CachePolicy::Use) {
+            return Ok(Some(Cow::Borrowed(group)));
+        }
+        let pinnable_bytes = &self.context.pinnable_bytes;
+        let is_pinnable = policy == CachePolicy::Use && pinnable_bytes.load(Ordering::Relaxed) as u64 >= slot.extent.length;
+        let bytes = self.read_part(slot.extent, if is_pinnable { CachePolicy::Bypass } else { policy })?;
+        let group = self.require(Group::parse(bytes))?;
+        let reserve_bytes = |available: usize| available.checked_sub(group.bytes.len());
+        if is_pinnable
+            && pinnable_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve_bytes).is_ok()
+            && slot.pinned.set(group.clone()).is_err()
+        {
+            pinnable_bytes.fetch_add(group.bytes.len(), Ordering::Relaxed);
+        }
+        Ok(Some(Cow::Owned(group)))
     }
 
     /// Returns the value or the tombstone of `key`. `hash` is `None` for keys without a filter.
     pub fn get(&self, key: &[u8], hash: Option<u64>) -> Result<Option<Option<IndexBytes>>> {
-        let Some(&(_, extent)) = self.groups.get(self.find_group(key)) else { return Ok(None) };
-        let group = self.read_part(extent, CachePolicy::Use)?;
-        let (filter, block_start) = self.require(split_group(&group))?;
-        if hash.is_some_and(|hash| !may_contain(filter, hash)) {
+        let Some(group) = self.read_group(self.find_group(key), CachePolicy::Use)? else { return Ok(None) };
+        if hash.is_some_and(|hash| !may_contain(&group.bytes[group.filter.clone()], hash)) {
             return Ok(None);
         }
         let find_entry =
             |bytes| self.require(Block::parse(bytes).and_then(|block| block.find_entry(key)));
-        let extent = match find_entry(&group[block_start..])? {
+        let extent = match find_entry(&group.bytes[group.filter.end..])? {
             Found::Equal(value) | Found::Greater(value) => Extent::parse(value),
             Found::End => None,
         };
@@ -208,10 +271,8 @@ impl Run {
         key: &[u8],
         policy: CachePolicy,
     ) -> Result<Option<BlockCursor>> {
-        let Some(&(_, extent)) = self.groups.get(group_index) else { return Ok(None) };
-        let group = self.read_part(extent, policy)?;
-        let (_, block_start) = self.require(split_group(&group))?;
-        self.require(BlockCursor::seek(group, block_start, key)).map(Some)
+        let Some(group) = self.read_group(group_index, policy)? else { return Ok(None) };
+        self.require(BlockCursor::seek(group.bytes.clone(), group.filter.end, key)).map(Some)
     }
 
     /// Verifies one group and its data blocks from disk, and returns their size. For the index
@@ -220,7 +281,7 @@ impl Run {
         let Some(mut group) = self.seek_group(group_index, &[], CachePolicy::Bypass)? else {
             return self.read_part(self.info.root, CachePolicy::Bypass).map(|_| None);
         };
-        let mut verified_bytes = self.groups[group_index].1.length;
+        let mut verified_bytes = self.groups[group_index].extent.length;
         while let Some((_, value)) = group.get_entry() {
             let extent = self.require(Extent::parse(value))?;
             verified_bytes += self.read_part(extent, CachePolicy::Bypass)?.len() as u64;
