@@ -9,8 +9,8 @@
 //! The root stays in memory. Groups are pinned when first used, until they take half of the cache's
 //! size; further groups and all data blocks go through the block cache, which has the other half.
 
-use std::io;
 use std::borrow::Cow;
+use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -91,14 +91,14 @@ impl Weighter<u128, Arc<[u8]>> for BlockWeighter {
 pub(super) struct RunContext {
     cache: Cache<u128, Arc<[u8]>, BlockWeighter, Xxh3DefaultBuilder>,
     /// How many more bytes of groups may be pinned.
- pinnable_bytes: AtomicUsize,
- pub is_damaged: AtomicBool,
+    pinnable_bytes: AtomicUsize,
+    pub is_damaged: AtomicBool,
 }
 
 impl RunContext {
     /// The hasher and the shard count are fixed, so that evictions repeat in a simulation.
     pub fn new(total_bytes: usize) -> Self {
- let cache_bytes = total_bytes / 2;
+        let cache_bytes = total_bytes / 2;
         let options = OptionsBuilder::new()
             .shards((cache_bytes / CACHE_SHARD_BYTES_MIN).clamp(1, CACHE_SHARD_COUNT_MAX))
             .estimated_items_capacity(cache_bytes / super::run_writer::DATA_BLOCK_BYTES + 1)
@@ -112,7 +112,7 @@ impl RunContext {
             DefaultLifecycle::default(),
         );
         let pinnable_bytes = AtomicUsize::new(total_bytes - cache_bytes);
- Self { cache, pinnable_bytes, is_damaged: AtomicBool::new(false) }
+        Self { cache, pinnable_bytes, is_damaged: AtomicBool::new(false) }
     }
 }
 
@@ -156,7 +156,8 @@ impl Group {
 
 /// Returns the first bytes of `key` as a number. A smaller head implies a smaller key.
 fn compute_key_head(key: &[u8]) -> u64 {
-    (0..size_of::<u64>()).fold(0, |head, index| head << 8 | u64::from(*key.get(index).unwrap_or(&0)))
+    (0..size_of::<u64>())
+        .fold(0, |head, index| head << 8 | u64::from(*key.get(index).unwrap_or(&0)))
 }
 
 impl Drop for Run {
@@ -175,8 +176,8 @@ impl Run {
         let mut cursor = run.require(BlockCursor::seek(root, 0, &[]))?;
         while let Some((key, value)) = cursor.get_entry() {
             let extent = run.require(Extent::parse(value))?;
- run.groups.push(GroupSlot { last_key: key.into(), extent, pinned: OnceLock::new() });
- run.key_heads.push(compute_key_head(key));
+            run.groups.push(GroupSlot { last_key: key.into(), extent, pinned: OnceLock::new() });
+            run.key_heads.push(compute_key_head(key));
             run.require(cursor.advance())?;
         }
         Ok(run)
@@ -227,18 +228,26 @@ impl Run {
     }
 
     /// Returns `None` for the index after the last group.
-    fn read_group(&self, group_index: usize, policy: CachePolicy) -> Result<Option<Cow<'_, Group>>> {
+    fn read_group(
+        &self,
+        group_index: usize,
+        policy: CachePolicy,
+    ) -> Result<Option<Cow<'_, Group>>> {
         let Some(slot) = self.groups.get(group_index) else { return Ok(None) };
         if let Some(group) = slot.pinned.get().filter(|_| policy == CachePolicy::Use) {
             return Ok(Some(Cow::Borrowed(group)));
         }
         let pinnable_bytes = &self.context.pinnable_bytes;
-        let is_pinnable = policy == CachePolicy::Use && pinnable_bytes.load(Ordering::Relaxed) as u64 >= slot.extent.length;
-        let bytes = self.read_part(slot.extent, if is_pinnable { CachePolicy::Bypass } else { policy })?;
+        let is_pinnable = policy == CachePolicy::Use
+            && pinnable_bytes.load(Ordering::Relaxed) as u64 >= slot.extent.length;
+        let bytes =
+            self.read_part(slot.extent, if is_pinnable { CachePolicy::Bypass } else { policy })?;
         let group = self.require(Group::parse(bytes))?;
         let reserve_bytes = |available: usize| available.checked_sub(group.bytes.len());
         if is_pinnable
-            && pinnable_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve_bytes).is_ok()
+            && pinnable_bytes
+                .fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve_bytes)
+                .is_ok()
             && slot.pinned.set(group.clone()).is_err()
         {
             pinnable_bytes.fetch_add(group.bytes.len(), Ordering::Relaxed);
@@ -248,7 +257,9 @@ impl Run {
 
     /// Returns the value or the tombstone of `key`. `hash` is `None` for keys without a filter.
     pub fn get(&self, key: &[u8], hash: Option<u64>) -> Result<Option<Option<IndexBytes>>> {
-        let Some(group) = self.read_group(self.find_group(key), CachePolicy::Use)? else { return Ok(None) };
+        let Some(group) = self.read_group(self.find_group(key), CachePolicy::Use)? else {
+            return Ok(None);
+        };
         if hash.is_some_and(|hash| !may_contain(&group.bytes[group.filter.clone()], hash)) {
             return Ok(None);
         }
