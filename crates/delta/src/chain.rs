@@ -13,8 +13,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Bounds the recursion depth of a read.
 const MAX_LINK_COUNT: usize = 64;
-const WINDOW_CACHE_BYTES: usize = 4 << 20;
+const WINDOW_CACHE_BYTES: usize = 12 << 20;
 const FRAME_CACHE_BYTES: usize = 12 << 20;
+/// A full read of one window is parallel if the deltas of the chain have at least this many bytes.
+const MIN_PARALLEL_DELTA_BYTES: u64 = 192 << 10;
+const PARALLEL_PART_COUNT: usize = 8;
 /// The default of [`Chain::with_switch_threshold`]; see `journal/folded-reads.md`.
 const DEFAULT_SWITCH_THRESHOLD_BYTES: usize = 512;
 
@@ -25,7 +28,7 @@ const DEFAULT_SWITCH_THRESHOLD_BYTES: usize = 512;
 pub struct Chain {
     pub(crate) links: Vec<Arc<Encoding>>,
     pub(crate) base: Option<Arc<dyn ReadAt>>,
-    pub(crate) switch_threshold_bytes: usize,
+    switch_threshold_bytes: usize,
     /// Keyed by link index and window index.
     windows: Cache<(usize, usize), Window>,
     /// Keyed by link index and stored offset.
@@ -93,12 +96,51 @@ impl Chain {
             let message = format!("read of {length} bytes at offset {offset} exceeds size {size}");
             return Err(std::io::Error::new(std::io::ErrorKind::UnexpectedEof, message).into());
         }
-        if buffer.len() <= WINDOW_BYTES {
-            return Reader::new(self, length < size).read_link(0, offset, buffer);
+        if length == size && self.is_dense_window() {
+            self.prefetch_links();
+            return self.read_parts(offset, buffer, buffer.len().div_ceil(PARALLEL_PART_COUNT), 0);
         }
-        buffer.par_chunks_mut(WINDOW_BYTES).enumerate().try_for_each(|(index, part)| {
-            Reader::new(self, true).read_link(0, offset + (index * WINDOW_BYTES) as u64, part)
+        if buffer.len() <= WINDOW_BYTES {
+            return Reader::new(self, length < size, self.switch_threshold_bytes)
+                .read_link(0, offset, buffer);
+        }
+        self.read_parts(offset, buffer, WINDOW_BYTES, self.switch_threshold_bytes)
+    }
+
+    fn read_parts(
+        &self,
+        offset: u64,
+        buffer: &mut [u8],
+        part_bytes: usize,
+        switch_threshold_bytes: usize,
+    ) -> Result<()> {
+        let reader = Reader::new(self, true, switch_threshold_bytes);
+        let parts = buffer.par_chunks_mut(part_bytes).enumerate();
+        parts.try_for_each(|(index, part)| {
+            reader.read_link(0, offset + (index * part_bytes) as u64, part)
         })
+    }
+
+    /// Returns whether the chain has one window per link, more than a window of content in total, and
+    /// deltas that take milliseconds to decode.
+    fn is_dense_window(&self) -> bool {
+        let sizes = || self.links.iter().map(|link| link.get_target_size());
+        let deltas = self.links.iter().filter(|link| !link.is_snapshot());
+        deltas.map(|link| link.get_encoded_size()).sum::<u64>() >= MIN_PARALLEL_DELTA_BYTES
+            && sizes().all(|size| (1..=WINDOW_BYTES as u64).contains(&size))
+            && sizes().sum::<u64>() > WINDOW_BYTES as u64
+            && rayon::current_num_threads() > 1
+    }
+
+    /// Decodes the first window of every link into the caches. Errors are left to the read, which
+    /// reports them only if it needs the damaged frame.
+    fn prefetch_links(&self) {
+        (0..self.links.len()).into_par_iter().for_each(|link_index| {
+            let Ok(window) = self.get_window(link_index, 0) else { return };
+            for unit in window.get_units().filter(|unit| unit.is_compressed()) {
+                let _ = self.get_unit(link_index, unit, true);
+            }
+        });
     }
 
     pub(crate) fn record_work(&self, byte_count: usize) -> Result<()> {

@@ -122,7 +122,7 @@ impl Chain {
         for link_index in 0..link_count {
             let mut base_fragments = Vec::new();
             for group in group_by_window(&mut fragments) {
-                Reader::new(self, true).fold_window(
+                Reader::new(self, true, 0).fold_window(
                     link_index,
                     group,
                     &mut base_fragments,

@@ -7,7 +7,7 @@
 use crate::chain::Chain;
 use crate::error::{DeltaError, Result};
 use crate::frame::Stream;
-use crate::instruction::ExtentKind;
+use crate::instruction::{Extent, ExtentKind};
 use crate::source::read_range;
 use crate::window::{WINDOW_BYTES, Window};
 use std::ops::Range;
@@ -55,10 +55,18 @@ impl Fragment {
         let bytes = &bytes[(self.offset - bytes_offset) as usize..][..self.length as usize];
         let output = &mut output[self.get_output_range()];
         if self.accumulates {
-            output.iter_mut().zip(bytes).for_each(|(sum, &byte)| *sum = sum.wrapping_add(byte));
+            add_bytes(output, bytes);
         } else {
             output.copy_from_slice(bytes);
         }
+    }
+}
+
+/// Not inlined, so that the compiler knows that the slices do not overlap and vectorizes the loop.
+#[inline(never)]
+fn add_bytes(sums: &mut [u8], bytes: &[u8]) {
+    for (sum, &byte) in sums.iter_mut().zip(bytes) {
+        *sum = sum.wrapping_add(byte);
     }
 }
 
@@ -83,13 +91,13 @@ fn push_fragment(fragments: &mut Vec<Fragment>, mut fragment: Fragment) {
     fragments.push(fragment);
 }
 
-/// Sorts `fragments` by offset, and returns the groups that share a window.
+/// Returns the groups of `fragments` that share a window.
 pub(crate) fn group_by_window(fragments: &mut [Fragment]) -> impl Iterator<Item = &[Fragment]> {
-    fragments.sort_by_key(|fragment| fragment.offset);
+    fragments.sort_by_key(Fragment::get_window_index);
     fragments.chunk_by(|left, right| left.get_window_index() == right.get_window_index())
 }
 
-/// Maps sorted `fragments` of `window` through its instructions. Fragments of the base are appended
+/// Maps `fragments` of `window` through its instructions. Fragments of the base are appended
 /// to `base_fragments`, and those of a stream go to `visit`, with the kind of their instruction.
 #[inline]
 pub(crate) fn map_fragments(
@@ -99,18 +107,14 @@ pub(crate) fn map_fragments(
     mut visit: impl FnMut(ExtentKind, Fragment) -> Result<()>,
 ) -> Result<()> {
     let extents = &window.instructions.extents[..];
-    let mut first_index = 0;
+    let mut index = 0;
     for &(mut fragment) in fragments {
         let mut position = (fragment.offset % WINDOW_BYTES as u64) as u32;
-        if extents[first_index].end <= position {
-            first_index += 1;
-            if extents[first_index].end <= position {
-                first_index += extents[first_index..].partition_point(|next| next.end <= position);
-            }
-        }
+        index = find_extent(extents, position, index);
         let mut skipped =
-            position - first_index.checked_sub(1).map_or(0, |index| extents[index].end);
-        for extent in &extents[first_index..] {
+            position - index.checked_sub(1).map_or(0, |previous| extents[previous].end);
+        loop {
+            let extent = &extents[index];
             let mut part = fragment.take_prefix(fragment.length.min(extent.end - position));
             if extent.kind != ExtentKind::Copy {
                 visit(
@@ -126,15 +130,29 @@ pub(crate) fn map_fragments(
             if fragment.length == 0 {
                 break;
             }
-            (position, skipped) = (extent.end, 0);
+            (position, skipped, index) = (extent.end, 0, index + 1);
         }
     }
     Ok(())
 }
 
-/// Returns the range that sorted, non-empty `fragments` span.
+/// Returns the index of the extent that contains `position`, which is usually at or just after `hint`.
+#[inline(always)]
+fn find_extent(extents: &[Extent], position: u32, hint: usize) -> usize {
+    const MAX_LINEAR_STEPS: usize = 4;
+    if hint == 0 || extents[hint - 1].end <= position {
+        let mut nearby = extents[hint..].iter().take(MAX_LINEAR_STEPS);
+        if let Some(distance) = nearby.position(|extent| extent.end > position) {
+            return hint + distance;
+        }
+    }
+    extents.partition_point(|extent| extent.end <= position)
+}
+
+/// Returns the range that `fragments` span.
 fn get_span(fragments: &[Fragment]) -> Range<u64> {
-    fragments[0].offset..fragments.iter().map(Fragment::get_end).max().unwrap_or(0)
+    let start = fragments.iter().map(|fragment| fragment.offset).min().unwrap_or(0);
+    start..fragments.iter().map(Fragment::get_end).max().unwrap_or(0)
 }
 
 /// One read of at most `WINDOW_BYTES` from a chain.
@@ -143,11 +161,12 @@ pub(crate) struct Reader<'a> {
     chain: &'a Chain,
     /// Whether partly used frames are kept for later reads.
     uses_cache: bool,
+    switch_threshold_bytes: usize,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(chain: &'a Chain, uses_cache: bool) -> Self {
-        Self { chain, uses_cache }
+    pub fn new(chain: &'a Chain, uses_cache: bool, switch_threshold_bytes: usize) -> Self {
+        Self { chain, uses_cache, switch_threshold_bytes }
     }
 
     /// Fills `output` from `offset` of the target of link `first_link_index`.
@@ -182,7 +201,7 @@ impl<'a> Reader<'a> {
         // unused bytes keeps the total work from growing exponentially with the depth.
         let is_bounded = link.get_target_size() <= WINDOW_BYTES as u64
             || span_bytes <= used_bytes + used_bytes / 4;
-        is_bounded && span_bytes / group.len() < self.chain.switch_threshold_bytes
+        is_bounded && span_bytes / group.len() < self.switch_threshold_bytes
     }
 
     fn read_through_buffer(
@@ -227,6 +246,7 @@ impl<'a> Reader<'a> {
             fragments.iter().for_each(|fragment| fragment.write_from(bytes, 0, output));
             return Ok(());
         }
+        fragments.sort_by_key(|fragment| fragment.offset);
         let is_near = |left: &Fragment, right: &Fragment| {
             right.offset <= left.get_end() + MAX_COALESCED_GAP_BYTES
         };
@@ -287,7 +307,7 @@ impl<'a> StreamReader<'a> {
     /// Decodes the current unit: directly into the output if `fragment` covers it, with the raw
     /// units that follow, and otherwise into a buffer.
     fn decode_next(&mut self, fragment: &mut Fragment, output: &mut [u8]) -> Result<()> {
-        let Reader { chain, uses_cache } = self.reader;
+        let Reader { chain, uses_cache, .. } = self.reader;
         let units = &self.stream.units[self.unit_index..];
         let (first, end) = (&units[0], fragment.get_end() as usize);
         if fragment.accumulates

@@ -149,3 +149,16 @@ fn copy_and_hash_writes_every_byte() {
     assert_eq!(hash.unwrap(), blake3::hash(&content));
     assert!(copy.into_inner().unwrap() == content);
 }
+
+#[test]
+fn dense_single_window_chains_round_trip() {
+    let rng = &mut create_rng(7);
+    let first = generate_data(rng, DataKind::Records, 400_001);
+    let (versions, encodings) = create_history(first, 8, |base| {
+        let edited = apply_edits(rng, DataKind::Random, base, 500, 100);
+        mutate_content(rng, DataKind::Records, &edited)
+    });
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap();
+    let chain = open_chain(&encodings, None).unwrap();
+    assert!(pool.install(|| read_all(&chain)).unwrap() == versions[0]);
+}

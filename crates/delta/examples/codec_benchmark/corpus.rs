@@ -3,7 +3,7 @@
 use crate::common::{apply_delta, open_chain, read_all};
 use crate::{compute_zstd_patch_size, measure_once, run_on_one_core};
 use deltastore_delta::{EncodeOptions, encode_delta, encode_snapshot};
-use rayon::prelude::*;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
@@ -20,7 +20,8 @@ fn list_directory(directory: &Path) -> Vec<PathBuf> {
 }
 
 /// Encodes each version against its predecessor, and reads it through at most `MAX_DEPTH` deltas.
-fn measure_history(directory: &Path, options: &EncodeOptions) -> Totals {
+fn measure_history(directory: &Path, options: &EncodeOptions) -> (Totals, Vec<[f64; 2]>) {
+    let mut read_durations = Vec::new();
     let versions: Vec<_> =
         list_directory(directory).iter().map(|path| std::fs::read(path).unwrap()).collect();
     let mut snapshot = Vec::new();
@@ -29,8 +30,9 @@ fn measure_history(directory: &Path, options: &EncodeOptions) -> Totals {
     let mut encodings = vec![snapshot];
     for [base, target] in versions.array_windows() {
         let mut delta = Vec::new();
-        let (_, encode_s) =
-            measure_once(|| encode_delta(base, target, options, &mut delta).unwrap());
+        let (_, encode_s) = run_on_one_core(|| {
+            measure_once(|| encode_delta(base, target, options, &mut delta).unwrap())
+        });
         let (zstd_bytes, zstd_s) =
             measure_once(|| compute_zstd_patch_size(base, target, options.compression_level));
         assert!(apply_delta(&delta, base) == *target);
@@ -38,10 +40,14 @@ fn measure_history(directory: &Path, options: &EncodeOptions) -> Totals {
         encodings.insert(0, delta);
         let mut read_s = 0.0;
         if encodings.len() <= MAX_DEPTH + 1 {
-            let chain = open_chain(&encodings, None).unwrap();
-            let actual;
-            (actual, read_s) = measure_once(|| read_all(&chain).unwrap());
-            assert!(actual == *target);
+            let measure_read = || {
+                let chain = open_chain(&encodings, None).unwrap();
+                let (actual, seconds) = measure_once(|| read_all(&chain).unwrap());
+                assert!(actual == *target);
+                seconds
+            };
+            read_s = run_on_one_core(measure_read);
+            read_durations.push([read_s, measure_read()]);
         }
         let sizes = [target.len(), 0, delta_bytes, zstd_bytes].map(|size| size as f64);
         let durations = [encode_s, zstd_s, read_s].map(|seconds| seconds * 1e6);
@@ -50,22 +56,18 @@ fn measure_history(directory: &Path, options: &EncodeOptions) -> Totals {
             .zip(sizes.iter().chain(&durations))
             .for_each(|(total, value)| *total += value);
     }
-    totals
+    (totals, read_durations)
 }
 
 pub fn measure_corpus(directory: &Path, is_cold: bool) {
     let options = if is_cold { EncodeOptions::COLD } else { EncodeOptions::FAST };
     let histories: Vec<_> =
         list_directory(directory).iter().flat_map(|source| list_directory(source)).collect();
-    let measure = |path: &PathBuf| measure_history(path, &options);
-    // The cold run takes minutes on one core, so only its sizes are meaningful.
-    let results: Vec<_> = if is_cold {
-        histories.par_iter().map(measure).collect()
-    } else {
-        run_on_one_core(|| histories.iter().map(measure).collect())
-    };
+    let results = histories.iter().map(|path| measure_history(path, &options));
     let mut rows = BTreeMap::<_, Totals>::new();
-    for (path, totals) in histories.iter().zip(results) {
+    let mut read_durations = Vec::new();
+    for (path, (totals, durations)) in histories.iter().zip(results) {
+        read_durations.extend(durations);
         for name in [path.extension().unwrap_or_default().to_string_lossy(), "~total".into()] {
             rows.entry(name)
                 .or_default()
@@ -77,5 +79,13 @@ pub fn measure_corpus(directory: &Path, is_cold: bool) {
     println!("{:8}{}", "format", COLUMNS.map(|name| format!("{name:>16}")).concat());
     for (name, totals) in rows {
         println!("{name:8}{}", totals.map(|value| format!("{:16.0}", value / 1e3)).concat());
+    }
+    for (index, name) in ["one core", "all cores"].into_iter().enumerate() {
+        read_durations.sort_by(|left, right| left[index].total_cmp(&right[index]));
+        let [p50, p90, p99] = [50, 90, 99]
+            .map(|percent| read_durations[read_durations.len() * percent / 100][index] * 1e3);
+        println!(
+            "read of a version at depth 1 to {MAX_DEPTH}, {name}: p50 {p50:.2} ms, p90 {p90:.2} ms, p99 {p99:.2} ms"
+        );
     }
 }

@@ -7,7 +7,9 @@ mod common;
 mod corpus;
 mod synthetic;
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 use std::time::Instant;
 use zstd::zstd_safe::{CCtx, CParameter, compress_bound};
 
@@ -32,7 +34,9 @@ fn main() -> ExitCode {
 }
 
 fn run_on_one_core<T: Send>(run: impl FnOnce() -> T + Send) -> T {
-    rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().install(run)
+    static POOL: LazyLock<ThreadPool> =
+        LazyLock::new(|| ThreadPoolBuilder::new().num_threads(1).build().unwrap());
+    POOL.install(run)
 }
 
 /// Returns the result of `run` and its duration in seconds.

@@ -19,20 +19,46 @@ fn compute_gb_per_s(byte_count: usize, seconds: f64) -> f64 {
     byte_count as f64 / seconds / 1e9
 }
 
+/// Writes the files `base` and `target`, and returns a function that runs `command_line` beside
+/// them and returns its standard output.
+fn prepare_peer(
+    command_line: &'static str,
+    base: &[u8],
+    target: &[u8],
+) -> impl Fn() -> Vec<u8> + use<> {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("base"), base).unwrap();
+    std::fs::write(directory.path().join("target"), target).unwrap();
+    move || {
+        let mut words = command_line.split(' ');
+        let mut command = std::process::Command::new(words.next().unwrap());
+        let output = command.args(words).current_dir(&directory).output().expect(command_line);
+        assert!(output.status.success(), "{command_line}: {output:?}");
+        output.stdout
+    }
+}
+
+/// Prints speed and size, also as ratios to the zstd library and to the zstd program.
 fn compare_with_zstd(name: &str, base: &[u8], target: &[u8]) {
-    let run_count = (64 * MIB / base.len()).clamp(3, 201) | 1;
+    let run_count = (64 * MIB / base.len()).clamp(3, 51) | 1;
     let (delta, seconds) = measure_median(run_count, || create_delta(base, target));
-    let (zstd_bytes, zstd_s) =
-        measure_median(run_count, || compute_zstd_patch_size(base, target, 3));
     assert!(apply_delta(&delta, base) == target);
+    let library = measure_median(run_count, || compute_zstd_patch_size(base, target, 3));
+    let run_zstd =
+        prepare_peer("zstd -3 -qc --single-thread --patch-from base target", base, target);
+    let program = measure_median(3, || run_zstd().len());
+    let [library, program] = [library, program].map(|(peer_bytes, peer_s)| {
+        format!(
+            "{:.1}x speed {:.3}x size",
+            peer_s / seconds,
+            delta.len() as f64 / peer_bytes as f64
+        )
+    });
+    let speed = compute_gb_per_s(target.len(), seconds);
     println!(
-        "{name:22}{:>9} KiB {:11.1} us {:6.2} GB/s {:6.1}x zstd speed {:>10} B {:6.3}x zstd size",
+        "{name} {} KiB: {speed:.2} GB/s, {} B; library {library}; program {program}",
         base.len() >> 10,
-        seconds * 1e6,
-        compute_gb_per_s(target.len(), seconds),
-        zstd_s / seconds,
-        delta.len(),
-        delta.len() as f64 / zstd_bytes as f64,
+        delta.len()
     );
 }
 
@@ -192,21 +218,9 @@ pub fn measure_signatures() {
             signature.len() + delta.len(),
         );
         if matches!(kind, DataKind::Random) {
-            println!("  rsync: {}", run_rsync(&base, &target));
+            let report = prepare_peer("rsync --no-whole-file -Iv target base", &base, &target)();
+            let report = String::from_utf8_lossy(&report);
+            println!("rsync: {}", report.lines().find(|line| line.starts_with("sent")).unwrap());
         }
     }
-}
-
-/// Returns the line in which rsync reports its sent and received bytes.
-fn run_rsync(base: &[u8], target: &[u8]) -> String {
-    let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("base"), base).unwrap();
-    std::fs::write(directory.path().join("target"), target).unwrap();
-    let output = std::process::Command::new("rsync")
-        .args(["--no-whole-file", "--ignore-times", "--verbose", "target", "base"])
-        .current_dir(&directory)
-        .output()
-        .expect("rsync must be installed");
-    let report = String::from_utf8_lossy(&output.stdout);
-    report.lines().find(|line| line.starts_with("sent")).unwrap().to_owned()
 }

@@ -178,7 +178,12 @@ impl<'a> Aligner<'a> {
         else {
             return 0;
         };
-        (0..LOOKAHEAD_BYTES).map(|index| u8::from(base[index] == target[index])).sum()
+        // This form compiles to vector comparisons; an iterator sum is not inlined.
+        let mut count = 0;
+        for index in 0..LOOKAHEAD_BYTES {
+            count += u8::from(base[index] == target[index]);
+        }
+        count
     }
 
     #[inline(always)]
@@ -200,6 +205,13 @@ impl<'a> Aligner<'a> {
                 i64::from(self.index.slots[slot_index]) - position as i64
             }
         };
+        let prefix = self.target[position..].first_chunk::<4>();
+        let has_prefix = |diagonal| {
+            diagonal != current && self.get_suffix(diagonal, position).first_chunk() == prefix
+        };
+        if !has_prefix(indexed) && !has_prefix(previous) {
+            return None;
+        }
         let threshold = (self.count_equal_bytes(current, position) + MIN_SCORE_GAIN).max(MIN_SCORE);
         let indexed_score = self.count_equal_bytes(indexed, position);
         let previous_score = self.count_equal_bytes(previous, position);

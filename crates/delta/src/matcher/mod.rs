@@ -34,6 +34,8 @@ const MIN_ANCHOR_BYTES: usize = 128;
 const MAX_DENSE_COPY_BYTES: usize = 2 << 10;
 /// or if more than 1 / `DENSE_GAP_DIVISOR` of it is unmatched.
 const DENSE_GAP_DIVISOR: usize = 6;
+/// A window is new content, not edited content, if less than 1 / `RELATED_COPY_DIVISOR` is copied.
+const RELATED_COPY_DIVISOR: usize = 16;
 
 pub(crate) struct Matcher<'a> {
     base: Base<'a>,
@@ -94,8 +96,10 @@ impl<'a> Matcher<'a> {
 
 fn has_dense_edits(copies: &[Match], length: usize) -> bool {
     let copied_bytes: usize = copies.iter().map(|copy| copy.length).sum();
-    copied_bytes < copies.len() * MAX_DENSE_COPY_BYTES
-        || (length - copied_bytes) * DENSE_GAP_DIVISOR > length
+    let is_related = copied_bytes * RELATED_COPY_DIVISOR >= length;
+    is_related
+        && (copied_bytes < copies.len() * MAX_DENSE_COPY_BYTES
+            || (length - copied_bytes) * DENSE_GAP_DIVISOR > length)
 }
 
 /// Returns the copies that are final, and the range to align before each and after the last.

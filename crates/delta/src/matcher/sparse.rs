@@ -6,28 +6,36 @@ use crate::error::Result;
 use crate::instruction::{MIN_MATCH_BYTES, Match, push_match};
 use crate::parallel::map_small_in_order;
 use crate::window::{count_windows, get_window_range};
+use std::ops::Range;
 
-/// The length of an indexed substring.
-const KEY_BYTES: usize = 32;
+/// Shorter keys repeat so often in a large text that most candidates are wrong.
+const MAX_KEY_BYTES: usize = 64;
 /// Slots hold a sample number in their low bits, and a fingerprint above.
 const SAMPLE_BITS: u32 = 22;
 const SAMPLE_MASK: u32 = (1 << SAMPLE_BITS) - 1;
 const MAX_SAMPLE_COUNT: u64 = 1 << (SAMPLE_BITS - 1);
 /// The scan of a long unmatched run still finds every match of about this length.
 const MAX_MISSED_MATCH_BYTES: usize = 32 << 10;
+/// The step of the scan grows by 1 for this many strides without a match.
+const STEP_GROWTH_STRIDES: usize = 2;
+const REJECTED_SLOT_COUNT: usize = 256;
 const MIN_DIAGONAL_MATCH_BYTES: usize = 16;
 /// In a large base, a short match on a new diagonal saves less than reading its frame costs.
 const MIN_LARGE_BASE_MATCH_BYTES: usize = 256;
 
 #[inline(always)]
-fn hash_key(bytes: &[u8], offset: usize) -> u64 {
-    let key = &bytes[offset..offset + KEY_BYTES];
+fn hash_key(bytes: &[u8], offset: usize, length: usize) -> u64 {
+    let key = &bytes[offset..offset + length];
     let mix = |index: usize, seed: u64| {
         let product = u128::from(load_word(key, index) ^ seed)
             * u128::from(load_word(key, index + 8) ^ seed.rotate_left(23));
         product as u64 ^ (product >> 64) as u64
     };
-    mix(0, MULTIPLIER).wrapping_add(mix(16, !MULTIPLIER))
+    let hash = mix(0, MULTIPLIER).wrapping_add(mix(16, !MULTIPLIER));
+    if length < MAX_KEY_BYTES {
+        return hash;
+    }
+    hash.wrapping_add(mix(32, MULTIPLIER >> 1)).wrapping_add(mix(48, !MULTIPLIER >> 1))
 }
 
 fn choose_stride(base_size: u64) -> usize {
@@ -40,6 +48,7 @@ pub(super) struct SparseIndex {
     slots: Vec<u32>,
     /// A power of two, so that a scan with any odd step visits every residue.
     stride: usize,
+    key_bytes: usize,
     min_match_bytes: usize,
 }
 
@@ -47,15 +56,19 @@ impl SparseIndex {
     pub fn build(base: &Base) -> Result<Self> {
         let stride = choose_stride(base.size);
         let slot_count = (2 * base.size.div_ceil(stride as u64) as usize).next_power_of_two();
+        let key_bytes = stride.min(MAX_KEY_BYTES);
         let is_large = base.size > MAX_LOADED_BYTES;
-        let min_match_bytes = if is_large { MIN_LARGE_BASE_MATCH_BYTES } else { KEY_BYTES };
-        let mut index = Self { slots: vec![0; slot_count], stride, min_match_bytes };
+        let min_match_bytes = if is_large { MIN_LARGE_BASE_MATCH_BYTES } else { key_bytes };
+        let mut index = Self { slots: vec![0; slot_count], stride, key_bytes, min_match_bytes };
         let hash_part = |part_index| {
             let range = get_window_range(base.size, part_index);
             let first_sample = (range.start / stride as u64) as u32 + 1;
             let bytes = base.read_range(range)?;
-            let offsets = (0..(bytes.len() + 1).saturating_sub(KEY_BYTES)).step_by(stride);
-            Ok((first_sample, offsets.map(|offset| hash_key(&bytes, offset)).collect::<Vec<_>>()))
+            let offsets = (0..(bytes.len() + 1).saturating_sub(key_bytes)).step_by(stride);
+            Ok((
+                first_sample,
+                offsets.map(|offset| hash_key(&bytes, offset, key_bytes)).collect::<Vec<_>>(),
+            ))
         };
         map_small_in_order(count_windows(base.size), hash_part, |(first_sample, hashes)| {
             // Of equal keys in a part the first remains, which starts the longest match in a run.
@@ -74,11 +87,25 @@ impl SparseIndex {
         (hash >> 32) as usize & (self.slots.len() - 1)
     }
 
-    #[inline(always)]
-    fn find_candidate(&self, hash: u64) -> Option<u64> {
-        let slot = self.slots[self.get_slot_index(hash)];
-        let is_hit = (slot ^ hash as u32) & !SAMPLE_MASK == 0 && slot != 0;
-        is_hit.then(|| u64::from((slot & SAMPLE_MASK) - 1) * self.stride as u64)
+    /// Returns the first of `positions`, taken with `step`, whose key is in the index, and the
+    /// base offset of that key.
+    #[inline(never)]
+    fn find_first_hit(
+        &self,
+        target: &[u8],
+        positions: Range<usize>,
+        step: usize,
+    ) -> Option<(usize, u64)> {
+        let mut position = positions.start;
+        while position < positions.end {
+            let hash = hash_key(target, position, self.key_bytes);
+            let slot = self.slots[self.get_slot_index(hash)];
+            if (slot ^ hash as u32) & !SAMPLE_MASK == 0 && slot != 0 {
+                return Some((position, u64::from((slot & SAMPLE_MASK) - 1) * self.stride as u64));
+            }
+            position += step;
+        }
+        None
     }
 
     /// Returns sorted, disjoint copies for `target`, the window at `window_offset`.
@@ -88,51 +115,91 @@ impl SparseIndex {
         target: &[u8],
         window_offset: u64,
     ) -> Result<Vec<Match>> {
+        let mut scanner =
+            Scanner { index: self, base, target, rejected: [u64::MAX; REJECTED_SLOT_COUNT] };
         let mut matches = Vec::new();
-        let (mut position, mut gap_start, mut diagonal) = (0, 0, window_offset as i64);
-        let max_step = (MAX_MISSED_MATCH_BYTES / self.stride) | 1;
-        while position + KEY_BYTES <= target.len() {
-            let step = ((position - gap_start) / (4 * self.stride)).min(max_step) | 1;
-            let end = (position + step * self.stride).min(target.len() - KEY_BYTES + 1);
-            match self.scan(base, target, (position..end).step_by(step), diagonal)? {
-                Some(found) => {
-                    append_extended(base, target, &mut matches, found)?;
-                    (position, gap_start, diagonal) =
-                        (found.get_end(), found.get_end(), found.get_diagonal());
-                }
-                None => position = end,
-            }
+        let (mut gap_start, mut diagonal) = (0, window_offset as i64);
+        while let Some(found) = scanner.scan_gap(gap_start, diagonal)? {
+            append_extended(scanner.base, target, &mut matches, found)?;
+            (gap_start, diagonal) = (found.get_end(), found.get_diagonal());
         }
         Ok(matches)
     }
+}
 
-    /// Returns the first match at one of `positions`, trying `diagonal` before the index.
-    #[inline]
-    fn scan(
-        &self,
-        base: &mut BaseCursor,
-        target: &[u8],
-        positions: impl Iterator<Item = usize>,
-        diagonal: i64,
-    ) -> Result<Option<Match>> {
-        const DIAGONAL_PROBE_INTERVAL: usize = 8;
-        for (probe_index, position) in positions.enumerate() {
-            let candidate = self.find_candidate(hash_key(target, position));
-            if candidate.is_some() || probe_index % DIAGONAL_PROBE_INTERVAL == 0 {
-                let offset = (diagonal + position as i64) as u64;
-                let length = base.extend_forward(offset, &target[position..])?;
-                if length >= MIN_DIAGONAL_MATCH_BYTES {
-                    return Ok(Some(Match::new_copy(position, length, offset)));
-                }
+struct Scanner<'a, 'b> {
+    index: &'a SparseIndex,
+    base: &'a mut BaseCursor<'b>,
+    target: &'a [u8],
+    /// Base offsets that gave too short a match. Their keys are common substrings, which would
+    /// otherwise cost a read of the base at every occurrence.
+    rejected: [u64; REJECTED_SLOT_COUNT],
+}
+
+impl Scanner<'_, '_> {
+    /// Returns the first match after `gap_start`, on `diagonal` or from the index. The step and the
+    /// interval between probes of the diagonal grow with the gap.
+    fn scan_gap(&mut self, gap_start: usize, diagonal: i64) -> Result<Option<Match>> {
+        let stride = self.index.stride;
+        let end = (self.target.len() + 1).saturating_sub(self.index.key_bytes);
+        let max_step = MAX_MISSED_MATCH_BYTES / stride;
+        let (mut position, mut step, mut step_end) = (gap_start, 1, gap_start + stride);
+        while position < end {
+            if let Some(found) = self.probe_diagonal(position, diagonal)? {
+                return Ok(Some(found));
             }
-            if let Some(offset) = candidate {
-                let length = base.extend_forward(offset, &target[position..])?;
-                if length >= self.min_match_bytes {
-                    return Ok(Some(Match::new_copy(position, length, offset)));
-                }
+            if position >= step_end {
+                step = ((position - gap_start) / (STEP_GROWTH_STRIDES * stride)).min(max_step) | 1;
+                step_end = position + step * stride;
             }
+            let probe_count = (position - gap_start).clamp(8, 128);
+            let round_end = end.min(position + probe_count * step);
+            while let Some((hit, offset)) =
+                self.index.find_first_hit(self.target, position..round_end, step)
+            {
+                if let Some(found) = self.probe_candidate(hit, offset, diagonal)? {
+                    return Ok(Some(found));
+                }
+                position = hit + step;
+            }
+            position = round_end;
         }
         Ok(None)
+    }
+
+    fn probe_diagonal(&mut self, position: usize, diagonal: i64) -> Result<Option<Match>> {
+        self.probe_offset(position, (diagonal + position as i64) as u64, MIN_DIAGONAL_MATCH_BYTES)
+    }
+
+    /// Prefers `diagonal` to the candidate at `offset`, because its address costs less.
+    fn probe_candidate(
+        &mut self,
+        position: usize,
+        offset: u64,
+        diagonal: i64,
+    ) -> Result<Option<Match>> {
+        let slot_index = (offset.wrapping_mul(MULTIPLIER) >> 32) as usize % REJECTED_SLOT_COUNT;
+        if self.rejected[slot_index] == offset {
+            return Ok(None);
+        }
+        let found = match self.probe_diagonal(position, diagonal)? {
+            None => self.probe_offset(position, offset, self.index.min_match_bytes)?,
+            found => found,
+        };
+        if found.is_none() {
+            self.rejected[slot_index] = offset;
+        }
+        Ok(found)
+    }
+
+    fn probe_offset(
+        &mut self,
+        position: usize,
+        offset: u64,
+        min_length: usize,
+    ) -> Result<Option<Match>> {
+        let length = self.base.extend_forward(offset, &self.target[position..])?;
+        Ok((length >= min_length).then(|| Match::new_copy(position, length, offset)))
     }
 }
 
