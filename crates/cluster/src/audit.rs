@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_runtime::watch;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::node::Node;

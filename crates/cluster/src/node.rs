@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltastore_model::{ErrorCode, Layout, Name, Result};
+use deltastore_runtime::watch;
 use deltastore_runtime::{Disk, Host, Network};
 use deltastore_store::{BlobWriter, Catalog, CatalogOptions, ContentOptions, ContentStore};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::audit::Audit;

@@ -13,6 +13,7 @@ mod system_disk;
 mod system_host;
 mod tcp;
 mod tls;
+pub mod watch;
 
 pub use disk::{Disk, DiskFile};
 pub use host::{Host, run_blocking};

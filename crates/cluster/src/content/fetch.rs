@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deltastore_model::Name;
+use deltastore_runtime::watch;
 use deltastore_store::{ContentInput, Encoded, InsertRequest};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use super::{
     ContentId, ContentName, ExportContents, ExportForSignature, ExportItem, GetSignature, Transfer,
