@@ -71,7 +71,7 @@ impl Default for Limits {
             connection_count_max: 16_384,
             request_count_max: 4096,
             save_count_max: 2048,
-            request_memory_bytes: 1 << 30,
+            request_memory_bytes: 2 << 30,
             body_idle_timeout_ms: 10_000,
             upload_count_max: 128,
             upload_idle_timeout_s: 3600,

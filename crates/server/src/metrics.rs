@@ -69,7 +69,6 @@ fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusRe
         ),
         ("damaged_contents", "Contents that await repair", status.damaged_count),
         ("missing_contents", "Contents yet to fetch", status.missing_count),
-        ("handoff_contents", "Contents yet to hand to their owners", status.handoff_count),
         (
             "replication_lag_seconds",
             "Age of the oldest missing content",
@@ -93,6 +92,7 @@ fn register_counters(registry: &mut Registry, status: &StatusReply) {
         ("wan_sent_bytes", "Bytes sent to other sites", status.wan_bytes_sent),
         ("fetched_contents", "Contents fetched by repair", status.fetched_count),
         ("fetched_bytes", "Bytes fetched by repair", status.fetched_bytes),
+        ("handoff_contents", "Contents handed to their owners", status.handoff_count),
         ("rewritten_bytes", "Bytes rewritten in the background", status.rewritten_bytes),
         ("rebuilt_bytes", "Bytes rebuilt from snapshots and deltas", status.rebuilt_bytes),
         ("disk_read_bytes", "Bytes read from segments", status.disk_read_bytes),

@@ -66,6 +66,10 @@ impl Call {
         {
             return Err(create_request_error("the query is not encoded UTF-8"));
         }
+        // It would also take `version=`, from a script's unset variable, for a read of the head.
+        if let Some(name) = query.split('&').find_map(find_empty_parameter) {
+            return Err(create_request_error(format!("parameter={name:.50} is empty; omit it")));
+        }
         serde_html_form::from_str(query).map_err(|error| {
             create_request_error(format!("query={query:.200} is invalid: {error}"))
         })
@@ -76,6 +80,13 @@ impl Call {
         run_inline(body.len() > INLINE_JSON_BYTES_MAX, || serde_json::from_slice(&body))
             .map_err(|error| create_request_error(format!("the JSON body is invalid: {error}")))
     }
+}
+
+/// Returns the name in `pair` if it lacks a value and needs one.
+fn find_empty_parameter(pair: &str) -> Option<&str> {
+    let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+    let may_be_empty = matches!(name, "" | "prefix" | "message" | "limit" | "cursor");
+    (value.is_empty() && !may_be_empty).then_some(name)
 }
 
 fn find_bearer_token(headers: &HeaderMap) -> Result<&[u8]> {

@@ -4,9 +4,9 @@ use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use deltastore_client::{Client, Method};
+use deltastore_client::Method;
 use deltastore_model::api::{LayoutReply, MembershipRequest};
-use deltastore_model::{Layout, Name, NodeState, SiteState};
+use deltastore_model::{Layout, Name};
 use deltastore_server::provision::{ClusterDirectory, NodeSpecification};
 use serde_json::json;
 
@@ -55,24 +55,11 @@ pub enum SiteCommand {
     Rejoin { name: String },
 }
 
-/// Sends `request` unless `is_applied` already holds, so that a command can be run again.
-async fn apply_change(
-    client: &Client,
-    request: &MembershipRequest,
-    is_applied: impl Fn(&Layout) -> bool,
-) -> anyhow::Result<Layout> {
-    let layout = client.get_layout().await?.layout;
-    if is_applied(&layout) {
-        return Ok(layout);
-    }
-    match client.call_json::<LayoutReply>(Method::POST, "/v1/membership", Some(request)).await {
-        Ok(reply) => Ok(reply.layout),
-        // The client repeats a request whose reply was lost, and the repetition is then refused.
-        Err(error) => match client.get_layout().await {
-            Ok(reply) if is_applied(&reply.layout) => Ok(reply.layout),
-            _ => Err(error.into()),
-        },
-    }
+/// A node accepts a change that its layout already includes, so a command can be run again.
+fn send_request(request: &MembershipRequest, context: &Context) -> anyhow::Result<Layout> {
+    let client = context.create_client()?;
+    let reply = client.call_json::<LayoutReply>(Method::POST, "/v1/membership", Some(request));
+    Ok(context.block_on(reply)?.layout)
 }
 
 fn print_change(layout: &Layout, configs: &[PathBuf], context: &Context) -> anyhow::Result<()> {
@@ -89,13 +76,8 @@ fn print_change(layout: &Layout, configs: &[PathBuf], context: &Context) -> anyh
     })
 }
 
-fn change_membership(
-    request: MembershipRequest,
-    is_applied: impl Fn(&Layout) -> bool,
-    context: &Context,
-) -> anyhow::Result<()> {
-    let client = context.create_client()?;
-    print_change(&context.block_on(apply_change(&client, &request, is_applied))?, &[], context)
+fn change_membership(request: MembershipRequest, context: &Context) -> anyhow::Result<()> {
+    print_change(&send_request(&request, context)?, &[], context)
 }
 
 /// Adds the nodes of the topology that satisfy `is_selected`, and writes their directories.
@@ -114,16 +96,7 @@ fn add_nodes(
         "{} has no [[node]] with {selection}; add it",
         topology_path.display()
     );
-    let is_applied = |layout: &Layout| {
-        nodes.iter().all(|node| {
-            let member = layout.find_node(&node.name);
-            member.is_some_and(|(site, entry)| {
-                site.name == node.site && *entry == node.create_entry()
-            })
-        })
-    };
-    let client = context.create_client()?;
-    let layout = context.block_on(apply_change(&client, &create_request(&nodes), is_applied))?;
+    let layout = send_request(&create_request(&nodes), context)?;
     nodes.iter().try_for_each(|node| cluster.write_node(node, &layout))?;
     let configs: Vec<PathBuf> = nodes.iter().map(|node| cluster.get_config_path(node)).collect();
     print_change(&layout, &configs, context)
@@ -141,19 +114,11 @@ pub fn run_node_command(command: NodeCommand, context: &Context) -> anyhow::Resu
             },
             context,
         ),
-        NodeCommand::Remove { name, dead } => {
-            let state = if dead { NodeState::Dead } else { NodeState::Draining };
-            let is_applied = |layout: &Layout| {
-                layout.find_node(&name).is_some_and(|(_, node)| node.state == state)
-            };
-            let request = MembershipRequest::RemoveNode { name: Name::from(&*name), is_dead: dead };
-            change_membership(request, is_applied, context)
-        }
+        NodeCommand::Remove { name, dead } => change_membership(
+            MembershipRequest::RemoveNode { name: name.into(), is_dead: dead },
+            context,
+        ),
     }
-}
-
-fn has_site_state(layout: &Layout, name: &str, states: &[SiteState]) -> bool {
-    layout.find_site(name).is_some_and(|site| states.contains(&site.state))
 }
 
 pub fn run_site_command(command: SiteCommand, context: &Context) -> anyhow::Result<()> {
@@ -170,13 +135,10 @@ pub fn run_site_command(command: SiteCommand, context: &Context) -> anyhow::Resu
         ),
         SiteCommand::MarkLost { name, force } => change_membership(
             MembershipRequest::MarkLost { site: Name::from(&*name), force },
-            |layout| has_site_state(layout, &name, &[SiteState::Leaving, SiteState::Lost]),
             context,
         ),
-        SiteCommand::Rejoin { name } => change_membership(
-            MembershipRequest::Rejoin { site: Name::from(&*name) },
-            |layout| has_site_state(layout, &name, &[SiteState::Joining, SiteState::Active]),
-            context,
-        ),
+        SiteCommand::Rejoin { name } => {
+            change_membership(MembershipRequest::Rejoin { site: Name::from(&*name) }, context)
+        }
     }
 }

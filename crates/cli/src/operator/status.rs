@@ -53,9 +53,6 @@ fn list_status_problems(status: &StatusReply) -> Vec<String> {
     if status.damaged_count > 0 {
         problems.push(format!("is repairing {} damaged contents", status.damaged_count));
     }
-    if status.handoff_count > 0 {
-        problems.push(format!("has {} contents to hand to their owners", status.handoff_count));
-    }
     if problems.is_empty() && status.pending_replication > 0 {
         problems.push(format!("has pending_replication={}", status.pending_replication));
     }

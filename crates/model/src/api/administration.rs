@@ -36,7 +36,7 @@ pub struct StatusReply {
     pub missing_count: u64,
     pub fetched_count: u64,
     pub fetched_bytes: u64,
-    /// The contents that this node has yet to hand to their owners.
+    /// The contents that this node has handed to their owners.
     pub handoff_count: u64,
     pub rewritten_bytes: u64,
     pub rebuilt_bytes: u64,

@@ -22,7 +22,7 @@ const HASH_HEADER: HeaderName = HeaderName::from_static(header::HASH);
 const CHAIN_DEPTH_HEADER: HeaderName = HeaderName::from_static(header::CHAIN_DEPTH);
 const FORMAT_HEADER: HeaderName = HeaderName::from_static(header::FORMAT);
 /// The parts that a download reads ahead, and the connection's buffer.
-const DOWNLOAD_MEMORY_BYTES_MAX: u64 = 3 << 20;
+const DOWNLOAD_MEMORY_BYTES_MAX: u64 = 10 << 20;
 const BLOB_CHUNK_BYTES: u64 = 1 << 20;
 
 /// Returns the version `id` of the request's file, or else its only head.
@@ -167,7 +167,7 @@ async fn send_blob(call: &Call, version: &Version, blob: Blob) -> HandlerResult 
 
 fn reserve_encoding_memory(call: &mut Call, version: &Version) -> Result<()> {
     let bytes_max = BLOB_MEMORY_BYTES_MAX as u64 + DOWNLOAD_MEMORY_BYTES_MAX;
-    call.permit.reserve_memory((2 * get_content(version)?.size).min(2 * bytes_max) as usize)
+    call.permit.reserve_memory((2 * get_content(version)?.size).min(bytes_max) as usize)
 }
 
 pub async fn get_delta(call: &mut Call) -> HandlerResult {
