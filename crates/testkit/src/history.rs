@@ -21,6 +21,7 @@ pub struct VersionSummary {
     pub id: VersionId,
     pub parents: Vec<VersionId>,
     pub hash: ContentHash,
+    pub size: u64,
     /// The generator uses the idempotency key as the message, so a version names its request.
     pub message: String,
     pub site: String,

@@ -1,6 +1,7 @@
 //! The cluster under test: its processes, if this program started them, and its HTTP API.
 
 mod http;
+mod library;
 mod process;
 mod target;
 mod usage;
@@ -17,7 +18,7 @@ use serde::Deserialize;
 
 pub use http::{Failure, encode_path};
 pub use process::Processes;
-pub use target::{Routing, SaveRequest, Target};
+pub use target::{Routing, SaveRequest, SavedVersion, Target};
 pub use usage::{Usage, read_usage};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);

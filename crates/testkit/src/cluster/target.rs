@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::http::{Failure, HttpClient, encode_path, receive_json};
+use super::library::LibraryClient;
 use super::{ClusterOptions, Manifest, Node};
 use crate::history::{Event, Operation, ReadSummary, Recorder, VersionSummary, get_time_us};
 
@@ -31,12 +32,22 @@ pub enum Routing {
     Any,
     /// The owner of the file's content, without failover
     Holder,
+    /// Saves and reads go through the client library, with its routing, retries and failover
+    Client,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SavedVersion {
+    pub id: VersionId,
+    pub hash: ContentHash,
+    pub size: u64,
 }
 
 pub struct SaveRequest {
     /// The idempotency key, which is also the message.
     pub key: String,
     pub parents: Vec<VersionId>,
+    pub first_parent: Option<SavedVersion>,
     pub content: Bytes,
     pub hash: ContentHash,
 }
@@ -72,6 +83,8 @@ pub struct Target {
     http: HttpClient,
     /// Present with `Routing::Holder`.
     layout: Option<Layout>,
+    /// By site; empty without `Routing::Client`.
+    clients: BTreeMap<Name, LibraryClient>,
     recorder: RwLock<Option<Arc<Recorder>>>,
 }
 
@@ -81,7 +94,12 @@ impl Target {
         for node in &manifest.nodes {
             sites.entry(node.site.clone()).or_default().push(node.clone());
         }
+        let mut clients = BTreeMap::new();
+        for (name, nodes) in sites.iter().filter(|_| options.routing == Routing::Client) {
+            clients.insert(name.clone(), LibraryClient::new(nodes, &manifest.token, options)?);
+        }
         let mut target = Self {
+            clients,
             http: HttpClient::new(&manifest.token, options.ca_file.as_deref())?,
             token: manifest.token,
             nodes: manifest.nodes,
@@ -136,10 +154,21 @@ impl Target {
         target: &str,
         body: &impl Serialize,
     ) -> Result<T, Failure> {
-        let request = Request::post(format!("{}{target}", node.url));
-        let request = request.header("content-type", "application/json");
         let body = serde_json::to_vec(body).expect("a request has only string keys");
-        self.http.send_request(request, body.into(), 0, receive_json).await
+        self.post_bytes(node, target, "application/json", body).await
+    }
+
+    pub async fn post_bytes<T: DeserializeOwned>(
+        &self,
+        node: &Node,
+        target: &str,
+        content_type: &str,
+        body: Vec<u8>,
+    ) -> Result<T, Failure> {
+        let request =
+            Request::post(format!("{}{target}", node.url)).header("content-type", content_type);
+        let size = body.len() as u64;
+        self.http.send_request(request, body.into(), size, receive_json).await
     }
 
     pub async fn get_status(&self, node: &Node) -> Result<StatusReply, Failure> {
@@ -165,15 +194,10 @@ impl Target {
         save: &SaveRequest,
     ) -> Result<VersionSummary, Failure> {
         let start_us = get_time_us();
-        let mut url = format!("{}/v1/files/{}?message={}", node.url, encode_path(path), save.key);
-        for parent in &save.parents {
-            let _ = write!(url, "&parent={parent}");
-        }
-        let request = Request::put(url)
-            .header(header::IDEMPOTENCY_KEY, &save.key)
-            .header(header::HASH, save.hash.to_string());
-        let (body, size) = (save.content.clone(), save.content.len() as u64);
-        let result = self.http.send_request(request, body, size, receive_json).await;
+        let result = match self.clients.get(&node.site) {
+            Some(client) => Box::pin(client.save_file(path, save)).await,
+            None => self.put_file(node, path, save).await,
+        };
         self.record_operation(start_us, node, path, || Operation::Save {
             key: save.key.clone(),
             parents: save.parents.clone(),
@@ -183,17 +207,38 @@ impl Target {
         result
     }
 
-    /// Reads a version of about `size` bytes and hashes it.
+    async fn put_file(
+        &self,
+        node: &Node,
+        path: &str,
+        save: &SaveRequest,
+    ) -> Result<VersionSummary, Failure> {
+        let mut url = format!("{}/v1/files/{}?message={}", node.url, encode_path(path), save.key);
+        for parent in &save.parents {
+            let _ = write!(url, "&parent={parent}");
+        }
+        let request = Request::put(url)
+            .header(header::IDEMPOTENCY_KEY, &save.key)
+            .header(header::HASH, save.hash.to_string());
+        let (body, size) = (save.content.clone(), save.content.len() as u64);
+        self.http.send_request(request, body, size, receive_json).await
+    }
+
+    /// Reads a version and hashes it; the caller compares the hash.
     pub async fn read_version(
         &self,
         node: &Node,
         path: &str,
-        id: VersionId,
-        size: u64,
+        version: SavedVersion,
     ) -> Result<ReadSummary, Failure> {
-        let start_us = get_time_us();
-        let request = Request::get(create_version_url(node, path, id));
-        let result = self.http.send_request(request, Bytes::new(), size, receive_content).await;
+        let (start_us, SavedVersion { id, size, .. }) = (get_time_us(), version);
+        let result = match self.clients.get(&node.site) {
+            Some(client) => Box::pin(client.read_version(path, version)).await,
+            None => {
+                let request = Request::get(create_version_url(node, path, id));
+                self.http.send_request(request, Bytes::new(), size, receive_content).await
+            }
+        };
         self.record_operation(start_us, node, path, || Operation::Read {
             id,
             result: result.clone(),

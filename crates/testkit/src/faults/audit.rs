@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use deltastore_model::VersionId;
 use deltastore_model::api::VersionReference;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::cluster::{Cluster, Node, Target, wait_until};
-use crate::history::{Event, Operation, Recorder, get_time_us};
+use crate::cluster::{Cluster, Node, SavedVersion, Target, wait_until};
+use crate::history::{Event, Operation, Recorder, VersionSummary, get_time_us};
 
 const CONCURRENCY: usize = 32;
 const VERIFY_BATCH_SIZE: usize = 256;
@@ -70,25 +69,30 @@ async fn compare_heads(target: &Target, paths: &[&str]) -> Result<()> {
 /// Requests heads and logs from every node and each version from every site. The recorder keeps
 /// the results; the return value is the versions that any log listed.
 async fn read_files(target: &Target, paths: &[&str]) -> Vec<VersionReference> {
-    let list_versions = async |path: &str| {
-        let mut ids = BTreeSet::<VersionId>::new();
+    let list_versions = async |path| {
+        let mut versions = BTreeMap::new();
         for node in &target.nodes {
             let _ = target.get_heads(node, path).await;
-            ids.extend(target.get_log(node, path).await.iter().flatten().map(|version| version.id));
+            for VersionSummary { id, hash, size, .. } in
+                target.get_log(node, path).await.unwrap_or_default()
+            {
+                versions.insert(id, (path, SavedVersion { id, hash, size }));
+            }
         }
-        ids.into_iter().map(|id| VersionReference { path: path.into(), id }).collect::<Vec<_>>()
+        Vec::from_iter(versions.into_values())
     };
     let versions =
-        stream::iter(paths).map(|path| list_versions(path)).buffered(CONCURRENCY).concat().await;
-    let read_version = async |(index, version): (usize, &VersionReference)| {
+        stream::iter(paths.iter().copied()).map(list_versions).buffered(CONCURRENCY).concat().await;
+    let read_version = async |(index, &(path, version)): (usize, _)| {
         for nodes in &target.sites {
-            let _ = target
-                .read_version(&nodes[index % nodes.len()], &version.path, version.id, 0)
-                .await;
+            let _ = target.read_version(&nodes[index % nodes.len()], path, version).await;
         }
     };
     stream::iter(versions.iter().enumerate()).for_each_concurrent(CONCURRENCY, read_version).await;
     versions
+        .iter()
+        .map(|(path, version)| VersionReference { path: (*path).into(), id: version.id })
+        .collect()
 }
 
 /// Makes every site rebuild `versions`, which reveals damage, until every site succeeds.

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::cluster::{Failure, SaveRequest, Target};
+use crate::cluster::{Failure, Node, SaveRequest, SavedVersion, Target};
 use crate::workload::{Editor, Revision, RevisionKind, Workload, sample_zipf};
 
 /// Above this size, generating a version would delay other tasks of the same thread.
@@ -47,13 +47,6 @@ impl DriverOptions {
             attempt_count: 1,
         }
     }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct SavedVersion {
-    pub id: VersionId,
-    pub hash: ContentHash,
-    pub size: u64,
 }
 
 #[derive(Default)]
@@ -134,6 +127,17 @@ impl Driver {
         self.depth_max.load(Relaxed)
     }
 
+    /// Makes `version`, which something else saved, the only head of a file.
+    pub fn add_linear_version(&self, file_index: usize, version: SavedVersion) {
+        let mut history = self.files[file_index].history.lock();
+        history.heads = vec![version.id];
+        history.versions.push(version);
+    }
+
+    pub fn select_node(&self, site_index: usize, file_index: usize, rng: &mut Rng) -> &Node {
+        self.target.select_node(site_index, self.files[file_index].key, rng)
+    }
+
     pub(super) fn draw_site(&self, rng: &mut Rng) -> usize {
         self.options.site_indexes[rng.usize(..self.options.site_indexes.len())]
     }
@@ -175,7 +179,9 @@ impl Driver {
             let key =
                 format!("{}-{}", self.options.namespace, self.save_count.fetch_add(1, Relaxed));
             let (parents, content) = (history.previous_parents.clone(), revision.content.clone());
-            let request = SaveRequest { key, parents, content, hash };
+            let is_first_parent = |version: &&SavedVersion| parents.first() == Some(&version.id);
+            let first_parent = history.versions.iter().rfind(is_first_parent).copied();
+            let request = SaveRequest { key, parents, first_parent, content, hash };
             Ok(PreparedSave { file_index, revision, request })
         };
         if file.size > INLINE_EDIT_BYTES_MAX {
@@ -235,7 +241,7 @@ impl Driver {
     ) -> Result<(), Failure> {
         let File { path, key, .. } = &self.files[file_index];
         let node = self.target.select_node(site_index, *key, rng);
-        let read = self.target.read_version(node, path, version.id, version.size).await?;
+        let read = self.target.read_version(node, path, version).await?;
         self.depth_max.fetch_max(read.depth.into(), Relaxed);
         if read.hash != version.hash || read.depth > CHAIN_DEPTH_MAX {
             let message = format!("node={} path={path} {version:?} gave {read:?}", node.name);

@@ -5,7 +5,7 @@ mod histogram;
 mod report;
 mod schedule;
 
-pub use driver::{Driver, DriverOptions, SavedVersion, run_tasks};
+pub use driver::{Driver, DriverOptions, run_tasks};
 pub use histogram::Histogram;
 pub use report::{LoadReport, OperationKind, Sample};
 pub use schedule::LoadPlan;

@@ -71,6 +71,6 @@ async fn check_site_loss(
         add_figure(&format!("content at site {site} MB"), content_bytes as f64 / 1e6);
     }
     add_figure("largest chain depth", driver.get_depth_max() as f64);
-    bench.add_peak_memory(&cluster, "");
+    bench.add_peak_memory(name, &cluster, "");
     Ok(())
 }

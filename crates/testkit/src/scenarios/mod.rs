@@ -1,8 +1,13 @@
 //! The benchmarks. Each prints its figures beside their goals.
 
+mod disturbance;
 mod end_to_end;
+mod large_version;
+mod peers;
+mod scale;
 mod workload_run;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,9 +16,12 @@ use anyhow::Result;
 use crate::cluster::{Cluster, ClusterOptions};
 use crate::load::{Driver, DriverOptions};
 use crate::results::Results;
-use crate::workload::Workload;
+use crate::workload::{ContentKind, UniformFile, Workload};
+use disturbance::StudioArguments;
+use peers::PeerArguments;
 
-pub(crate) const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
+const NO_CONTENT_CACHE: &str = "content_cache_bytes=0";
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 const PRELOAD_CONCURRENCY: usize = 256;
 
 #[derive(Debug, clap::Subcommand)]
@@ -22,6 +30,100 @@ pub enum Scenario {
     Run(workload_run::Arguments),
     /// Save the corpus and two extreme files at one site, erase it, and read them at the others
     EndToEnd(end_to_end::Arguments),
+    /// Stored bytes and random reads of the corpus, beside the peers
+    Corpus {
+        /// The corpus directory: <source>/<file name>/<version index>
+        directory: PathBuf,
+        #[command(flatten)]
+        peers: PeerArguments,
+    },
+    /// Save and read a large file with 2% edits through the CLI, beside the peers
+    LargeFile {
+        #[arg(long, default_value_t = 256 << 20)]
+        bytes: usize,
+        #[arg(long, value_enum, default_value_t = ContentKind::Incompressible)]
+        content: ContentKind,
+        #[arg(long, default_value_t = 20)]
+        versions: usize,
+        #[command(flatten)]
+        peers: PeerArguments,
+    },
+    /// Save an edit of every file of a tree and clone an old tag, beside svn
+    Tree {
+        #[arg(long, default_value_t = 2000)]
+        files: usize,
+    },
+    /// Status and sync of a large workspace, beside git status
+    Status {
+        #[arg(long, default_value_t = 200_000)]
+        files: usize,
+    },
+    /// First byte, ranges, cold reads and node memory for a very large file
+    LargeVersion(large_version::Arguments),
+    /// Many clients fetch the same very large version
+    ManyReaders(large_version::Arguments),
+    /// Many files pass the depth limit in the same minute
+    Storm {
+        #[command(flatten)]
+        studio: StudioArguments,
+        #[arg(long, default_value_t = 10_000)]
+        files: usize,
+    },
+    /// A node is killed, and then paused, under load from the client library
+    NodeFailure(StudioArguments),
+    /// Every node of a remote site is paused
+    SilentSite(StudioArguments),
+    /// A large first version is saved beside the small saves
+    LargeSave {
+        #[command(flatten)]
+        studio: StudioArguments,
+        #[arg(long, default_value_t = 2_000_000_000)]
+        bytes: usize,
+    },
+    /// Three times the given rates, which should be the peak
+    Overload(StudioArguments),
+    /// A site returns after missing many saves
+    CatchUp {
+        #[command(flatten)]
+        studio: StudioArguments,
+        /// The default is one hour at the design's mean of 50 saves a second
+        #[arg(long, default_value_t = 180_000)]
+        missed_versions: usize,
+    },
+    /// The scrubber runs continuously
+    Scrub(StudioArguments),
+    /// A node is removed and added again under load from the client library
+    Membership(StudioArguments),
+    /// One file with a very long history, beside files with 20 versions
+    LongHistory {
+        #[arg(long, default_value_t = 100_000)]
+        versions: usize,
+    },
+    /// Very many files in one depot, beside fewer; and the restart of a node
+    ManyFiles {
+        #[arg(long, default_value_t = 20_000_000)]
+        files: usize,
+        #[arg(long, default_value_t = 200_000)]
+        reference_files: usize,
+    },
+    /// The spread of content over the nodes of each site
+    Balance {
+        #[arg(long, default_value_t = 292_000)]
+        versions: usize,
+    },
+    /// CPU time and traffic of idle nodes
+    Idle {
+        #[arg(long, default_value_t = 10_000)]
+        versions: usize,
+        /// The wait between the last save and the measurement
+        #[arg(long, default_value_t = 60)]
+        settle_s: u64,
+    },
+    /// A site is erased and rebuilt
+    SiteRebuild {
+        #[arg(long, default_value_t = 292_000)]
+        versions: usize,
+    },
 }
 
 /// What every scenario works with.
@@ -36,17 +138,82 @@ impl Bench {
         match scenario {
             Scenario::Run(arguments) => workload_run::run_workload(self, arguments).await,
             Scenario::EndToEnd(arguments) => end_to_end::run_end_to_end(self, arguments).await,
+            Scenario::Corpus { directory, peers } => {
+                peers::run_corpus(self, &directory, peers).await
+            }
+            Scenario::LargeFile { bytes, content, versions, peers } => {
+                peers::run_large_file(self, (content, bytes, versions), peers).await
+            }
+            Scenario::Tree { files } => peers::run_tree(self, files).await,
+            Scenario::Status { files } => peers::run_status(self, files).await,
+            Scenario::LargeVersion(arguments) => {
+                large_version::run_large_version(self, arguments).await
+            }
+            Scenario::ManyReaders(arguments) => {
+                large_version::run_many_readers(self, arguments).await
+            }
+            Scenario::Storm { studio, files } => disturbance::run_storm(self, studio, files).await,
+            Scenario::NodeFailure(studio) => disturbance::run_node_failure(self, studio).await,
+            Scenario::SilentSite(studio) => disturbance::run_silent_site(self, studio).await,
+            Scenario::LargeSave { studio, bytes } => {
+                disturbance::run_large_save(self, studio, bytes).await
+            }
+            Scenario::Overload(studio) => disturbance::run_overload(self, studio).await,
+            Scenario::CatchUp { studio, missed_versions } => {
+                disturbance::run_catch_up(self, studio, missed_versions).await
+            }
+            Scenario::Scrub(studio) => disturbance::run_scrub(self, studio).await,
+            Scenario::Membership(studio) => disturbance::run_membership(self, studio).await,
+            Scenario::LongHistory { versions } => scale::run_long_history(self, versions).await,
+            Scenario::ManyFiles { files, reference_files } => {
+                scale::run_many_files(self, files, reference_files).await
+            }
+            Scenario::Balance { versions } => scale::run_balance(self, versions).await,
+            Scenario::Idle { versions, settle_s } => {
+                scale::run_idle(self, versions, settle_s).await
+            }
+            Scenario::SiteRebuild { versions } => scale::run_site_rebuild(self, versions).await,
         }
     }
 
-    fn add_peak_memory(&mut self, cluster: &Cluster, goal: &str) {
+    fn add_peak_memory(&mut self, name: &str, cluster: &Cluster, goal: &str) {
         let peaks = cluster.read_usages().into_iter().map(|usage| usage.peak_resident_mib);
-        self.results.add_goal(
-            "largest peak memory of a node MiB",
-            peaks.fold(f64::NAN, f64::max),
-            goal,
-        );
+        let name = format!("{name}: largest peak memory of a node MiB");
+        self.results.add_goal(name, peaks.fold(f64::NAN, f64::max), goal);
     }
+
+    /// Returns the median.
+    fn add_median_and_worst(
+        &mut self,
+        name: &str,
+        unit: &str,
+        mut values: Vec<f64>,
+        goal: &str,
+    ) -> f64 {
+        let median = compute_quantile(&mut values, 0.5);
+        self.results.add_goal(format!("{name}, median {unit}"), median, goal);
+        self.results
+            .add_figure(format!("{name}, worst {unit}"), compute_quantile(&mut values, 1.0));
+        median
+    }
+}
+
+/// Returns NaN if there are no values.
+fn compute_quantile(values: &mut [f64], quantile: f64) -> f64 {
+    values.sort_by(f64::total_cmp);
+    let rank = (quantile * values.len() as f64).ceil() as usize;
+    values.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
+}
+
+/// Saves `file_count` files like `file` and waits until every site has them.
+async fn create_files(
+    cluster: &Cluster,
+    file_count: usize,
+    file: UniformFile,
+    seed: u64,
+) -> Result<Arc<Driver>> {
+    let workload = Workload::create_uniform(file_count, &file, seed);
+    preload_workload(cluster, workload, DriverOptions::new(&cluster.target)).await
 }
 
 /// Saves the history of `workload` and waits until every site has it.

@@ -48,7 +48,7 @@ pub struct Arguments {
     start_at: Option<u64>,
 }
 
-fn parse_rates(text: &str) -> Result<(f64, f64), String> {
+pub fn parse_rates(text: &str) -> Result<(f64, f64), String> {
     let parse_rate = |rate: &str| rate.parse().ok().filter(|rate| (0.0..1e8).contains(rate));
     let rates = text.split_once(':').map(|(saves, reads)| parse_rate(saves).zip(parse_rate(reads)));
     rates.flatten().ok_or_else(|| "expected two rates per second, such as 500:5000".into())
@@ -114,7 +114,7 @@ pub async fn run_workload(bench: &mut Bench, arguments: Arguments) -> Result<()>
         measure_operation_cpu(bench, &cluster, &driver, plan).await?;
     }
     bench.results.add_goal("largest chain depth read", driver.get_depth_max() as f64, "<= 16");
-    bench.add_peak_memory(&cluster, "");
+    bench.add_peak_memory("all steps", &cluster, "");
     Ok(())
 }
 

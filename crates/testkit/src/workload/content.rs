@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum ContentKind {
     /// Block-compressed pixels: slowly changing end colours and noisy selectors.
     Texture,

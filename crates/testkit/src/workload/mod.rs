@@ -134,7 +134,7 @@ pub struct UniformFile {
     pub edit_fraction: f64,
 }
 
-fn create_name(index: usize, kind: ContentKind) -> String {
+pub fn create_name(index: usize, kind: ContentKind) -> String {
     format!("set{:04}/asset{index:07}.{}", index / FILES_PER_DIRECTORY, kind.get_extension())
 }
 

@@ -10,6 +10,7 @@ fn create_version(number: u8) -> VersionSummary {
         id: VersionId([number; 16]),
         parents: if number == 1 { vec![] } else { vec![VersionId([1; 16])] },
         hash: ContentHash([number; 32]),
+        size: 1,
         message: format!("key{number}"),
         site: "a".into(),
         time: "2026-01-01T00:00:00Z".into(),
