@@ -122,7 +122,7 @@ fn an_interrupted_import_continues_and_a_later_one_adds_new_commits() {
             && commit_count.fetch_add(1, Ordering::SeqCst) >= 2;
         if is_cut { Verdict::DropReply } else { Verdict::Forward }
     });
-    git.files.use_proxy(&proxy).run_json(&git.get_arguments(), 4);
+    git.files.use_failing_proxy(&proxy).run_json(&git.get_arguments(), 4);
     let count_versions = || {
         let report = git.files.run_json(&git.get_arguments(), 0);
         ["existing_version_count", "version_count"].map(|field| report[field].as_u64().unwrap())

@@ -120,7 +120,7 @@ fn a_save_with_an_unknown_outcome_gives_the_same_versions_when_run_again() {
         ["a", "b"].iter().for_each(|path| ann.write_file(path, round.to_string()));
         let proxy = start_commit_proxy(&cluster, verdict);
         for _ in 0..2 {
-            ann.use_proxy(&proxy).run_json(&["save", "-m", "retried"], 4);
+            ann.use_failing_proxy(&proxy).run_json(&["save", "-m", "retried"], 4);
         }
         assert_eq!(ann.run_json(&["status"], 0)["pending_save"], "retried");
         let report = ann.run_json(&["save", "-m", "retried"], 0);
@@ -138,8 +138,8 @@ fn an_edit_after_an_unknown_outcome_makes_no_second_head() {
     for (content, verdict) in [("1", Verdict::DropReply), ("2", Verdict::DropRequest)] {
         ["a", "b"].iter().for_each(|path| ann.write_file(path, content));
         let proxy = start_commit_proxy(&cluster, verdict);
-        ann.use_proxy(&proxy).run_json(&["save", "-m", "lost"], 4);
-        ann.write_file("b", "later");
+        ann.use_failing_proxy(&proxy).run_json(&["save", "-m", "lost"], 4);
+        ann.write_file("b", format!("after {content}"));
         ann.run_json(&["save", "-m", "lost"], 0);
         bob.run_json(&["sync"], 0);
         assert_eq!(bob.take_snapshot(), ann.take_snapshot());

@@ -46,6 +46,7 @@ pub struct User {
     urls: String,
     token: String,
     is_proxied: bool,
+    has_short_timeout: bool,
 }
 
 impl User {
@@ -57,6 +58,7 @@ impl User {
             urls: cluster.get_urls(site),
             token: cluster.get_token().into(),
             is_proxied: false,
+            has_short_timeout: false,
         }
     }
 
@@ -67,17 +69,23 @@ impl User {
         user
     }
 
-    /// Returns the same user with all traffic going through `proxy`, and without retries.
+    /// Returns the same user with all traffic going through `proxy`.
     pub fn use_proxy(&self, proxy: &Proxy) -> Self {
         Self { urls: proxy.url.clone(), is_proxied: true, ..self.clone() }
+    }
+
+    /// Like `use_proxy`, for a proxy that fails every retry.
+    pub fn use_failing_proxy(&self, proxy: &Proxy) -> Self {
+        Self { has_short_timeout: true, ..self.use_proxy(proxy) }
     }
 
     pub fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = create_command(&self.urls, &self.token, &self.root);
         if self.is_proxied {
-            command
-                .env("DELTASTORE_DISCOVER_NODES", "false")
-                .env("DELTASTORE_RETRY_TIMEOUT_S", "0");
+            command.env("DELTASTORE_DISCOVER_NODES", "false");
+        }
+        if self.has_short_timeout {
+            command.env("DELTASTORE_RETRY_TIMEOUT_S", "3");
         }
         command.args(arguments);
         command

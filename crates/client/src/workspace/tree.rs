@@ -59,7 +59,10 @@ pub(super) struct Locator<'a> {
 impl Locator<'_> {
     /// Returns the entries that have the folded path `key`.
     fn find_entries(&mut self, key: &str) -> Result<&[(String, Kind)]> {
-        let directory_key = split_path(key).0;
+        let (directory_key, name) = split_path(key);
+        if name == STATE_DIRECTORY {
+            check_name(name)?;
+        }
         if !self.read_directories.contains(directory_key) {
             for location in self.find_directories(directory_key)? {
                 self.read_directory(directory_key, &location)
