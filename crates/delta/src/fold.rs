@@ -123,7 +123,7 @@ pub(crate) fn map_fragments(
                 )?;
             }
             if extent.kind != ExtentKind::Literal {
-                part.offset = extent.base_offset + u64::from(skipped);
+                part.offset = extent.get_base_offset() + u64::from(skipped);
                 part.accumulates |= extent.kind == ExtentKind::Add;
                 push_fragment(base_fragments, part);
             }

@@ -151,11 +151,29 @@ pub(crate) enum ExtentKind {
 /// A decoded instruction. It starts where the previous extent ends.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Extent {
-    pub base_offset: u64,
     pub end: u32,
     /// Offset in the literal or difference stream.
     pub stream_offset: u32,
+    /// The base offset in two parts, which keeps an extent at 16 bytes.
+    base_offset_low: u32,
+    base_offset_high: u16,
     pub kind: ExtentKind,
+}
+
+impl Extent {
+    fn new(kind: ExtentKind, end: usize, stream_offset: usize, base_offset: u64) -> Self {
+        Self {
+            end: end as u32,
+            stream_offset: stream_offset as u32,
+            base_offset_low: base_offset as u32,
+            base_offset_high: (base_offset >> 32) as u16,
+            kind,
+        }
+    }
+
+    pub fn get_base_offset(&self) -> u64 {
+        u64::from(self.base_offset_high) << 32 | u64::from(self.base_offset_low)
+    }
 }
 
 /// The extents that cover a window, and what they require of the streams and the base.
@@ -201,24 +219,19 @@ impl Instructions {
 
     fn push_literal(&mut self, end: usize, length: usize) {
         if length > 0 {
-            let (end, stream_offset) = (end as u32, self.literal_bytes as u32);
-            self.extents.push(Extent {
-                base_offset: 0,
-                end,
-                stream_offset,
-                kind: ExtentKind::Literal,
-            });
+            self.extents.push(Extent::new(ExtentKind::Literal, end, self.literal_bytes, 0));
             self.literal_bytes += length;
         }
     }
 
     fn push_match(&mut self, next: &Match) {
-        self.extents.push(Extent {
-            base_offset: next.base_offset,
-            end: next.get_end() as u32,
-            stream_offset: self.difference_bytes as u32,
-            kind: if next.has_differences { ExtentKind::Add } else { ExtentKind::Copy },
-        });
+        let kind = if next.has_differences { ExtentKind::Add } else { ExtentKind::Copy };
+        self.extents.push(Extent::new(
+            kind,
+            next.get_end(),
+            self.difference_bytes,
+            next.base_offset,
+        ));
         self.difference_bytes += if next.has_differences { next.length } else { 0 };
         self.min_base_size = self.min_base_size.max(next.base_offset + next.length as u64);
     }

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::reference_decoder::{compute_checksum, take_bytes, take_varint};
+use common::reference_decoder::{take_bytes, take_varint};
 use common::*;
 use deltastore_delta::{
     Chain, DeltaError, EncodeOptions, Encoding, ReadAt, Result, Signature, compute_hash,
@@ -91,20 +91,6 @@ fn damage_is_detected_and_never_yields_wrong_bytes() {
             }
         }
     }
-}
-
-fn encode_varint(value: usize) -> Vec<u8> {
-    if value < 0x80 {
-        vec![value as u8]
-    } else {
-        [vec![value as u8 | 0x80], encode_varint(value >> 7)].concat()
-    }
-}
-
-/// Builds a single-window encoding whose head checksum is valid.
-fn assemble_encoding(tag: u8, size: usize, head: &[u8], body: &[u8]) -> Vec<u8> {
-    let checksum = compute_checksum(tag, size, 0, head);
-    [&[tag][..], &encode_varint(size), &encode_varint(head.len()), head, &checksum, body].concat()
 }
 
 /// Runs every operation that decodes `chain`, and returns whether a read succeeded.

@@ -4,7 +4,8 @@ mod common;
 
 use common::*;
 use deltastore_delta::{
-    EncodeOptions, FileSource, PartHasher, compute_hash, copy_and_hash, encode_delta, hash_part,
+    Chain, EncodeOptions, FileSource, PartHasher, ReadAt, compute_hash, copy_and_hash,
+    encode_delta, hash_part,
 };
 use rand::Rng;
 
@@ -161,4 +162,32 @@ fn dense_single_window_chains_round_trip() {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap();
     let chain = open_chain(&encodings, None).unwrap();
     assert!(pool.install(|| read_all(&chain)).unwrap() == versions[0]);
+}
+
+/// A content of any length that takes no memory: each 8-byte word holds its own index.
+struct CountingSource(u64);
+
+impl ReadAt for CountingSource {
+    fn get_length(&self) -> u64 {
+        self.0
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> std::io::Result<()> {
+        for (byte, offset) in buffer.iter_mut().zip(offset..) {
+            *byte = (offset / 8).to_le_bytes()[offset as usize % 8];
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn copies_address_a_base_above_4_gib() {
+    const OFFSET: usize = (60 << 30) + 12345;
+    let address = encode_varint(4 + 2 * OFFSET);
+    let head = [&[1, 2, 0, 2, 2 * (40 - 4), 2 * address.len() as u8][..], &address].concat();
+    let link = open_link(&assemble_encoding(0x11, 40, &head, &[])).unwrap();
+    let (base, mut expected) = (CountingSource(64 << 30), vec![0; 40]);
+    base.read_exact_at(&mut expected, OFFSET as u64).unwrap();
+    let chain = Chain::new(vec![link], Some(std::sync::Arc::new(base))).unwrap();
+    assert_eq!(read_all(&chain).unwrap(), expected);
 }

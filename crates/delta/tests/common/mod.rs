@@ -267,3 +267,17 @@ fn map_record_fields(base: &[u8], mut map: impl FnMut(u32) -> u32) -> Vec<u8> {
     }
     target
 }
+
+pub fn encode_varint(value: usize) -> Vec<u8> {
+    if value < 0x80 {
+        vec![value as u8]
+    } else {
+        [vec![value as u8 | 0x80], encode_varint(value >> 7)].concat()
+    }
+}
+
+/// Builds a single-window encoding whose head checksum is valid.
+pub fn assemble_encoding(tag: u8, size: usize, head: &[u8], body: &[u8]) -> Vec<u8> {
+    let checksum = reference_decoder::compute_checksum(tag, size, 0, head);
+    [&[tag][..], &encode_varint(size), &encode_varint(head.len()), head, &checksum, body].concat()
+}
