@@ -1,7 +1,7 @@
 //! Encodes stored contents again with the slow compression level, in log order.
 //!
-//! The new record replaces the old one like any append, so a crash leaves one of the two. The base
-//! stays the same, so no chain gets deeper.
+//! The new record replaces the old one like any append, so a crash leaves one of the two. The new
+//! base is a link of the content's own chain, so no chain gets deeper and no cycle can form.
 
 use std::sync::atomic::Ordering;
 
@@ -68,13 +68,29 @@ impl ContentStore {
         }
     }
 
+    /// Returns the base, or its own base if that gives a shorter delta, or `None` for a snapshot.
+    ///
+    /// An insert estimates by composition, which does not see that an edit undoes an earlier one.
+    fn select_cold_base<'a>(
+        &self,
+        target: &Target,
+        chain: &'a StoredChain,
+    ) -> Result<Option<Base<'a>>> {
+        let mut bases = (1..chain.entries.len()).map(|link_index| Base { chain, link_index });
+        let current = bases.next();
+        let Some(earlier) = bases.next() else { return Ok(current) };
+        let (_, summary) = self.encode_draft(target, Some(earlier), &self.get_encode_options())?;
+        let is_shorter = summary.encoded_bytes < chain.entries[0].header.stored_bytes;
+        Ok(if is_shorter { Some(earlier) } else { current })
+    }
+
     fn recompress_content(&self, entry: &Entry, chain: &StoredChain) -> Result<()> {
         if chain.entries[0] != *entry {
             return Ok(());
         }
         let source = self.open_link_content(chain, 0)?;
         let target = Target { id: entry.id, content: entry.get_content(), source, bytes: None };
-        let base = entry.header.base.map(|_| Base { chain, link_index: 1 });
+        let base = self.select_cold_base(&target, chain)?;
         let (draft, _) = self.encode_draft(&target, base, &EncodeOptions::COLD)?;
         let (old_length, length) = (entry.header.stored_bytes, draft.blob.get_length());
         if length + SAVED_BYTES_MIN.max(old_length / SAVED_BYTES_DIVISOR) <= old_length {
