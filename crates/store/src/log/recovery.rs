@@ -47,7 +47,11 @@ pub(super) fn find_tail(segments: &Segments, checkpoint: u64) -> Result<Tail> {
     while let Some(item) = scan.read_frame()? {
         match item {
             FrameItem::Damage(range) => tears.push((range.start, tail.end)),
-            FrameItem::Gap(range) => tail.end = range.end,
+            FrameItem::Gap(range) => {
+                // A segment is removed only after a sync, whose watermark frame a crash may lose.
+                (tail.watermark, tail.end) = (tail.watermark.max(range.end), range.end);
+                tears.clear();
+            }
             FrameItem::Frame(header, payload) => {
                 if let Some(watermark) = header.watermark {
                     tail.watermark = tail.watermark.max(watermark);

@@ -1,6 +1,6 @@
 //! Random operations and disk faults, checked against a model of what the store must hold.
 //!
-//! `CONTENT_MODEL_SEED_COUNT` sets the number of seeds.
+//! `CONTENT_MODEL_SEEDS=START..END` selects the seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::support::*;
 
-const DEFAULT_SEED_COUNT: u64 = 150;
+const DEFAULT_SEEDS: &str = "0..150";
 const STEP_COUNT: usize = 250;
 const KEY_COUNT: u8 = 3;
 
@@ -302,8 +302,9 @@ impl Simulation {
 }
 
 fn run_seeds(allows_flips: bool) {
-    let seed_count = std::env::var("CONTENT_MODEL_SEED_COUNT").map(|text| text.parse().unwrap());
-    (0..seed_count.unwrap_or(DEFAULT_SEED_COUNT)).into_par_iter().for_each(|seed| {
+    let seeds = std::env::var("CONTENT_MODEL_SEEDS").unwrap_or(DEFAULT_SEEDS.into());
+    let (start, end) = seeds.split_once("..").unwrap();
+    (start.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter().for_each(|seed| {
         let result = std::panic::catch_unwind(|| {
             let mut simulation = Simulation::new(seed);
             (0..STEP_COUNT).for_each(|_| simulation.run_step(allows_flips));
