@@ -13,6 +13,7 @@ mod routes;
 mod service;
 mod startup;
 mod uploads;
+mod web;
 
 pub use auth::{ClusterSecret, read_token_id};
 pub use config::{Limits, NodeConfig, read_text_file};

@@ -117,7 +117,7 @@ impl Service {
         let idle_timeout = Duration::from_millis(self.limits.body_idle_timeout_ms);
         let body = RequestBody::new(incoming, idle_timeout, parts.headers.contains_key(EXPECT));
         let Some((route_index, route)) = find_route(&parts.method, parts.uri.path()) else {
-            return refuse_request(&parts);
+            return crate::web::find_asset(&parts).unwrap_or_else(|| refuse_request(&parts));
         };
         let start_time = Instant::now();
         let result = self.run_route(route, parts, body).await;
