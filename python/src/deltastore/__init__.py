@@ -1,0 +1,51 @@
+"""Client for deltastore, a versioned file store for several sites."""
+
+from .client import Client
+from .errors import (
+    CursorExpiredError,
+    DeltastoreError,
+    FileChangedError,
+    ForbiddenError,
+    HashMismatchError,
+    InsufficientSitesError,
+    InsufficientStorageError,
+    InvalidPathError,
+    InvalidRequestError,
+    MultipleHeadsError,
+    NotFoundError,
+    OutcomeUnknownError,
+    OverloadedError,
+    TooLargeError,
+    TransportError,
+    UnauthenticatedError,
+    UnavailableError,
+    UnknownParentError,
+)
+from .records import ListedFile, Tag, TagEntry, Version, VersionReference
+
+__all__ = [
+    "Client",
+    "CursorExpiredError",
+    "DeltastoreError",
+    "FileChangedError",
+    "ForbiddenError",
+    "HashMismatchError",
+    "InsufficientSitesError",
+    "InsufficientStorageError",
+    "InvalidPathError",
+    "InvalidRequestError",
+    "ListedFile",
+    "MultipleHeadsError",
+    "NotFoundError",
+    "OutcomeUnknownError",
+    "OverloadedError",
+    "Tag",
+    "TagEntry",
+    "TooLargeError",
+    "TransportError",
+    "UnauthenticatedError",
+    "UnavailableError",
+    "UnknownParentError",
+    "Version",
+    "VersionReference",
+]

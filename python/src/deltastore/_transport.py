@@ -1,0 +1,158 @@
+"""HTTP requests with retries over the nodes of one site."""
+
+from __future__ import annotations
+
+import http.client
+import ipaddress
+import json
+import random
+import ssl
+import time
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import closing, suppress
+from typing import Any, TypeVar
+from urllib.parse import SplitResult, quote, urlencode, urlsplit
+
+from . import errors
+from .records import Json
+
+Result = TypeVar("Result")
+
+NETWORK_ERRORS = (OSError, http.client.HTTPException)
+_UNKNOWN_OUTCOME_ERRORS = (errors.OutcomeUnknownError, errors.TransportError)
+_TRANSIENT_ERRORS = (
+    errors.InsufficientSitesError,
+    errors.OverloadedError,
+    errors.UnavailableError,
+    *_UNKNOWN_OUTCOME_ERRORS,
+)
+_BACKOFF_MIN_S = 0.02
+_BACKOFF_MAX_S = 1.0
+# After the last byte of a save, the node sends the content to another site at least this fast.
+_WAN_BYTES_PER_S_MIN = 1e6
+
+
+class _ConnectError(errors.TransportError):
+    """The request was not sent."""
+
+
+def build_target(resource: str, path: str | None = None, **query: Any) -> str:
+    """Return a request target. A list repeats its parameter, and None omits it."""
+    target = f"/v1/{resource}" if path is None else f"/v1/{resource}/{quote(path)}"
+    parameters = {name: value for name, value in query.items() if value is not None}
+    return f"{target}?{urlencode(parameters, doseq=True)}"
+
+
+def _parse_url(text: str) -> SplitResult:
+    url = urlsplit(text.strip().rstrip("/"))
+    if url.scheme not in ("http", "https") or not url.hostname:
+        raise ValueError(f"url={text!r} is not a base URL such as https://node1.example.com:7400")
+    is_loopback = url.hostname == "localhost"
+    with suppress(ValueError):
+        is_loopback = ipaddress.ip_address(url.hostname).is_loopback
+    if url.scheme == "http" and not is_loopback:
+        raise ValueError(f"url={text!r} would send the token unencrypted; use https")
+    return url
+
+
+class Transport:
+    """Each request has a connection of its own, so threads may share an instance."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        ca_file: str | None,
+        timeout_s: float,
+        retry_timeout_s: float,
+    ) -> None:
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("the token contains a character that is not printable ASCII")
+        self._urls = [_parse_url(url) for url in urls]
+        self._url_index = 0
+        self._headers = {"Authorization": f"Bearer {token}", "Connection": "close"}
+        uses_tls = any(url.scheme == "https" for url in self._urls)
+        self._tls_context = ssl.create_default_context(cafile=ca_file) if uses_tls else None
+        self._timeout_s = timeout_s
+        self._retry_timeout_s = retry_timeout_s
+
+    def _connect(self, url: SplitResult) -> http.client.HTTPConnection:
+        connection = (
+            http.client.HTTPSConnection(
+                url.netloc, timeout=self._timeout_s, context=self._tls_context
+            )
+            if url.scheme == "https"
+            else http.client.HTTPConnection(url.netloc, timeout=self._timeout_s)
+        )
+        try:
+            connection.connect()
+        except OSError as error:
+            connection.close()
+            raise _ConnectError(f"cannot connect to url={url.geturl()}: {error}") from error
+        return connection
+
+    def send_once(
+        self,
+        method: str,
+        target: str,
+        body: bytes | Iterable[bytes] | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> http.client.HTTPResponse:
+        """Return the successful response of the current node; the caller closes it."""
+        url, all_headers = self._urls[self._url_index], {**self._headers, **(headers or {})}
+        connection = self._connect(url)
+        try:
+            # A node that refuses a request may reply, and close, before it has read the body.
+            with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                connection.request(method, url.path + target, body, all_headers)
+            transfer_s = int(all_headers.get("Content-Length", 0)) / _WAN_BYTES_PER_S_MIN
+            connection.sock.settimeout(self._timeout_s + transfer_s)
+            # The response keeps the socket open through its own file object.
+            with closing(connection.sock):
+                response = connection.getresponse()
+            if response.status >= 300:
+                with response:
+                    raise errors.parse_error(response.status, response.read())
+            return response
+        except BaseException:
+            connection.close()
+            raise
+
+    def run_attempts(self, attempt: Callable[[], Result], key: str | None = None) -> Result:
+        """Repeat attempt at one node after another. A key marks it as a save."""
+        deadline_s, backoff_s, is_unknown = None, _BACKOFF_MIN_S, False
+        while True:
+            url_index = self._url_index
+            try:
+                return attempt()
+            except errors.DeltastoreError as cause:
+                error = cause
+            except NETWORK_ERRORS as cause:
+                error = errors.TransportError(f"url={self._urls[url_index].geturl()}: {cause!r}")
+            was_sent = not isinstance(error, _ConnectError)
+            is_unknown |= was_sent and isinstance(error, _UNKNOWN_OUTCOME_ERRORS)
+            deadline_s = deadline_s or time.monotonic() + self._retry_timeout_s
+            if not isinstance(error, _TRANSIENT_ERRORS) or time.monotonic() > deadline_s:
+                if key is None or not is_unknown:
+                    raise error
+                message = f"the save may have been stored; repeat it with idempotency_key={key!r}"
+                raise errors.OutcomeUnknownError(f"{message} ({error})", key) from error
+            self._url_index = (url_index + 1) % len(self._urls)
+            time.sleep(backoff_s * random.uniform(0.5, 1.0))
+            backoff_s = min(2 * backoff_s, _BACKOFF_MAX_S)
+
+    def request_json(
+        self,
+        method: str,
+        target: str,
+        create_body: Callable[[], bytes | Iterable[bytes] | None] = lambda: None,
+        headers: Mapping[str, str] | None = None,
+    ) -> Json:
+        def send_request() -> Json:
+            with self.send_once(method, target, create_body(), headers) as response:
+                try:
+                    return dict(json.loads(response.read()))
+                except (ValueError, TypeError) as error:
+                    raise errors.TransportError(f"the reply is not JSON: {error}") from error
+
+        return self.run_attempts(send_request, (headers or {}).get("Idempotency-Key"))

@@ -1,0 +1,112 @@
+"""One exception for each error code of the HTTP API, and two for the client's own failures."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Sequence
+
+from .records import Version, parse_version
+
+
+class DeltastoreError(Exception):
+    """The base class. A save that raises any other than OutcomeUnknownError stored no version."""
+
+    code = "unknown"
+
+
+class InvalidPathError(DeltastoreError):
+    code = "invalid_path"
+
+
+class InvalidRequestError(DeltastoreError):
+    code = "invalid_request"
+
+
+class HashMismatchError(DeltastoreError):
+    code = "hash_mismatch"
+
+
+class UnauthenticatedError(DeltastoreError):
+    code = "unauthenticated"
+
+
+class ForbiddenError(DeltastoreError):
+    code = "forbidden"
+
+
+class NotFoundError(DeltastoreError):
+    code = "not_found"
+
+
+class MultipleHeadsError(DeltastoreError):
+    code = "multiple_heads"
+
+    def __init__(self, message: str, heads: Sequence[Version] = ()) -> None:
+        super().__init__(message)
+        self.heads = tuple(heads)
+
+
+class CursorExpiredError(DeltastoreError):
+    code = "cursor_expired"
+
+
+class TooLargeError(DeltastoreError):
+    code = "too_large"
+
+
+class UnknownParentError(DeltastoreError):
+    code = "unknown_parent"
+
+
+class InsufficientSitesError(DeltastoreError):
+    code = "insufficient_sites"
+
+
+class UnavailableError(DeltastoreError):
+    code = "unavailable"
+
+
+class OverloadedError(DeltastoreError):
+    code = "overloaded"
+
+
+class OutcomeUnknownError(DeltastoreError):
+    """The save may have been stored. Repeat it with idempotency_key until it succeeds."""
+
+    code = "outcome_unknown"
+
+    def __init__(self, message: str, idempotency_key: str | None = None) -> None:
+        super().__init__(message)
+        self.idempotency_key = idempotency_key
+
+
+class InsufficientStorageError(DeltastoreError):
+    code = "insufficient_storage"
+
+
+class TransportError(DeltastoreError):
+    """No node gave a complete reply."""
+
+    code = "transport"
+
+
+class FileChangedError(DeltastoreError):
+    """The local file changed while it was read."""
+
+    code = "file_changed"
+
+
+_ERROR_CLASSES = {error_class.code: error_class for error_class in DeltastoreError.__subclasses__()}
+
+
+def parse_error(status: int, body: bytes) -> DeltastoreError:
+    """Return the exception for an error response."""
+    try:
+        reply = json.loads(body)
+        code, message = reply["error"], reply["message"]
+        if code == MultipleHeadsError.code:
+            heads = [parse_version(head) for head in reply.get("heads", [])]
+            return MultipleHeadsError(message, heads)
+        return _ERROR_CLASSES.get(code, DeltastoreError)(message)
+    except (ValueError, KeyError, TypeError):
+        return TransportError(f"status={status} without a deltastore error; check the URL")
