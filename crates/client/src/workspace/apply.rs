@@ -42,6 +42,35 @@ impl Write {
 
 type PendingWrite = (String, FileState, Option<FileValue>);
 
+/// The directory of incomplete downloads.
+struct DownloadDirectory {
+    path: PathBuf,
+    /// A file system creates one file at a time in a directory, so many small downloads are spread
+    /// over this many subdirectories.
+    shard_count: usize,
+}
+
+impl DownloadDirectory {
+    const SHARD_COUNT_MAX: usize = 32;
+    const FILE_COUNT_PER_SHARD: usize = 64;
+
+    fn create(root: &Path, file_count: usize) -> Result<Self> {
+        let path = root.join(STATE_DIRECTORY).join("downloads");
+        let shard_count = (file_count / Self::FILE_COUNT_PER_SHARD).clamp(1, Self::SHARD_COUNT_MAX);
+        (0..shard_count)
+            .try_for_each(|shard| fs::create_dir_all(path.join(shard.to_string())))
+            .map_err(|error| Error::from_io(&path, error))?;
+        Ok(Self { path, shard_count })
+    }
+
+    /// A large version has the same path in every command, so that its download resumes.
+    fn get_output_path(&self, version: &VersionReference) -> PathBuf {
+        let is_small = version.content.size <= BATCH_CONTENT_BYTES_MAX;
+        let shard = if is_small { usize::from(version.id.0[0]) % self.shard_count } else { 0 };
+        self.path.join(shard.to_string()).join(version.id.to_string())
+    }
+}
+
 /// The last step of a download.
 struct Installation {
     temporary_path: PathBuf,
@@ -90,8 +119,7 @@ impl Workspace {
         let pending: Vec<_> = writes.iter().map(|w| (&w.key, &w.target, w.value)).collect();
         update.put_setting(Setting::PendingWrites, &pending);
         self.state.commit_update(update)?;
-        let directory = self.get_root().join(STATE_DIRECTORY).join("downloads");
-        fs::create_dir_all(&directory).map_err(|error| Error::from_io(&directory, error))?;
+        let directory = DownloadDirectory::create(self.get_root(), writes.len())?;
         let mut results: Vec<Result<Option<Signature>>> = vec![Ok(None); writes.len()];
         let moved_bases = self.remove_files(&writes, &directory, &mut results);
         self.download_files(remote, &writes, &directory, &moved_bases, &mut results).await;
@@ -123,7 +151,7 @@ impl Workspace {
         self.state.commit_update(final_update)?;
         if applied.failures.is_empty() {
             // Only saved content is here, and the next command that writes files tries again.
-            let _ = fs::remove_dir_all(&directory);
+            let _ = fs::remove_dir_all(&directory.path);
         }
         Ok(applied)
     }
@@ -133,7 +161,7 @@ impl Workspace {
     fn remove_files(
         &self,
         writes: &[Write],
-        directory: &Path,
+        directory: &DownloadDirectory,
         results: &mut [Result<Option<Signature>>],
     ) -> HashMap<StorageKey, LocalBase> {
         let is_large = |value: FileValue| value.content.size > BATCH_CONTENT_BYTES_MAX;
@@ -148,7 +176,7 @@ impl Workspace {
             let base = self.find_local_base(write).map(|base| base.version);
             let base =
                 base.filter(|version| added_keys.contains(&version.storage_key)).map(|version| {
-                    LocalBase { file: directory.join(format!("{}.base", version.id)), version }
+                    LocalBase { file: directory.path.join(format!("{}.base", version.id)), version }
                 });
             let destination = base.as_ref().map(|base| base.file.as_path());
             match self.tree.remove_file(&local.location, local.signature, destination) {
@@ -173,7 +201,7 @@ impl Workspace {
     fn prepare_download(
         &self,
         write: &Write,
-        directory: &Path,
+        directory: &DownloadDirectory,
         locator: &mut Locator,
     ) -> Result<Option<(VersionReference, Installation)>> {
         let Write { target, local, .. } = write;
@@ -187,7 +215,7 @@ impl Workspace {
         };
         let is_respelled = local.is_some() && write.file.get_name() != target.get_name();
         let installation = Installation {
-            temporary_path: directory.join(version.id.to_string()),
+            temporary_path: directory.get_output_path(&version),
             expected: local.as_ref().map(|local| local.signature),
             new_location: is_respelled
                 .then(|| join_path(split_path(&location).0, target.get_name())),
@@ -202,7 +230,7 @@ impl Workspace {
         &self,
         remote: Remote<'_>,
         writes: &[Write],
-        directory: &Path,
+        directory: &DownloadDirectory,
         moved_bases: &HashMap<StorageKey, LocalBase>,
         results: &mut [Result<Option<Signature>>],
     ) {
