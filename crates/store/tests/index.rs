@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_runtime::MemoryDisk;
 use deltastore_store::StoreError;
+use deltastore_store::encoding::push_checksum;
 use deltastore_store::index::{Index, IndexBatch, IndexOptions};
 use deltastore_store::log::Log;
 use deltastore_store::replay::flush_index;
@@ -186,4 +187,35 @@ fn concurrent_scans_see_whole_batches() {
         }
         is_done.store(true, Ordering::Relaxed);
     });
+}
+
+#[test]
+fn newer_manifest_version_is_refused() {
+    let (disk, mut manifest) = (MemoryDisk::new(0).mount(), vec![2, 0]);
+    push_checksum(&mut manifest, 0, 0);
+    disk.open_file("test.manifest").unwrap().write_all_at(&manifest, 0).unwrap();
+    let options = IndexOptions { cache_bytes: 0, memtable_bytes: 1, needs_filter: |_| true };
+    let error = Index::open(disk, "test", options).err().unwrap();
+    assert!(error.to_string().contains("file=test.manifest has format_version=2"), "{error}");
+}
+
+#[test]
+fn run_with_many_groups_returns_every_key_with_any_cache_size() {
+    let create_key = |number: u32| format!("directory/{:07}", number * 2).into_bytes();
+    let disk = MemoryDisk::new(0);
+    let ((log, index), mut batch) = (open_store(&disk, 0), IndexBatch::default());
+    (0..30_000).for_each(|number| batch.put(&create_key(number), &[number as u8; 30]));
+    index.write(batch, log.append(&[]).unwrap().end);
+    index.freeze();
+    flush_index(&log, &index).unwrap();
+    for cache_bytes in [0, 30_000, 8 << 20] {
+        let (_, index) = open_store(&disk, cache_bytes);
+        for number in 0..30_000 {
+            let mut key = create_key(number);
+            assert_eq!(*index.get(&key).unwrap().unwrap(), [number as u8; 30]);
+            key.push(0);
+            let successor = index.scan(&key, None, 1).unwrap().pop().map(|(key, _)| key.to_vec());
+            assert_eq!(successor, (number < 29_999).then(|| create_key(number + 1)));
+        }
+    }
 }

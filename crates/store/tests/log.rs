@@ -4,6 +4,7 @@ use std::io::Write;
 
 use deltastore_runtime::MemoryDisk;
 use deltastore_store::StoreError;
+use deltastore_store::encoding::{compute_checksum, push_checksum};
 use deltastore_store::log::{Appended, Log, ScanItem};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -247,4 +248,16 @@ fn removed_attachment_is_not_found() {
     log.remove_attachment(id).unwrap();
     assert!(matches!(log.open_attachment(id), Err(StoreError::NotFound)));
     assert!(log.list_attachments().unwrap().is_empty());
+}
+
+#[test]
+fn newer_segment_version_is_refused() {
+    // A control frame with the payload "V", 2.
+    let descriptor = [2 << 3 | 1];
+    let mut frame = vec![descriptor[0], compute_checksum(&descriptor, 0)[0], b'V', 2];
+    push_checksum(&mut frame, 0, 0);
+    let disk = MemoryDisk::new(0).mount();
+    disk.open_file(FIRST_SEGMENT).unwrap().write_all_at(&frame, 0).unwrap();
+    let error = Log::open(disk, "test", SEGMENT_BYTES, 0).err().unwrap();
+    assert!(error.to_string().contains("format_version=2"), "{error}");
 }

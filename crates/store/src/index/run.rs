@@ -128,8 +128,10 @@ pub(super) struct Run {
     file: Arc<dyn DiskFile>,
     context: Arc<RunContext>,
     groups: Vec<GroupSlot>,
-    /// `compute_key_head` of each group's last key, which a search touches instead of `groups`.
-    key_heads: Vec<u64>,
+    /// The last key of each group, as a range of `fence_bytes`. Both are compact, so that a search
+    /// stays in the processor's cache.
+    fences: Vec<Range<u32>>,
+    fence_bytes: Vec<u8>,
 }
 
 #[derive(Clone)]
@@ -140,7 +142,6 @@ struct Group {
 }
 
 struct GroupSlot {
-    last_key: IndexBytes,
     extent: Extent,
     pinned: OnceLock<Group>,
 }
@@ -154,12 +155,6 @@ impl Group {
     }
 }
 
-/// Returns the first bytes of `key` as a number. A smaller head implies a smaller key.
-fn compute_key_head(key: &[u8]) -> u64 {
-    (0..size_of::<u64>())
-        .fold(0, |head, index| head << 8 | u64::from(*key.get(index).unwrap_or(&0)))
-}
-
 impl Drop for Run {
     fn drop(&mut self) {
         let pinned_groups = self.groups.iter().filter_map(|slot| slot.pinned.get());
@@ -170,14 +165,23 @@ impl Drop for Run {
 
 impl Run {
     pub fn open(info: RunInfo, file: Arc<dyn DiskFile>, context: Arc<RunContext>) -> Result<Self> {
-        let mut run = Self { info, file, context, groups: Vec::new(), key_heads: Vec::new() };
+        let mut run = Self {
+            info,
+            file,
+            context,
+            groups: Vec::new(),
+            fences: Vec::new(),
+            fence_bytes: Vec::new(),
+        };
         run.require((run.file.get_length()? >= info.get_file_bytes()).then_some(()))?;
         let root = run.read_part(info.root, CachePolicy::Bypass)?;
         let mut cursor = run.require(BlockCursor::seek(root, 0, &[]))?;
         while let Some((key, value)) = cursor.get_entry() {
             let extent = run.require(Extent::parse(value))?;
-            run.groups.push(GroupSlot { last_key: key.into(), extent, pinned: OnceLock::new() });
-            run.key_heads.push(compute_key_head(key));
+            run.groups.push(GroupSlot { extent, pinned: OnceLock::new() });
+            let start = run.fence_bytes.len() as u32;
+            run.fence_bytes.extend_from_slice(key);
+            run.fences.push(start..run.require(run.fence_bytes.len().try_into().ok())?);
             run.require(cursor.advance())?;
         }
         Ok(run)
@@ -218,13 +222,9 @@ impl Run {
     }
 
     fn find_group(&self, key: &[u8]) -> usize {
-        let head = compute_key_head(key);
-        let start = self.key_heads.partition_point(|&other| other < head);
-        if self.key_heads.get(start) != Some(&head) {
-            return start;
-        }
-        let count = self.key_heads[start..].partition_point(|&other| other == head);
-        start + self.groups[start..][..count].partition_point(|slot| *slot.last_key < *key)
+        self.fences.partition_point(|fence| {
+            self.fence_bytes[fence.start as usize..fence.end as usize] < *key
+        })
     }
 
     /// Returns `None` for the index after the last group.
