@@ -174,6 +174,16 @@ impl ContentStore {
         self.damage.list_contents(limit)
     }
 
+    /// Leaves a damaged content out of `list_damaged` and `damaged_count` until the next `open` or
+    /// `recover`. Its bytes stay, it still counts as absent, and `insert` still repairs it.
+    pub fn dismiss_damage(&self, key: StorageKey, hash: ContentHash) {
+        self.damage.dismiss_content(ContentId::new(key, hash));
+    }
+
+    pub fn is_damage_dismissed(&self, key: StorageKey, hash: ContentHash) -> bool {
+        self.damage.is_dismissed(ContentId::new(key, hash))
+    }
+
     /// Increases when `open` or `recover` skipped damaged records, so that contents may have
     /// vanished. All metadata values are removed at the same time.
     pub fn get_loss_count(&self) -> u64 {

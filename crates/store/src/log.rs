@@ -361,7 +361,7 @@ impl Log {
         LogScan::new(&self.segments, range, self.get_end())
     }
 
-    /// Returns whether a scan from the start of the segment stops at `address`.
+    /// Returns false if `address` is inside a valid frame. Inside damage it may be a boundary.
     pub fn is_boundary(&self, address: u64) -> Result<bool> {
         let start = match self.segments.find_segment(address) {
             Ok(segment) => segment.range.start,
@@ -369,8 +369,11 @@ impl Log {
             Err(error) => return Err(error),
         };
         let mut scan = self.scan(start..address);
-        while scan.read_frame()?.is_some() {}
-        Ok(scan.get_position() == address)
+        let mut is_in_damage = false;
+        while let Some(item) = scan.read_frame()? {
+            is_in_damage = !matches!(item, scan::FrameItem::Frame(..));
+        }
+        Ok(is_in_damage || scan.get_position() == address)
     }
 
     pub fn list_sealed_segments(&self) -> Vec<Range<u64>> {

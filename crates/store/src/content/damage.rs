@@ -22,6 +22,8 @@ struct Damage {
     depth: u8,
     /// The content whose repair also repairs this one: itself or a link of its chain.
     cause: ContentId,
+    /// Whether it is left out of lists and counts; see `ContentStore::dismiss_damage`.
+    is_dismissed: bool,
 }
 
 #[derive(Default)]
@@ -38,12 +40,21 @@ impl DamageSet {
     }
 
     pub fn get_count(&self) -> u64 {
-        self.0.read().len() as u64
+        self.0.read().values().filter(|damage| !damage.is_dismissed).count() as u64
+    }
+
+    pub fn dismiss_content(&self, id: ContentId) {
+        self.0.write().entry(id).and_modify(|damage| damage.is_dismissed = true);
+    }
+
+    pub fn is_dismissed(&self, id: ContentId) -> bool {
+        self.0.read().get(&id).is_some_and(|damage| damage.is_dismissed)
     }
 
     pub fn list_contents(&self, limit: usize) -> Vec<(StorageKey, Content)> {
         let damages = self.0.read();
-        let mut sorted: Vec<_> = damages.iter().collect();
+        let mut sorted: Vec<_> =
+            damages.iter().filter(|(_, damage)| !damage.is_dismissed).collect();
         sorted.sort_by_key(|(id, damage)| (damage.cause != **id, damage.depth));
         sorted.iter().take(limit).map(|(id, damage)| (id.key, damage.content)).collect()
     }
@@ -51,7 +62,13 @@ impl DamageSet {
     fn insert(&self, entry: &Entry, cause: ContentId) {
         let mut damages = self.0.write();
         if damages.len() < DAMAGE_COUNT_MAX {
-            let damage = Damage { content: entry.get_content(), depth: entry.header.depth, cause };
+            let is_dismissed = damages.get(&entry.id).is_some_and(|damage| damage.is_dismissed);
+            let damage = Damage {
+                content: entry.get_content(),
+                depth: entry.header.depth,
+                cause,
+                is_dismissed,
+            };
             damages.insert(entry.id, damage);
         }
     }
