@@ -115,8 +115,11 @@ impl Node {
                 tracing::warn!(?kind, %error, "a store operation failed");
                 let is_catalog_damaged =
                     kind == StoreKind::Catalog && matches!(error, StoreError::Corrupt(_));
-                if is_catalog_damaged || matches!(error, StoreError::NeedsRecovery(_)) {
-                    self.durability.get_state(kind).needs_recovery.store(true, Ordering::SeqCst);
+                // Only the first error counts. Invalidation restarts tasks, whose errors would
+                // otherwise restart them again without a pause.
+                if (is_catalog_damaged || matches!(error, StoreError::NeedsRecovery(_)))
+                    && !self.durability.get_state(kind).needs_recovery.swap(true, Ordering::SeqCst)
+                {
                     self.invalidate_store(kind);
                 }
                 Failure::Storage(format!("the disk of node={} failed: {error}", self.name))

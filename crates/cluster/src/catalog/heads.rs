@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::cursor::{Pin, create_expiry_error};
 use crate::api::LogPage;
 use crate::node::Node;
-use crate::rpc::{FanOut, Outcome, REQUEST_TIMEOUT, Replies, Request, retry_until};
+use crate::rpc::{Failure, FanOut, Outcome, REQUEST_TIMEOUT, Replies, Request, retry_until};
 use crate::view::View;
 
 /// Keeps a page of the largest versions within one message.
@@ -42,7 +42,8 @@ impl Request for GetHeads {
     async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<Heads> {
         let partition = view.layout.get_partition(self.path.get_depot());
         let start_id = node.check_ready(view, partition)?;
-        node.ensure_versions(view, partition, &self.required_ids).await?;
+        let repair = node.ensure_versions(view, partition, &self.required_ids);
+        repair.await.map_err(Failure::into_read_failure)?;
         let versions = node.check_catalog(node.catalog.get_heads(&self.path))?;
         let position = node.catalog.get_position();
         node.check_start(start_id)?;

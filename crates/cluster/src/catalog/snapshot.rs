@@ -69,7 +69,8 @@ impl Request for RepairFrom {
                 return Err(Failure::NotReady);
             }
             node.pull_changes(view, (&peer, &roots), &self.partitions, &[ALL_TIMES_US], false)
-                .await?;
+                .await
+                .map_err(Failure::into_read_failure)?;
         }
         let position = node.catalog.get_position();
         node.check_start(start_id)?;

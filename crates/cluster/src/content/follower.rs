@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use deltastore_model::{Name, SiteState};
@@ -84,6 +85,7 @@ pub(crate) struct Follower {
     stored_digest: Mutex<Option<u64>>,
     /// The placement digest under which every reachable log was read to its end.
     scanned_digest: Mutex<Option<u64>>,
+    needs_rescan: AtomicBool,
 }
 
 impl Follower {
@@ -91,6 +93,11 @@ impl Follower {
     /// other nodes, so that those may be dropped.
     pub(super) fn permits_drops(&self, view: &View) -> bool {
         *self.stored_digest.lock() == Some(view.compute_placement_digest())
+    }
+
+    /// Makes the next cycle read every log from its start.
+    pub(super) fn request_rescan(&self) {
+        self.needs_rescan.store(true, Ordering::SeqCst);
     }
 
     pub fn is_behind(&self, view: &View) -> bool {
@@ -141,7 +148,9 @@ impl Node {
         is_urgent: bool,
     ) -> Outcome<()> {
         let (follower, digest) = (&self.content.follower, view.compute_placement_digest());
-        if progress.cursors.placement_digest != digest {
+        if follower.needs_rescan.swap(false, Ordering::SeqCst)
+            || progress.cursors.placement_digest != digest
+        {
             progress.cursors = Cursors { placement_digest: digest, positions: BTreeMap::new() };
             *follower.stored_digest.lock() = None;
         }

@@ -172,9 +172,10 @@ impl Node {
         }
         // Any acknowledgement of this key from here on cancels the drop.
         let ticket = self.store.begin_drop(key);
-        let contents = self
+        let mut contents = self
             .run_job(false, move |node| node.check_store(node.store.list_contents(key)))
             .await?;
+        contents.retain(|info| !self.store.is_damage_dismissed(key, info.content.hash));
         let mut parent = None;
         for batch in contents.chunks(BATCH_LENGTH_MAX) {
             let create_name = |info: &deltastore_store::ContentInfo| ContentName {

@@ -62,7 +62,7 @@ impl MissingContents {
         if self.get_length() == 0 {
             *self.busy_since.lock() = Some((now, self.fetched_count.load(Ordering::Relaxed)));
         }
-        let (queue, trigger) = &self.lanes[usize::from(name.key.0[7]) % LANE_COUNT];
+        let (queue, trigger) = self.get_lane(name.get_id());
         let mut queue = queue.lock();
         if queue.ids.insert(name.get_id()) {
             let number = queue.next_number;
@@ -76,6 +76,17 @@ impl MissingContents {
             queue.items.insert(number, item);
             queue.next_number += 1;
             trigger.notify_one();
+        }
+    }
+
+    fn get_lane(&self, (key, _): ContentId) -> &(Mutex<Queue>, Notify) {
+        &self.lanes[usize::from(key.0[7]) % LANE_COUNT]
+    }
+
+    pub(super) fn remove_content(&self, id: ContentId) {
+        let mut queue = self.get_lane(id).0.lock();
+        if queue.ids.remove(&id) {
+            queue.items.retain(|_, item| item.name.get_id() != id);
         }
     }
 

@@ -1,5 +1,6 @@
 //! Scheduled work on the stores: scrubbing, queueing damaged content for repair, and recompression.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use deltastore_store::ScrubCursor;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::ContentName;
+use super::{ContentId, ContentName};
 use crate::node::Node;
 use crate::rpc::{Outcome, decode_value, encode_value};
 
@@ -18,6 +19,8 @@ const STEP_BYTES: u64 = 4 << 20;
 const START_DELAY_MAX: Duration = Duration::from_secs(600);
 const STORE_INTERVAL: Duration = Duration::from_secs(60);
 const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a damaged content is fetched without knowing whether any version needs it.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 const DAMAGE_BATCH_LENGTH: usize = 1024;
 /// The time without a save after which recompression starts.
 const QUIET_INTERVAL: Duration = Duration::from_secs(10);
@@ -76,8 +79,9 @@ impl Node {
             if is_complete || store_time.elapsed() > STORE_INTERVAL {
                 store_time = Instant::now();
                 // Lost progress only repeats work.
-                let _ = self
-                    .check_store(self.store.put_metadata(METADATA_NAME, &encode_value(progress)));
+                let _ = self.check_store(
+                    self.store.put_metadata(METADATA_NAME, &self.encode_progress(progress)),
+                );
             }
             if is_complete {
                 return Ok(());
@@ -86,14 +90,39 @@ impl Node {
         }
     }
 
+    /// A restart forgets which contents are damaged, so it must then begin a new cycle soon.
+    fn encode_progress(&self, progress: &ScrubProgress) -> Vec<u8> {
+        let has_damage = self.store.get_statistics().damaged_count > 0;
+        if has_damage { encode_value(&ScrubProgress::default()) } else { encode_value(progress) }
+    }
+
     /// A node that does not own damaged content hands it off, and its owner fetches another copy.
     pub(super) async fn queue_damaged_contents(self: Arc<Self>) {
+        let mut queue_times = BTreeMap::new();
         loop {
             sleep(DAMAGE_POLL_INTERVAL).await;
+            let earlier_times = std::mem::take(&mut queue_times);
             for (key, content) in self.store.list_damaged(DAMAGE_BATCH_LENGTH) {
-                self.content.missing.add_content(ContentName { key, content, parent: None }, None);
+                let name = ContentName { key, content, parent: None };
+                let time = earlier_times.get(&name.get_id()).copied().unwrap_or_else(Instant::now);
+                if time.elapsed() < REPAIR_TIMEOUT {
+                    queue_times.insert(name.get_id(), time);
+                    self.content.missing.add_content(name, None);
+                } else {
+                    self.dismiss_damage(name.get_id());
+                }
             }
         }
+    }
+
+    /// The content of a failed save may have no other copy, and would be pending forever. The
+    /// catalog is read again instead, which queues the content if a version needs it.
+    fn dismiss_damage(&self, (key, hash): ContentId) {
+        tracing::warn!(%key, %hash, "no copy of a damaged content was found; checking the catalog");
+        self.content.missing.remove_content((key, hash));
+        self.content.follower.request_rescan();
+        self.audit.request_audit();
+        self.store.dismiss_damage(key, hash);
     }
 
     pub(super) async fn run_recompression(self: Arc<Self>) {

@@ -95,7 +95,24 @@ struct VotingRule<'a> {
     needs_ready: bool,
 }
 
-impl VotingRule<'_> {
+impl<'a> VotingRule<'a> {
+    /// A majority of the sites of `layout`. Of two sites, one that `proposal` marks lost does not
+    /// count; only a forced change proposes that.
+    fn create_majority(layout: &'a Layout, proposal: &Layout) -> Self {
+        let is_voter = |site: &&Site| matches!(site.state, SiteState::Active | SiteState::Joining);
+        let mut sites: Vec<_> = layout.sites.iter().filter(is_voter).collect();
+        if sites.len() == 2 {
+            sites.retain(|site| proposal.find_site(&site.name).is_some_and(|site| is_voter(&site)));
+        }
+        let needs_ready = !has_leaving_site(layout) && !has_leaving_site(proposal);
+        Self {
+            site_count: sites.len() / 2 + 1,
+            sites,
+            partitions: vec![ACCEPTOR_PARTITION],
+            needs_ready,
+        }
+    }
+
     fn is_met(&self, has_voted: impl Fn(&Name, Partition) -> bool) -> bool {
         let has_quorums = |site: &&&Site| {
             self.partitions
@@ -184,26 +201,31 @@ impl Node {
         self.collect_votes(view, &rule, Motion::Fence, |_| true).await.map(drop)
     }
 
+    /// Returns the proposal for the next epoch that this node has accepted.
+    pub(super) fn get_accepted_layout(&self, view: &View) -> Option<Layout> {
+        let state = self.replica.read();
+        state.check_epoch(view).ok()?;
+        state.acceptor.accepted.as_ref().map(|(_, layout)| Layout::clone(layout))
+    }
+
+    /// Returns the layout of `view` if no later one has been chosen, and else agrees on that one.
+    pub(super) async fn confirm_epoch(self: &Arc<Self>, view: &Arc<View>) -> Outcome<Arc<Layout>> {
+        let rule = VotingRule::create_majority(&view.layout, &view.layout);
+        let votes = self.collect_votes(view, &rule, Motion::Fence, |_| true).await?;
+        match votes.into_iter().find_map(|(_, vote)| vote.acceptor.accepted) {
+            Some((_, layout)) => self.agree_on_epoch(view, Layout::clone(&layout)).await,
+            None => Ok(view.layout.clone()),
+        }
+    }
+
     /// Agrees on the epoch after that of `view`, adopts it and returns it. It is `proposal` unless
-    /// another proposal may have been chosen. `excluded_site` does not count toward the majority.
+    /// another proposal may have been chosen.
     pub(super) async fn agree_on_epoch(
         self: &Arc<Self>,
         view: &Arc<View>,
         proposal: Layout,
-        excluded_site: Option<&Name>,
     ) -> Outcome<Arc<Layout>> {
-        let is_voter = |site: &&Site| {
-            matches!(site.state, SiteState::Active | SiteState::Joining)
-                && Some(&site.name) != excluded_site
-        };
-        let sites: Vec<_> = view.layout.sites.iter().filter(is_voter).collect();
-        let needs_ready = !has_leaving_site(&view.layout) && !has_leaving_site(&proposal);
-        let rule = VotingRule {
-            site_count: sites.len() / 2 + 1,
-            sites,
-            partitions: vec![ACCEPTOR_PARTITION],
-            needs_ready,
-        };
+        let rule = VotingRule::create_majority(&view.layout, &proposal);
         let count =
             self.highest_ballot_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) + 1;
         let ballot = (count, self.host.generate_random());

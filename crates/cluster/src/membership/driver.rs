@@ -1,6 +1,7 @@
 //! Carrying out membership changes. The layout itself says what remains to be done, so any node
 //! can continue where another stopped.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use super::MembershipChange;
 use super::plan::{list_retiring_nodes, plan_completion, plan_removal, plan_replica_moves};
 use crate::audit::PassKind;
 use crate::node::Node;
-use crate::rpc::{Failure, Health, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request};
+use crate::rpc::{Failure, Health, Outcome, Peer, Ping, REQUEST_TIMEOUT, Replies, Request};
 use crate::view::View;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
@@ -36,6 +37,14 @@ fn is_in_transition(site: &Site) -> bool {
     matches!(site.state, SiteState::Joining | SiteState::Leaving) || site.next_replicas.is_some()
 }
 
+/// Returns the nodes that become a replica of some partition in `site.next_replicas`.
+fn list_joiners(site: &Site) -> BTreeSet<&Name> {
+    let pairs = site.replicas.iter().zip(site.next_replicas.iter().flatten());
+    let added =
+        pairs.flat_map(|(current, next)| next.iter().filter(|index| !current.contains(index)));
+    added.map(|&index| &site.nodes[usize::from(index)].name).collect()
+}
+
 impl Node {
     /// Agrees on the first epoch of `change` and returns it. The rest runs in the background.
     pub async fn change_membership(
@@ -46,16 +55,18 @@ impl Node {
         let mut last_failure = Failure::from_timeout();
         while Instant::now() < deadline {
             let view = self.get_view();
-            let Some(proposal) = change.plan_epoch(&view.layout)? else {
-                return Ok(view.layout.clone());
+            let proposal = change.plan_epoch(&view.layout)?;
+            let agreement = async {
+                match &proposal {
+                    Some(proposal) => self.agree_on_epoch(&view, proposal.clone()).await,
+                    // A later epoch that this node has missed may have undone the change.
+                    None => self.confirm_epoch(&view).await,
+                }
             };
-            let agreement = self.agree_on_epoch(
-                &view,
-                proposal.clone(),
-                change.get_excluded_site(&view.layout),
-            );
             match timeout_at(deadline, agreement).await {
-                Ok(Ok(layout)) if *layout == proposal => return Ok(layout),
+                Ok(Ok(layout)) if *layout == *proposal.as_ref().unwrap_or(&view.layout) => {
+                    return Ok(layout);
+                }
                 Ok(Err(failure)) => {
                     last_failure = failure;
                     self.sleep_with_jitter(RETRY_INTERVAL).await;
@@ -74,9 +85,23 @@ impl Node {
             changes.mark_unchanged();
             let view = self.get_view();
             tokio::select! {
-                biased;
-                _ = changes.changed() => {}
-                () = self.drive_epoch(&view) => {}
+                           biased;
+                           _ = changes.changed() => {}
+                           () = self.drive_epoch(&view) => {}
+            () = self.finish_agreement(&view) => {} }
+        }
+    }
+
+    /// Completes a proposal that this node has accepted. Its proposer may have reported success and
+    /// then crashed before any node stored the epoch.
+    async fn finish_agreement(self: &Arc<Self>, view: &Arc<View>) {
+        loop {
+            let was_accepted = self.get_accepted_layout(view).is_some();
+            self.sleep_with_jitter(TAKEOVER_DELAY).await;
+            if let Some(layout) = self.get_accepted_layout(view).filter(|_| was_accepted)
+                && let Err(failure) = self.agree_on_epoch(view, layout).await
+            {
+                tracing::debug!(%failure, "an accepted epoch is not agreed");
             }
         }
     }
@@ -98,9 +123,8 @@ impl Node {
                     .await;
         }
         loop {
-            let agree = async {
-                self.agree_on_epoch(view, self.prepare_next_epoch(view).await?, None).await
-            };
+            let agree =
+                async { self.agree_on_epoch(view, self.prepare_next_epoch(view).await?).await };
             if let Err(failure) = agree.await {
                 tracing::debug!(%failure, "the next epoch is not due or not agreed");
             }
@@ -122,8 +146,19 @@ impl Node {
             futures::future::try_join_all(merges).await?;
             return Ok(plan_completion(layout));
         }
-        if let Some(next) = plan_replica_moves(layout) {
-            return Ok(next);
+        if let Some(mut next) = plan_replica_moves(layout) {
+            for site in &mut next.sites {
+                // A joining replica is part of quorums at once. If it never starts, a site with one
+                // replica could not even vote to remove it.
+                let joiners = view.get_peers(list_joiners(site));
+                let pings = joiners.iter().map(|peer| self.call_peer(view, peer, Ping));
+                if futures::future::try_join_all(pings).await.is_err() {
+                    site.next_replicas = None;
+                }
+            }
+            if next.sites.iter().any(is_in_transition) {
+                return Ok(next);
+            }
         }
         for (site, node) in list_retiring_nodes(layout) {
             if node.state == NodeState::Dead
@@ -145,11 +180,7 @@ impl Node {
         awaits_joiners: bool,
     ) -> Outcome<()> {
         let partitions = view.get_all_partitions();
-        let mut joiners: Vec<&Name> = Vec::new();
-        for (current, next) in site.replicas.iter().zip(site.next_replicas.iter().flatten()) {
-            let added = next.iter().filter(|index| awaits_joiners && !current.contains(index));
-            joiners.extend(added.map(|&index| &site.nodes[usize::from(index)].name));
-        }
+        let joiners = if awaits_joiners { list_joiners(site) } else { BTreeSet::new() };
         let is_sufficient = |replies: &Replies<()>| {
             let has_merged = |name: &Name| replies.iter().any(|(peer, ())| peer.name == *name);
             joiners.iter().all(|name| has_merged(name))

@@ -50,14 +50,6 @@ fn count_voting_sites(layout: &Layout) -> usize {
 }
 
 impl MembershipChange {
-    /// Returns the site that does not count toward the majority that agrees on this change.
-    pub(super) fn get_excluded_site(&self, layout: &Layout) -> Option<&Name> {
-        match self {
-            Self::MarkLost { site, force: true } if count_voting_sites(layout) == 2 => Some(site),
-            _ => None,
-        }
-    }
-
     /// Returns the first epoch of this change, or `None` if `layout` includes the change.
     pub(super) fn plan_epoch(&self, layout: &Layout) -> Result<Option<Layout>> {
         let mut next = layout.clone();

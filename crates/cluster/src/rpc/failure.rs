@@ -47,6 +47,11 @@ impl Failure {
         matches!(self, Self::Refused(_) | Self::NewerLayout(_))
     }
 
+    /// A read that cannot repair a full replica is unavailable; only a save is refused for space.
+    pub fn into_read_failure(self) -> Self {
+        if let Self::Full(_) = self { Self::Storage(self.to_string()) } else { self }
+    }
+
     pub fn from_timeout() -> Self {
         Self::NoReply("the request timed out".into())
     }
