@@ -1,0 +1,318 @@
+//! A client's requests to one node. Each answer is checked against the history.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, StageRequest, Upload};
+use deltastore_model::{
+    ChangeHeader, ContentHash, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result,
+    Version, VersionId,
+};
+use deltastore_store::ContentInput;
+use futures::TryStreamExt;
+use tokio::time::{Instant, timeout};
+
+use crate::history::{Intent, IntentEntry};
+use crate::random::{draw_bool, draw_in};
+use crate::verdict::{Checker, count_event, digest_event, report_violation};
+use crate::world::{Machine, World};
+
+pub(crate) const DEPTH_MAX: usize = 16;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request that transfers content gets a second more for each of these.
+const TRANSFER_BYTES_PER_S: usize = 64 << 10;
+const DURABILITY_CHECK_PROBABILITY: f64 = 0.05;
+
+/// A client's copy of a depot's heads, by path, and the feed cursor that updates it.
+pub struct Checkout {
+    prefix: PathPrefix,
+    files: BTreeMap<String, Vec<Version>>,
+    feed_cursor: Option<String>,
+}
+
+impl Checkout {
+    fn apply_files(&mut self, files: Vec<FileHeads>) {
+        self.files.extend(files.into_iter().map(|file| (file.get_path().as_str().into(), file.0)));
+    }
+
+    pub fn list_heads(&self) -> Vec<Version> {
+        self.files.values().flatten().cloned().collect()
+    }
+}
+
+fn create_upload(content: &Bytes) -> Upload {
+    let expected_hash = draw_bool(0.5).then(|| ContentHash::compute(content));
+    Upload { input: ContentInput::Raw(content.clone().into()), expected_hash, copied_from: None }
+}
+
+fn create_request(entry: &IntentEntry) -> EntryRequest {
+    let source = match (&entry.copied_from, &entry.content) {
+        (Some(source), _) => EntrySource::Copy(source.clone()),
+        (None, Some(content)) => EntrySource::Upload(create_upload(content)),
+        (None, None) => EntrySource::Deletion,
+    };
+    let (path, parents) = (entry.path.clone(), entry.parents.clone());
+    EntryRequest { path, parents, attributes: BTreeMap::new(), source }
+}
+
+/// Reports an error that no valid request should get, other than those in `expected`.
+fn check_error<T>(result: &Result<T>, expected: &[ErrorCode]) {
+    if let Err(error) = result
+        && !error.code.is_transient()
+        && !expected.contains(&error.code)
+    {
+        report_violation(Checker::FalseError, format!("{:?}: {error}", error.code));
+    }
+}
+
+impl Machine {
+    /// Runs one request, which transfers `byte_count`. A lost connection is `OutcomeUnknown`.
+    pub(crate) async fn send_request<T>(
+        &self,
+        (kind, byte_count): (&str, usize),
+        request: impl AsyncFnOnce(Arc<Node>) -> Result<T>,
+    ) -> Result<T> {
+        let Some((process, node)) = self.get_process() else {
+            return Err(ErrorCode::Unavailable.with_message("connection refused"));
+        };
+        let (pause_count, start_time) = (process.get_pause_count(), Instant::now());
+        let limit =
+            ANSWER_TIMEOUT + Duration::from_secs((byte_count / TRANSFER_BYTES_PER_S) as u64);
+        let answer = timeout(limit, process.run_future(Box::pin(request(node)))).await;
+        let was_paused = pause_count % 2 == 1 || process.get_pause_count() != pause_count;
+        if answer.is_err() && !was_paused && process.is_alive() {
+            let message = format!("node={} gave no answer to {kind} in {limit:?}", self.name);
+            report_violation(Checker::Deadline, message);
+        }
+        let create_loss = || Err(ErrorCode::OutcomeUnknown.with_message("connection lost"));
+        let result = answer.ok().flatten().unwrap_or_else(create_loss);
+        tracing::debug!(
+            "{kind} at {} after {:?}: {:?}",
+            self.name,
+            start_time.elapsed(),
+            result.as_ref().err()
+        );
+        digest_event(kind.as_bytes());
+        result
+    }
+}
+
+impl World {
+    pub fn create_intent(&self, entries: Vec<IntentEntry>) -> Arc<Intent> {
+        self.history.lock().add_intent(entries)
+    }
+
+    /// Makes one attempt to save `intent`. With `stages`, its contents are staged first.
+    pub async fn save_intent(
+        &self,
+        machine: &Machine,
+        intent: &Intent,
+        stages: bool,
+    ) -> Result<Vec<Version>> {
+        let (moment, wan_reply_count) = {
+            let mut history = self.history.lock();
+            history.record_attempt(intent);
+            (history.get_moment(), history.get_wan_reply_count(&machine.site))
+        };
+        let disk_fault_count = self.disk_fault_count.load(Ordering::Relaxed);
+        tracing::info!("intent={} is sent to {}", intent.index, machine.name);
+        let result = send_change(machine, intent, stages).await;
+        let summarize = |version: &Version| {
+            let entry = &version.entry;
+            (
+                version.id,
+                entry.path.clone(),
+                entry.storage_key,
+                entry.content.map(|content| content.hash),
+            )
+        };
+        let summary =
+            result.as_ref().map(|versions| Vec::from_iter(versions.iter().map(summarize)));
+        tracing::info!("intent={} at {}: {summary:?}", intent.index, machine.name);
+
+        let mut history = self.history.lock();
+        match &result {
+            Ok(versions) => {
+                count_event("saves acknowledged");
+                history.record_acknowledgement(intent, &machine.site, versions);
+                if history.get_wan_reply_count(&machine.site) == wan_reply_count {
+                    let message = format!("intent={} needed no other site", intent.index);
+                    report_violation(Checker::TwoSites, message);
+                }
+                let were_disks_intact = disk_fault_count.is_multiple_of(2)
+                    && disk_fault_count == self.disk_fault_count.load(Ordering::Relaxed);
+                if were_disks_intact && draw_bool(DURABILITY_CHECK_PROBABILITY) {
+                    self.check_durable_copies(versions);
+                }
+            }
+            Err(error) if error.code == ErrorCode::OutcomeUnknown => count_event("saves unknown"),
+            Err(_) => {
+                count_event("saves refused");
+                history.record_refusal(intent);
+            }
+        }
+        // A version that was never acknowledged may vanish with a disk.
+        let mut expected = vec![ErrorCode::InsufficientStorage];
+        for entry in &intent.entries {
+            if entry.parents.iter().any(|&id| !history.was_acknowledged(id, moment)) {
+                expected.push(ErrorCode::UnknownParent);
+            }
+            if entry.copied_from.iter().any(|source| !history.was_acknowledged(source.id, moment)) {
+                expected.push(ErrorCode::NotFound);
+            }
+        }
+        check_error(&result, &expected);
+        result
+    }
+
+    /// Reads version `id` and its content, and returns the depth of its stored form.
+    pub async fn read_version(&self, machine: &Machine, id: VersionId) -> Result<u8> {
+        let (entry, was_acknowledged) = {
+            let history = self.history.lock();
+            (history.get_entry(id).clone(), history.was_acknowledged(id, history.get_moment()))
+        };
+        let lookup = async |node: Arc<Node>| node.get_version(&entry.path, id).await;
+        let version = machine.send_request(("lookup", 0), lookup).await;
+        check_error(&version, if was_acknowledged { &[] } else { &[ErrorCode::NotFound] });
+        let version = version?;
+        self.history.lock().observe_version(&version);
+        let Some(expected) = entry.content else { return Ok(0) };
+        let read = async |node: Arc<Node>| {
+            let stream = node.read_content(&version, 0..expected.len() as u64).await?;
+            Ok((stream.depth, stream.parts.try_collect::<Vec<_>>().await?.concat()))
+        };
+        let result = machine.send_request(("read", expected.len()), read).await;
+        check_error(&result, &[]);
+        let (depth, actual) = result?;
+        count_event("contents read");
+        if actual != expected {
+            let message = format!("node={} returned wrong bytes of version={id}", machine.name);
+            report_violation(Checker::Durability, message);
+        }
+        if usize::from(depth) > DEPTH_MAX {
+            report_violation(Checker::Depth, format!("version={id} was read at depth={depth}"));
+        }
+        Ok(depth)
+    }
+
+    /// Returns no heads for an unknown file.
+    pub async fn read_heads(&self, machine: &Machine, path: &FilePath) -> Result<Vec<Version>> {
+        let moment = self.history.lock().get_moment();
+        let request = async |node: Arc<Node>| node.get_heads(path).await;
+        let heads = accept_unknown_file(machine.send_request(("heads", 0), request).await)?;
+        self.history.lock().check_heads(&heads, (&machine.site, moment), |other| other == path);
+        count_event("heads read");
+        Ok(heads)
+    }
+
+    pub async fn read_log(&self, machine: &Machine, path: &FilePath) -> Result<()> {
+        let (moment, limit) = (self.history.lock().get_moment(), draw_in(2..30));
+        let (mut log, mut cursor) = (Vec::new(), None);
+        loop {
+            let request = async |node: Arc<Node>| {
+                let page = node.get_log(path, cursor.as_deref(), limit).await?;
+                Ok((page.versions, page.next_cursor))
+            };
+            let (versions, next) =
+                accept_unknown_file(machine.send_request(("log", 0), request).await)?;
+            log.extend(versions);
+            cursor = next;
+            if cursor.is_none() {
+                break;
+            }
+        }
+        let mut history = self.history.lock();
+        let heads = history.check_log(log);
+        history.check_heads(&heads, (&machine.site, moment), |other| other == path);
+        count_event("logs read");
+        Ok(())
+    }
+
+    pub async fn list_files(&self, machine: &Machine, prefix: &str) -> Result<Checkout> {
+        let (moment, limit) = (self.history.lock().get_moment(), draw_in(1..8));
+        let prefix = PathPrefix::parse(prefix)?;
+        let mut checkout = Checkout { prefix, files: BTreeMap::new(), feed_cursor: None };
+        let mut cursor = None;
+        loop {
+            let prefix = checkout.prefix.clone();
+            let request =
+                ListRequest { prefix, cursor, limit, includes_deleted: true, at_time_us: None };
+            let request = async |node: Arc<Node>| node.list_files(request).await;
+            let page = machine.send_request(("listing", 0), request).await;
+            check_error(&page, &[ErrorCode::CursorExpired]);
+            let page = page?;
+            checkout.apply_files(page.files);
+            (cursor, checkout.feed_cursor) = (page.next_cursor, page.feed_cursor);
+            if cursor.is_none() {
+                break;
+            }
+        }
+        let is_in_scope = |path: &FilePath| checkout.prefix.matches(path);
+        self.history.lock().check_heads(
+            &checkout.list_heads(),
+            (&machine.site, moment),
+            is_in_scope,
+        );
+        count_event("listings read");
+        Ok(checkout)
+    }
+
+    /// Brings `checkout` up to date through the change feed, if it has one.
+    pub async fn follow_feed(&self, machine: &Machine, mut checkout: Checkout) -> Result<Checkout> {
+        let (moment, limit) = (self.history.lock().get_moment(), draw_in(1..8));
+        while let Some(cursor) = checkout.feed_cursor.take() {
+            let prefix = &checkout.prefix;
+            let request = async |node: Arc<Node>| node.list_changes(prefix, &cursor, limit).await;
+            let page = machine.send_request(("feed", 0), request).await;
+            check_error(&page, &[ErrorCode::CursorExpired]);
+            let page = page?;
+            checkout.apply_files(page.files);
+            checkout.feed_cursor = Some(page.cursor);
+            if !page.has_more {
+                let (heads, prefix) = (checkout.list_heads(), &checkout.prefix);
+                self.history
+                    .lock()
+                    .check_heads(&heads, (&machine.site, moment), |path| prefix.matches(path));
+                count_event("feeds read");
+                break;
+            }
+        }
+        Ok(checkout)
+    }
+}
+
+fn accept_unknown_file<T: Default>(result: Result<T>) -> Result<T> {
+    check_error(&result, &[ErrorCode::NotFound, ErrorCode::CursorExpired]);
+    result.or_else(
+        |error| if error.code == ErrorCode::NotFound { Ok(T::default()) } else { Err(error) },
+    )
+}
+
+async fn send_change(machine: &Machine, intent: &Intent, stages: bool) -> Result<Vec<Version>> {
+    let mut requests: Vec<_> = intent.entries.iter().map(create_request).collect();
+    let byte_count = intent.entries.iter().flat_map(|entry| &entry.content).map(Bytes::len).sum();
+    for request in requests.iter_mut().filter(|_| stages) {
+        if let EntrySource::Upload(upload) = request.source.clone() {
+            let (path, first_parent) = (request.path.clone(), request.parents.first().copied());
+            let stage = async |node: Arc<Node>| {
+                node.stage_contents(vec![StageRequest { path, first_parent, upload }])
+                    .await
+                    .remove(0)
+            };
+            request.source =
+                EntrySource::Staged(machine.send_request(("stage", byte_count), stage).await?);
+        }
+    }
+    let header = ChangeHeader {
+        idempotency_key: IdempotencyKey::compute(&intent.index.to_le_bytes()),
+        author: "simulation".into(),
+        message: intent.index.to_string().into(),
+        authored_time_us: None,
+    };
+    let save = async |node: Arc<Node>| node.save_change(header, requests).await;
+    let saved = machine.send_request(("save", byte_count), save).await?;
+    Ok(saved.into_iter().map(|saved| saved.version).collect())
+}

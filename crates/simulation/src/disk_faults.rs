@@ -1,0 +1,152 @@
+//! The faults that lose synced data. They affect one site at a time: the next begins only when the
+//! nodes report that they have repaired the last.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use deltastore_cluster::MembershipChange;
+use deltastore_model::{Name, SiteState};
+use deltastore_runtime::DiskSnapshot;
+use tokio::time::{Instant, sleep};
+
+use crate::faults::draw_duration;
+use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
+use crate::verdict::count_event;
+use crate::world::{Machine, World};
+
+type Backups = BTreeMap<Name, Vec<DiskSnapshot>>;
+
+impl World {
+    pub(crate) async fn inject_disk_faults(self: Arc<Self>, end_time: Instant) {
+        let (mut backups, interval_max_ms) = (Backups::new(), draw_item(&[50, 1000, 4000]));
+        sleep(draw_ms(500..3000)).await;
+        while Instant::now() < end_time {
+            for machine in self.list_all_machines() {
+                backups.entry(machine.name.clone()).or_default().push(machine.disk.take_snapshot());
+            }
+            sleep(draw_ms(0..interval_max_ms)).await;
+            let site = draw_item(&self.list_sites(|state| state == SiteState::Active));
+            self.mark_disk_fault();
+            match draw_in(0..10) {
+                0 => self.lose_and_rejoin_site(&site).await,
+                1 => self.lose_node(&site).await,
+                2..5 => self.corrupt_disks(&site).await,
+                _ => self.revert_disks(&site, &backups).await,
+            }
+            self.wait_until_repaired(&site).await;
+            self.mark_disk_fault();
+        }
+    }
+
+    /// Marks the beginning or the end of a disk fault.
+    pub fn mark_disk_fault(&self) {
+        let count = self.disk_fault_count.fetch_add(1, Ordering::Relaxed);
+        tracing::info!("a disk fault {}", if count.is_multiple_of(2) { "begins" } else { "ends" });
+    }
+
+    pub async fn wait_until_repaired(&self, site: &str) {
+        self.wait_until_clear(|| self.find_unsettled_node(site)).await;
+    }
+
+    /// Erases or rolls back the disks of a whole site, or of some of its nodes one after another.
+    async fn revert_disks(&self, site: &str, backups: &Backups) {
+        let machines = self.list_site_machines(site);
+        let is_whole_site = draw_bool(0.35);
+        let count = if is_whole_site { machines.len() } else { draw_in(1..4) };
+        for index in 0..count {
+            let machine =
+                if is_whole_site { machines[index].clone() } else { draw_item(&machines) };
+            match backups.get(&machine.name).filter(|_| draw_bool(0.6)) {
+                Some(snapshots) => {
+                    count_event("disks rolled back");
+                    tracing::info!("{} is rolled back", machine.name);
+                    machine.disk.restore_snapshot(&snapshots[draw_in(0..snapshots.len())]);
+                    machine.schedule_restart(draw_ms(0..300));
+                }
+                None => {
+                    count_event("disks erased");
+                    machine.replace_disk();
+                }
+            }
+            if !is_whole_site && index + 1 < count {
+                sleep(draw_ms(0..600)).await;
+            }
+        }
+    }
+
+    async fn corrupt_disks(&self, site: &str) {
+        let mut machines = self.list_site_machines(site);
+        if draw_bool(0.7) {
+            machines = vec![draw_item(&machines)];
+        }
+        for machine in &machines {
+            for _ in 0..draw_item(&[1, 1, 3, 20]) {
+                count_event("bytes flipped");
+                let flip = machine.disk.flip_random_byte(|_| true);
+                tracing::info!("{} has a flipped byte: {flip:?}", machine.name);
+            }
+            if draw_bool(0.3) {
+                machine.disk.crash();
+                machine.schedule_restart(draw_ms(0..300));
+            }
+        }
+        futures::future::join_all(machines.iter().map(|machine| self.wait_until_scrubbed(machine)))
+            .await;
+    }
+
+    /// Waits until a whole scrub cycle that begins after this call finds no damage.
+    pub async fn wait_until_scrubbed(&self, machine: &Machine) {
+        let (mut cycle_count, mut previous) = (0, None);
+        self.wait_until_clear(|| {
+            self.get_layout().find_node(&machine.name)?;
+            // A start reports an earlier cycle, so only later changes count.
+            let status = machine.get_status().filter(|status| status.uptime_ms >= 200);
+            let current = status.as_ref().map(|status| status.last_scrub_time_us);
+            cycle_count +=
+                u32::from(previous.is_some() && current.is_some() && previous != current);
+            previous = current;
+            if status.is_some_and(|status| status.damaged_count > 0) {
+                cycle_count = 0;
+            }
+            (cycle_count < 2).then(|| format!("node={} has no clean scrub cycle", machine.name))
+        })
+        .await;
+    }
+
+    /// Destroys a node and removes it as dead, if its site keeps a quorum without it.
+    async fn lose_node(&self, site: &str) {
+        let _operator = self.operator_lock.lock().await;
+        self.wait_until_settled().await;
+        let machines = self.list_site_machines(site);
+        if machines.len() >= 3 {
+            count_event("nodes lost");
+            let machine = draw_item(&machines);
+            machine.switch_off();
+            sleep(draw_duration()).await;
+            let change = MembershipChange::RemoveNode { name: machine.name.clone(), is_dead: true };
+            self.change_membership(change, None).await;
+            self.wait_until_settled().await;
+        }
+    }
+
+    /// Marks a site lost that is destroyed, switched off or still running, and lets it join again.
+    async fn lose_and_rejoin_site(&self, site: &Name) {
+        let _operator = self.operator_lock.lock().await;
+        let machines = self.list_site_machines(site);
+        let (is_off, is_erased) = draw_item(&[(true, true), (true, false), (false, false)]);
+        for machine in machines.iter().filter(|_| is_off) {
+            machine.switch_off();
+            if is_erased {
+                machine.disk.erase();
+            }
+        }
+        sleep(draw_duration()).await;
+        self.mark_site_lost(site).await;
+        sleep(draw_duration()).await;
+        machines.iter().filter(|_| is_off).for_each(|machine| machine.switch_on());
+        count_event("sites rejoined");
+        self.change_membership(MembershipChange::Rejoin { site: site.clone() }, Some(site)).await;
+        self.wait_until_settled().await;
+    }
+}

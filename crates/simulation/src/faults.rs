@@ -1,0 +1,145 @@
+//! The faults that may happen anywhere, at any time and in any number.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use deltastore_model::Name;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::network::NetworkFaults;
+use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
+use crate::verdict::count_event;
+use crate::world::{Machine, World};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    PowerCut,
+    CrashInWrite,
+    Kill,
+    Pause,
+    WrongClock,
+    FullDisk,
+    FailedSync,
+    Partition,
+}
+
+const FAULTS: [Fault; 8] = {
+    use Fault::*;
+    [PowerCut, CrashInWrite, Kill, Pause, WrongClock, FullDisk, FailedSync, Partition]
+};
+
+pub(crate) fn draw_duration() -> Duration {
+    draw_ms(0..draw_item(&[200, 1500, 6000]))
+}
+
+impl World {
+    /// Injects a random subset of the kinds of faults until `end_time`, and then ends all but the
+    /// wrong clocks.
+    pub(crate) async fn inject_faults(self: Arc<Self>, end_time: Instant) {
+        let mut faults = vec![Fault::Partition];
+        faults.extend(FAULTS.into_iter().filter(|_| draw_bool(0.6)));
+        let draw_probability = || draw_item(&[0.0, 0.0, 0.003, 0.03]);
+        let [loss, duplication, stall] = [(); 3].map(|()| draw_probability());
+        self.set_network_faults(NetworkFaults { loss, duplication, stall });
+        let interval_max_ms = draw_item(&[700, 2000, 6000]);
+        tracing::info!(?faults, loss, duplication, stall, interval_max_ms);
+        let mut active = JoinSet::new();
+        while Instant::now() < end_time {
+            active.spawn_local(self.clone().inject_fault(draw_item(&faults)));
+            sleep(draw_ms(0..interval_max_ms)).await;
+        }
+        self.set_network_faults(NetworkFaults::default());
+        active.join_all().await;
+    }
+
+    /// Returns one machine, a whole site or, rarely, all machines.
+    fn draw_targets(&self) -> Vec<Arc<Machine>> {
+        let machines = self.list_machines(|_| true);
+        let machine = draw_item(&machines);
+        match draw_in(0..20) {
+            0 => machines,
+            1..5 => self.list_site_machines(&machine.site),
+            _ => vec![machine],
+        }
+    }
+
+    async fn inject_fault(self: Arc<Self>, fault: Fault) {
+        let (targets, duration) = (self.draw_targets(), draw_duration());
+        let names: BTreeSet<Name> = targets.iter().map(|machine| machine.name.clone()).collect();
+        tracing::info!("{fault:?} at {names:?} for {duration:?}");
+        if let Fault::Partition = fault {
+            return self.partition_network(names, duration).await;
+        }
+        let injections = targets.iter().map(|machine| inject_at_machine(machine, fault, duration));
+        futures::future::join_all(injections).await;
+    }
+
+    /// Cuts `names` off from all other machines or from some, in one direction or both.
+    async fn partition_network(&self, names: BTreeSet<Name>, duration: Duration) {
+        let others = if draw_bool(0.5) { self.list_all_machines() } else { self.draw_targets() };
+        let others: BTreeSet<Name> = others.iter().map(|machine| machine.name.clone()).collect();
+        let others = &others - &names;
+        let (blocks_outgoing, blocks_incoming) =
+            draw_item(&[(true, true), (true, false), (false, true)]);
+        tracing::info!(?others, blocks_outgoing, blocks_incoming);
+        count_event("partitions");
+        let _block = self.block_messages(move |envelope| {
+            let (sender, receiver) = (&envelope.sender.name, &envelope.receiver.name);
+            (blocks_outgoing && names.contains(sender) && others.contains(receiver))
+                || (blocks_incoming && others.contains(sender) && names.contains(receiver))
+        });
+        sleep(duration).await;
+    }
+}
+
+async fn inject_at_machine(machine: &Machine, fault: Fault, duration: Duration) {
+    let disk = &machine.disk;
+    match fault {
+        Fault::PowerCut => {
+            count_event("power cuts");
+            disk.crash();
+            machine.schedule_restart(duration);
+        }
+        Fault::CrashInWrite => {
+            count_event("crashes scheduled in a write");
+            disk.schedule_crash(draw_in(0..12) as u64);
+        }
+        Fault::Kill => {
+            count_event("kills");
+            disk.close_handles();
+            machine.schedule_restart(duration);
+        }
+        Fault::Pause => {
+            let Some((process, _)) = machine.get_process() else { return };
+            count_event("pauses");
+            process.set_paused(true);
+            sleep(duration).await;
+            process.set_paused(false);
+        }
+        Fault::WrongClock => {
+            count_event("wrong clocks");
+            let magnitude_us = draw_item(&[2_000_000, 3_600_000_000, 2_000_000_000_000_000]);
+            let offset_us = draw_in(0..2 * magnitude_us) as i64 - magnitude_us as i64;
+            machine.clock_offset_us.store(offset_us, Ordering::Relaxed);
+        }
+        Fault::FullDisk => {
+            count_event("full disks");
+            disk.set_capacity(Some(disk.get_used_bytes() + draw_in(0..1000) as u64));
+            sleep(duration).await;
+            disk.set_capacity(None);
+        }
+        Fault::FailedSync => {
+            count_event("failed syncs");
+            disk.fail_syncs(draw_in(1..4) as u32);
+            sleep(duration).await;
+            disk.fail_syncs(0);
+            if draw_bool(0.5) {
+                disk.evict_cache();
+            }
+        }
+        Fault::Partition => unreachable!("a partition is not local to a machine"),
+    }
+}

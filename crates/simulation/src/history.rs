@@ -1,0 +1,240 @@
+//! What clients asked and were told, and the checks of each answer against that record.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltastore_model::{ChangeId, ContentHash, CopySource, FilePath, Name, Version, VersionId};
+
+use crate::verdict::{Checker, report_violation};
+
+/// One version that a client means to save.
+#[derive(Clone)]
+pub struct IntentEntry {
+    pub path: FilePath,
+    pub parents: Vec<VersionId>,
+    /// `None` for a deletion.
+    pub content: Option<Bytes>,
+    /// If set, `content` is that of the source and is not uploaded.
+    pub copied_from: Option<CopySource>,
+}
+
+/// One change that a client means to save, in any number of attempts.
+pub struct Intent {
+    /// The message of its versions, and its idempotency key.
+    pub index: usize,
+    /// In order of their paths.
+    pub entries: Vec<IntentEntry>,
+}
+
+struct IntentState {
+    intent: Arc<Intent>,
+    /// The attempts that were not refused, including those in progress.
+    live_attempt_count: usize,
+    /// Known once any answer has shown a version of the change.
+    change_id: Option<ChangeId>,
+}
+
+struct Acknowledgement {
+    site: Name,
+    intent_index: usize,
+}
+
+/// The number of acknowledgements that preceded a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment(usize);
+
+#[derive(Default)]
+pub(crate) struct History {
+    intents: Vec<IntentState>,
+    /// The indexes of the intent and the entry of each version of an observed change.
+    versions: BTreeMap<VersionId, (usize, usize)>,
+    acknowledgements: Vec<Acknowledgement>,
+    wan_reply_counts: BTreeMap<Name, u64>,
+}
+
+impl History {
+    pub fn add_intent(&mut self, mut entries: Vec<IntentEntry>) -> Arc<Intent> {
+        entries.sort_by(|left, right| left.path.get_folded().cmp(right.path.get_folded()));
+        let intent = Arc::new(Intent { index: self.intents.len(), entries });
+        let state = IntentState { intent: intent.clone(), live_attempt_count: 0, change_id: None };
+        self.intents.push(state);
+        intent
+    }
+
+    pub fn get_moment(&self) -> Moment {
+        Moment(self.acknowledgements.len())
+    }
+
+    pub fn record_wan_reply(&mut self, site: &Name) {
+        *self.wan_reply_counts.entry(site.clone()).or_default() += 1;
+    }
+
+    pub fn get_wan_reply_count(&self, site: &Name) -> u64 {
+        self.wan_reply_counts.get(site).copied().unwrap_or(0)
+    }
+
+    pub fn record_attempt(&mut self, intent: &Intent) {
+        self.intents[intent.index].live_attempt_count += 1;
+    }
+
+    pub fn record_refusal(&mut self, intent: &Intent) {
+        self.intents[intent.index].live_attempt_count -= 1;
+        self.check_refusal(intent.index);
+    }
+
+    pub fn record_acknowledgement(&mut self, intent: &Intent, site: &Name, versions: &[Version]) {
+        versions.iter().for_each(|version| self.observe_version(version));
+        if !versions.iter().map(|version| version.id).eq(self.list_ids(intent.index)) {
+            report_violation(Checker::Heads, format!("intent={} got {versions:?}", intent.index));
+        }
+        self.acknowledgements
+            .push(Acknowledgement { site: site.clone(), intent_index: intent.index });
+    }
+
+    fn check_refusal(&self, intent_index: usize) {
+        let state = &self.intents[intent_index];
+        if state.live_attempt_count == 0 && state.change_id.is_some() {
+            let message = format!("intent={intent_index} exists, but every attempt was refused");
+            report_violation(Checker::Refusal, message);
+        }
+    }
+
+    /// Checks that `version` is what a client sent, and that its intent has no other id.
+    pub fn observe_version(&mut self, version: &Version) {
+        let state =
+            version.message.parse().ok().and_then(|index: usize| self.intents.get_mut(index));
+        let Some(state) = state else {
+            return report_violation(Checker::Durability, format!("no client sent {version:?}"));
+        };
+        let (index, change_id) = (state.intent.index, version.change_id);
+        match state.change_id.replace(change_id) {
+            Some(earlier) if earlier != change_id => {
+                report_violation(Checker::Heads, format!("intent={index} became two changes"));
+            }
+            Some(_) => {}
+            None => {
+                for entry_index in 0..state.intent.entries.len() {
+                    let id = change_id.get_version_id(entry_index);
+                    if self.versions.insert(id, (index, entry_index)).is_some() {
+                        report_violation(Checker::Heads, format!("two saves share version={id}"));
+                    }
+                }
+            }
+        }
+        self.check_refusal(index);
+        let is_intact = self.versions.contains_key(&version.id) && {
+            let (sent, stored) = (self.get_entry(version.id), &version.entry);
+            (&sent.path, &sent.parents, &sent.copied_from)
+                == (&stored.path, &stored.parents, &stored.copied_from)
+                && sent
+                    .content
+                    .as_ref()
+                    .map(|bytes| (ContentHash::compute(bytes), bytes.len() as u64))
+                    == stored.content.map(|content| (content.hash, content.size))
+        };
+        if !is_intact {
+            report_violation(
+                Checker::Durability,
+                format!("intent={index} differs from {version:?}"),
+            );
+        }
+    }
+
+    /// # Panics
+    /// If no answer has shown the change of `id`.
+    pub fn get_entry(&self, id: VersionId) -> &IntentEntry {
+        let (intent_index, entry_index) = self.versions[&id];
+        &self.intents[intent_index].intent.entries[entry_index]
+    }
+
+    fn list_ids(&self, intent_index: usize) -> impl Iterator<Item = VersionId> {
+        let state = &self.intents[intent_index];
+        let indexes = 0..state.intent.entries.len();
+        indexes.filter_map(|index| Some(state.change_id?.get_version_id(index)))
+    }
+
+    pub fn list_acknowledged_ids(&self) -> Vec<VersionId> {
+        let indexes: BTreeSet<_> =
+            self.acknowledgements.iter().map(|ack| ack.intent_index).collect();
+        indexes.into_iter().flat_map(|index| self.list_ids(index)).collect()
+    }
+
+    pub fn list_observed_ids(&self) -> Vec<VersionId> {
+        self.versions.keys().copied().collect()
+    }
+
+    pub fn list_paths(&self) -> Vec<FilePath> {
+        let entries = self.intents.iter().flat_map(|state| &state.intent.entries);
+        let paths: BTreeMap<_, _> =
+            entries.map(|entry| (entry.path.as_str(), &entry.path)).collect();
+        paths.into_values().cloned().collect()
+    }
+
+    pub fn was_acknowledged(&self, id: VersionId, moment: Moment) -> bool {
+        let intent_index = self.versions.get(&id).map(|indexes| indexes.0);
+        self.acknowledgements[..moment.0].iter().any(|ack| Some(ack.intent_index) == intent_index)
+    }
+
+    /// Returns the proper ancestors of `ids`.
+    pub fn collect_ancestors(&self, ids: &[VersionId]) -> BTreeSet<VersionId> {
+        let (mut ancestors, mut stack) = (BTreeSet::new(), ids.to_vec());
+        while let Some(id) = stack.pop() {
+            let parents = self.get_entry(id).parents.iter();
+            stack.extend(parents.filter(|parent| ancestors.insert(**parent)));
+        }
+        ancestors
+    }
+
+    /// Checks `heads` as the heads at `site` of all files that `is_in_scope` accepts.
+    pub fn check_heads(
+        &mut self,
+        heads: &[Version],
+        (site, moment): (&Name, Moment),
+        is_in_scope: impl Fn(&FilePath) -> bool,
+    ) {
+        heads.iter().for_each(|head| self.observe_version(head));
+        let ids: Vec<_> = heads.iter().map(|head| head.id).collect();
+        let mut visible = self.collect_ancestors(&ids);
+        for head in heads {
+            if !visible.insert(head.id) || !is_in_scope(&head.entry.path) {
+                report_violation(Checker::Heads, format!("version={} is a false head", head.id));
+            }
+        }
+        let find_hidden = |intent_index| {
+            let is_hidden =
+                |id: &_| !visible.contains(id) && is_in_scope(&self.get_entry(*id).path);
+            self.list_ids(intent_index).find(is_hidden)
+        };
+        for ack in self.acknowledgements[..moment.0].iter().filter(|ack| ack.site == *site) {
+            if let Some(id) = find_hidden(ack.intent_index) {
+                let message =
+                    format!("site={site} omits version={id} of intent={}", ack.intent_index);
+                report_violation(Checker::OwnSaves, message);
+            }
+        }
+        if let Some(id) = visible.iter().find_map(|id| find_hidden(self.versions[id].0)) {
+            let message = format!("site={site} shows a change without its version={id}");
+            report_violation(Checker::Atomicity, message);
+        }
+    }
+
+    /// Checks that `log` has whole histories, children first, and returns its heads.
+    pub fn check_log(&mut self, log: Vec<Version>) -> Vec<Version> {
+        let (mut heads, mut awaited, mut listed) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for version in log {
+            self.observe_version(&version);
+            if !listed.insert(version.id) {
+                report_violation(Checker::Heads, format!("a log repeats version={}", version.id));
+            }
+            awaited.extend(version.entry.parents.iter().copied());
+            if !awaited.remove(&version.id) {
+                heads.push(version);
+            }
+        }
+        if let Some(id) = awaited.first() {
+            report_violation(Checker::Heads, format!("a log lacks parent={id} after its child"));
+        }
+        heads
+    }
+}

@@ -1,0 +1,196 @@
+//! Checks that open copies of the disks, so that they do not rely on what the nodes report.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use deltastore_model::{ContentHash, Layout, Name, SiteState, StorageKey, Version, VersionId};
+use deltastore_runtime::MemoryDisk;
+use deltastore_store::{Catalog, CatalogOptions, ContentOptions, ContentStore};
+use tokio::time::{Instant, sleep};
+
+use crate::client::DEPTH_MAX;
+use crate::random::draw_item;
+use crate::verdict::{Checker, count_event, report_violation};
+use crate::world::{Machine, RECOVERY_TIMEOUT, World};
+
+/// The stores that a machine would have after a power cut that drops all unsynced writes.
+struct DurableStores {
+    catalog: Catalog,
+    contents: ContentStore,
+}
+
+type Problem = (Checker, String);
+
+impl DurableStores {
+    fn open(machine: &Machine, layout: &Layout) -> Self {
+        let disk = MemoryDisk::new(0);
+        disk.restore_snapshot(&machine.disk.take_snapshot());
+        let partition_count = layout.get_partition_count();
+        let options =
+            CatalogOptions { partition_count, cache_bytes: 1 << 18, ..Default::default() };
+        let catalog = Catalog::open(disk.mount(), options, 1).expect("a catalog always opens");
+        let options =
+            ContentOptions { cache_bytes: 0, index_cache_bytes: 1 << 18, ..Default::default() };
+        let contents = ContentStore::open(disk.mount(), options).expect("a store always opens");
+        Self { catalog, contents }
+    }
+
+    fn has_record(&self, id: VersionId) -> bool {
+        matches!(self.catalog.get_version(id), Ok(Some(_)))
+    }
+
+    fn has_content(&self, version: &Version) -> bool {
+        let entry = &version.entry;
+        entry
+            .content
+            .is_none_or(|content| self.contents.verify(entry.storage_key, content.hash).is_ok())
+    }
+
+    /// Follows the bases of each content of `key` to a snapshot.
+    fn check_depths(&self, key: StorageKey) {
+        let contents = self.contents.list_contents(key).unwrap_or_default();
+        let bases: BTreeMap<ContentHash, _> =
+            contents.iter().map(|info| (info.content.hash, info.base)).collect();
+        for (hash, &base) in &bases {
+            let chain = std::iter::successors(base, |base| *bases.get(base)?);
+            if chain.take(DEPTH_MAX + 1).count() > DEPTH_MAX {
+                report_violation(Checker::Depth, format!("hash={hash} is stored too deep"));
+            }
+        }
+    }
+}
+
+impl World {
+    /// Returns the sites that have synced the records and contents of `versions`.
+    pub fn find_durable_sites(&self, versions: &[Version]) -> Vec<Name> {
+        let layout = self.get_layout();
+        let holds_change = |site: &Name| {
+            let machines = self.list_site_machines(site);
+            let stores: Vec<_> =
+                machines.iter().map(|machine| DurableStores::open(machine, &layout)).collect();
+            versions.iter().all(|version| {
+                stores.iter().any(|stores| stores.has_record(version.id))
+                    && stores.iter().any(|stores| stores.has_content(version))
+            })
+        };
+        self.list_sites(|_| true).into_iter().filter(holds_change).collect()
+    }
+
+    pub(crate) fn check_durable_copies(&self, versions: &[Version]) {
+        count_event("durability checks");
+        if self.find_durable_sites(versions).len() < 2 {
+            let message =
+                format!("intent={} is synced at fewer than two sites", versions[0].message);
+            report_violation(Checker::Durability, message);
+        }
+    }
+
+    /// Waits for the healed cluster to converge, and then checks its disks and its answers.
+    pub(crate) async fn check_final_state(&self) {
+        let (deadline, mut delay) = (Instant::now() + RECOVERY_TIMEOUT, Duration::from_secs(1));
+        loop {
+            sleep(delay).await;
+            self.wait_until_settled().await;
+            for machine in self.list_machines(|state| state == SiteState::Active) {
+                if let Some((process, node)) = machine.get_process() {
+                    process.run_future(node.flush_stores()).await;
+                }
+            }
+            let problem = match self.check_disks() {
+                Ok(versions) => self.check_answers(&versions).await.err(),
+                Err(problem) => Some(problem),
+            };
+            match problem {
+                None => return,
+                Some((checker, message)) if Instant::now() > deadline => {
+                    return report_violation(checker, message);
+                }
+                Some((_, message)) => tracing::info!("not converged: {message}"),
+            }
+            delay *= 2;
+        }
+    }
+
+    /// Returns all versions if every replica has all of its records and every owner its contents.
+    fn check_disks(&self) -> Result<BTreeMap<VersionId, Version>, Problem> {
+        let layout = self.get_layout();
+        let machines = self.list_machines(|state| state == SiteState::Active);
+        let stores: BTreeMap<_, _> = machines
+            .iter()
+            .map(|machine| (&machine.name, DurableStores::open(machine, &layout)))
+            .collect();
+        let sites = || layout.sites.iter().filter(|site| site.state == SiteState::Active);
+        let mut history = self.history.lock();
+        let mut versions = BTreeMap::new();
+        for path in history.list_paths() {
+            let partition = layout.get_partition(path.get_depot());
+            let mut expected = None;
+            for node in sites().flat_map(|site| site.get_replicas(partition)) {
+                let catalog = &stores[&node.name].catalog;
+                let log = catalog.get_log(&path, catalog.get_position().sequence, None, 1 << 20);
+                let log = log
+                    .map_err(|error| {
+                        (Checker::Convergence, format!("node={}: {error}", node.name))
+                    })?
+                    .0;
+                let actual: BTreeMap<_, _> =
+                    log.into_iter().map(|version| (version.id, version)).collect();
+                if *expected.get_or_insert_with(|| actual.clone()) != actual {
+                    return Err((
+                        Checker::Convergence,
+                        format!("node={} differs at path={path:?}", node.name),
+                    ));
+                }
+            }
+            versions.extend(expected.unwrap_or_default());
+        }
+        versions.values().for_each(|version| history.observe_version(version));
+        if let Some(id) =
+            history.list_acknowledged_ids().iter().find(|id| !versions.contains_key(id))
+        {
+            return Err((Checker::Durability, format!("no replica has version={id}")));
+        }
+        let keys: BTreeSet<_> =
+            versions.values().map(|version| version.entry.storage_key).collect();
+        for site in sites() {
+            let get_owner = |key| &stores[&site.get_owner(key).name];
+            keys.iter().for_each(|&key| get_owner(key).check_depths(key));
+            let is_missing =
+                |version: &&Version| !get_owner(version.entry.storage_key).has_content(version);
+            if let Some(version) = versions.values().find(is_missing) {
+                let message =
+                    format!("site={} lacks the content of version={}", site.name, version.id);
+                return Err((Checker::Durability, message));
+            }
+        }
+        Ok(versions)
+    }
+
+    /// Checks that each site serves `versions` and lists exactly their heads.
+    async fn check_answers(&self, versions: &BTreeMap<VersionId, Version>) -> Result<(), Problem> {
+        let ids: Vec<_> = versions.keys().copied().collect();
+        let ancestors = self.history.lock().collect_ancestors(&ids);
+        let expected: BTreeSet<_> =
+            ids.iter().copied().filter(|id| !ancestors.contains(id)).collect();
+        for site in self.list_sites(|state| state == SiteState::Active) {
+            let machines = self.list_site_machines(&site);
+            let describe =
+                |error| (Checker::Durability, format!("site={site} fails a read: {error}"));
+            for &id in &ids {
+                self.read_version(draw_item(&machines).as_ref(), id).await.map_err(describe)?;
+            }
+            let heads = self
+                .list_files(draw_item(&machines).as_ref(), "")
+                .await
+                .map_err(describe)?
+                .list_heads();
+            if heads.iter().map(|head| head.id).collect::<BTreeSet<_>>() != expected {
+                return Err((
+                    Checker::Heads,
+                    format!("site={site} does not list the unmerged heads"),
+                ));
+            }
+        }
+        Ok(())
+    }
+}

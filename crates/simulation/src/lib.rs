@@ -1,0 +1,23 @@
+//! A seeded, deterministic simulation of a cluster of real nodes; see `docs/testing.md`.
+//!
+//! One seed runs on one thread, on tokio's virtual clock.
+
+mod client;
+mod disk_faults;
+mod faults;
+mod history;
+mod inspection;
+mod network;
+mod operator;
+mod process;
+pub mod random;
+mod run;
+mod verdict;
+mod workload;
+mod world;
+
+pub use history::{Intent, IntentEntry};
+pub use network::{Block, Envelope, NetworkFaults};
+pub use run::{Report, run_scenario, run_seed, run_seeds};
+pub use verdict::{Checker, Violation, get_elapsed_time};
+pub use world::{Machine, World};

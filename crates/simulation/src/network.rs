@@ -1,0 +1,195 @@
+//! A network that delays, loses, repeats and reorders messages, and can be cut in one direction.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltastore_model::Name;
+use deltastore_runtime::{Network, NetworkError, PeerAddress, Priority, RequestHandler};
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::process::{Process, sleep_unless_zero};
+use crate::random::{draw_bool, draw_in, draw_ms};
+use crate::verdict::{count_event, digest_event};
+use crate::world::{Machine, World};
+
+/// As in the real transport, a message on a cut link is retransmitted for a few seconds.
+const RETRANSMISSION_COUNT: u32 = 20;
+const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The probabilities that apply to each message.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NetworkFaults {
+    pub loss: f64,
+    pub duplication: f64,
+    /// Of a delay of up to several seconds.
+    pub stall: f64,
+}
+
+/// What a rule may know about a message.
+pub struct Envelope<'a> {
+    pub sender: &'a Machine,
+    pub receiver: &'a Machine,
+    /// The kind of the request, from the table in the cluster's `rpc::dispatch`.
+    pub request_kind: u8,
+    pub is_reply: bool,
+}
+
+type Rule = Arc<dyn Fn(&Envelope) -> bool + Send + Sync>;
+
+#[derive(Default)]
+pub(crate) struct Links {
+    pub faults: NetworkFaults,
+    pub wan_delay_ms: usize,
+    /// Each rule blocks the messages that it matches for as long as its `Block` exists.
+    rules: Vec<Weak<dyn Fn(&Envelope) -> bool + Send + Sync>>,
+}
+
+/// Blocks messages until it is dropped.
+pub struct Block(#[expect(dead_code, reason = "keeps the rule alive")] Rule);
+
+impl World {
+    pub fn set_network_faults(&self, faults: NetworkFaults) {
+        self.links.lock().faults = faults;
+    }
+
+    /// Holds back the messages that `rule` matches. Those held for over 5 seconds are lost.
+    #[must_use]
+    pub fn block_messages(
+        &self,
+        rule: impl Fn(&Envelope) -> bool + Send + Sync + 'static,
+    ) -> Block {
+        let rule: Rule = Arc::new(rule);
+        self.links.lock().rules.push(Arc::downgrade(&rule));
+        Block(rule)
+    }
+
+    fn is_blocked(&self, envelope: &Envelope) -> bool {
+        let mut links = self.links.lock();
+        links.rules.retain(|rule| rule.strong_count() > 0);
+        links.rules.iter().filter_map(Weak::upgrade).any(|rule| rule(envelope))
+    }
+
+    /// Waits while the message travels, and returns whether it arrives.
+    async fn transmit_message(&self, envelope: Envelope<'_>) -> bool {
+        let (faults, wan_delay_ms) = {
+            let links = self.links.lock();
+            (links.faults, links.wan_delay_ms)
+        };
+        let is_remote = envelope.sender.site != envelope.receiver.site;
+        sleep_unless_zero(match () {
+            _ if draw_bool(faults.stall) => draw_ms(20..3500),
+            _ if is_remote => draw_ms(wan_delay_ms..wan_delay_ms * 3 / 2 + 1),
+            _ => draw_ms(0..2),
+        })
+        .await;
+        if draw_bool(faults.loss) {
+            count_event("messages lost");
+            sleep(draw_ms(0..6000)).await;
+            return false;
+        }
+        for _ in 0..RETRANSMISSION_COUNT {
+            if !self.is_blocked(&envelope) {
+                return true;
+            }
+            sleep(RETRANSMISSION_INTERVAL).await;
+        }
+        false
+    }
+}
+
+#[derive(Clone)]
+struct Call {
+    world: Arc<World>,
+    caller: Arc<Machine>,
+    callee: Arc<Machine>,
+    request: Bytes,
+}
+
+impl Call {
+    async fn transmit_message(&self, is_reply: bool) -> bool {
+        let (mut sender, mut receiver) = (&*self.caller, &*self.callee);
+        if is_reply {
+            std::mem::swap(&mut sender, &mut receiver);
+        }
+        let envelope = Envelope { sender, receiver, request_kind: self.request[1], is_reply };
+        self.world.transmit_message(envelope).await
+    }
+
+    async fn deliver_request(&self) -> Option<Bytes> {
+        let (process, node) = self.callee.get_process()?;
+        digest_event(&self.request);
+        process.run_future(async { node.handle_request(self.request.clone()).await }).await
+    }
+
+    async fn run_call(self) -> Result<Bytes, NetworkError> {
+        let create_loss = || NetworkError::Disconnected("simulated loss".into());
+        if self.callee.get_process().is_none() && draw_bool(0.9) {
+            self.transmit_message(false).await;
+            return Err(NetworkError::NotSent("simulated refusal".into()));
+        }
+        if draw_bool(self.world.links.lock().faults.duplication) {
+            count_event("messages repeated");
+            let copy = self.clone();
+            tokio::spawn(async move {
+                sleep(draw_ms(0..[10, 500, 12_000][draw_in(0..3)])).await;
+                if copy.transmit_message(false).await {
+                    copy.deliver_request().await;
+                }
+            });
+        }
+        if !self.transmit_message(false).await {
+            return Err(create_loss());
+        }
+        let reply = self.deliver_request().await.ok_or_else(create_loss)?;
+        tracing::trace!(
+            "{} -> {}: kind={} reply={:?}",
+            self.caller.name,
+            self.callee.name,
+            self.request[1],
+            reply.slice(..reply.len().min(if reply[0] == 0 { 1 } else { 60 }))
+        );
+        if !self.transmit_message(true).await {
+            return Err(create_loss());
+        }
+        if self.caller.site != self.callee.site {
+            self.world.history.lock().record_wan_reply(&self.caller.site);
+        }
+        Ok(reply)
+    }
+}
+
+pub(crate) struct SimulatedNetwork {
+    pub world: Weak<World>,
+    pub name: Name,
+    pub process: Arc<Process>,
+}
+
+impl Network for SimulatedNetwork {
+    fn call_peer<'a>(
+        &'a self,
+        peer: PeerAddress<'a>,
+        _: Priority,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, NetworkError>> {
+        Box::pin(async move {
+            let (sender, receiver) = oneshot::channel();
+            if let Some(world) = self.world.upgrade().filter(|_| self.process.is_alive()) {
+                let (caller, callee) =
+                    (world.get_machine(&self.name), world.get_machine(peer.address));
+                let call = Call { world, caller, callee, request };
+                tokio::spawn(async move { drop(sender.send(call.run_call().await)) });
+            }
+            match receiver.await {
+                Ok(reply) => reply,
+                Err(_) => std::future::pending().await,
+            }
+        })
+    }
+
+    fn get_wan_bytes_sent(&self) -> u64 {
+        0
+    }
+}

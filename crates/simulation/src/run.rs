@@ -1,0 +1,125 @@
+//! Running a scenario or a seed to its verdict.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::SiteState;
+use parking_lot::Mutex;
+use tokio::task::{JoinSet, LocalSet};
+use tokio::time::{Instant, sleep};
+
+use crate::process::describe_panic;
+use crate::random::{draw_bool, draw_in, draw_item, draw_ms, set_seed};
+use crate::verdict::{self, Checker, Verdict, Violation, count_event};
+use crate::workload::{Client, Workload};
+use crate::world::{POLL_INTERVAL, World};
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Report {
+    pub violation: Option<Violation>,
+    /// How often each kind of operation and fault happened.
+    pub counters: BTreeMap<&'static str, u64>,
+    /// A hash of every delivered request and its time.
+    pub digest: u64,
+    pub virtual_time: Duration,
+}
+
+/// Runs `scenario` on sites of `node_counts` nodes, and then checks the final state.
+pub fn run_scenario(
+    seed: u64,
+    node_counts: &[usize],
+    scenario: impl AsyncFnOnce(Arc<World>),
+) -> Report {
+    set_seed(seed);
+    let simulate = async {
+        verdict::start_clock();
+        let world = World::new(node_counts, draw_in(2..9));
+        let supervise = async {
+            while !verdict::has_violation() {
+                world.supervise_machines();
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let run = async {
+            scenario(world.clone()).await;
+            world.check_final_state().await;
+        };
+        tokio::select! {
+            biased;
+            () = supervise => {}
+            () = Box::pin(run) => {}
+        }
+        verdict::get_elapsed_time()
+    };
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime =
+        builder.enable_time().start_paused(true).build().expect("the runtime needs no I/O");
+    let result = catch_unwind(AssertUnwindSafe(|| LocalSet::new().block_on(&runtime, simulate)));
+    drop(runtime);
+    let virtual_time = result.unwrap_or_else(|payload| {
+        verdict::report_violation(Checker::Panic, describe_panic(payload));
+        Duration::ZERO
+    });
+    let Verdict { violation, counters, digest } = verdict::take_verdict();
+    Report { violation, counters, digest, virtual_time }
+}
+
+/// Runs random clients under random faults on a random topology.
+pub fn run_seed(seed: u64) -> Report {
+    set_seed(!seed);
+    let site_count = draw_item(&[2, 2, 2, 2, 3, 3, 3, 3, 4, 5]);
+    let node_counts: Vec<_> =
+        (0..site_count).map(|_| draw_item(&[1, 1, 1, 2, 3, 3, 3, 4, 5])).collect();
+    run_scenario(seed, &node_counts, run_random_scenario)
+}
+
+async fn run_random_scenario(world: Arc<World>) {
+    let (workload, end_time) = (Workload::draw(), Instant::now() + draw_ms(5000..20_000));
+    tracing::info!(?workload);
+    let mut actors = JoinSet::new();
+    for _ in 0..workload.client_count {
+        let site = draw_item(&world.list_sites(|_| true));
+        actors
+            .spawn_local(Client { world: world.clone(), workload, site }.run_operations(end_time));
+    }
+    actors.spawn_local(world.clone().inject_faults(end_time));
+    if draw_bool(0.35) {
+        actors.spawn_local(world.clone().change_topology(end_time));
+    }
+    if draw_bool(0.7) {
+        world.clone().inject_disk_faults(end_time).await;
+    } else if draw_bool(0.7) {
+        // The site is destroyed under load and never returns.
+        sleep(end_time.saturating_duration_since(Instant::now() + draw_ms(0..2000))).await;
+        let _operator = world.operator_lock.lock().await;
+        let site = draw_item(&world.list_sites(|state| state == SiteState::Active));
+        count_event("sites destroyed");
+        world.mark_disk_fault();
+        world.list_site_machines(&site).iter().for_each(|machine| machine.switch_off());
+        world.mark_site_lost(&site).await;
+    }
+    actors.join_all().await;
+}
+
+/// Runs `seeds` on `thread_count` threads and gives each report to `handle_report`.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: usize,
+    handle_report: impl FnMut(u64, Report) + Send,
+) {
+    let (seeds, handle_report) = (Mutex::new(seeds), Mutex::new(handle_report));
+    let take_seed = || seeds.lock().next();
+    std::thread::scope(|scope| {
+        for _ in 0..thread_count {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    let report = run_seed(seed);
+                    handle_report.lock()(seed, report);
+                }
+            });
+        }
+    });
+}

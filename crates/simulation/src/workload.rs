@@ -1,0 +1,200 @@
+//! Random clients.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltastore_model::{CopySource, FilePath, Name, Version, VersionId};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::history::{Intent, IntentEntry};
+use crate::random::{draw_bool, draw_bytes, draw_in, draw_item, draw_ms, try_draw_item};
+use crate::world::{Machine, World};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Workload {
+    pub client_count: usize,
+    depot_count: usize,
+    file_count: usize,
+    size_max: usize,
+    think_time_max_ms: usize,
+    /// Of a plain edit, which deepens a chain, instead of any operation.
+    edit_probability: f64,
+}
+
+impl Workload {
+    pub fn draw() -> Self {
+        let mixed = Self {
+            client_count: draw_in(2..6),
+            depot_count: draw_in(1..4),
+            file_count: draw_in(1..5),
+            size_max: draw_item(&[100, 1000, 3000]),
+            think_time_max_ms: draw_item(&[300, 800, 2000]),
+            edit_probability: 0.2,
+        };
+        let one_file = Self { client_count: 2, depot_count: 1, file_count: 1, ..mixed };
+        match draw_in(0..100) {
+            0..8 => {
+                Self { size_max: 16_000, think_time_max_ms: 200, edit_probability: 0.9, ..one_file }
+            }
+            8 => Self { size_max: 1_500_000, think_time_max_ms: 4000, ..one_file },
+            _ => mixed,
+        }
+    }
+}
+
+pub(crate) struct Client {
+    pub world: Arc<World>,
+    pub workload: Workload,
+    pub site: Name,
+}
+
+impl Client {
+    pub async fn run_operations(mut self, end_time: Instant) {
+        let mut checkout = None;
+        while Instant::now() < end_time {
+            sleep(draw_ms(0..self.workload.think_time_max_ms)).await;
+            if draw_bool(0.05) {
+                (self.site, checkout) = (draw_item(&self.world.list_sites(|_| true)), None);
+            }
+            let (world, machine, depot) = (&self.world, self.draw_machine(), self.draw_depot());
+            let path = self.draw_path(&depot);
+            match if draw_bool(self.workload.edit_probability) { 0 } else { draw_in(0..12) } {
+                0 => {
+                    let parents = self.draw_parents(&path).await;
+                    self.save_entries(vec![self.create_edit(path, parents)]).await;
+                }
+                1 | 2 => self.save_entries(vec![self.draw_entry(path).await]).await,
+                3 | 4 => self.save_entries(self.draw_change(&depot).await).await,
+                5..8 => {
+                    let ids = world.history.lock().list_observed_ids();
+                    if let Some(id) = try_draw_item(&ids) {
+                        drop(world.read_version(&machine, id).await);
+                    }
+                }
+                8 => drop(world.read_heads(&machine, &path).await),
+                9 => drop(world.read_log(&machine, &path).await),
+                10 => drop(world.list_files(&machine, "").await),
+                _ => {
+                    checkout = match checkout {
+                        Some(checkout) => world.follow_feed(&machine, checkout).await.ok(),
+                        None => world.list_files(&machine, &depot).await.ok(),
+                    }
+                }
+            }
+        }
+    }
+
+    fn draw_machine(&self) -> Arc<Machine> {
+        draw_item(&self.world.list_site_machines(&self.site))
+    }
+
+    fn draw_depot(&self) -> String {
+        format!("depot{}/", draw_in(0..self.workload.depot_count))
+    }
+
+    fn draw_path(&self, depot: &str) -> FilePath {
+        let path = format!("{depot}file{}", draw_in(0..self.workload.file_count));
+        FilePath::parse(&path).expect("the path is valid")
+    }
+
+    /// Returns all heads, one of them, or any version that any site has shown.
+    async fn draw_parents(&self, path: &FilePath) -> Vec<VersionId> {
+        if draw_bool(0.8)
+            && let Ok(heads) = self.world.read_heads(&self.draw_machine(), path).await
+        {
+            let ids: Vec<_> = heads.iter().take(4).map(|head: &Version| head.id).collect();
+            return if draw_bool(0.6) { ids } else { Vec::from_iter(try_draw_item(&ids)) };
+        }
+        let history = self.world.history.lock();
+        let mut ids = history.list_observed_ids();
+        ids.retain(|&id| history.get_entry(id).path == *path);
+        Vec::from_iter(try_draw_item(&ids))
+    }
+
+    fn create_edit(&self, path: FilePath, parents: Vec<VersionId>) -> IntentEntry {
+        let history = self.world.history.lock();
+        let base = parents.first().and_then(|&id| history.get_entry(id).content.clone());
+        let content = match base.filter(|_| draw_bool(0.97)) {
+            None => draw_bytes(draw_in(0..self.workload.size_max)).into(),
+            Some(base) => edit_content(&base),
+        };
+        IntentEntry { path, parents, content: Some(content), copied_from: None }
+    }
+
+    /// Returns an edit, a deletion, a copy, or an upload of the bytes of another version.
+    async fn draw_entry(&self, path: FilePath) -> IntentEntry {
+        let parents = self.draw_parents(&path).await;
+        let source = {
+            let history = self.world.history.lock();
+            try_draw_item(&history.list_observed_ids())
+                .map(|id| (id, history.get_entry(id).clone()))
+        };
+        let (content, copied_from) = match (draw_in(0..8), source) {
+            (0, _) if !parents.is_empty() => (None, None),
+            (1, Some((_, source))) if source.content.is_some() => (source.content, None),
+            (2 | 3, Some((id, source))) if source.content.is_some() => {
+                (source.content, Some(CopySource { path: source.path, id }))
+            }
+            _ => return self.create_edit(path, parents),
+        };
+        IntentEntry { path, parents, content, copied_from }
+    }
+
+    async fn draw_change(&self, depot: &str) -> Vec<IntentEntry> {
+        let mut entries: Vec<IntentEntry> = Vec::new();
+        for _ in 0..draw_in(2..6) {
+            let path = self.draw_path(depot);
+            if entries.iter().all(|entry| entry.path != path) {
+                entries.push(self.draw_entry(path).await);
+            }
+        }
+        entries
+    }
+
+    /// Saves with retries through any node, sometimes overlapping or abandoned, and then reads
+    /// its own save.
+    async fn save_entries(&self, entries: Vec<IntentEntry>) {
+        let intent = self.world.create_intent(entries);
+        let mut machine = self.draw_machine();
+        for _ in 0..draw_in(1..4) {
+            let retry_machine = if draw_bool(0.3) {
+                draw_item(&self.world.list_machines(|_| true))
+            } else {
+                self.draw_machine()
+            };
+            let overlap = async {
+                if draw_bool(0.05) {
+                    sleep(draw_ms(0..100)).await;
+                    self.attempt_save(&retry_machine, &intent).await;
+                }
+            };
+            if tokio::join!(biased; self.attempt_save(&machine, &intent), overlap).0 {
+                if draw_bool(0.5) {
+                    drop(
+                        self.world.read_heads(&self.draw_machine(), &intent.entries[0].path).await,
+                    );
+                }
+                return;
+            }
+            machine = retry_machine;
+            sleep(draw_ms(0..300)).await;
+        }
+    }
+
+    /// Returns whether the save was acknowledged.
+    async fn attempt_save(&self, machine: &Machine, intent: &Intent) -> bool {
+        let save = self.world.save_intent(machine, intent, draw_bool(0.25));
+        if draw_bool(0.03) {
+            matches!(timeout(draw_ms(0..100), save).await, Ok(Ok(_)))
+        } else {
+            save.await.is_ok()
+        }
+    }
+}
+
+/// Replaces a few bytes with a few others.
+fn edit_content(base: &[u8]) -> Bytes {
+    let start = draw_in(0..base.len() + 1);
+    let end = base.len().min(start + draw_in(0..20));
+    [&base[..start], &draw_bytes(draw_in(0..20)), &base[end..]].concat().into()
+}

@@ -1,0 +1,322 @@
+//! The machines of a simulated cluster, and the supervisor that restarts their nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::Duration;
+
+use deltastore_cluster::{Node, NodeOptions, NodeStatus, Settings};
+use deltastore_model::{Layout, Name, NodeEntry, NodeState, Site, SiteState};
+use deltastore_runtime::MemoryDisk;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::history::History;
+use crate::network::{Links, SimulatedNetwork};
+use crate::process::{Process, SimulatedHost};
+use crate::random::{draw_bool, draw_in, draw_item, draw_number};
+use crate::verdict::{Checker, report_violation};
+
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a healed cluster may take to reach any state that it should reach.
+pub(crate) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+
+#[derive(Default)]
+struct Power {
+    process: Option<(Arc<Process>, Arc<Node>)>,
+    /// `None` while the machine is switched off.
+    start_time: Option<Instant>,
+}
+
+pub struct Machine {
+    pub name: Name,
+    pub site: Name,
+    pub disk: MemoryDisk,
+    pub(crate) clock_offset_us: Arc<AtomicI64>,
+    /// The layout in the node's configuration file, which is never updated.
+    initial_layout: Mutex<Option<Layout>>,
+    power: Mutex<Power>,
+}
+
+impl Machine {
+    pub(crate) fn get_process(&self) -> Option<(Arc<Process>, Arc<Node>)> {
+        self.power.lock().process.clone().filter(|(process, _)| process.is_alive())
+    }
+
+    pub fn get_status(&self) -> Option<NodeStatus> {
+        Some(self.get_process()?.1.get_status())
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.get_status().is_some_and(|status| status.is_ready)
+    }
+
+    /// Cuts the power, and leaves the machine off until `switch_on`.
+    pub fn switch_off(&self) {
+        tracing::info!("{} is switched off", self.name);
+        self.disk.crash();
+        self.power.lock().start_time = None;
+        self.reap_process();
+    }
+
+    pub fn switch_on(&self) {
+        tracing::info!("{} is switched on", self.name);
+        self.power.lock().start_time = Some(Instant::now());
+    }
+
+    /// Restarts the node after `downtime`, unless the machine is off. The caller has ended the
+    /// process through `disk`.
+    pub fn schedule_restart(&self, downtime: Duration) {
+        if let Some(time) = &mut self.power.lock().start_time {
+            *time = Instant::now() + downtime;
+        }
+        self.reap_process();
+    }
+
+    /// Restarts the node with an empty disk.
+    pub fn replace_disk(&self) {
+        tracing::info!("{} gets an empty disk", self.name);
+        self.disk.erase();
+        self.schedule_restart(Duration::ZERO);
+    }
+
+    fn reap_process(&self) {
+        let ended = self.power.lock().process.take_if(|(process, _)| !process.is_alive());
+        ended.inspect(|(process, _)| process.announce_exit());
+    }
+
+    pub(crate) fn create_entry(&self) -> NodeEntry {
+        NodeEntry {
+            name: self.name.clone(),
+            peer_address: self.name.to_string(),
+            url: String::new(),
+            capacity: 1,
+            holds_catalog: true,
+            state: NodeState::Active,
+        }
+    }
+
+    /// Writes the node's configuration and switches the machine on.
+    pub(crate) fn install_node(&self, layout: &Layout) {
+        *self.initial_layout.lock() = Some(layout.clone());
+        self.switch_on();
+    }
+}
+
+pub struct World {
+    pub(crate) links: Mutex<Links>,
+    pub(crate) history: Mutex<History>,
+    /// Increases when a disk fault begins and when it ends, so it is odd during one.
+    pub(crate) disk_fault_count: AtomicU64,
+    /// Held while a membership change is chosen and agreed.
+    pub(crate) operator_lock: tokio::sync::Mutex<()>,
+    machines: Mutex<BTreeMap<Name, Arc<Machine>>>,
+    /// Every layout that a node has adopted, by epoch.
+    layouts: Mutex<BTreeMap<u64, Arc<Layout>>>,
+    settings: Settings,
+}
+
+fn draw_settings() -> Settings {
+    Settings {
+        catalog_cache_bytes: draw_item(&[1 << 10, 256 << 10]),
+        content_cache_bytes: if draw_bool(0.7) { 0 } else { 64 << 10 },
+        memtable_bytes: draw_item(&[2 << 10, 8 << 10, 1 << 20]),
+        segment_bytes: draw_item(&[4 << 10, 32 << 10, 1 << 20]),
+        scrub_interval_s: draw_in(3..10) as u64,
+        second_copy_retention_s: draw_item(&[0, 0, 3, 3600]),
+        ..Settings::default()
+    }
+}
+
+impl World {
+    /// Creates sites `a`, `b`, ... with `node_counts` nodes, named `a1`, `a2`, ...
+    pub(crate) fn new(node_counts: &[usize], partition_count: usize) -> Arc<Self> {
+        let world = Self {
+            links: Mutex::default(),
+            history: Mutex::default(),
+            disk_fault_count: AtomicU64::new(0),
+            operator_lock: tokio::sync::Mutex::default(),
+            machines: Mutex::default(),
+            layouts: Mutex::default(),
+            settings: draw_settings(),
+        };
+        world.links.lock().wan_delay_ms = draw_item(&[2, 15, 40]);
+        let create_site = |(index, &node_count)| {
+            let name = create_site_name(index);
+            let nodes = (0..node_count).map(|_| world.add_machine(&name).create_entry()).collect();
+            Site::new(name, nodes, partition_count)
+        };
+        let layout = Layout::new(node_counts.iter().enumerate().map(create_site).collect());
+        let layout = layout.expect("the initial layout is valid");
+        tracing::info!(?node_counts, settings = ?world.settings);
+        world.machines.lock().values().for_each(|machine| machine.install_node(&layout));
+        world.record_layout(Arc::new(layout));
+        Arc::new(world)
+    }
+
+    /// Adds a machine that is switched off.
+    pub(crate) fn add_machine(&self, site: &Name) -> Arc<Machine> {
+        let mut machines = self.machines.lock();
+        let number = 1 + machines.values().filter(|machine| machine.site == *site).count();
+        let machine = Arc::new(Machine {
+            name: format!("{site}{number}").into(),
+            site: site.clone(),
+            disk: MemoryDisk::new(draw_number()),
+            clock_offset_us: Arc::default(),
+            initial_layout: Mutex::default(),
+            power: Mutex::default(),
+        });
+        machines.insert(machine.name.clone(), machine.clone());
+        machine
+    }
+
+    pub fn get_machine(&self, name: &str) -> Arc<Machine> {
+        self.machines.lock()[name].clone()
+    }
+
+    /// Returns the latest layout that any node has adopted.
+    pub fn get_layout(&self) -> Arc<Layout> {
+        self.layouts.lock().values().next_back().expect("there is an initial layout").clone()
+    }
+
+    /// Returns the machines of `site` in the latest layout, except those removed as dead.
+    pub fn list_site_machines(&self, site: &str) -> Vec<Arc<Machine>> {
+        let layout = self.get_layout();
+        let nodes = layout.find_site(site).into_iter().flat_map(|site| &site.nodes);
+        let nodes = nodes.filter(|node| node.state != NodeState::Dead);
+        nodes.map(|node| self.get_machine(&node.name)).collect()
+    }
+
+    pub(crate) fn list_sites(&self, is_selected: impl Fn(SiteState) -> bool) -> Vec<Name> {
+        let layout = self.get_layout();
+        let sites = layout.sites.iter().filter(|site| is_selected(site.state));
+        sites.map(|site| site.name.clone()).collect()
+    }
+
+    /// Returns the machines of the sites whose state `is_selected` accepts.
+    pub(crate) fn list_machines(
+        &self,
+        is_selected: impl Fn(SiteState) -> bool,
+    ) -> Vec<Arc<Machine>> {
+        self.list_sites(is_selected).iter().flat_map(|site| self.list_site_machines(site)).collect()
+    }
+
+    pub(crate) fn list_all_machines(&self) -> Vec<Arc<Machine>> {
+        self.machines.lock().values().cloned().collect()
+    }
+
+    pub(crate) fn record_layout(&self, layout: Arc<Layout>) {
+        let mut layouts = self.layouts.lock();
+        let known = layouts.entry(layout.epoch).or_insert_with(|| {
+            tracing::info!("epoch {}: {}", layout.epoch, describe_layout(&layout));
+            layout.clone()
+        });
+        if *known != layout {
+            report_violation(Checker::Agreement, format!("epoch={} has two layouts", layout.epoch));
+        }
+    }
+
+    /// Starts the nodes that are due, and switches off those that have left the layout.
+    pub(crate) fn supervise_machines(self: &Arc<Self>) {
+        let latest = self.get_layout();
+        for machine in self.list_all_machines() {
+            machine.reap_process();
+            let start_time = machine.power.lock().start_time;
+            if start_time.is_some() && latest.find_node(&machine.name).is_none() {
+                machine.switch_off();
+            } else if let Some((_, node)) = machine.get_process() {
+                self.record_layout(node.get_layout());
+            } else if start_time.is_some_and(|time| time <= Instant::now()) {
+                self.start_node(&machine);
+            }
+        }
+    }
+
+    fn start_node(self: &Arc<Self>, machine: &Machine) {
+        let Some(initial_layout) = machine.initial_layout.lock().clone() else { return };
+        let name = machine.name.clone();
+        let process = Process::new(&name, machine.disk.clone(), machine.clock_offset_us.clone());
+        let host = Arc::new(SimulatedHost(process.clone()));
+        let (world, settings) = (Arc::downgrade(self), self.settings.clone());
+        let network =
+            Arc::new(SimulatedNetwork { world, name: name.clone(), process: process.clone() });
+        let options = NodeOptions { name, initial_layout, secret: [0; 32], settings };
+        tracing::info!("{} starts", machine.name);
+        match Node::start(options, host, machine.disk.mount(), network) {
+            Ok(node) => machine.power.lock().process = Some((process, node)),
+            Err(error) => {
+                tracing::info!("{} did not start: {error}", machine.name);
+                machine.disk.close_handles();
+            }
+        }
+    }
+
+    /// Waits until `find_obstacle` returns `None`, and reports the obstacle if that takes too long.
+    pub async fn wait_until_clear(&self, mut find_obstacle: impl FnMut() -> Option<String>) {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while let Some(obstacle) = find_obstacle() {
+            if Instant::now() > deadline {
+                report_violation(Checker::Convergence, obstacle);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until every node of the latest layout is ready and has no pending replication.
+    pub async fn wait_until_settled(&self) {
+        self.wait_until_clear(|| self.find_unsettled_part()).await;
+    }
+
+    pub(crate) fn find_unsettled_part(&self) -> Option<String> {
+        let layout = self.get_layout();
+        let is_changing = |site: &Site| {
+            matches!(site.state, SiteState::Joining | SiteState::Leaving)
+                || site.next_replicas.is_some()
+                || site.nodes.iter().any(|node| node.state != NodeState::Active)
+                || site.replicas.iter().zip(site.plan_replicas()).any(|(current, planned)| {
+                    BTreeSet::from_iter(current) != BTreeSet::from_iter(&planned)
+                })
+        };
+        if layout.sites.iter().any(is_changing) {
+            return Some(format!("the layout is still changing: {}", describe_layout(&layout)));
+        }
+        let sites = self.list_sites(|state| state == SiteState::Active);
+        sites.iter().find_map(|site| self.find_unsettled_node(site))
+    }
+
+    pub(crate) fn find_unsettled_node(&self, site: &str) -> Option<String> {
+        let epoch = self.get_layout().epoch;
+        self.list_site_machines(site).iter().find_map(|machine| match machine.get_status() {
+            None => Some(format!("node={} is down", machine.name)),
+            Some(status)
+                if status.is_ready && status.pending_replication == 0 && status.epoch == epoch =>
+            {
+                None
+            }
+            Some(NodeStatus {
+                name,
+                is_ready,
+                pending_replication,
+                missing_count,
+                damaged_count,
+                epoch,
+                ..
+            }) => Some(format!(
+                "node={name} has is_ready={is_ready} pending={pending_replication} \
+                     missing={missing_count} damaged={damaged_count} epoch={epoch}"
+            )),
+        })
+    }
+}
+
+pub(crate) fn create_site_name(index: usize) -> Name {
+    char::from(b'a' + index as u8).to_string().into()
+}
+
+fn describe_layout(layout: &Layout) -> String {
+    let describe_site = |site: &Site| {
+        let nodes: Vec<_> = site.nodes.iter().map(|node| (&node.name, node.state)).collect();
+        format!("{:?} {nodes:?} {:?} next={:?}", site.state, site.replicas, site.next_replicas)
+    };
+    layout.sites.iter().map(describe_site).collect::<Vec<_>>().join("; ")
+}

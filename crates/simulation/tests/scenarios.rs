@@ -1,0 +1,453 @@
+//! Scripted failures. Every answer goes through the checkers, and each scenario ends with the
+//! checks of convergence and durability that end a random seed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use deltastore_model::{ErrorCode, FilePath, Result, Version};
+use deltastore_simulation::random::{draw_bytes, draw_in, draw_ms};
+use deltastore_simulation::{
+    Block, Envelope, Intent, IntentEntry, Machine, NetworkFaults, World, run_scenario,
+};
+use tokio::time::sleep;
+
+const SEED_COUNT: u64 = 6;
+/// Request kinds, from the cluster's `rpc::dispatch`.
+const COMMIT: u8 = 11;
+const FETCH_CHANGES: u8 = 21;
+const REPLICATE: u8 = 40;
+
+fn check_scenario(node_counts: &[usize], scenario: impl AsyncFn(&World)) {
+    for seed in 0..SEED_COUNT {
+        let report = run_scenario(seed, node_counts, async |world| {
+            world.wait_until_settled().await;
+            scenario(&world).await;
+        });
+        assert_eq!(report.violation, None, "seed={seed}");
+    }
+}
+
+fn get_path() -> FilePath {
+    FilePath::parse("depot/file").unwrap()
+}
+
+fn create_intent(world: &World, parent: Option<&Version>, content: Vec<u8>) -> Arc<Intent> {
+    let parents = Vec::from_iter(parent.map(|parent| parent.id));
+    let content = Some(content.into());
+    world.create_intent(vec![IntentEntry { path: get_path(), parents, content, copied_from: None }])
+}
+
+async fn attempt_save(world: &World, node: &str, intent: &Intent) -> Result<Version> {
+    Ok(world.save_intent(&world.get_machine(node), intent, false).await?.remove(0))
+}
+
+async fn retry_save(world: &World, node: &str, intent: &Intent) -> Version {
+    for _ in 0..100 {
+        if let Ok(version) = attempt_save(world, node, intent).await {
+            return version;
+        }
+        sleep_ms(300).await;
+    }
+    panic!("node={node} keeps refusing intent={}", intent.index);
+}
+
+/// Saves small edits of one file, each the child of the previous, and returns the last content too.
+async fn save_history(world: &World, node: &str, version_count: usize) -> (Vec<Version>, Vec<u8>) {
+    let (mut versions, mut content) = (Vec::new(), draw_bytes(30_000));
+    for _ in 0..version_count {
+        content[draw_in(0..29_900)..][..100].copy_from_slice(&draw_bytes(100));
+        let intent = create_intent(world, versions.last(), content.clone());
+        versions.push(retry_save(world, node, &intent).await);
+    }
+    (versions, content)
+}
+
+async fn sleep_ms(duration_ms: u64) {
+    sleep(Duration::from_millis(duration_ms)).await;
+}
+
+/// Returns the catalog replicas of the file at `site`.
+fn list_replicas(world: &World, site: &str) -> Vec<Arc<Machine>> {
+    let layout = world.get_layout();
+    let nodes = layout.find_site(site).unwrap().get_replicas(layout.get_partition("depot"));
+    nodes.iter().map(|node| world.get_machine(&node.name)).collect()
+}
+
+/// Returns the owner of the file's content at `site`, then its fallback holders.
+fn list_holders(world: &World, site: &str) -> Vec<Arc<Machine>> {
+    let layout = world.get_layout();
+    let nodes = layout.find_site(site).unwrap().get_holders(get_path().compute_storage_key());
+    nodes.iter().map(|node| world.get_machine(&node.name)).collect()
+}
+
+fn isolate_site(world: &World, site: &'static str) -> Block {
+    world.block_messages(move |message| {
+        (*message.sender.site == *site) != (*message.receiver.site == *site)
+    })
+}
+
+/// Replaces the disks of `site`, and waits until it has repaired them.
+async fn erase_site(world: &World, site: &str) {
+    world.mark_disk_fault();
+    world.list_site_machines(site).iter().for_each(|machine| machine.replace_disk());
+    world.wait_until_repaired(site).await;
+    world.mark_disk_fault();
+}
+
+/// Holds back the messages that `rule` matches from the first one until `action` ends.
+async fn intercept_messages(
+    world: &World,
+    rule: impl Fn(&Envelope) -> bool + Send + Sync + 'static,
+    action: impl Future<Output = ()>,
+) {
+    let has_matched = Arc::new(AtomicBool::new(false));
+    let flag = has_matched.clone();
+    let _block = world.block_messages(move |message| {
+        let is_match = rule(message);
+        flag.fetch_or(is_match, Ordering::Relaxed);
+        is_match
+    });
+    world
+        .wait_until_clear(|| {
+            (!has_matched.load(Ordering::Relaxed)).then(|| "no message matched".into())
+        })
+        .await;
+    action.await;
+}
+
+async fn check_head(world: &World, node: &str, expected: &Version) {
+    let machine = world.get_machine(node);
+    for _ in 0..100 {
+        if let Ok(heads) = world.read_heads(&machine, &get_path()).await {
+            return assert!(heads.iter().any(|head| head.id == expected.id), "node={node}");
+        }
+        sleep_ms(300).await;
+    }
+    panic!("node={node} returns no heads");
+}
+
+/// Case 1. a1 votes, is rolled back and catches up from a2 and a3, which lack the record. Then a2
+/// votes, and heads are read from a1 and a3.
+#[test]
+fn vote_of_a_rolled_back_replica_is_not_counted() {
+    check_scenario(&[5, 1], async |world| {
+        let [first, second, third] = &list_replicas(world, "a")[..] else { panic!() };
+        let mut origins = world.list_site_machines("a");
+        origins.retain(|machine| {
+            [first, second, third].iter().all(|other| other.name != machine.name)
+        });
+        let (backup, voter, absent) =
+            (first.disk.take_snapshot(), first.name.clone(), third.name.clone());
+        // Anti-entropy must not carry the record, but catch-up may run.
+        let block = world.block_messages(move |message| {
+            (message.request_kind == COMMIT && message.receiver.name == absent)
+                || (message.request_kind == FETCH_CHANGES && *message.sender.site == *"a")
+        });
+        let roll_back = intercept_messages(
+            world,
+            move |message| {
+                message.request_kind == COMMIT
+                    && !message.is_reply
+                    && message.receiver.name != voter
+                    && *message.receiver.site == *"a"
+            },
+            async {
+                sleep_ms(500).await;
+                world.mark_disk_fault();
+                first.disk.restore_snapshot(&backup);
+                world.wait_until_clear(|| (!first.is_ready()).then(|| "not ready".into())).await;
+            },
+        );
+        let intent = create_intent(world, None, draw_bytes(100));
+        let (version, ()) =
+            tokio::join!(biased; retry_save(world, &origins[0].name, &intent), roll_back);
+        second.switch_off();
+        drop(block);
+        check_head(world, &third.name, &version).await;
+        second.switch_on();
+    });
+}
+
+/// Case 2. B acknowledges, is erased and catches up before A commits. Then A is erased.
+#[test]
+fn save_survives_erasure_of_the_remote_site_and_then_of_the_origin() {
+    check_scenario(&[1, 1], async |world| {
+        let intent = create_intent(world, None, draw_bytes(100));
+        let is_acknowledgement =
+            |message: &Envelope| message.request_kind == REPLICATE && message.is_reply;
+        let erase = intercept_messages(world, is_acknowledgement, erase_site(world, "b"));
+        let (version, ()) = tokio::join!(biased; retry_save(world, "a1", &intent), erase);
+        erase_site(world, "a").await;
+        check_head(world, "a1", &version).await;
+    });
+}
+
+/// Case 2, for content. A's holder syncs, is erased and reconciles before B stores. Then B is lost.
+#[test]
+fn save_survives_erasure_of_the_local_holder_and_then_of_the_remote_site() {
+    check_scenario(&[4, 1], async |world| {
+        let holders = list_holders(world, "a");
+        let intent = create_intent(world, None, draw_bytes(100));
+        let erase = intercept_messages(world, |message| message.request_kind == REPLICATE, async {
+            world.mark_disk_fault();
+            holders[0].replace_disk();
+            world.wait_until_repaired("a").await;
+        });
+        let (version, ()) =
+            tokio::join!(biased; retry_save(world, &holders[1].name, &intent), erase);
+        world.get_machine("b1").switch_off();
+        world.mark_site_lost("b").await;
+        world.wait_until_settled().await;
+        world.read_version(&holders[1], version.id).await.unwrap();
+    });
+}
+
+/// Case 3. A replica is replaced and a site is added, and then nodes return with disks from before.
+#[test]
+fn reader_with_an_old_layout_sees_saves_of_the_new_one() {
+    check_scenario(&[3, 1], async |world| {
+        let [a2, a3] = ["a2", "a3"].map(|name| world.get_machine(name));
+        let backup = a2.disk.take_snapshot();
+        world.add_node("a").await;
+        world.wait_until_settled().await;
+        world.drain_node("a1").await;
+        world.wait_until_settled().await;
+        a3.switch_off();
+        world.add_site(1).await;
+        let (versions, _) = save_history(world, "a4", 3).await;
+        world.mark_disk_fault();
+        a2.disk.restore_snapshot(&backup);
+        a3.switch_on();
+        for node in ["a2", "a3"] {
+            check_head(world, node, &versions[2]).await;
+        }
+    });
+}
+
+/// Case 4.
+#[test]
+fn empty_one_node_site_is_not_ready_while_it_is_alone() {
+    check_scenario(&[1, 1], async |world| {
+        let (versions, _) = save_history(world, "a1", 2).await;
+        let (partition, machine) = (isolate_site(world, "a"), world.get_machine("a1"));
+        machine.replace_disk();
+        sleep_ms(20_000).await;
+        let status = machine.get_status().unwrap();
+        assert_eq!((status.is_ready, status.blocked_on), (false, vec!["b1".into()]));
+        let error = world.read_heads(&machine, &get_path()).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable);
+        drop(partition);
+        check_head(world, "a1", &versions[1]).await;
+    });
+}
+
+/// Cases 5 and 12. Bytes flip in bases, deltas and indexes of a chain that has reached the limit.
+#[test]
+fn corrupt_chain_is_repaired_within_the_depth_limit() {
+    check_scenario(&[1, 1], async |world| {
+        let (machine, (versions, _)) =
+            (world.get_machine("a1"), save_history(world, "a1", 400).await);
+        let mut depth_max = 0;
+        for version in &versions {
+            depth_max = depth_max.max(world.read_version(&machine, version.id).await.unwrap());
+        }
+        assert!(depth_max >= 15, "depth_max={depth_max}");
+        for _ in 0..30 {
+            machine.disk.flip_random_byte(|name| name.starts_with("content"));
+        }
+        for version in &versions {
+            drop(world.read_version(&machine, version.id).await);
+        }
+        world.wait_until_scrubbed(&machine).await;
+    });
+}
+
+/// Cases 6 and 15. The owner's disk is full, so a fallback holder takes saves that it cannot hand back.
+#[test]
+fn full_owner_and_its_fallback_keep_one_copy() {
+    check_scenario(&[3, 1], async |world| {
+        let holders = list_holders(world, "a");
+        holders[0].disk.set_capacity(Some(holders[0].disk.get_used_bytes() + 5000));
+        let (versions, _) = save_history(world, "a1", 3).await;
+        let _partition = isolate_site(world, "a");
+        for _ in 0..20 {
+            sleep_ms(500).await;
+            world.read_version(&holders[2], versions[2].id).await.unwrap();
+        }
+        holders[0].disk.set_capacity(None);
+    });
+}
+
+/// Case 7. A save is on A and C. C is destroyed and marked lost while B is catching up. Then A's
+/// disks are replaced.
+#[test]
+fn save_survives_loss_of_its_second_site_and_then_of_its_first() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let partition = isolate_site(world, "b");
+        let (versions, _) = save_history(world, "a1", 2).await;
+        world.get_machine("c1").switch_off();
+        world.get_machine("b1").disk.crash();
+        drop(partition);
+        world.mark_site_lost("c").await;
+        world.wait_until_settled().await;
+        erase_site(world, "a").await;
+        check_head(world, "a1", &versions[1]).await;
+    });
+}
+
+/// Case 7, with two sites.
+#[test]
+fn restarted_survivor_of_two_sites_marks_the_other_lost() {
+    check_scenario(&[3, 3], async |world| {
+        let (versions, _) = save_history(world, "a1", 2).await;
+        world.list_site_machines("b").iter().for_each(|machine| machine.switch_off());
+        world.list_site_machines("a").iter().for_each(|machine| machine.disk.crash());
+        world.mark_site_lost("b").await;
+        check_head(world, "a2", &versions[1]).await;
+        let refusal = attempt_save(world, "a1", &create_intent(world, None, Vec::new())).await;
+        assert_eq!(refusal.unwrap_err().code, ErrorCode::InsufficientSites);
+    });
+}
+
+/// Case 8. A commit's reply is lost. A retry is refused, and another finds the record at one site.
+#[test]
+fn unanswered_commit_is_unknown_and_its_retry_needs_two_sites() {
+    check_scenario(&[1, 1], async |world| {
+        let intent = create_intent(world, None, draw_bytes(100));
+        let lost_replies = world.block_messages(|message| *message.sender.site == *"b");
+        let error = attempt_save(world, "a1", &intent).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::OutcomeUnknown);
+        let error = attempt_save(world, "a1", &intent).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InsufficientSites);
+        assert!(attempt_save(world, "b1", &intent).await.is_err());
+        drop(lost_replies);
+        assert_eq!(
+            retry_save(world, "b1", &intent).await.id,
+            retry_save(world, "a1", &intent).await.id
+        );
+    });
+}
+
+/// Case 9. The receiver loses the base while the delta is on its way.
+#[test]
+fn delta_whose_base_vanished_is_negotiated_again() {
+    check_scenario(&[1, 4], async |world| {
+        let (versions, mut content) = save_history(world, "a1", 2).await;
+        content.push(1);
+        let intent = create_intent(world, versions.last(), content);
+        let erase = intercept_messages(world, |message| message.request_kind == REPLICATE, async {
+            list_holders(world, "b")[0].replace_disk();
+            sleep(draw_ms(100..300)).await;
+        });
+        let (version, ()) = tokio::join!(biased; retry_save(world, "a1", &intent), erase);
+        assert_eq!(world.find_durable_sites(&[version]).len(), 2);
+    });
+}
+
+/// Case 10. C gets the deltas late, in any order and twice, and then must serve without A and B.
+#[test]
+fn reordered_and_repeated_deltas_are_all_rebuilt() {
+    check_scenario(&[1, 1, 1], async |world| {
+        world.set_network_faults(NetworkFaults { loss: 0.0, duplication: 1.0, stall: 0.2 });
+        let (versions, _) = save_history(world, "a1", 20).await;
+        world.set_network_faults(NetworkFaults::default());
+        sleep_ms(15_000).await;
+        assert_eq!(world.find_durable_sites(&versions).len(), 3);
+    });
+}
+
+/// Case 11. A node loses power at each write of a save in turn.
+#[test]
+fn partial_write_does_not_count_on_the_retry() {
+    check_scenario(&[1, 1], async |world| {
+        for (node, operation_count) in
+            ["a1", "b1"].into_iter().flat_map(|node| (0..6).map(move |count| (node, count)))
+        {
+            world.get_machine(node).disk.schedule_crash(operation_count);
+            let version =
+                retry_save(world, "a1", &create_intent(world, None, draw_bytes(5000))).await;
+            assert_eq!(world.find_durable_sites(&[version]).len(), 2);
+        }
+    });
+}
+
+/// Case 12. Both copies of a content are damaged, and a user saves the same bytes again.
+#[test]
+fn saving_the_same_bytes_repairs_damaged_content() {
+    check_scenario(&[1, 1], async |world| {
+        let (versions, content) = save_history(world, "a1", 1).await;
+        for machine in ["a1", "b1"].map(|name| world.get_machine(name)) {
+            let mut files = machine.disk.take_snapshot().into_iter();
+            let (name, bytes) = files
+                .find(|(name, bytes)| name.starts_with("content") && bytes.len() > 30_000)
+                .unwrap();
+            machine.disk.flip_byte(&name, bytes.len() as u64 / 2);
+        }
+        assert!(world.find_durable_sites(&versions).is_empty());
+        retry_save(world, "a1", &create_intent(world, versions.last(), content)).await;
+        assert_eq!(world.find_durable_sites(&versions).len(), 2);
+    });
+}
+
+/// Case 13.
+#[test]
+fn reads_succeed_throughout_handoff_and_compaction() {
+    check_scenario(&[3, 1], async |world| {
+        let (holders, (versions, _)) =
+            (list_holders(world, "a"), save_history(world, "a1", 10).await);
+        world.drain_node(&holders[0].name).await;
+        while world.get_layout().find_node(&holders[0].name).is_some() {
+            world.read_version(&holders[2], versions[draw_in(0..10)].id).await.unwrap();
+            sleep_ms(5).await;
+        }
+    });
+}
+
+/// Case 14.
+#[test]
+fn empty_site_makes_the_others_delete_nothing() {
+    check_scenario(&[3, 2, 1], async |world| {
+        let (versions, _) = save_history(world, "b1", 5).await;
+        erase_site(world, "a").await;
+        sleep_ms(10_000).await;
+        assert_eq!(world.find_durable_sites(&versions).len(), 3);
+    });
+}
+
+/// Case 15.
+#[test]
+fn full_disk_and_failed_sync_give_errors_and_then_recover() {
+    check_scenario(&[1, 1], async |world| {
+        let (machine, intent) =
+            (world.get_machine("a1"), create_intent(world, None, draw_bytes(5000)));
+        machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 2000));
+        let error = attempt_save(world, "a1", &intent).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InsufficientStorage);
+        machine.disk.set_capacity(None);
+        machine.disk.fail_syncs(u32::MAX);
+        assert!(attempt_save(world, "a1", &intent).await.is_err());
+        machine.disk.fail_syncs(0);
+        let version = retry_save(world, "a1", &intent).await;
+        assert_eq!(world.find_durable_sites(&[version]).len(), 2);
+    });
+}
+
+/// Case 16. One content does not fit on C's disk, and later versions of the same file do.
+#[test]
+fn version_that_cannot_be_replicated_blocks_no_other() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let (partition, disk) = (isolate_site(world, "c"), world.get_machine("c1").disk.clone());
+        let large = retry_save(world, "a1", &create_intent(world, None, draw_bytes(400_000))).await;
+        let small =
+            retry_save(world, "a1", &create_intent(world, Some(&large), draw_bytes(100))).await;
+        disk.set_capacity(Some(200_000));
+        drop(partition);
+        sleep_ms(20_000).await;
+        assert_eq!(
+            [large, small].map(|version| world.find_durable_sites(&[version]).len()),
+            [2, 3]
+        );
+        disk.set_capacity(None);
+    });
+}

@@ -1,0 +1,23 @@
+//! Random seeds.
+
+use deltastore_simulation::{run_seed, run_seeds};
+
+#[test]
+fn random_seeds_violate_no_promise() {
+    let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
+    let (mut violations, mut save_count) = (Vec::new(), 0);
+    run_seeds(0..300, thread_count, |seed, report| {
+        violations.extend(report.violation.map(|violation| format!("seed {seed}: {violation}")));
+        save_count += report.counters.get("saves acknowledged").unwrap_or(&0);
+    });
+    assert_eq!(violations, [""; 0]);
+    assert!(save_count > 3000, "save_count={save_count}: the clients hardly ran");
+}
+
+#[test]
+fn one_seed_gives_one_run() {
+    for seed in 1000..1020 {
+        let other_thread = std::thread::spawn(move || run_seed(seed));
+        assert_eq!(run_seed(seed), other_thread.join().unwrap(), "seed={seed}");
+    }
+}
