@@ -73,6 +73,10 @@ BUGS: dict[str, tuple[str, list[tuple[str, str, str]]]] = {
             )
         ],
     ),
+    "ignore-generations": (
+        "Durability",
+        [("cluster/src/catalog/commit.rs", "fixed_generation == Some(vote.generation)", "true")],
+    ),
     "refuse-after-commit": (
         "Refusal",
         [("cluster/src/save/delivery.rs", "self.0.load(Ordering::SeqCst) > 0", "false")],

@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::network::NetworkFaults;
+use crate::network::request_kind::{self, COMMIT, REPLICATE};
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
 use crate::verdict::count_event;
 use crate::world::{Machine, World};
@@ -24,11 +25,13 @@ enum Fault {
     FullDisk,
     FailedSync,
     Partition,
+    /// Holds back some kinds of messages, which widens the windows between the steps of a protocol.
+    HeldMessages,
 }
 
-const FAULTS: [Fault; 8] = {
+const FAULTS: [Fault; 9] = {
     use Fault::*;
-    [PowerCut, CrashInWrite, Kill, Pause, WrongClock, FullDisk, FailedSync, Partition]
+    [PowerCut, CrashInWrite, Kill, Pause, WrongClock, FullDisk, FailedSync, Partition, HeldMessages]
 };
 
 pub(crate) fn draw_duration() -> Duration {
@@ -39,8 +42,9 @@ impl World {
     /// Injects a random subset of the kinds of faults until `end_time`, and then ends all but the
     /// wrong clocks.
     pub(crate) async fn inject_faults(self: Arc<Self>, end_time: Instant) {
-        let mut faults = vec![Fault::Partition];
-        faults.extend(FAULTS.into_iter().filter(|_| draw_bool(0.6)));
+        let mut faults = vec![draw_item(&[Fault::Partition, Fault::HeldMessages])];
+        let kind_probability = draw_item(&[0.15, 0.6]);
+        faults.extend(FAULTS.into_iter().filter(|_| draw_bool(kind_probability)));
         let draw_probability = || draw_item(&[0.0, 0.0, 0.003, 0.03]);
         let [loss, duplication, stall] = [(); 3].map(|()| draw_probability());
         self.set_network_faults(NetworkFaults { loss, duplication, stall });
@@ -70,11 +74,30 @@ impl World {
         let (targets, duration) = (self.draw_targets(), draw_duration());
         let names: BTreeSet<Name> = targets.iter().map(|machine| machine.name.clone()).collect();
         tracing::info!("{fault:?} at {names:?} for {duration:?}");
-        if let Fault::Partition = fault {
-            return self.partition_network(names, duration).await;
+        match fault {
+            Fault::Partition => return self.partition_network(names, duration).await,
+            Fault::HeldMessages => return self.hold_messages(duration).await,
+            _ => {}
         }
         let injections = targets.iter().map(|machine| inject_at_machine(machine, fault, duration));
         futures::future::join_all(injections).await;
+    }
+
+    async fn hold_messages(&self, duration: Duration) {
+        let is_held =
+            |kind| draw_bool(if [COMMIT, REPLICATE].contains(&kind) { 0.5 } else { 0.15 });
+        let draw_kinds =
+            || (1..request_kind::END).filter(|&kind| is_held(kind)).collect::<Vec<_>>();
+        let [requests, replies] = [draw_kinds(), draw_kinds()];
+        let machines = self.list_all_machines().into_iter().filter(|_| draw_bool(0.7));
+        let receivers: Vec<_> = machines.map(|machine| machine.name.clone()).collect();
+        tracing::info!(?requests, ?replies, ?receivers);
+        count_event("holds of message kinds");
+        let _block = self.block_messages(move |envelope| {
+            let kinds = if envelope.is_reply { &replies } else { &requests };
+            kinds.contains(&envelope.request_kind) && receivers.contains(&envelope.receiver.name)
+        });
+        sleep(duration).await;
     }
 
     /// Cuts `names` off from all other machines or from some, in one direction or both.
@@ -140,6 +163,6 @@ async fn inject_at_machine(machine: &Machine, fault: Fault, duration: Duration) 
                 disk.evict_cache();
             }
         }
-        Fault::Partition => unreachable!("a partition is not local to a machine"),
+        Fault::Partition | Fault::HeldMessages => unreachable!("{fault:?} is a network fault"),
     }
 }

@@ -17,7 +17,7 @@ mod workload;
 mod world;
 
 pub use history::{Intent, IntentEntry};
-pub use network::{Block, Envelope, NetworkFaults};
+pub use network::{Block, Envelope, NetworkFaults, request_kind};
 pub use run::{Report, run_scenario, run_seed, run_seeds};
 pub use verdict::{Checker, Violation, get_elapsed_time};
 pub use world::{Machine, World};

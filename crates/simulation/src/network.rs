@@ -28,27 +28,36 @@ pub struct NetworkFaults {
     pub stall: f64,
 }
 
+/// Request kinds, from the table in the cluster's `rpc::dispatch`.
+pub mod request_kind {
+    pub const COMMIT: u8 = 11;
+    pub const FETCH_CHANGES: u8 = 21;
+    pub const REPLICATE: u8 = 40;
+    /// Every kind is below this.
+    pub const END: u8 = 64;
+}
+
 /// What a rule may know about a message.
 pub struct Envelope<'a> {
     pub sender: &'a Machine,
     pub receiver: &'a Machine,
-    /// The kind of the request, from the table in the cluster's `rpc::dispatch`.
+
     pub request_kind: u8,
     pub is_reply: bool,
 }
 
-type Rule = Arc<dyn Fn(&Envelope) -> bool + Send + Sync>;
+type Rule = dyn Fn(&Envelope) -> bool + Send + Sync;
 
 #[derive(Default)]
 pub(crate) struct Links {
     pub faults: NetworkFaults,
     pub wan_delay_ms: usize,
     /// Each rule blocks the messages that it matches for as long as its `Block` exists.
-    rules: Vec<Weak<dyn Fn(&Envelope) -> bool + Send + Sync>>,
+    rules: Vec<Weak<Rule>>,
 }
 
 /// Blocks messages until it is dropped.
-pub struct Block(#[expect(dead_code, reason = "keeps the rule alive")] Rule);
+pub struct Block(#[expect(dead_code, reason = "keeps the rule alive")] Arc<Rule>);
 
 impl World {
     pub fn set_network_faults(&self, faults: NetworkFaults) {
@@ -61,7 +70,7 @@ impl World {
         &self,
         rule: impl Fn(&Envelope) -> bool + Send + Sync + 'static,
     ) -> Block {
-        let rule: Rule = Arc::new(rule);
+        let rule: Arc<Rule> = Arc::new(rule);
         self.links.lock().rules.push(Arc::downgrade(&rule));
         Block(rule)
     }

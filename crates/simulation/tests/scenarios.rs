@@ -7,16 +7,13 @@ use std::time::Duration;
 
 use deltastore_model::{ErrorCode, FilePath, Result, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in, draw_ms};
+use deltastore_simulation::request_kind::{COMMIT, FETCH_CHANGES, REPLICATE};
 use deltastore_simulation::{
     Block, Envelope, Intent, IntentEntry, Machine, NetworkFaults, World, run_scenario,
 };
 use tokio::time::sleep;
 
 const SEED_COUNT: u64 = 6;
-/// Request kinds, from the cluster's `rpc::dispatch`.
-const COMMIT: u8 = 11;
-const FETCH_CHANGES: u8 = 21;
-const REPLICATE: u8 = 40;
 
 fn check_scenario(node_counts: &[usize], scenario: impl AsyncFn(&World)) {
     for seed in 0..SEED_COUNT {
