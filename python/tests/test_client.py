@@ -106,7 +106,9 @@ def test_errors_have_their_own_classes(client, url, depot):
 
 def test_every_error_code_has_an_exception():
     source = (REPOSITORY / "crates/model/src/error.rs").read_text()
-    variants = re.findall(r"^    (\w+),$", source.split("enum ErrorCode")[1].split("}")[0], re.MULTILINE)
+    variants = re.findall(
+        r"^    (\w+),$", source.split("enum ErrorCode")[1].split("}")[0], re.MULTILINE
+    )
     assert "OutcomeUnknown" in variants
     assert {f"{variant}Error" for variant in variants} <= set(deltastore.__all__)
 

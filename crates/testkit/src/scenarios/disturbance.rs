@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::workload_run::parse_rates;
 use super::{Bench, REPLICATION_TIMEOUT, create_files, preload_workload};
-use crate::cluster::{Cluster, ClusterOptions, Routing, is_ready, is_replicated};
+use crate::cluster::{Cluster, ClusterOptions, Routing, is_replicated};
 use crate::faults::{change_layout, remove_node};
 use crate::load::{Driver, DriverOptions, LoadPlan, LoadReport, OperationKind, run_tasks};
 use crate::workload::{ContentKind, UniformFile, Workload};
@@ -260,10 +260,6 @@ pub async fn run_membership(bench: &mut Bench, arguments: StudioArguments) -> Re
     let (cluster, target) = (&studio.cluster, &studio.cluster.target);
     let (processes, site) = (cluster.get_processes()?, &target.sites[0]);
     let (operator, nodes) = (&site[0], &site[site.len() - 1..]);
-    let wait_for_handoff = async || {
-        let is_done = |status: &StatusReply| is_replicated(status) && status.handoff_count == 0;
-        cluster.wait_for_status(site, REPLICATION_TIMEOUT, is_done).await
-    };
     let before = cluster.get_statuses().await?;
     let removal = remove_node(target, operator, &nodes[0], false, REPLICATION_TIMEOUT);
     let (report, request) = studio.measure_event(bench, ("remove", "<= 1.5"), removal).await?;
@@ -276,8 +272,7 @@ pub async fn run_membership(bench: &mut Bench, arguments: StudioArguments) -> Re
         let is_added =
             |layout: &deltastore_model::Layout| layout.find_node(&nodes[0].name).is_some();
         change_layout(target, operator, &request, REPLICATION_TIMEOUT, is_added).await?;
-        cluster.wait_for_status(nodes, REPLICATION_TIMEOUT, is_ready).await?;
-        wait_for_handoff().await
+        cluster.wait_until_replicated(REPLICATION_TIMEOUT).await
     };
     let (report, ()) = studio.measure_event(bench, ("add", "<= 1.5"), addition).await?;
     add_movement(bench, "add", &report, &between, &cluster.get_statuses().await?);

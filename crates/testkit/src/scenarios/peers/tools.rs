@@ -72,7 +72,7 @@ pub const PEERS: [Tool; 8] = [
         program: "xdelta3",
         save: r#"for name; do
             base=(); ((ROUND == 0)) || base=(-s "previous/$name")
-            xdelta3 -e -D -A "${base[@]}" "work/$name" "store/$name.$ROUND"; done"#,
+            xdelta3 -e -D -A= "${base[@]}" "work/$name" "store/$name.$ROUND"; done"#,
         read: r#"xdelta3 -d -D -R "store/$1.0" output
             for ((index = 1; index <= ROUND; index++)); do
             xdelta3 -d -D -R -s output "store/$1.$index" next; mv next output; done"#,
