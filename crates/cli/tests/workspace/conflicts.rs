@@ -1,5 +1,10 @@
 //! Concurrent saves, and how they are shown and merged.
 
+use deltastore_model::ContentHash;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
 use crate::user::{User, list_fields, start_pair};
 
 #[test]
@@ -93,7 +98,58 @@ fn sync_leaves_an_open_file_and_its_parent_alone() {
     assert_eq!(list_fields(&bob.run_json(&["sync"], 0)["open"], "path"), ["a", "b"]);
     assert_eq!(bob.read_text("a"), "1");
     bob.save_file("a", "bob", 3);
+    assert!(bob.run_text(&["resolve", "b"], 1).contains("only outdated"));
     bob.run_json(&["edit", "--close", "b"], 0);
     bob.run_json(&["sync", "b"], 0);
     assert_eq!(bob.read_text("b"), "ann");
+}
+
+#[test]
+fn unsaved_work_can_be_resolved_on_top_of_the_version_that_sync_showed() {
+    let (_cluster, ann, bob) = start_pair(&[("a", "1")]);
+    let ann_id = ann.save_file("a", "ann", 0);
+    bob.write_file("a", "bob");
+    bob.run_json(&["sync"], 3);
+    bob.run_json(&["resolve", "a"], 0);
+    let [head] = &bob.get_heads("a")[..] else { panic!("expected one head") };
+    assert_eq!(head["parents"][0], ann_id);
+}
+
+/// Each written content is unique, so a lost one is neither on disk nor in the file's log.
+#[test]
+fn random_commands_of_two_users_lose_no_work_and_converge() {
+    let (_cluster, ann, bob) = start_pair(&[("a", "a"), ("d/b", "b")]);
+    let mut random = StdRng::seed_from_u64(1);
+    let commands =
+        ["sync", "sync --on-conflict newest", "sync --tag first", "sync PATH", "save -m x"];
+    let file_commands = ["save -m x PATH", "rm PATH", "edit PATH", "resolve PATH", "status"];
+    ann.run_json(&["tag", "create", "first"], 0);
+    for step in 0..150 {
+        let user = [&ann, &bob].choose(&mut random).copied().unwrap();
+        let path = ["a", "d/b", "d/c"].choose(&mut random).copied().unwrap();
+        if random.random_bool(0.4) {
+            user.write_file(path, format!("step {step}"));
+        }
+        let before = user.take_snapshot();
+        let command =
+            [commands, file_commands].concat().choose(&mut random).unwrap().replace("PATH", path);
+        let output = user.create_command(&command.split(' ').collect::<Vec<_>>()).output().unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 1 | 3)), "{command}: {output:?}");
+        let after = user.take_snapshot();
+        for (path, file) in before.iter().filter(|(path, file)| after.get(*path) != Some(file)) {
+            let hash = ContentHash::compute(&file.0).to_string();
+            let is_saved = user.get_log(path).iter().any(|version| version["hash"] == hash);
+            assert!(is_saved, "step={step}: `{command}` lost {path}");
+        }
+    }
+    for user in [&ann, &bob] {
+        user.run_json(&["edit", "--close", "."], 0);
+        user.create_command(&["save", "-m", "last"]).output().unwrap();
+    }
+    let report = ann.run_json(&["sync", "--on-conflict", "newest"], 0);
+    for path in list_fields(&report["conflicts"], "path") {
+        ann.run_json(&["resolve", path], 0);
+    }
+    bob.run_json(&["sync"], 0);
+    assert_eq!(bob.take_snapshot(), ann.take_snapshot());
 }

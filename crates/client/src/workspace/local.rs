@@ -1,10 +1,10 @@
 //! `edit`, `mv`, `cp` and `rm`: changes to working files that the next save records.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use deltastore_model::fold_path;
 
-use super::inspect::LocalFile;
 use super::report::{ChangeKind, FileChange};
 use super::resolve::check_replaceable;
 use super::state::{FileState, Update};
@@ -31,14 +31,14 @@ fn describe_change(file: &FileState, kind: ChangeKind) -> FileChange {
 }
 
 impl Workspace {
-    /// Returns the working files at or below `path` that are tracked or not ignored.
-    fn list_working_files(&self, path: &str) -> Result<Vec<Located>> {
-        let selection = Selection::new(&[path]);
+    /// Returns the working files at or below `paths` that are tracked or not ignored.
+    fn list_working_files(&self, paths: &[impl AsRef<str>]) -> Result<Vec<Located>> {
+        let selection = Selection::new(paths);
         let scan = self.scan_files(&selection)?;
         if let Some(failure) = scan.failures.first() {
             return Err(Error::Workspace(format!("path={:?}: {}", failure.path, failure.message)));
         }
-        let mut files: std::collections::BTreeMap<_, _> =
+        let mut files: BTreeMap<_, _> =
             self.state.list_files(&selection, |summary| summary.is_tracked)?.into_iter().collect();
         files.extend(scan.candidates.into_iter().map(|candidate| (candidate.key, candidate.file)));
         let (mut locator, mut located) = (self.tree.create_locator(), Vec::new());
@@ -49,24 +49,21 @@ impl Workspace {
                 location,
             }));
         }
-        if located.is_empty() {
-            return Err(Error::Workspace(format!("path={path:?} matches no working file")));
+        match selection.list_unmatched(located.iter().map(|located| &located.key)).first() {
+            Some(path) => Err(Error::Workspace(format!("path={path:?} matches no working file"))),
+            None => Ok(located),
         }
-        Ok(located)
     }
 
     /// Marks the files at or below `paths` as open in an editor, or removes that mark, and returns
     /// them. `sync` changes neither the content nor the parent of an open file.
     pub fn mark_files(&mut self, paths: &[String], is_open: bool) -> Result<Vec<String>> {
-        let mut files = Vec::new();
-        if is_open {
-            for path in paths {
-                files.extend(self.list_working_files(path)?.into_iter().map(|l| (l.key, l.file)));
-            }
+        let mut files: Vec<_> = if is_open {
+            self.list_working_files(paths)?.into_iter().map(|l| (l.key, l.file)).collect()
         } else {
-            files = self.state.list_files(&Selection::new(paths), |summary| summary.is_marked)?;
-            files.retain(|(_, file)| file.is_open);
-        }
+            self.state.list_files(&Selection::new(paths), |summary| summary.is_marked)?
+        };
+        files.retain(|(_, file)| is_open || file.is_open);
         let mut update = Update::default();
         for (key, file) in &mut files {
             file.is_open = is_open;
@@ -79,19 +76,16 @@ impl Workspace {
     /// Deletes the working files at or below `paths`. Unless `is_forced`, it deletes none if one
     /// holds unsaved content.
     pub fn remove_paths(&mut self, paths: &[String], is_forced: bool) -> Result<Vec<FileChange>> {
-        let mut files: std::collections::BTreeMap<String, (FileState, LocalFile)> =
-            Default::default();
-        for path in paths {
-            for Located { key, file, location } in self.list_working_files(path)? {
-                let local = self.inspect_file(location, &file)?;
-                if !is_forced {
-                    check_replaceable(&file, &Some(local.clone()))?;
-                }
-                files.insert(key, (file, local));
+        let mut files = Vec::new();
+        for Located { key, file, location } in self.list_working_files(paths)? {
+            let local = self.inspect_file(location, &file)?;
+            if !is_forced {
+                check_replaceable(&file, &Some(local.clone()))?;
             }
+            files.push((key, file, local));
         }
         let (mut update, mut changes) = (Update::default(), Vec::new());
-        for (key, (file, local)) in files {
+        for (key, file, local) in files {
             self.tree.remove_file(&local.location, local.signature, None)?;
             self.tree.prune_directories(&local.location);
             let file = FileState { source: None, is_open: false, ..file };
@@ -128,7 +122,7 @@ impl Workspace {
             return refuse(format!("destination={destination:?} is inside source={source:?}"));
         }
         let mut planned = Vec::new();
-        for located in self.list_working_files(source)? {
+        for located in self.list_working_files(&[source])? {
             let Located { key, file, location } = &located;
             let suffix = location.split('/').skip(source.split('/').count());
             let path = suffix.fold(destination.clone(), |path, name| join_path(&path, name));

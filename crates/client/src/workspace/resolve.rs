@@ -7,7 +7,7 @@ use super::inspect::{LocalFile, get_local_value};
 use super::report::{Conflict, Failure, SaveReport, SyncReport};
 use super::save::Unsaved;
 use super::state::{Base, FileState, Head, Update, is_conflict};
-use super::submit::PendingSave;
+use super::submit::{PendingEntry, PendingSave};
 use super::{Remote, Selection, Workspace};
 use crate::{Error, Result};
 
@@ -72,11 +72,27 @@ impl Workspace {
             }
         }
         let local = self.find_local_file(&key, &file)?;
+        if !is_conflict(&file.shown_heads) && !file.has_unsaved_work(get_local_value(&local)) {
+            let message = format!("path={path:?} is only outdated; run `deltastore sync`");
+            return Err(Error::Workspace(message));
+        }
         if local.is_none() && file.base.is_none() {
             let message =
                 format!("path={path:?} has no working file; choose a head with --take ID");
             return Err(Error::Workspace(message));
         }
+        let entry = self.plan_merge(key, &file, local)?;
+        let save = PendingSave::new(&options.message, false, vec![entry]);
+        self.submit_change(remote, save, Update::default(), &mut report).await?;
+        Ok(report)
+    }
+
+    fn plan_merge(
+        &self,
+        key: String,
+        file: &FileState,
+        local: Option<LocalFile>,
+    ) -> Result<PendingEntry> {
         // The first parent is the base of the delta: a head with content, if possible the own one.
         let mut heads = file.shown_heads.clone();
         heads.sort_by_key(|head| (head.base.value.is_none(), Some(head.base) != file.base));
@@ -88,11 +104,8 @@ impl Workspace {
             source: self.create_reference(&file.path, equal.map(|head| head.base))?,
             ..FileState::create_untracked(&file.path)
         };
-        let mut entry = self.plan_entry(Unsaved { key, file: merged, local })?;
-        entry.base_id = file.get_base_id();
-        let save = PendingSave::new(&options.message, false, vec![entry]);
-        self.submit_change(remote, save, Update::default(), &mut report).await?;
-        Ok(report)
+        let entry = self.plan_entry(Unsaved { key, file: merged, local })?;
+        Ok(PendingEntry { base_id: file.get_base_id(), ..entry })
     }
 
     async fn show_heads(
@@ -154,10 +167,7 @@ impl Workspace {
         selection: &Selection,
     ) -> Result<SyncReport> {
         let files = self.state.list_files(selection, |s| s.is_tracked || s.is_marked)?;
-        let matched: std::collections::HashSet<_> =
-            files.iter().flat_map(|(key, _)| selection.find_matches(key)).collect();
-        let is_unmatched = |path: &&String| !path.is_empty() && !matched.contains(path.as_str());
-        if let Some(path) = selection.get_keys().iter().find(is_unmatched) {
+        if let Some(path) = selection.list_unmatched(files.iter().map(|(key, _)| key)).first() {
             return Err(Error::Workspace(format!(
                 "path={path:?} has no saved version to revert to; to delete a new file, run \
                  `deltastore rm --force`"

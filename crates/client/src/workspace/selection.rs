@@ -1,6 +1,6 @@
 //! The paths that a command applies to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use deltastore_model::fold_path;
 
@@ -27,8 +27,14 @@ impl Selection {
         self.keys.first().is_some_and(String::is_empty)
     }
 
-    pub(super) fn get_keys(&self) -> &BTreeSet<String> {
-        &self.keys
+    /// Returns the selected paths, other than the root, that contain none of `keys`.
+    pub(super) fn list_unmatched<'a>(
+        &'a self,
+        keys: impl Iterator<Item = &'a String>,
+    ) -> Vec<&'a str> {
+        let matched: HashSet<_> = keys.flat_map(|key| self.find_matches(key)).collect();
+        let paths = self.keys.iter().map(String::as_str);
+        paths.filter(|path| !path.is_empty() && !matched.contains(path)).collect()
     }
 
     /// Returns a prefix of every selected key.
@@ -39,7 +45,7 @@ impl Selection {
     }
 
     /// Returns the selected paths that are `key` or one of its ancestors.
-    pub(super) fn find_matches<'a>(&'a self, key: &'a str) -> impl Iterator<Item = &'a str> {
+    fn find_matches<'a>(&'a self, key: &'a str) -> impl Iterator<Item = &'a str> {
         let ancestors = key.match_indices('/').map(|(index, _)| &key[..index]);
         ancestors.chain([key]).filter(|path| self.keys.contains(*path))
     }

@@ -1,7 +1,5 @@
 //! `status`: the unsaved changes and the marks of a workspace. It needs no server.
 
-use std::collections::HashSet;
-
 use rayon::prelude::*;
 
 use super::inspect::{LocalFile, get_local_value};
@@ -83,14 +81,12 @@ impl Workspace {
         if selection.is_all() {
             return Vec::new();
         }
-        let matched: HashSet<_> = keys.flat_map(|key| selection.find_matches(key)).collect();
         let is_known = |path: &str| {
-            matched.contains(path)
-                || self.state.find_index(path, self.state.find_range(path)).is_some()
+            self.state.find_index(path, self.state.find_range(path)).is_some()
                 || !self.state.find_range(&format!("{path}/")).is_empty()
         };
         let message = format!("matches no file, or only files that {IGNORE_FILE} lists");
-        let unmatched = selection.get_keys().iter().filter(|path| !is_known(path));
-        unmatched.map(|path| Failure { path: path.clone(), message: message.clone() }).collect()
+        let unmatched = selection.list_unmatched(keys).into_iter().filter(|path| !is_known(path));
+        unmatched.map(|path| Failure { path: path.into(), message: message.clone() }).collect()
     }
 }
