@@ -14,6 +14,8 @@ use crate::node::Node;
 use crate::rpc::{Failure, Outcome};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// The pause after a sync that several callers shared, which makes the next batch larger.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum StoreKind {
@@ -25,6 +27,20 @@ pub(crate) enum StoreKind {
 struct SyncQueue {
     waiters: Vec<oneshot::Sender<Outcome<()>>>,
     is_syncing: bool,
+}
+
+impl SyncQueue {
+    /// Returns whether another sync is needed, which the caller then starts.
+    fn continue_if_waiting(&mut self) -> bool {
+        self.is_syncing = !self.waiters.is_empty();
+        self.is_syncing
+    }
+}
+
+fn notify_waiters(waiters: Vec<oneshot::Sender<Outcome<()>>>, outcome: &Outcome<()>) {
+    for waiter in waiters {
+        let _ = waiter.send(outcome.clone());
+    }
 }
 
 #[derive(Default)]
@@ -57,30 +73,36 @@ impl Node {
             std::mem::replace(&mut queue.is_syncing, true)
         };
         if !was_syncing {
-            let node = self.clone();
-            self.host.spawn_blocking(Box::new(move || node.drain_sync_queue(kind)));
+            self.clone().start_sync(kind);
         }
         receiver.await.unwrap_or(Err(Failure::Restarted))
     }
 
-    fn drain_sync_queue(&self, kind: StoreKind) {
-        loop {
-            let waiters = {
-                let mut queue = self.durability.get_state(kind).queue.lock();
-                queue.is_syncing = !queue.waiters.is_empty();
-                std::mem::take(&mut queue.waiters)
-            };
-            if waiters.is_empty() {
-                return;
-            }
-            let outcome = match kind {
-                StoreKind::Catalog => self.check_catalog(self.catalog.sync()),
-                StoreKind::Content => self.check_store(self.store.sync()),
-            };
-            for waiter in waiters {
-                let _ = waiter.send(outcome.clone());
-            }
+    fn start_sync(self: Arc<Self>, kind: StoreKind) {
+        self.host.clone().spawn_blocking(Box::new(move || self.sync_waiters(kind)));
+    }
+
+    fn sync_waiters(self: Arc<Self>, kind: StoreKind) {
+        let queue = &self.durability.get_state(kind).queue;
+        let waiters = std::mem::take(&mut queue.lock().waiters);
+        let outcome = match kind {
+            StoreKind::Catalog => self.check_catalog(self.catalog.sync()),
+            StoreKind::Content => self.check_store(self.store.sync()),
+        };
+        if waiters.len() == 1 && !queue.lock().continue_if_waiting() {
+            return notify_waiters(waiters, &outcome);
         }
+        // Waking the callers from a task lets their next messages share system calls too.
+        self.clone().spawn_task(async move {
+            let is_shared = waiters.len() > 1;
+            notify_waiters(waiters, &outcome);
+            if is_shared {
+                sleep(BATCH_INTERVAL).await;
+            }
+            if self.durability.get_state(kind).queue.lock().continue_if_waiting() {
+                self.start_sync(kind);
+            }
+        });
     }
 
     /// Syncs both stores and their indexes before a graceful shutdown, so the next start replays nothing.

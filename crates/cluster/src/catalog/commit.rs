@@ -14,7 +14,7 @@ use crate::rpc::{Failure, FanOut, Outcome, Peer, Request};
 use crate::view::View;
 
 /// The age at which a cached generation is refreshed. A stale one costs a repeated round only.
-const GENERATION_AGE_MAX: Duration = Duration::from_millis(200);
+const GENERATION_AGE_MAX: Duration = Duration::from_secs(2);
 /// The work that one entry adds to a commit, in the unit of `Request::get_work_bytes`.
 pub(crate) const ENTRY_WORK_BYTES: u64 = 256;
 
@@ -82,8 +82,10 @@ impl Request for Commit {
     }
 }
 
-fn record_generation(peer: &Peer, generation: u64) {
-    *peer.generation.lock() = Some((generation, Instant::now()));
+impl Peer {
+    pub(crate) fn record_generation(&self, generation: u64) {
+        *self.generation.lock() = Some((generation, Instant::now()));
+    }
 }
 
 impl Node {
@@ -118,7 +120,7 @@ impl Node {
         if !accepts_cached || !site.has_quorum(partition, is_recent) {
             let refresh = |peer: Arc<Peer>| {
                 let call = self.call_peer(view, &peer, GetGeneration(Some(partition)));
-                async move { call.await.map(|generation| record_generation(&peer, generation)) }
+                async move { call.await.map(|generation| peer.record_generation(generation)) }
             };
             self.gather_quorum(view, (site, partition), FanOut::Complete, refresh).await?;
         }
@@ -143,7 +145,7 @@ impl Node {
             let call = self.call_peer(view, &peer, request);
             async move {
                 let vote = call.await?;
-                record_generation(&peer, vote.generation);
+                peer.record_generation(vote.generation);
                 if fixed_generation == Some(vote.generation) {
                     Ok(vote)
                 } else {

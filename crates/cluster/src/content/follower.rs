@@ -41,6 +41,8 @@ pub(crate) struct ScannedContents {
     references: Vec<ContentReference>,
     position: LogPosition,
     is_complete: bool,
+    /// The replica's generation if it is ready, which saves the next commit a round trip.
+    generation: Option<u64>,
 }
 
 impl Request for ScanContents {
@@ -61,7 +63,14 @@ impl Request for ScanContents {
         };
         let (references, sequence, is_complete) = node.run_job(after == end.sequence, scan).await?;
         node.check_start(start_id)?;
-        Ok(ScannedContents { references, position: LogPosition { sequence, ..end }, is_complete })
+        let state = node.replica.read();
+        let generation = state.get_unready_partitions().is_empty().then_some(state.generation);
+        Ok(ScannedContents {
+            references,
+            position: LogPosition { sequence, ..end },
+            is_complete,
+            generation,
+        })
     }
 }
 
@@ -203,6 +212,7 @@ impl Node {
             let after = progress.cursors.positions.get(&peer.name).copied();
             let request = ScanContents { owner: self.name.clone(), after };
             let scanned = self.call_peer(view, peer, request).await?;
+            scanned.generation.inspect(|&generation| peer.record_generation(generation));
             let mut references = scanned.references;
             let is_short = references.len() <= 64;
             let select_missing = move |node: &Node| {
