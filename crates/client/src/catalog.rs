@@ -13,6 +13,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::client::check_result_count;
+use crate::failover::Policy;
 use crate::routing::Route;
 use crate::transport::Request;
 use crate::{Client, Error, ListedFile, Result, Tag, TagSummary, Version};
@@ -260,7 +261,10 @@ impl Client {
     /// Creates a tag; without `tag.entries`, of the current heads.
     pub async fn put_tag(&self, name: &str, tag: &TagRequest) -> Result<TagSummary> {
         let request = Request::for_path(Method::PUT, "tags", FilePath::parse(name)?.as_str());
-        self.commit_json(Route::Any, request.with_json(tag)?).await
+        let request = request.with_json(tag)?;
+        let policy = Policy::for_commit(request.get_body_size());
+        self.run_attempts(Route::Any, policy, |endpoint| self.send_for_json(endpoint, &request))
+            .await
     }
 
     pub async fn get_tag(&self, name: &str) -> Result<Tag> {

@@ -165,16 +165,6 @@ impl Client {
         let policy = Policy::for_transfer(request.get_body_size());
         self.run_attempts(route, policy, |endpoint| self.send_for_json(endpoint, &request)).await
     }
-
-    /// Like `request_json` for a request that creates versions.
-    pub(crate) async fn commit_json<T: DeserializeOwned>(
-        &self,
-        route: Route<'_>,
-        request: Request,
-    ) -> Result<T> {
-        let policy = Policy::for_commit(request.get_body_size());
-        self.run_attempts(route, policy, |endpoint| self.send_for_json(endpoint, &request)).await
-    }
 }
 
 pub(crate) fn check_result_count(result_count: usize, expected_count: usize) -> Result<()> {

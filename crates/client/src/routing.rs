@@ -21,6 +21,9 @@ pub(crate) enum Route<'a> {
     Catalog(&'a str),
     /// The owner of this key, then its fallback holders.
     Content(StorageKey),
+    /// The node that caches the range with this index of a popular content. All clients choose the
+    /// same, so the site rebuilds each range once and every node serves a share.
+    SharedRange(StorageKey, usize),
 }
 
 /// The nodes that a client knows.
@@ -88,19 +91,21 @@ impl Topology {
     /// Returns every known node, the best for `route` first.
     pub fn rank_endpoints(&self, route: Route<'_>) -> Vec<Arc<Endpoint>> {
         let Some(site) = &self.site else { return self.seeds.clone() };
-        let rotate = |mut nodes: Vec<_>| {
-            let start = self.rotation % nodes.len().max(1);
+        let rotate = |mut nodes: Vec<_>, rotation: usize| {
+            let start = rotation % nodes.len().max(1);
             nodes.rotate_left(start);
             nodes
         };
         let preferred = match route {
             Route::Any => Vec::new(),
-            Route::Catalog(depot) => {
-                rotate(site.get_replicas(Layout::compute_partition(depot, site.replicas.len())))
-            }
+            Route::Catalog(depot) => rotate(
+                site.get_replicas(Layout::compute_partition(depot, site.replicas.len())),
+                self.rotation,
+            ),
             Route::Content(key) => site.get_holders(key),
+            Route::SharedRange(key, index) => rotate(site.get_holders(key), index),
         };
-        let nodes = preferred.into_iter().chain(rotate(site.nodes.iter().collect()));
+        let nodes = preferred.into_iter().chain(rotate(site.nodes.iter().collect(), self.rotation));
         let mut is_ranked = vec![false; site.nodes.len()];
         let mut ranked: Vec<Arc<Endpoint>> = nodes
             .filter_map(|node| site.nodes.element_offset(node))
@@ -146,6 +151,8 @@ mod tests {
         let holders = site.get_holders(key).into_iter().map(|node| node.url.clone());
         let expected: Vec<String> = holders.chain(["https://proxy.test".into()]).collect();
         assert_eq!(rank_urls(Route::Content(key)), expected);
+        let first_urls = (0..5).map(|index| rank_urls(Route::SharedRange(key, index)).remove(0));
+        assert_eq!(first_urls.collect::<Vec<_>>(), expected[..5]);
         let urls = rank_urls(Route::Catalog("assets"));
         assert_eq!(urls.len(), 6);
         assert!(site.get_replicas(partition).iter().all(|node| urls[..3].contains(&node.url)));

@@ -11,7 +11,7 @@ use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{
     Change, ChangeHeader, ContentHash, CopySource, Entry, ErrorCode, FilePath, VersionId,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use hyper::Method;
 use jiff::Timestamp;
 use tokio::sync::Semaphore;
@@ -149,6 +149,16 @@ fn plan_uploads(request: &SaveRequest) -> Result<Vec<PlannedUpload>> {
     request.entries.iter().enumerate().filter_map(plan_upload).collect()
 }
 
+/// Inline bytes and their hash come from one buffer, so a mismatch is damage in transit.
+fn retry_if_damaged(error: Error) -> Error {
+    match error.get_code() {
+        Some(ErrorCode::HashMismatch) => {
+            ErrorCode::Unavailable.with_message(error.to_string()).into()
+        }
+        _ => error,
+    }
+}
+
 fn fits_in_query(request: &SaveRequest) -> bool {
     matches!(&request.entries[..], [entry] if request.message.len() <= QUERY_TEXT_BYTES_MAX
         && entry.attributes.keys().all(|name| !name.contains('=')))
@@ -211,12 +221,16 @@ impl Client {
                 .with_header(header::IDEMPOTENCY_KEY, &request.idempotency_key)
                 .with_header(header::HASH, hash)
         };
+        let policy = Policy::for_commit(upload.get_size());
         if upload.is_inline() {
             let source = upload.transfer.source.clone();
             let (content, hash) = run_blocking(move || source.read_all()).await?;
             let put_request = create_request(BodyFormat::Raw, None, hash).with_body(content);
-            let route = Route::Content(upload.transfer.storage_key);
-            let version = self.commit_json(route, put_request).await?;
+            let commit =
+                |endpoint| self.send_for_json(endpoint, &put_request).map_err(retry_if_damaged);
+            let version = self
+                .run_attempts(Route::Content(upload.transfer.storage_key), policy, commit)
+                .await?;
             progress.add_bytes(upload.get_size());
             return Ok(version);
         }
@@ -224,7 +238,6 @@ impl Client {
             let put_request = create_request(upload.format, Some(upload.id), upload.hash);
             async move { self.send_for_json(endpoint, &put_request).await }
         };
-        let policy = Policy::for_commit(upload.get_size());
         self.upload_input(&upload.transfer, policy, progress, commit).await
     }
 
@@ -263,7 +276,9 @@ impl Client {
         let frames: Vec<Vec<u8>> = run_blocking::<Result<_>>(read_frames).await?;
         let stage = |endpoint, indexes: Vec<usize>| {
             let pending: Vec<&[u8]> = indexes.iter().map(|&index| &frames[index][..]).collect();
-            self.stage_frames(endpoint, pending.concat())
+            self.stage_frames(endpoint, pending.concat()).map_ok(|receipts| {
+                receipts.into_iter().map(|receipt| receipt.map_err(retry_if_damaged)).collect()
+            })
         };
         let (route, policy) =
             (Route::Content(batch.storage_key), Policy::for_transfer(batch.total_bytes));

@@ -7,6 +7,8 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
@@ -21,6 +23,12 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
         assert!(start.elapsed() < WAIT_TIMEOUT, "timeout while waiting until {description}");
         std::thread::sleep(Duration::from_millis(10));
     }
+}
+
+pub fn create_content(seed: u64, size: usize) -> Vec<u8> {
+    let mut content = vec![0; size];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut content);
+    content
 }
 
 #[derive(Deserialize)]
@@ -94,10 +102,14 @@ impl DevCluster {
 
     /// Sends SIGKILL to a node that `deltastore dev` started.
     pub fn kill_node(&self, name: &str) {
-        let node = self.get_node(name);
-        kill_process(Pid::from_raw(node.pid).unwrap(), Signal::KILL).unwrap();
-        let address = node.url.trim_start_matches("http://");
+        self.signal_node(name, Signal::KILL);
+        let address = self.get_node(name).url.trim_start_matches("http://");
         wait_until("the node has exited", || std::net::TcpStream::connect(address).is_err());
+    }
+
+    /// Sends a signal such as `Signal::STOP` to a node that `deltastore dev` started.
+    pub fn signal_node(&self, name: &str, signal: Signal) {
+        kill_process(Pid::from_raw(self.get_node(name).pid).unwrap(), signal).unwrap();
     }
 
     pub fn restart_node(&mut self, name: &str) {

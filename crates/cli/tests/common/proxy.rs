@@ -16,6 +16,7 @@ pub enum Verdict {
 }
 
 type Hook = dyn Fn(&str) -> Verdict + Send + Sync;
+type Filter = dyn Fn(u64, &mut [u8]) -> bool + Send + Sync;
 
 pub struct Proxy {
     pub url: String,
@@ -25,6 +26,17 @@ pub struct Proxy {
 impl Proxy {
     /// Calls `hook` with the first line of each request, such as `GET /v1/list HTTP/1.1`.
     pub fn start(node_url: &str, hook: impl Fn(&str) -> Verdict + Send + Sync + 'static) -> Self {
+        Self::start_with_filter(node_url, hook, |_, _| true)
+    }
+
+    /// Also calls `filter` with the byte count so far and each chunk of either direction. It may
+    /// alter or delay the chunk, or return `false` to close the connection.
+    pub fn start_with_filter(
+        node_url: &str,
+        hook: impl Fn(&str) -> Verdict + Send + Sync + 'static,
+        filter: impl Fn(u64, &mut [u8]) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let filter: Arc<Filter> = Arc::new(filter);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let (hook, byte_count): (Arc<Hook>, Arc<AtomicU64>) = (Arc::new(hook), Arc::default());
@@ -32,7 +44,10 @@ impl Proxy {
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let (address, hook, counter) = (address.clone(), hook.clone(), counter.clone());
-                thread::spawn(move || relay_connection(&client, &address, &*hook, &counter));
+                let filter = filter.clone();
+                thread::spawn(move || {
+                    relay_connection(&client, &address, &*hook, &*filter, &counter)
+                });
             }
         });
         Self { url, byte_count }
@@ -48,20 +63,24 @@ fn relay_connection(
     client: &TcpStream,
     address: &str,
     hook: &Hook,
+    filter: &Filter,
     counter: &AtomicU64,
 ) -> io::Result<()> {
     let (node, drops_reply) = (&TcpStream::connect(address)?, AtomicBool::new(false));
-    let relay_bytes =
-        |mut input: &TcpStream, mut output: &TcpStream, is_allowed: &dyn Fn(&[u8]) -> bool| {
-            let mut buffer = vec![0; 1 << 16];
-            while let Ok(length @ 1..) = input.read(&mut buffer) {
-                counter.fetch_add(length as u64, Ordering::SeqCst);
-                if !is_allowed(&buffer[..length]) || output.write_all(&buffer[..length]).is_err() {
-                    break;
-                }
+    let relay_bytes = |mut input: &TcpStream,
+                       mut output: &TcpStream,
+                       is_allowed: &dyn Fn(&[u8]) -> bool| {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = input.read(&mut buffer) {
+            let byte_count = counter.fetch_add(length as u64, Ordering::SeqCst);
+            let chunk = &mut buffer[..length];
+            if !is_allowed(chunk) || !filter(byte_count, chunk) || output.write_all(chunk).is_err()
+            {
+                break;
             }
-            let _ = (input.shutdown(Shutdown::Both), output.shutdown(Shutdown::Both));
-        };
+        }
+        let _ = (input.shutdown(Shutdown::Both), output.shutdown(Shutdown::Both));
+    };
     let is_request_allowed = |bytes: &[u8]| {
         let line = bytes.split(|byte| *byte == b'\r').next().map(String::from_utf8_lossy);
         let line = line.filter(|line| line.ends_with(" HTTP/1.1"));

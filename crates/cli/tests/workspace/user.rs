@@ -6,21 +6,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rand::rngs::StdRng;
-use rand::{RngCore, SeedableRng};
 use serde_json::Value;
 
+pub use crate::common::create_content;
 use crate::common::proxy::Proxy;
 use crate::common::{DevCluster, create_command};
 
 /// The content and the executable bit of each file.
 pub type Snapshot = BTreeMap<String, (Vec<u8>, bool)>;
-
-pub fn create_content(seed: u64, size: usize) -> Vec<u8> {
-    let mut content = vec![0; size];
-    StdRng::seed_from_u64(seed).fill_bytes(&mut content);
-    content
-}
 
 /// Returns the values of `field` in the array `items`.
 pub fn list_fields<'a>(items: &'a Value, field: &str) -> Vec<&'a str> {

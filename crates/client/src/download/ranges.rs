@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use deltastore_delta::{PART_BYTES, PartHasher, ReadAt, hash_part};
 use deltastore_model::{Content, ContentHash};
@@ -21,6 +23,9 @@ use crate::{Client, Error, Progress, Result, VersionReference};
 
 const RANGE_BYTES: u64 = 2 * PART_BYTES;
 const CONCURRENT_RANGE_COUNT: usize = 12;
+/// Another node serves a range at the cost of a hop, so ranges are spread over the site only once
+/// `CONCURRENT_RANGE_COUNT` of them have waited this long, beyond a round trip, for the holder.
+const BUSY_HOLDER_DELAY: Duration = Duration::from_millis(50);
 const STATE_VERSION: u8 = 1;
 const STATE_HEADER_BYTES: usize = 33;
 /// A pass that fails the hash check is repeated from an empty file, up to this many passes in all.
@@ -34,6 +39,7 @@ struct RangeFile {
     content: Content,
     /// The buffers of finished ranges. Reusing them avoids a page fault for every 4 KiB.
     buffers: Mutex<Vec<Vec<u8>>>,
+    delayed_range_count: AtomicUsize,
 }
 
 impl RangeFile {
@@ -43,6 +49,7 @@ impl RangeFile {
             state: PartialFile::open(&download.output, ".ranges")?,
             content: download.version.content,
             buffers: Mutex::default(),
+            delayed_range_count: AtomicUsize::new(0),
         })
     }
 
@@ -174,7 +181,11 @@ impl Client {
         let bounds = format!("bytes={}-{}", range.start, range.end - 1);
         let request = &version.create_request("files").with_header("range", bounds);
         let fetch = |endpoint| async move {
+            let start_time = Instant::now();
             let mut response = self.transport.send(&endpoint, request).await?;
+            if start_time.elapsed() > BUSY_HOLDER_DELAY + self.transport.get_round_trip() {
+                file.delayed_range_count.fetch_add(1, Ordering::Relaxed);
+            }
             let mut buffer = file.take_buffer();
             response.read_body_into(&mut buffer, length).await?;
             if buffer.len() < length {
@@ -183,7 +194,11 @@ impl Client {
             }
             Ok(buffer)
         };
-        let route = Route::Content(version.storage_key);
+        let route = if file.delayed_range_count.load(Ordering::Relaxed) < CONCURRENT_RANGE_COUNT {
+            Route::Content(version.storage_key)
+        } else {
+            Route::SharedRange(version.storage_key, index)
+        };
         self.run_attempts(route, Policy::for_transfer(length as u64), fetch).await
     }
 }

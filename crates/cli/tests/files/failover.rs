@@ -1,0 +1,180 @@
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use deltastore_client::{
+    Client, ClientOptions, Download, ListOptions, Progress, SaveEntry, SaveRequest, SaveSource,
+    Upload, UploadInput, VersionReference, create_idempotency_key,
+};
+use deltastore_model::FilePath;
+use rustix::process::Signal;
+
+use crate::common::DevCluster;
+use crate::common::proxy::{Proxy, Verdict};
+use crate::transfers::create_proxied_command;
+use crate::{create_content, run_command};
+
+const FILE_COUNT: usize = 24;
+
+/// Sizes for each way to transfer: in a batch, as a streamed delta, and as ranges.
+fn create_file_content(index: usize, round: u8) -> Vec<u8> {
+    let size = [5 << 20, 400_000, 20_000, 100, 20_000, 100][index % 6];
+    let mut content = create_content(index as u64, size);
+    content[size / 2] = round;
+    content
+}
+
+fn create_request(indexes: &[usize], round: u8, bases: &[VersionReference]) -> SaveRequest {
+    let create_entry = |&index: &usize| SaveEntry {
+        path: FilePath::parse(&format!("art/{index}")).unwrap(),
+        parents: bases.get(index).map(|base| base.id).into_iter().collect(),
+        attributes: Default::default(),
+        source: SaveSource::Upload(Upload {
+            input: UploadInput::Bytes(create_file_content(index, round).into()),
+            base: bases.get(index).cloned(),
+            copied_from: None,
+            expected_hash: None,
+        }),
+    };
+    let (idempotency_key, entries) =
+        (create_idempotency_key(), indexes.iter().map(create_entry).collect());
+    SaveRequest { idempotency_key, message: String::new(), author: None, time: None, entries }
+}
+
+/// Saves half of the files one by one and half as one change.
+async fn save_round(
+    client: &Client,
+    round: u8,
+    bases: &[VersionReference],
+) -> Vec<VersionReference> {
+    let indexes: Vec<usize> = (0..FILE_COUNT).collect();
+    let (single, grouped) = indexes.split_at(FILE_COUNT / 2);
+    let mut references = Vec::new();
+    for change in single.chunks(1).chain([grouped]) {
+        let request = create_request(change, round, bases);
+        for saved in client.save_change(request, &Progress::default()).await.unwrap() {
+            assert_eq!(saved.other_heads, []);
+            references.push(VersionReference::from_version(&saved.version).unwrap());
+        }
+    }
+    references
+}
+
+async fn check_round(
+    cluster: &DevCluster,
+    client: &Client,
+    round: u8,
+    versions: &[VersionReference],
+) {
+    let get_output = |index| cluster.get_directory().join(format!("output-{index}"));
+    let create_download = |(index, version): (usize, &VersionReference)| Download {
+        version: version.clone(),
+        output: get_output(index),
+        base: None,
+    };
+    let downloads = versions.iter().enumerate().map(create_download).collect();
+    let results =
+        client.download_files(downloads, Arc::new(|_| Ok(())), &Progress::default()).await;
+    for (index, result) in results.into_iter().enumerate() {
+        result.unwrap();
+        assert!(fs::read(get_output(index)).unwrap() == create_file_content(index, round));
+    }
+}
+
+/// The client knows only the URL of the node that fails, and has learned the others from it.
+async fn check_failover(fail_node: impl Fn(&DevCluster)) -> DevCluster {
+    let cluster = DevCluster::start(2, 3);
+    let urls = vec![cluster.get_node("a1").url.clone()];
+    let client = Client::new(ClientOptions::new(urls, cluster.get_token().into())).unwrap();
+    let first = save_round(&client, 1, &[]).await;
+    fail_node(&cluster);
+    let second = save_round(&client, 2, &first).await;
+    check_round(&cluster, &client, 1, &first).await;
+    check_round(&cluster, &client, 2, &second).await;
+    let files = client.list_files("art/", &ListOptions::default()).await.unwrap().files;
+    assert_eq!(files.len(), FILE_COUNT);
+    for file in files {
+        assert_eq!(client.get_log(&file.path, None).await.unwrap().len(), 2, "{}", file.path);
+    }
+    // A new process has the failed node as the first of its URLs.
+    run_command(cluster.create_command("a"), &["get", "art/0", "-o", "output"], 0);
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn killed_node_causes_no_error_and_no_duplicate() {
+    check_failover(|cluster| cluster.kill_node("a1")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paused_node_causes_no_error_and_no_duplicate() {
+    check_failover(|cluster| cluster.signal_node("a1", Signal::STOP)).await.kill_node("a1");
+}
+
+#[test]
+fn unknown_outcome_stays_unknown_until_the_same_version_is_acknowledged() {
+    let cluster = DevCluster::start(2, 1);
+    fs::write(cluster.get_directory().join("input"), "content").unwrap();
+    let has_forwarded = AtomicBool::new(false);
+    let proxy =
+        Proxy::start(&cluster.get_node("a1").url, move |line| match line.starts_with("PUT") {
+            true if has_forwarded.swap(true, Ordering::SeqCst) => Verdict::DropRequest,
+            true => Verdict::DropReply,
+            false => Verdict::Forward,
+        });
+    let arguments = ["put", "input", "art/a"];
+    let mut command = create_proxied_command(&cluster, &proxy);
+    command.env("DELTASTORE_RETRY_TIMEOUT_S", "1");
+    assert!(run_command(command, &arguments, 4).stderr.contains("run the same command again"));
+    let mut command = cluster.create_command("a");
+    command.env("DELTASTORE_TOKEN", "wrong");
+    run_command(command, &arguments, 4);
+
+    let id = run_command(cluster.create_command("a"), &arguments, 0).stdout;
+    let log = run_command(cluster.create_command("a"), &["log", "art/a"], 0).stdout;
+    assert!(log.lines().count() == 1 && log.contains(&id[..12]), "{log}");
+    run_command(cluster.create_command("a"), &arguments, 2);
+}
+
+#[test]
+fn listing_starts_again_when_its_cursor_expires() {
+    let mut cluster = DevCluster::start(2, 1);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let create_client = |url: &str| {
+        let options = ClientOptions::new(vec![url.into()], cluster.get_token().into());
+        Client::new(ClientOptions { discovers_nodes: false, ..options }).unwrap()
+    };
+    let (request_sender, request_receiver) = std::sync::mpsc::channel();
+    let (restart_lock, url) = (Arc::new(std::sync::Mutex::new(())), &cluster.get_node("a1").url);
+    let (shared_lock, restart_guard) = (restart_lock.clone(), restart_lock.lock());
+    let proxy = Proxy::start(url, move |line| {
+        if line.starts_with("GET /v1/list") {
+            request_sender.send(line.contains("cursor=")).unwrap();
+            drop(line.contains("cursor=").then(|| shared_lock.lock()));
+        }
+        Verdict::Forward
+    });
+    let client = create_client(&proxy.url);
+    let mut request = create_request(&[3], 0, &[]);
+    let template = request.entries[0].clone();
+    let file_count = deltastore_model::limits::PAGE_ENTRY_COUNT_MAX + 1;
+    let create_entry = |index| SaveEntry {
+        path: FilePath::parse(&format!("art/{index}")).unwrap(),
+        ..template.clone()
+    };
+    request.entries = (0..file_count).map(create_entry).collect();
+    runtime.block_on(create_client(url).save_change(request, &Progress::default())).unwrap();
+
+    let listing =
+        runtime.spawn(async move { client.list_files("art/", &ListOptions::default()).await });
+    while !request_receiver.recv().unwrap() {}
+    cluster.kill_node("a1");
+    fs::remove_dir_all(cluster.get_directory().join("cluster/a1/data")).unwrap();
+    cluster.restart_node("a1");
+    drop(restart_guard);
+    assert_eq!(runtime.block_on(listing).unwrap().unwrap().files.len(), file_count);
+    assert!(
+        request_receiver.try_iter().any(|has_cursor| !has_cursor),
+        "the first page is repeated"
+    );
+}
