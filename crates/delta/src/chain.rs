@@ -6,7 +6,7 @@ use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::Reader;
 use crate::frame::{Unit, decode_units};
 use crate::source::ReadAt;
-use crate::window::{WINDOW_BYTES, Window};
+use crate::window::{WINDOW_BYTES, Window, count_windows};
 use rayon::prelude::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,8 +15,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 const MAX_LINK_COUNT: usize = 64;
 const WINDOW_CACHE_BYTES: usize = 12 << 20;
 const FRAME_CACHE_BYTES: usize = 12 << 20;
-/// A full read of one window is parallel if the deltas of the chain have at least this many bytes.
+/// A read of most of a small content is parallel if the chain's deltas have at least this many bytes,
 const MIN_PARALLEL_DELTA_BYTES: u64 = 192 << 10;
+/// and if every link is this small, so that the decoded links usually fit in the caches.
+const MAX_PREFETCHED_LINK_BYTES: u64 = 2 << 20;
 const PARALLEL_PART_COUNT: usize = 8;
 /// The default of [`Chain::with_switch_threshold`]; see `journal/folded-reads.md`.
 const DEFAULT_SWITCH_THRESHOLD_BYTES: usize = 512;
@@ -96,7 +98,7 @@ impl Chain {
             let message = format!("read of {length} bytes at offset {offset} exceeds size {size}");
             return Err(std::io::Error::new(std::io::ErrorKind::UnexpectedEof, message).into());
         }
-        if length == size && self.is_dense_window() {
+        if length > size / 2 && self.is_small_and_dense() {
             self.prefetch_links();
             return self.read_parts(offset, buffer, buffer.len().div_ceil(PARALLEL_PART_COUNT), 0);
         }
@@ -121,24 +123,26 @@ impl Chain {
         })
     }
 
-    /// Returns whether the chain has one window per link, more than a window of content in total, and
-    /// deltas that take milliseconds to decode.
-    fn is_dense_window(&self) -> bool {
+    /// Returns whether the links are too small to be read in parallel by window, although together
+    /// they exceed a window and take milliseconds to decode.
+    fn is_small_and_dense(&self) -> bool {
         let sizes = || self.links.iter().map(|link| link.get_target_size());
         let deltas = self.links.iter().filter(|link| !link.is_snapshot());
         deltas.map(|link| link.get_encoded_size()).sum::<u64>() >= MIN_PARALLEL_DELTA_BYTES
-            && sizes().all(|size| (1..=WINDOW_BYTES as u64).contains(&size))
+            && sizes().all(|size| size <= MAX_PREFETCHED_LINK_BYTES)
             && sizes().sum::<u64>() > WINDOW_BYTES as u64
             && rayon::current_num_threads() > 1
     }
 
-    /// Decodes the first window of every link into the caches. Errors are left to the read, which
+    /// Decodes every link into the caches. Errors are left to the read, which
     /// reports them only if it needs the damaged frame.
     fn prefetch_links(&self) {
         (0..self.links.len()).into_par_iter().for_each(|link_index| {
-            let Ok(window) = self.get_window(link_index, 0) else { return };
-            for unit in window.get_units().filter(|unit| unit.is_compressed()) {
-                let _ = self.get_unit(link_index, unit, true);
+            let window_indexes = 0..count_windows(self.links[link_index].get_target_size());
+            for window in window_indexes.flat_map(|index| self.get_window(link_index, index)) {
+                for unit in window.get_units().filter(|unit| unit.is_compressed()) {
+                    let _ = self.get_unit(link_index, unit, true);
+                }
             }
         });
     }

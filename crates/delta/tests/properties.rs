@@ -152,9 +152,9 @@ fn copy_and_hash_writes_every_byte() {
 }
 
 #[test]
-fn dense_single_window_chains_round_trip() {
+fn small_dense_chains_round_trip_in_parallel() {
     let rng = &mut create_rng(7);
-    let first = generate_data(rng, DataKind::Records, 400_001);
+    let first = generate_data(rng, DataKind::Records, MIB - 999);
     let (versions, encodings) = create_history(first, 8, |base| {
         let edited = apply_edits(rng, DataKind::Random, base, 500, 100);
         mutate_content(rng, DataKind::Records, &edited)

@@ -1,4 +1,5 @@
-//! Benchmarks of the codec, with `zstd --patch-from` as the peer. Every result is rebuilt and checked.
+//! Benchmarks of the codec, with `zstd --patch-from` as the peer. Results are rebuilt and checked.
+//! `encode` and `adversarial` need the `zstd` program, and `signature` needs `rsync`.
 //!
 //! `cargo run --release -p deltastore-delta --example codec_benchmark -- SUITE`
 
