@@ -1,13 +1,15 @@
 //! One large file whose versions each change 2% in 100 places.
 
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use deltastore_delta::{PART_BYTES, PartHasher, compute_hash, hash_part};
 use deltastore_model::{Content, StorageKey};
+use deltastore_runtime::SystemDisk;
 use deltastore_store::{
     BasePolicy, Blob, BlobWriter, ContentInput, ContentOptions, ContentStore, InsertRequest,
 };
@@ -17,6 +19,7 @@ use crate::{TemporaryStore, create_request, print_latencies};
 
 const KEY: StorageKey = StorageKey([1; 8]);
 const EDIT_COUNT: u64 = 100;
+const TRANSFER_COUNT: usize = 4;
 const RANGE_COUNT: usize = 200;
 
 #[derive(clap::Args)]
@@ -31,6 +34,9 @@ pub struct Arguments {
     /// Bases every version on its parent, so that the 17th is at depth 16.
     #[arg(long)]
     full_depth: bool,
+    /// Where to keep the two newest versions as plain files.
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    input_directory: PathBuf,
     #[arg(long, default_value_t = ContentOptions::default().reencode_size_max)]
     reencode_size_max: u64,
 }
@@ -73,13 +79,15 @@ impl Generator {
 }
 
 /// Inserts all versions at the origin and at a replica, and returns the last.
-fn insert_versions(stores: &[TemporaryStore; 2], arguments: &Arguments) -> Result<Content> {
+fn insert_versions(stores: &[TemporaryStore; 2], arguments: &Arguments) -> Result<(Blob, Content)> {
     let byte_mask = if arguments.compressible { 0x0f } else { 0xff };
     let mut generator = Generator { rng: Rng::with_seed(1), byte_mask };
     let [mut hashes, mut raw, mut replicated]: [Vec<_>; 3] = Default::default();
+    let input_directory = tempfile::tempdir_in(&arguments.input_directory)?;
+    let input_disk = Arc::new(SystemDisk::open(input_directory.path())?);
     let mut previous: Option<(Blob, Content)> = None;
     for _ in 0..arguments.version_count {
-        let mut writer = BlobWriter::new(stores[0].disk.clone());
+        let mut writer = BlobWriter::new(input_disk.clone());
         match &previous {
             Some((base, _)) => generator.write_edit(base, &mut writer)?,
             None => generator.write_new_bytes(arguments.size_mib << 20, &mut writer)?,
@@ -108,7 +116,7 @@ fn insert_versions(stores: &[TemporaryStore; 2], arguments: &Arguments) -> Resul
     print_latencies("parallel hash", hashes);
     print_latencies("insert of a raw edit", raw);
     print_latencies("insert at a replica", replicated);
-    Ok(previous.expect("version_count is at least 2").1)
+    Ok(previous.expect("version_count is at least 2"))
 }
 
 /// Drops the store's files from the page cache, with GNU dd.
@@ -153,6 +161,27 @@ fn read_first_byte(store: &ContentStore, content: Content) -> Result<u64> {
     Ok(store.read_range(KEY, content.hash, 0, 1)?.0.len() as u64)
 }
 
+/// Each thread inserts `blob` as an edit of a different version, then reads that version.
+fn measure_concurrent_transfers(store: &ContentStore, blob: &Blob) -> Result<()> {
+    println!("peak_memory_mib={}", read_process_counter("status", "VmHWM:")? >> 10);
+    let infos = store.list_contents(KEY)?;
+    std::thread::scope(|scope| {
+        let parents = infos.iter().rev().skip(1).take(TRANSFER_COUNT).map(|info| info.content);
+        let run_transfer = |parent: Content| {
+            store.insert(create_request(KEY, Some(parent.hash), blob.clone()))?;
+            read_whole_content(store, parent)
+        };
+        let threads =
+            Vec::from_iter(parents.map(|parent| scope.spawn(move || run_transfer(parent))));
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().expect("no transfer panics").map(drop))
+    })?;
+    let peak_memory_mib = read_process_counter("status", "VmHWM:")? >> 10;
+    println!("peak_memory_mib={peak_memory_mib} with transfer_count={TRANSFER_COUNT}");
+    Ok(())
+}
+
 pub fn measure_large_file(directory: &Path, arguments: &Arguments) -> Result<()> {
     ensure!(arguments.version_count >= 2 && arguments.size_mib >= 2, "use at least 2 of each");
     let base_policy =
@@ -162,7 +191,7 @@ pub fn measure_large_file(directory: &Path, arguments: &Arguments) -> Result<()>
         ContentOptions { cache_bytes: 0, base_policy, reencode_size_max, ..Default::default() };
     let create_store = || TemporaryStore::create(directory, options.clone());
     let stores = [create_store()?, create_store()?];
-    let content = insert_versions(&stores, arguments)?;
+    let (blob, content) = insert_versions(&stores, arguments)?;
     let origin = &stores[0];
     origin.settle()?;
     let (info, statistics) =
@@ -192,6 +221,5 @@ pub fn measure_large_file(directory: &Path, arguments: &Arguments) -> Result<()>
             read_process_counter("io", "read_bytes:")? - device_bytes,
         );
     }
-    println!("peak_memory_mib={}", read_process_counter("status", "VmHWM:")? >> 10);
-    Ok(())
+    measure_concurrent_transfers(&origin.store, &blob)
 }

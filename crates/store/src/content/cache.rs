@@ -21,7 +21,8 @@ const TYPICAL_ITEM_BYTES: usize = 32 << 10;
 /// The rest is a queue of items that were read once. Its length is how far the readers of one
 /// large content can drift apart and still share each part.
 const HOT_FRACTION: f64 = 0.7;
-const CHAIN_CACHE_BYTES: usize = 80 << 20;
+/// Holds the chains of four large contents.
+const CHAIN_CACHE_BYTES: usize = 4 * Chain::MAX_CACHED_BYTES + (12 << 20);
 /// Covers a link that is loaded whole. It also bounds the open files, up to one for each link.
 const LINK_WEIGHT_BYTES: u64 = 128 << 10;
 
@@ -52,20 +53,25 @@ impl Weighter<(ContentId, u64), Part> for MemoryWeighter {
 
 impl Weighter<ContentId, Arc<OpenChain>> for MemoryWeighter {
     fn weight(&self, _: &ContentId, chain: &Arc<OpenChain>) -> u64 {
-        let frame_bytes = chain.content.size.min(Chain::MAX_CACHED_BYTES as u64);
-        frame_bytes + (u64::from(chain.depth) + 1) * LINK_WEIGHT_BYTES
+        // The view caches frames and parsed instructions of every link.
+        let link_count = u64::from(chain.depth) + 1;
+        let cached_bytes = (chain.content.size * link_count).min(Chain::MAX_CACHED_BYTES as u64);
+        cached_bytes + link_count * LINK_WEIGHT_BYTES
     }
 }
 
 /// The hasher has no random seed, so that eviction is deterministic.
 type WeightedCache<K, V> = Cache<K, V, MemoryWeighter, Xxh3DefaultBuilder>;
 
-fn create_cache<K: Eq + Hash, V: Clone>(capacity_bytes: usize) -> WeightedCache<K, V>
+fn create_cache<K: Eq + Hash, V: Clone>(
+    capacity_bytes: usize,
+    shard_count: usize,
+) -> WeightedCache<K, V>
 where
     MemoryWeighter: Weighter<K, V>,
 {
     let options = OptionsBuilder::new()
-        .shards(1 << (capacity_bytes / SHARD_BYTES_MIN).clamp(1, SHARD_COUNT_MAX).ilog2())
+        .shards(shard_count)
         .estimated_items_capacity(capacity_bytes / TYPICAL_ITEM_BYTES + 1)
         .weight_capacity(capacity_bytes as u64)
         .hot_allocation(HOT_FRACTION)
@@ -81,8 +87,10 @@ pub struct Caches {
 
 impl Caches {
     pub fn new(part_cache_bytes: usize) -> Self {
-        let parts = (part_cache_bytes > 0).then(|| create_cache(part_cache_bytes));
-        Self { parts, chains: create_cache(CHAIN_CACHE_BYTES) }
+        let shard_count =
+            1 << (part_cache_bytes / SHARD_BYTES_MIN).clamp(1, SHARD_COUNT_MAX).ilog2();
+        let parts = (part_cache_bytes > 0).then(|| create_cache(part_cache_bytes, shard_count));
+        Self { parts, chains: create_cache(CHAIN_CACHE_BYTES, 1) }
     }
 
     pub fn has_part_cache(&self) -> bool {

@@ -78,6 +78,13 @@ impl StoredChain {
         let links = top.into_iter().chain(&self.encodings[link_index..]).cloned().collect();
         Ok(Chain::new(links, None)?)
     }
+
+    /// Returns a view of `top` and the first `link_count` links, with the rest as its base.
+    pub fn fold_first_links(&self, top: &Arc<Encoding>, link_count: usize) -> Result<Chain> {
+        let links = [top].into_iter().chain(&self.encodings[..link_count]).cloned().collect();
+        let rest = (link_count < self.encodings.len()).then(|| self.fold_links(None, link_count));
+        Ok(Chain::new(links, rest.transpose()?.map(|rest| Arc::new(rest) as Arc<dyn ReadAt>))?)
+    }
 }
 
 /// Reads a source that fits into memory.

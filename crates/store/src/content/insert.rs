@@ -161,8 +161,11 @@ impl ContentStore {
             ordinal: candidates[0].ordinal + 1,
             delta_bytes: delta.blob.get_length(),
         };
-        let view = chain.fold_links(Some(&delta.encoding), 0)?;
-        let estimate_sizes = || view.estimate_composed_sizes();
+        let estimate_sizes = |option_count: usize| -> Result<_> {
+            Ok(chain
+                .fold_first_links(&delta.encoding, option_count - 1)?
+                .estimate_composed_sizes()?)
+        };
         let link_index = match selection.select_base(self.options.base_policy, estimate_sizes)? {
             None => return Ok(None),
             Some(0) => return Ok(Some(delta)),
@@ -172,6 +175,7 @@ impl ContentStore {
         let (draft, _) = if target.content.size <= self.options.reencode_size_max {
             self.encode_draft(target, base, &options)?
         } else {
+            let view = chain.fold_links(Some(&delta.encoding), 0)?;
             self.write_draft(base, |output| view.compose(link_index + 1, &options, output))?
         };
         Ok(selection.is_allowed(link_index, draft.blob.get_length()).then_some(draft))

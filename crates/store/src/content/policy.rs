@@ -50,14 +50,18 @@ impl Selection<'_> {
 
     /// Returns the index of the base among the candidates, or `None` for a snapshot.
     ///
-    /// `estimate_sizes` returns the length of a delta against each candidate, then of a snapshot.
+    /// Option `i` is a delta against candidate `i`, and the last option is a snapshot.
+    /// `estimate_sizes(n)` returns the encoded lengths of the first `n` options.
     pub fn select_base<E>(
         &self,
         policy: BasePolicy,
-        estimate_sizes: impl FnOnce() -> Result<Vec<u64>, E>,
+        estimate_sizes: impl FnOnce(usize) -> Result<Vec<u64>, E>,
     ) -> Result<Option<usize>, E> {
         let candidate_index = match policy {
-            BasePolicy::SizeAware => return Ok(self.select_by_size(&estimate_sizes()?)),
+            BasePolicy::SizeAware => match self.count_contenders() {
+                1 => Some(0),
+                option_count => return Ok(self.select_by_size(&estimate_sizes(option_count)?)),
+            },
             BasePolicy::SkipDelta => {
                 let base_ordinal = self.ordinal & self.ordinal.wrapping_sub(1);
                 self.candidates.iter().position(|candidate| candidate.ordinal <= base_ordinal)
@@ -67,15 +71,37 @@ impl Selection<'_> {
         Ok(candidate_index.filter(|index| self.is_allowed(*index, self.delta_bytes)))
     }
 
+    /// Returns the cost of an option, which is infinite if the option is not allowed.
+    fn compute_cost(&self, option_index: usize, encoded_bytes: u64) -> f64 {
+        let depth = self.candidates.len() - option_index;
+        if depth > 0 && !self.is_allowed(option_index, encoded_bytes) {
+            return f64::INFINITY;
+        }
+        let remaining_depth = (usize::from(CHAIN_DEPTH_MAX) + 1 - depth) as f64;
+        encoded_bytes as f64 / (remaining_depth * remaining_depth.sqrt())
+    }
+
+    /// Returns how many options, from the first, have a chance to win.
+    ///
+    /// Composed links are about as long as the longest of them at least, and as their sum at most.
+    /// That excludes the options near the snapshot, whose estimates are the expensive ones.
+    fn count_contenders(&self) -> usize {
+        let stored_lengths = self.candidates.iter().map(|candidate| candidate.stored_bytes);
+        let (mut longest_bytes, mut total_bytes) = (0, 0);
+        let (mut best_cost, mut contender_count) = (f64::INFINITY, 0);
+        for (index, length) in [self.delta_bytes].into_iter().chain(stored_lengths).enumerate() {
+            (longest_bytes, total_bytes) = (length.max(longest_bytes), total_bytes + length);
+            if self.compute_cost(index, longest_bytes) <= best_cost {
+                contender_count = index + 1;
+            }
+            best_cost = best_cost.min(self.compute_cost(index, total_bytes));
+        }
+        contender_count
+    }
+
     fn select_by_size(&self, sizes: &[u64]) -> Option<usize> {
-        let count = self.candidates.len();
-        let compute_cost = |index: usize| {
-            let remaining_depth = (usize::from(CHAIN_DEPTH_MAX) + 1 - (count - index)) as f64;
-            sizes[index] as f64 / (remaining_depth * remaining_depth.sqrt())
-        };
-        (0..sizes.len())
-            .filter(|index| *index == count || self.is_allowed(*index, sizes[*index]))
-            .min_by(|left, right| compute_cost(*left).total_cmp(&compute_cost(*right)))
-            .filter(|index| *index < count)
+        let costs = sizes.iter().enumerate().map(|(index, size)| self.compute_cost(index, *size));
+        let (index, cost) = costs.enumerate().min_by(|left, right| left.1.total_cmp(&right.1))?;
+        (index < self.candidates.len() && cost.is_finite()).then_some(index)
     }
 }
