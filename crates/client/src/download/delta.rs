@@ -85,7 +85,7 @@ impl DeltaFile {
         let Ok(chain) = open_chain(encoding, Some(Arc::new(base)), content.size) else {
             return Ok(false);
         };
-        output.set_length(content.size)?;
+        output.allocate(content.size)?;
         let write_at =
             |offset, bytes: &[u8]| output.write_at(bytes, offset).map_err(io::Error::other);
         match copy_and_hash(&chain, &write_at) {

@@ -4,6 +4,8 @@ use std::fs::{File, OpenOptions};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
+
 use crate::{Error, Result};
 
 /// Opens or creates `path` for reading and writing. It never writes through a symbolic link.
@@ -25,8 +27,10 @@ pub(super) fn open_output(path: &Path, truncates: bool) -> Result<File> {
 
 /// A file that several threads read and write at given offsets.
 pub(super) struct PartialFile {
-    pub path: PathBuf,
-    pub file: File,
+    path: PathBuf,
+    file: File,
+    /// The kernel serializes the writes to one file anyway, and its waiters spin.
+    write_lock: Mutex<()>,
 }
 
 impl PartialFile {
@@ -35,7 +39,7 @@ impl PartialFile {
         let mut path = output.as_os_str().to_owned();
         path.push(suffix);
         let path = PathBuf::from(path);
-        Ok(Self { file: open_output(&path, false)?, path })
+        Ok(Self { file: open_output(&path, false)?, path, write_lock: Mutex::new(()) })
     }
 
     pub fn convert_error(&self, error: io::Error) -> Error {
@@ -50,12 +54,27 @@ impl PartialFile {
         self.file.set_len(length).map_err(|error| self.convert_error(error))
     }
 
+    /// Sets the length and reserves the blocks, which makes the writes cheaper and reports a full
+    /// disk before the transfer. A file system that cannot reserve allocates during the writes.
+    pub fn allocate(&self, length: u64) -> Result<()> {
+        self.set_length(length)?;
+        #[cfg(target_os = "linux")]
+        if let Err(error @ (rustix::io::Errno::NOSPC | rustix::io::Errno::DQUOT)) =
+            rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length)
+        {
+            self.set_length(0)?;
+            return Err(self.convert_error(error.into()));
+        }
+        Ok(())
+    }
+
     pub fn open_reader(&self) -> Result<deltastore_delta::FileSource> {
         let reader = self.file.try_clone().and_then(deltastore_delta::FileSource::new);
         reader.map_err(|error| self.convert_error(error))
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        let _guard = self.write_lock.lock();
         write_all_at(&self.file, bytes, offset).map_err(|error| self.convert_error(error))
     }
 

@@ -72,7 +72,7 @@ impl RangeFile {
             return Ok(state[STATE_HEADER_BYTES..].iter().map(|&flag| flag == 1).collect());
         }
         self.state.write_at(&empty_state, 0)?;
-        self.output.set_length(self.content.size)?;
+        self.output.allocate(self.content.size)?;
         Ok(vec![false; range_count])
     }
 
