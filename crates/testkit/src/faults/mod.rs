@@ -161,10 +161,13 @@ async fn start_recording(
 async fn run_faults(
     bench: &mut Bench,
     load: &LoadArguments,
-    kinds: Vec<FaultKind>,
+    mut kinds: Vec<FaultKind>,
     output_directory: Option<PathBuf>,
     timeout: Duration,
 ) -> Result<()> {
+    // The only node of a site cannot be removed.
+    kinds.retain(|kind| *kind != FaultKind::ReplaceNode || bench.options.nodes_per_site > 1);
+    ensure!(!kinds.is_empty(), "replace-node needs --nodes-per-site 2 or more");
     let temporary_directory = bench.options.create_directory()?;
     if let Some(path) = &output_directory {
         std::fs::create_dir(path).with_context(|| format!("output_directory={path:?}"))?;
