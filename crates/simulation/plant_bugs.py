@@ -28,8 +28,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str, str]]]] = {
         [
             (
                 "cluster/src/save/rounds.rs",
-                "self.deliver_to_first_site(delivery, partition).await?;",
-                "let _ = self.deliver_to_first_site(delivery, partition).await;",
+                "self.deliver_to_first_site(delivery, partition).await?",
+                "self.deliver_to_first_site(delivery, partition).await.unwrap_or_default()",
             )
         ],
     ),

@@ -145,6 +145,7 @@ impl Node {
             return Err(Failure::NotReady);
         }
         let view = self.get_view();
+        self.announce_incarnation(&view).await?;
         let peers = view.get_site_peers(view.get_site());
         for kind in [PassKind::Catalog, PassKind::Content] {
             let passes: Vec<_> =

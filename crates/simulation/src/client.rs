@@ -24,7 +24,6 @@ pub(crate) const DEPTH_MAX: usize = 16;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A request that transfers content gets a second more for each of these.
 const TRANSFER_BYTES_PER_S: usize = 64 << 10;
-const DURABILITY_CHECK_PROBABILITY: f64 = 0.05;
 
 /// A client's copy of a depot's heads, by path, and the feed cursor that updates it.
 pub struct Checkout {
@@ -144,7 +143,7 @@ impl World {
                 }
                 let were_disks_intact = disk_fault_count.is_multiple_of(2)
                     && disk_fault_count == self.disk_fault_count.load(Ordering::Relaxed);
-                if were_disks_intact && draw_bool(DURABILITY_CHECK_PROBABILITY) {
+                if were_disks_intact && draw_bool(self.inspection_probability) {
                     self.check_durable_copies(versions);
                 }
             }

@@ -110,6 +110,8 @@ pub struct World {
     pub(crate) disk_fault_count: AtomicU64,
     /// Held while a membership change is chosen and agreed.
     pub(crate) operator_lock: tokio::sync::Mutex<()>,
+    /// Of opening copies of all disks at an acknowledgement, which is slow.
+    pub(crate) inspection_probability: f64,
     machines: Mutex<BTreeMap<Name, Arc<Machine>>>,
     /// Every layout that a node has adopted, by epoch.
     layouts: Mutex<BTreeMap<u64, Arc<Layout>>>,
@@ -136,6 +138,7 @@ impl World {
             history: Mutex::default(),
             disk_fault_count: AtomicU64::new(0),
             operator_lock: tokio::sync::Mutex::default(),
+            inspection_probability: draw_item(&[0.05, 0.05, 0.2, 1.0]),
             machines: Mutex::default(),
             layouts: Mutex::default(),
             settings: draw_settings(),

@@ -200,6 +200,25 @@ fn save_survives_erasure_of_the_local_holder_and_then_of_the_remote_site() {
     });
 }
 
+/// A's commit is delayed until A has been erased and repaired. B must not store the record, since
+/// it would hold the only copy of the content after the disk fault has ended.
+#[test]
+fn delayed_commit_of_an_erased_origin_is_refused() {
+    check_scenario(&[1, 3], async |world| {
+        let intent = create_intent(world, None, draw_bytes(100));
+        let erase = intercept_messages(
+            world,
+            |message| message.request_kind == REPLICATE,
+            erase_site(world, "a"),
+        );
+        let (result, ()) = tokio::join!(biased; attempt_save(world, "a1", &intent), erase);
+        assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+
+        sleep_ms(3000).await;
+        assert_eq!(world.read_heads(&world.get_machine("b1"), &get_path()).await, Ok(Vec::new()));
+    });
+}
+
 /// Case 3. A replica is replaced and a site is added, and then nodes return with disks from before.
 #[test]
 fn reader_with_an_old_layout_sees_saves_of_the_new_one() {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::SHORT_ENTRY_COUNT;
+use crate::content::Receipt;
 use crate::durability::StoreKind;
 use crate::node::Node;
 use crate::rpc::{Failure, FanOut, Outcome, Peer, Request};
@@ -40,6 +41,8 @@ impl Request for GetGeneration {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Commit {
     record: ChangeRecord,
+    /// The receipts of the copies of its contents at one other site.
+    remote_receipts: Vec<Receipt>,
     /// Whether the reply lists other heads, which only the origin reports.
     lists_other_heads: bool,
 }
@@ -62,9 +65,10 @@ impl Request for Commit {
     }
 
     async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<Vote> {
-        let Self { record, lists_other_heads } = self;
+        let Self { record, remote_receipts, lists_other_heads } = self;
         let partition = view.layout.get_partition(record.change.get_depot());
         let start_id = node.check_ready(view, partition)?;
+        node.check_remote_receipts(view, &remote_receipts).await?;
         let stamp = node.apply_with_ancestors(view, record.clone(), None).await?;
         node.sync_store(StoreKind::Catalog).await?;
         let mut other_heads = Vec::new();
@@ -134,6 +138,7 @@ impl Node {
         self: &Arc<Self>,
         view: &Arc<View>,
         record: &ChangeRecord,
+        remote_receipts: &[Receipt],
         generations: &Generations,
         lists_other_heads: bool,
     ) -> Outcome<Vec<Vote>> {
@@ -141,7 +146,11 @@ impl Node {
         let request_vote = |peer: Arc<Peer>| {
             let fixed = generations.0.iter().find(|(name, _)| *name == peer.name);
             let fixed_generation = fixed.map(|(_, generation)| *generation);
-            let request = Commit { record: record.clone(), lists_other_heads };
+            let request = Commit {
+                record: record.clone(),
+                remote_receipts: remote_receipts.to_vec(),
+                lists_other_heads,
+            };
             let call = self.call_peer(view, &peer, request);
             async move {
                 let vote = call.await?;

@@ -20,7 +20,7 @@ use crate::view::View;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Receipt {
     pub node: Name,
-    incarnation: u64,
+    pub(super) incarnation: u64,
 }
 
 /// Stores a user's upload at a local holder.

@@ -5,6 +5,7 @@ mod fetch;
 mod follower;
 mod handoff;
 mod holder;
+mod incarnation;
 mod missing;
 mod payload;
 mod read;
@@ -22,6 +23,7 @@ pub(crate) use export::{ExportContents, ExportForSignature, ExportItem, GetSigna
 pub(crate) use follower::ScanContents;
 pub(crate) use handoff::AcceptHandoff;
 pub(crate) use holder::{ConfirmContents, Receipt, StoreContent};
+pub(crate) use incarnation::{AnnounceIncarnation, GetIncarnation};
 pub(crate) use payload::{PayloadLease, ReadPayload, ReleasePayload};
 pub(crate) use read::ReadPart;
 pub(crate) use second_copy::KeepSecondCopy;

@@ -60,8 +60,10 @@ impl Node {
                 match &proposal {
                     Some(proposal) => self.agree_on_epoch(&view, proposal.clone()).await,
                     // No epoch removes a site, and votes may wait for its nodes, which need this reply.
- None if matches!(change, MembershipChange::AddSite { .. }) => Ok(view.layout.clone()),
- // A later epoch that this node has missed may have undone the change.
+                    None if matches!(change, MembershipChange::AddSite { .. }) => {
+                        Ok(view.layout.clone())
+                    }
+                    // A later epoch that this node has missed may have undone the change.
                     None => self.confirm_epoch(&view).await,
                 }
             };

@@ -83,6 +83,8 @@ define_request_kinds! {
     40 => save::Replicate,
     41 => save::CommitAtSite,
     42 => content::KeepSecondCopy,
+    45 => content::AnnounceIncarnation,
+    46 => content::GetIncarnation,
     50 => inspect::ListContents,
     51 => inspect::VerifyContent,
 }

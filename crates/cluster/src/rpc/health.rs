@@ -39,6 +39,8 @@ pub(crate) struct Peer {
     pub is_self: bool,
     /// The peer's catalog generation, and when it was last reported.
     pub generation: Mutex<Option<(u64, Instant)>>,
+    /// The incarnation of the content store of a peer at another site, as last reported.
+    pub incarnation: Mutex<Option<u64>>,
     health: watch::Sender<Health>,
     reply_count: AtomicU64,
     round_trip_us: AtomicU64,
@@ -56,6 +58,7 @@ impl Peer {
             is_remote,
             is_self,
             generation: Mutex::new(None),
+            incarnation: Mutex::new(None),
             health: watch::Sender::new(Health::Healthy),
             reply_count: AtomicU64::new(0),
             round_trip_us: AtomicU64::new(round_trip_us),

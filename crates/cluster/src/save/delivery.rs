@@ -1,5 +1,6 @@
 //! Delivering a change to one other site, and that site's side of it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -68,8 +69,8 @@ pub(super) struct Delivery {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Replicate {
     pub(super) name: ContentName,
-    /// A node that holds the content, for when `transfer` is absent or its base is.
-    pub(super) source: Option<Name>,
+    /// The receipt of a node that holds the content, for when `transfer` is absent or its base is.
+    pub(super) source: Option<Receipt>,
     pub(super) transfer: Option<Transfer>,
     pub(super) record: Option<ChangeRecord>,
 }
@@ -99,12 +100,14 @@ impl Request for Replicate {
             return Err(Failure::Overloaded);
         }
         let incarnation = node.begin_acknowledgement()?;
-        node.obtain_content(self.name, self.source.as_ref(), self.transfer.clone()).await?;
+        let source = self.source.as_ref().map(|receipt| &receipt.node);
+        node.obtain_content(self.name, source, self.transfer.clone()).await?;
         let receipt = node.acknowledge_contents(incarnation, [self.name.key]).await?;
         node.send_second_copy(view, self.name, self.transfer.as_ref());
         if let Some(record) = self.record {
             let receipts = vec![(receipt.clone(), self.name.get_id())];
-            CommitAtSite { record, receipts }.serve(node, view).await?;
+            let origin_receipts = Vec::from_iter(self.source);
+            CommitAtSite { record, receipts, origin_receipts }.serve(node, view).await?;
         }
         Ok(receipt)
     }
@@ -115,6 +118,7 @@ impl Request for Replicate {
 pub(crate) struct CommitAtSite {
     record: ChangeRecord,
     receipts: Vec<(Receipt, ContentId)>,
+    origin_receipts: Vec<Receipt>,
 }
 
 impl Request for CommitAtSite {
@@ -132,11 +136,12 @@ impl Request for CommitAtSite {
     async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<()> {
         let (record, partition) =
             (&self.record, view.layout.get_partition(self.record.change.get_depot()));
+        let origin_receipts = &self.origin_receipts;
         // Repeating here is safe: to the origin it is a commit that arrived later.
         let commit = |index| async move {
             node.replica.read().check_epoch(view).map_err(deltastore_model::Error::from)?;
             let generations = node.fix_generations(view, partition, index == 0).await?;
-            node.commit_locally(view, record, &generations, false).await
+            node.commit_locally(view, record, origin_receipts, &generations, false).await
         };
         let deadline = Instant::now() + COMMIT_TIMEOUT + compute_allowance(self.get_work_bytes());
         // No failure here is final for the origin, which may succeed in a later round.
@@ -151,38 +156,47 @@ impl Request for CommitAtSite {
     }
 }
 
+fn collect_distinct<'a>(receipts: impl Iterator<Item = &'a Receipt>) -> Vec<Receipt> {
+    BTreeSet::from_iter(receipts).into_iter().cloned().collect()
+}
+
 impl HeldContent {
     fn create_request(
         &self,
         transfer: Option<Transfer>,
         record: Option<ChangeRecord>,
     ) -> Replicate {
-        let source = self.receipt.as_ref().map(|receipt| receipt.node.clone());
-        Replicate { name: self.name, source, transfer, record }
+        Replicate { name: self.name, source: self.receipt.clone(), transfer, record }
     }
 }
 
 impl Node {
-    /// Returns when `site_name` has synced the contents and committed the record. One content
-    /// travels with the record, in one round trip; several precede it.
+    /// Returns the receipts of `site_name` once it has synced the contents and committed the record.
+    /// One content travels with the record, in one round trip; several precede it.
     pub(super) async fn deliver_to_site(
         self: Arc<Self>,
         delivery: Delivery,
         site_name: Name,
-    ) -> Outcome<()> {
+    ) -> Outcome<Vec<Receipt>> {
         let Delivery { view, record, contents, tracker } = &delivery;
         let site = view.layout.find_site(&site_name).ok_or(Failure::Absent)?;
         if let [held] = &contents[..] {
-            return self.deliver_content(view, site, held, Some((record, tracker))).await.map(drop);
+            return self
+                .deliver_content(view, site, held, Some((record, tracker)))
+                .await
+                .map(|receipt| vec![receipt]);
         }
         let receipts = Box::pin(self.deliver_contents(view, site, contents)).await?;
-        let request = CommitAtSite { record: record.clone(), receipts };
+        let remote_receipts = collect_distinct(receipts.iter().map(|(receipt, _)| receipt));
+        let origin_receipts = collect_distinct(contents.iter().flat_map(|held| &held.receipt));
+        let request = CommitAtSite { record: record.clone(), receipts, origin_receipts };
         let replicas =
             view.get_replicas(site, view.layout.get_partition(record.change.get_depot()));
         self.try_in_order(replicas, |peer| {
             tracker.track_call(self.call_peer(view, &peer, request.clone()))
         })
-        .await
+        .await?;
+        Ok(remote_receipts)
     }
 
     async fn deliver_contents(
@@ -254,7 +268,7 @@ impl Node {
     pub(super) fn continue_deliveries(
         &self,
         delivery: &Delivery,
-        remaining: impl Stream<Item = Outcome<()>> + Send + 'static,
+        remaining: impl Stream<Item = Outcome<Vec<Receipt>>> + Send + 'static,
     ) {
         let transfers = delivery.contents.iter().filter_map(|held| held.transfer.as_ref());
         let payload_bytes: u64 =

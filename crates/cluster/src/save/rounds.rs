@@ -102,21 +102,22 @@ impl Node {
             contents: held.clone(),
             tracker: tracker.clone(),
         };
-        self.deliver_to_first_site(delivery, partition).await?;
+        let remote_receipts = self.deliver_to_first_site(delivery, partition).await?;
         let (votes, invalid_receipts) = tokio::join!(
             biased;
-            self.commit_locally(&view, record, &generations, true),
+            self.commit_locally(&view, record, &remote_receipts, &generations, true),
             self.find_invalid_receipts(&view, list_receipts(&held)),
         );
         if invalid_receipts.is_empty() { votes } else { Err(Failure::Restarted) }
     }
 
-    /// Delivers to every other site and returns when one has committed; the others continue.
+    /// Delivers to every other site and returns the receipts of the first that commits. The others
+    /// continue.
     async fn deliver_to_first_site(
         self: &Arc<Self>,
         delivery: Delivery,
         partition: Partition,
-    ) -> Outcome<()> {
+    ) -> Outcome<Vec<Receipt>> {
         let view = delivery.view.clone();
         let mut deliveries = FuturesUnordered::new();
         for site in view.get_other_active_sites() {
@@ -125,9 +126,9 @@ impl Node {
         let mut failure = Failure::NotReady;
         while let Some(outcome) = deliveries.next().await {
             match outcome {
-                Ok(()) => {
+                Ok(receipts) => {
                     self.continue_deliveries(&delivery, deliveries);
-                    return Ok(());
+                    return Ok(receipts);
                 }
                 Err(next) => failure = next,
             }
@@ -162,7 +163,7 @@ impl Node {
         view: &Arc<View>,
         held: HeldContent,
     ) -> Outcome<HeldContent> {
-        let source = held.receipt.as_ref().map(|receipt| receipt.node.clone());
+        let source = held.receipt.clone();
         let transfer = held.transfer.as_ref().map(|(transfer, _)| transfer.clone());
         let request = Replicate { name: held.name, source, transfer, record: None };
         let holders = view.get_holders(view.get_site(), held.name.key);
