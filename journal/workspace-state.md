@@ -29,7 +29,7 @@ Both directions write down what they are about to do.
   again from any later command. That would make `sync` complete a save that the user had cancelled with Ctrl-C, so only
   a `save` of the same files, contents and message sends it again; any other looks it up in the log.
 
-Working files are not synced to disk: one fsync costs 0.6 ms here, and the content is on the server.
+Working files are not synced to disk: an fsync for each would dominate a clone, and the content is on the server.
 
 ## Timestamps
 

@@ -1,0 +1,55 @@
+# Workspace speed
+
+Goals, for the whole CLI process on 3 sites of 3 nodes: save an edit of each of 2,000 files of 30 KB near 0.4 s, and
+clone an old tag of them near 0.25 s; on 200,000 files, `status` and a 10-file `sync` within 0.2 s of `git status`.
+`deltastore-bench tree` and `deltastore-bench status` measure them.
+
+## Creating files
+
+A clone of 2,000 files is mostly kernel time: 0.08 s in user space and 0.4 to 0.5 s in the kernel, summed over
+threads. So the way in which files are created matters more than anything in the client. 2,000 files of 30 KB into 20
+directories on ext4, median of 5, in ms, at a load average of 18 on 32 cores:
+
+| method | 1 thread | 4 | 8 |
+|---|---|---|---|
+| write in place (a kill leaves a partial file) | 113 | 104 | 74 |
+| one temporary directory, rename | 159 | 147 | 124 |
+| **16 temporary directories, rename** | 163 | 118 | 81 |
+| temporary name beside the file, rename (a kill leaves litter in the tree) | 367 | 132 | 90 |
+| `O_TMPFILE` and `linkat` (Linux only, cannot replace) | 368 | 125 | 73 |
+
+I had expected the file system's global lock for renames across directories to be the limit. It is the lock of the one
+temporary directory: several of them come within 10% of writing in place, and keep the atomic rename.
+
+With the whole command, alternately, at a load average of 160: 0.32, 0.44 and 0.34 s with one directory; 0.28, 0.31 and
+0.23 s with up to 32.
+
+## Large workspaces
+
+`sync` reads the change feed and inspects only the files in it. `status` walks directories on all cores, and matches
+the ignore rules only against directories and untracked files. On 200,000 files of 200 bytes, at a load average near 100:
+
+| | s |
+|---|---|
+| `status`, 5 runs | 0.29 to 0.47 |
+| `git status`, 5 runs | 0.69 to 1.48 |
+| `sync` of 10 files, 3 runs | 0.17 to 0.22 |
+| first `save`, 2 changes (502 MB peak) | 83 |
+| `clone` (696 MB peak) | 27 |
+
+Memory in `clone` and in a first `save` grows with the number of files, because the whole listing and plan are held at
+once. It does not grow with their size: for a 2 GiB file, `save`, `clone`, a delta `save` and a delta `sync` peaked at
+55, 47, 86 and 78 MB.
+
+## Saving
+
+A save of 2,000 edits uses about 0.15 s of user time and 0.3 s of kernel time in the client, spread over threads. It
+took 0.88 to 0.96 s at a load average of 160. The nine nodes then used 2 s of CPU, with no function above 5% outside
+the scheduler. Each file is read twice, to hash it and to send it: the first read lets the entries be durable before
+anything is sent, and the second must give the same hash.
+
+## Import
+
+A repository of 481 commits made from the corpus (1,488 versions, 379 MB) took 23 s at a load average of 70, one commit
+after another, because a child needs its parents' ids. A second run, which finds everything imported, took 0.08 s. At
+another site, 20 old commits were reproduced exactly by `sync --tag` and by `sync --at`.
