@@ -7,6 +7,7 @@ use deltastore_store::StoreError;
 use deltastore_store::encoding::{compute_checksum, push_checksum};
 use deltastore_store::log::{Appended, Log, ScanItem};
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 const SEGMENT_BYTES: u64 = 6000;
@@ -44,6 +45,8 @@ fn append_attachment(log: &Log, body: &[u8]) -> Result<(Appended, u64), StoreErr
 struct Batch {
     records: Vec<(u64, Vec<u8>)>,
     attachment: Option<(u64, Vec<u8>)>,
+    /// Whether its segment was passed to `remove_segment`, which a crash may undo.
+    is_removable: bool,
 }
 
 fn append_random_batch(log: &Log, random: &mut SmallRng) -> Result<Batch, StoreError> {
@@ -53,21 +56,33 @@ fn append_random_batch(log: &Log, random: &mut SmallRng) -> Result<Batch, StoreE
         return Ok(Batch {
             records: vec![(appended.address, id.to_le_bytes().to_vec())],
             attachment: Some((id, body)),
+            is_removable: false,
         });
     }
     let payloads: Vec<_> = (0..random.random_range(1..4)).map(|_| create_payload(random)).collect();
     let records = log.append_batch(|batch| {
         payloads.into_iter().map(|payload| (batch.push(&[&payload]).address, payload)).collect()
     })?;
-    Ok(Batch { records, attachment: None })
+    Ok(Batch { records, ..Batch::default() })
 }
 
 /// Checks that the log holds a prefix of `batches` with at least `synced_count`, and cuts to it.
 fn check_prefix(log: &Log, batches: &mut Vec<Batch>, synced_count: usize, seed: u64) {
-    let last_address = scan_log(log).0.pop().map(|(address, _)| address);
+    let is_removed = |batch: &Batch| {
+        let address = batch.records[0].0;
+        batch.is_removable && address < log.get_end() && log.locate(address).is_err()
+    };
+    let removed_addresses =
+        batches.iter().filter(|batch| is_removed(batch)).map(|batch| batch.records[0].0);
+    let last_address =
+        removed_addresses.chain(scan_log(log).0.pop().map(|(address, _)| address)).max();
     batches.retain(|batch| Some(batch.records[0].0) <= last_address);
     assert!(batches.len() >= synced_count, "seed={seed}");
-    let expected: Vec<_> = batches.iter().flat_map(|batch| batch.records.clone()).collect();
+    let expected: Vec<_> = batches
+        .iter()
+        .filter(|batch| !is_removed(batch))
+        .flat_map(|batch| batch.records.clone())
+        .collect();
     assert!(scan_log(log) == (expected.clone(), 0), "seed={seed}");
     for (address, payload) in expected {
         assert_eq!(log.read_record(address).unwrap().payload, payload, "seed={seed}");
@@ -80,6 +95,16 @@ fn check_prefix(log: &Log, batches: &mut Vec<Batch>, synced_count: usize, seed: 
         let mut body = vec![0; expected_body.len()];
         log.open_attachment(*id).unwrap().read_exact_at(&mut body, 0).unwrap();
         assert_eq!(body, *expected_body, "seed={seed}");
+    }
+}
+
+fn remove_random_segment(log: &Log, random: &mut SmallRng, batches: &mut [Batch]) {
+    if let Some(range) = log.list_sealed_segments().choose(random)
+        && log.remove_segment(range.start).is_ok()
+    {
+        batches
+            .iter_mut()
+            .for_each(|batch| batch.is_removable |= range.contains(&batch.records[0].0));
     }
 }
 
@@ -97,7 +122,8 @@ fn run_fault_round(
             2 => disk.set_capacity(Some(disk.get_used_bytes() + random.random_range(0..400))),
             3..=5 => disk.set_capacity(None),
             6 => drop(log.seal_segment()),
-            7..=16 if log.sync().is_ok() => synced_count = batches.len(),
+            7 => remove_random_segment(log, random, batches),
+            8..=16 if log.sync().is_ok() => synced_count = batches.len(),
             _ => batches.extend(append_random_batch(log, random)),
         }
     }

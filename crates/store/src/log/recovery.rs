@@ -49,11 +49,8 @@ pub(super) fn find_tail(segments: &Segments, checkpoint: u64) -> Result<Tail> {
             FrameItem::Damage(range) => tears.push((range.start, tail.end)),
             FrameItem::Gap(range) => {
                 // A segment is removed only after a sync, whose watermark frame a crash may lose.
-                // Behind a torn seal, however, the gap is only the missing rest of that seal.
-                if tears.is_empty() {
-                    tail.watermark = tail.watermark.max(range.end);
-                }
-                tail.end = range.end;
+                (tail.watermark, tail.end) = (tail.watermark.max(range.end), range.end);
+                tears.clear();
             }
             FrameItem::Frame(header, payload) => {
                 if let Some(watermark) = header.watermark {

@@ -122,7 +122,7 @@ impl<'a> LogScan<'a> {
             while address < segment_end && self.verify_frame(address, segment_end)?.is_none() {
                 address += 1;
             }
-            (self.range.start, self.is_after_seal) = (address, true);
+            (self.range.start, self.is_after_seal) = (address, false);
             return Ok(Some(FrameItem::Damage(start..address)));
         };
         self.range.start = header.get_end();
