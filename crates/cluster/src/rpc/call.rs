@@ -67,19 +67,12 @@ impl Node {
         peer: &Arc<Peer>,
         request: R,
     ) -> Outcome<R::Reply> {
-        let wait_until_silent = async {
-            loop {
-                self.wait_until_unhealthy(peer, Health::Suspect).await;
-                sleep(SUSPICION_GRACE).await;
-                if peer.get_health() != Health::Healthy {
-                    return Err(Failure::NoReply(format!("node={} did not reply", peer.name)));
-                }
-            }
-        };
         tokio::select! {
             biased;
             outcome = self.call_peer(view, peer, request) => outcome,
-            outcome = wait_until_silent => outcome,
+            () = self.wait_until_silent(peer, SUSPICION_GRACE) => {
+                Err(Failure::NoReply(format!("node={} did not reply", peer.name)))
+            }
         }
     }
 

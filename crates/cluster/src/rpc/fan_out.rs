@@ -8,9 +8,13 @@ use futures::future::{OptionFuture, select_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::health::SILENCE_MARGIN;
 use super::{Failure, Health, Outcome, Peer};
 use crate::node::Node;
 use crate::view::{Peers, View};
+
+/// The rate at which a fallback holder is assumed to take over a content.
+const GRACE_BYTES_PER_MS: u64 = 100 << 10;
 
 pub(crate) type Replies<T> = Vec<(Arc<Peer>, T)>;
 
@@ -38,10 +42,28 @@ impl Node {
     /// tried as soon as the latest fails or is suspected, while earlier attempts continue.
     pub(crate) async fn try_in_order<T, F: Future<Output = Outcome<T>>>(
         self: &Arc<Self>,
-        mut peers: Peers,
+        peers: Peers,
         attempt: impl Fn(Arc<Peer>) -> F,
     ) -> Outcome<T> {
-        peers.sort_by_cached_key(|peer| peer.get_health());
+        self.try_holders(peers, 0, attempt).await
+    }
+
+    /// Like `try_in_order`, for storing `size` bytes. A fallback holder lacks the bases, so the larger
+    /// the content, the longer a suspected holder is awaited.
+    pub(crate) async fn try_holders<T, F: Future<Output = Outcome<T>>>(
+        self: &Arc<Self>,
+        mut peers: Peers,
+        size: u64,
+        attempt: impl Fn(Arc<Peer>) -> F,
+    ) -> Outcome<T> {
+        let grace = Duration::from_millis(size / GRACE_BYTES_PER_MS);
+        peers.sort_by_cached_key(|peer| {
+            peer.get_health().max(if grace < SILENCE_MARGIN {
+                Health::Healthy
+            } else {
+                Health::Suspect
+            })
+        });
         let (mut attempts, mut failure) = (FuturesUnordered::new(), Failure::Absent);
         for index in 0..=peers.len() {
             let peer = peers.get(index);
@@ -49,7 +71,7 @@ impl Node {
                 let future = attempt(peer.clone());
                 attempts.push(async move { (index, future.await) });
             }
-            let suspicion = peer.map(|peer| self.wait_until_unhealthy(peer, Health::Suspect));
+            let suspicion = peer.map(|peer| self.wait_until_silent(peer, grace));
             let mut suspicion = std::pin::pin!(OptionFuture::from(suspicion));
             while !attempts.is_empty() {
                 tokio::select! {

@@ -132,6 +132,20 @@ impl Node {
         }
     }
 
+    /// Returns once `peer` is suspected, and still is after `grace`.
+    pub(crate) async fn wait_until_silent(self: &Arc<Self>, peer: &Arc<Peer>, grace: Duration) {
+        loop {
+            self.wait_until_unhealthy(peer, Health::Suspect).await;
+            if grace.is_zero() {
+                return;
+            }
+            sleep(grace).await;
+            if peer.get_health() != Health::Healthy {
+                return;
+            }
+        }
+    }
+
     /// Pings `peer` until it replies or leaves the layout.
     pub(crate) fn start_probe(self: &Arc<Self>, peer: &Arc<Peer>) {
         if peer.is_self || peer.is_probing.swap(true, Ordering::AcqRel) {

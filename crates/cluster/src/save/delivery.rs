@@ -247,7 +247,8 @@ impl Node {
                 }
             }
         };
-        self.try_in_order(view.get_holders(site, held.name.key), replicate).await
+        self.try_holders(view.get_holders(site, held.name.key), held.name.content.size, replicate)
+            .await
     }
 
     /// Asks the local holder for the delta against the parent. Without it, the receiver negotiates.

@@ -255,7 +255,9 @@ impl Node {
         let store = |_| {
             let (view, request) = (self.get_view(), &request);
             let holders = view.get_holders(view.get_site(), key);
-            self.try_in_order(holders, move |peer| self.call_peer(&view, &peer, request.clone()))
+            self.try_holders(holders, size, move |peer| {
+                self.call_peer(&view, &peer, request.clone())
+            })
         };
         // The uploads of a large request wait for each other, so theirs is a timeout per upload.
         let start_time = if returns_transfer { start_time } else { Instant::now() };

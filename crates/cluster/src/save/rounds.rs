@@ -167,7 +167,11 @@ impl Node {
         let transfer = held.transfer.as_ref().map(|(transfer, _)| transfer.clone());
         let request = Replicate { name: held.name, source, transfer, record: None };
         let holders = view.get_holders(view.get_site(), held.name.key);
-        match self.try_in_order(holders, |peer| self.call_peer(view, &peer, request.clone())).await
+        match self
+            .try_holders(holders, held.name.content.size, |peer| {
+                self.call_peer(view, &peer, request.clone())
+            })
+            .await
         {
             Ok(receipt) => Ok(HeldContent { receipt: Some(receipt), ..held }),
             Err(Failure::Absent) if held.receipt.is_some() && held.transfer.is_none() => {

@@ -100,8 +100,6 @@ impl Connection {
                 batch.shrink_to(IDLE_BUFFER_BYTES);
                 let Some(message) = queue.recv().await else { return Ok(()) };
                 encoder.push_message(message);
-                // The tasks that are already runnable add their messages to this batch.
-                tokio::task::yield_now().await;
             }
             while let Ok(message) = queue.try_recv() {
                 encoder.push_message(message);
