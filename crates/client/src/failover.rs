@@ -186,6 +186,10 @@ impl<'a> Failover<'a> {
         if !error.is_transient() {
             return Err(self.conclude(error));
         }
+        if self.failure_count == 0 {
+            // A stall long ago, from which the attempt recovered, does not use up the retries.
+            self.first_failure_time = Some(Instant::now());
+        }
         self.failure_count += 1;
         // A node's own explanation says more than another node's refused connection.
         if error.get_code().is_some()

@@ -30,6 +30,7 @@ pub struct PutArguments {
     #[arg(long, conflicts_with = "parents")]
     new_root: bool,
     #[arg(short, long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    #[arg(allow_hyphen_values = true)]
     message: String,
     /// The same save with the same key is the same version, on any machine
     #[arg(long, value_name = "TEXT")]

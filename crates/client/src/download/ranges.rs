@@ -113,24 +113,35 @@ impl Client {
     ) -> Result<()> {
         let owned_download = download.clone();
         let file = Arc::new(run_blocking(move || RangeFile::open(&owned_download)).await?);
-        let (version, mut progress) = (&download.version, progress.clone());
-        let mut outcome = Ok(());
-        for pass_index in 0..PASS_COUNT_MAX {
-            let hash = self.run_pass(version, &file, pass_index == 0, &progress).await?;
-            outcome = check_hash(hash, version.content).map_err(|problem| {
-                let VersionReference { id, path, .. } = version;
-                Error::InvalidReply(format!("version={id} of path={path:?} {problem}"))
-            });
-            if outcome.is_ok() {
-                break;
+        let outcome = self.run_passes(&download.version, &file, progress).await;
+        run_blocking(move || match outcome {
+            Ok(()) => file.state.remove(),
+            // Only a download that can be resumed keeps its files.
+            Err(error) if error.is_transient() => Err(error),
+            Err(error) => {
+                let _ = (file.state.remove(), file.output.remove());
+                Err(error)
             }
-            progress = Progress::default();
-        }
-        run_blocking(move || {
-            file.state.remove()?;
-            outcome.or_else(|error| file.output.remove().and(Err(error)))
         })
         .await
+    }
+
+    async fn run_passes(
+        &self,
+        version: &VersionReference,
+        file: &Arc<RangeFile>,
+        progress: &Progress,
+    ) -> Result<()> {
+        let mut hash = self.run_pass(version, file, true, progress).await?;
+        for _ in 1..PASS_COUNT_MAX {
+            if hash != version.content.hash {
+                hash = self.run_pass(version, file, false, &Progress::default()).await?;
+            }
+        }
+        check_hash(hash, version.content).map_err(|problem| {
+            let VersionReference { id, path, .. } = version;
+            Error::InvalidReply(format!("version={id} of path={path:?} {problem}"))
+        })
     }
 
     /// Fills the output and returns its hash.
