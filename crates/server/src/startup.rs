@@ -66,7 +66,7 @@ fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Resul
         secret: secret.derive_node_secret(),
     };
     let describe = || format!("cannot open data_directory={}", config.data_directory.display());
-    let disk = SystemDisk::open(&config.data_directory).with_context(describe)?;
+    let disk = SystemDisk::open(&config.data_directory)?;
     let node = Node::start(options, Arc::new(SystemHost::new()), Arc::new(disk), network)
         .with_context(describe)?;
     let service = Service::new(config.name.clone(), node, secret, config.limits.clone());

@@ -90,12 +90,18 @@ fn share_machine(node_count: usize) -> Table {
     }
 }
 
+fn set_round_trip(config: &mut Table, wan_rtt_ms: u32) {
+    merge_tables(config, &toml::toml! { transport.emulated_wan_rtt_ms = wan_rtt_ms });
+}
+
 fn create_topology(
     arguments: &DevArguments,
     ports: &mut PortReservations,
 ) -> anyhow::Result<Topology> {
-    let mut topology = Topology::default();
     let node_count = usize::from(arguments.sites) * usize::from(arguments.nodes_per_site);
+    let mut topology = Topology { config: share_machine(node_count), ..Topology::default() };
+    // A node that is added while the cluster runs takes its settings from the topology alone.
+    set_round_trip(&mut topology.config, arguments.wan_rtt_ms);
     for (index, ports) in ports.reserve_free_ports(2 * node_count)?.chunks(2).enumerate() {
         let site = char::from(b'a' + (index / usize::from(arguments.nodes_per_site)) as u8);
         topology.nodes.push(NodeSpecification {
@@ -135,17 +141,16 @@ fn open_cluster(
     Ok(cluster)
 }
 
-/// Rewrites each `node.toml` from the machine's share, the topology and the arguments.
+/// Rewrites each `node.toml` from the topology and the arguments.
 fn write_configs(arguments: &DevArguments, cluster: &mut ClusterDirectory) -> anyhow::Result<()> {
-    let mut config = share_machine(cluster.topology.nodes.len());
-    merge_tables(&mut config, &cluster.topology.config);
-    let wan_rtt_ms = arguments.wan_rtt_ms;
-    merge_tables(&mut config, &toml::toml! { transport.emulated_wan_rtt_ms = wan_rtt_ms });
-    arguments.overrides.iter().for_each(|table| merge_tables(&mut config, table));
-    cluster.topology.config = config;
+    let config = &mut cluster.topology.config;
+    set_round_trip(config, arguments.wan_rtt_ms);
+    arguments.overrides.iter().for_each(|table| merge_tables(config, table));
     for node in &cluster.topology.nodes {
         let check = cluster.topology.create_config(node);
-        check.map_err(|error| UsageError(format!("--set is invalid: {error}")))?;
+        check.map_err(|error| {
+            UsageError(format!("--set is invalid: {}", error.to_string().trim_end()))
+        })?;
         cluster.write_config(node)?;
     }
     Ok(())

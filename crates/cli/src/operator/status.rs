@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use deltastore_model::api::{ClusterReply, NodeReport, Readiness, StatusReply};
+use deltastore_model::api::{ClusterReply, Readiness, StatusReply};
 use deltastore_model::{NodeEntry, NodeState, Site, SiteState};
 use jiff::{SignedDuration, Timestamp};
 
@@ -15,12 +15,8 @@ fn format_duration(duration_s: u64) -> String {
     format!("{:#}", SignedDuration::from_secs(duration_s as i64))
 }
 
-fn find_report<'a>(reply: &'a ClusterReply, node: &NodeEntry) -> Option<&'a NodeReport> {
-    reply.nodes.iter().find(|report| report.name == node.name)
-}
-
 fn find_status<'a>(reply: &'a ClusterReply, node: &NodeEntry) -> Option<&'a StatusReply> {
-    find_report(reply, node)?.status.as_ref()
+    reply.nodes.iter().find(|report| report.name == node.name)?.status.as_ref()
 }
 
 fn describe_rebuild(status: &StatusReply) -> String {
@@ -60,12 +56,8 @@ fn list_status_problems(status: &StatusReply) -> Vec<String> {
 }
 
 fn list_node_problems(reply: &ClusterReply, node: &NodeEntry) -> Vec<String> {
-    let failure = find_report(reply, node).and_then(|report| report.failure.as_ref());
-    let mut problems = match (find_status(reply, node), failure) {
-        (Some(status), _) => list_status_problems(status),
-        (None, Some(failure)) => vec![format!("is unreachable: {}", failure.message)],
-        (None, None) => vec!["is unreachable".into()],
-    };
+    let status = find_status(reply, node);
+    let mut problems = status.map_or(vec!["is unreachable".into()], list_status_problems);
     if node.state != NodeState::Active {
         problems.push("is being removed".into());
     }
