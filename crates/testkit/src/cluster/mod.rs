@@ -176,7 +176,7 @@ impl Cluster {
         is_expected: fn(&StatusReply) -> bool,
     ) -> Result<()> {
         let wait_for_node = |node| {
-            wait_until(timeout, async move || {
+            wait_until(timeout, move || async move {
                 let status = self.target.get_status(node).await?;
                 ensure!(is_expected(&status), "status={}", serde_json::to_string(&status)?);
                 Ok(())
@@ -204,9 +204,9 @@ pub fn is_replicated(status: &StatusReply) -> bool {
 }
 
 /// Repeats `attempt` until it succeeds; after `timeout`, returns its last error.
-pub async fn wait_until<T>(
+pub async fn wait_until<T, F: Future<Output = Result<T>>>(
     timeout: Duration,
-    mut attempt: impl AsyncFnMut() -> Result<T>,
+    mut attempt: impl FnMut() -> F,
 ) -> Result<T> {
     let start = Instant::now();
     loop {

@@ -158,6 +158,7 @@ impl Target {
         self.post_bytes(node, target, "application/json", body).await
     }
 
+    /// The same body has the same idempotency key, so the caller may repeat the request.
     pub async fn post_bytes<T: DeserializeOwned>(
         &self,
         node: &Node,
@@ -167,6 +168,7 @@ impl Target {
     ) -> Result<T, Failure> {
         let request =
             Request::post(format!("{}{target}", node.url)).header("content-type", content_type);
+        let request = request.header(header::IDEMPOTENCY_KEY, blake3::hash(&body).to_string());
         let size = body.len() as u64;
         self.http.send_request(request, body.into(), size, receive_json).await
     }

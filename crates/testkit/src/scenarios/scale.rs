@@ -11,7 +11,7 @@ use deltastore_model::api::{
 use deltastore_model::{ContentHash, VersionId};
 
 use super::{Bench, REPLICATION_TIMEOUT, create_files, preload_workload};
-use crate::cluster::{Cluster, Node, SavedVersion, Target, is_ready};
+use crate::cluster::{Cluster, Node, SavedVersion, Target, is_ready, wait_until};
 use crate::load::{Driver, DriverOptions, LoadPlan, LoadReport, run_tasks};
 use crate::workload::{ContentKind, UniformFile, Workload, create_name};
 
@@ -19,6 +19,7 @@ const MEASUREMENT_DURATION: Duration = Duration::from_secs(20);
 /// The files of a large depot that the load uses, evenly spread over it.
 const SAMPLED_FILE_COUNT: usize = 100_000;
 const BATCH_CONCURRENCY: usize = 12;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn run_long_history(bench: &mut Bench, version_count: usize) -> Result<()> {
     let cluster = Cluster::open(&bench.options).await?;
@@ -131,12 +132,12 @@ async fn save_tiny_files(
     Ok(())
 }
 
-/// Saves `files` as one change, and returns their ids in the same order.
-async fn save_change(
+/// Stages `files`, and returns the request that commits them.
+async fn stage_files(
     target: &Target,
     node: &Node,
     files: &[(StageHeader, String)],
-) -> Result<Vec<VersionId>> {
+) -> Result<ChangeRequest> {
     let mut body = Vec::new();
     files.iter().for_each(|(header, content)| write_frame(&mut body, header, content.as_bytes()));
     let staged: StageReply =
@@ -150,7 +151,18 @@ async fn save_change(
         let (attributes, source) = (Default::default(), ChangeSource::Receipt(receipt));
         request.entries.push(ChangeEntry { path, parents, attributes, source });
     }
-    let reply: ChangeReply = target.post_json(node, "/v1/changes", &request).await?;
+    Ok(request)
+}
+
+/// Saves `files` as one change, with retries, and returns their ids in the same order.
+async fn save_change(
+    target: &Target,
+    node: &Node,
+    files: &[(StageHeader, String)],
+) -> Result<Vec<VersionId>> {
+    let request = wait_until(RETRY_TIMEOUT, || stage_files(target, node, files)).await?;
+    let commit = || async { Ok(target.post_json(node, "/v1/changes", &request).await?) };
+    let reply: ChangeReply = wait_until(RETRY_TIMEOUT, commit).await?;
     let versions =
         reply.versions.iter().map(|saved| (saved.version.path.as_str(), saved.version.id));
     let ids: std::collections::HashMap<_, _> = versions.collect();
