@@ -21,7 +21,7 @@ const MIN_PARALLEL_DELTA_BYTES: u64 = 192 << 10;
 const MAX_PREFETCHED_LINK_BYTES: u64 = 2 << 20;
 const PARALLEL_PART_COUNT: usize = 8;
 /// The default of [`Chain::with_switch_threshold`]; see `journal/folded-reads.md`.
-const DEFAULT_SWITCH_THRESHOLD_BYTES: usize = 512;
+const DEFAULT_SWITCH_THRESHOLD_BYTES: usize = 128;
 
 /// The target of the first of a list of encodings, each of which is a delta against the next.
 ///

@@ -123,7 +123,7 @@ pub fn measure_reads() {
             print!(", {name} {:.2}", compute_gb_per_s(size, seconds));
         };
         report("default", &|| compute_hash(&open_shared(&sources, None)).unwrap());
-        for threshold in [0, 128, 2048] {
+        for threshold in [0, 512, 2048] {
             let read = || {
                 compute_hash(&open_shared(&sources, None).with_switch_threshold(threshold)).unwrap()
             };

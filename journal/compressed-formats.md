@@ -1,0 +1,34 @@
+# Unpacking compressed formats before delta encoding
+
+## Problem
+
+Two versions of a compressed file share almost no bytes. `.blend` and PNG files take 11.4 MB of the 42.3 MB that the
+corpus needs. `experiments/compressed-formats` measures a reversible transform: unpack, encode a delta of the payload,
+and repack the compressed stream bit-exactly, which it verifies. Deflate streams go through preflate-rs, which stores
+corrections to its own model of the compressor. Zstandard frames are unpacked only if level 3 reproduces them.
+
+```sh
+cd experiments/compressed-formats && cargo run --release -- CORPUS_DIRECTORY
+```
+
+## Result (level 3, no depth bound; times on a busy machine)
+
+| format | versions | repacked exactly | by a stock compressor | stored as is | stored unpacked | repack, total / slowest |
+|---|---|---|---|---|---|---|
+| gzip `.blend` | 25 | 25 | 25 | 9,767 kB | 3,248 kB | 552 / 103 ms |
+| Zstandard `.blend` | 3 | some frames | 0 | 823 kB | 810 kB | 33 / 27 ms |
+| uncompressed `.blend` | 2 | | | 194 kB | 151 kB | |
+| PNG | 149 | 139 | 76 | 567 kB | 615 kB | 86 / 8 ms |
+
+The corpus has no zip files.
+
+- The whole gain is gzip: 6.5 MB, 15% of the corpus.
+- Every read would have to compress again. That produced 19 MB/s of gzip output, where a read now runs at hundreds of
+  MB/s, and a range read would need the stream from its start.
+- PNG grows by 9%, with 38 kB of corrections. I had expected a gain. Row filters were not reversed.
+- Zstandard 1.6.0 reproduces none of the three files that Blender wrote with an earlier version. That is the risk in
+  general: content that was verified on save becomes unreadable when the compressor changes.
+
+## Decision
+
+Not turned on, and not in the product. A studio gets the same gain without the risk by saving `.blend` files uncompressed.
