@@ -1,4 +1,4 @@
-"""Shows that the checkers can fail: plants each bug in a copy of the tree and runs seeds on it.
+"""Shows that the checkers can fail: plants each bug in a copy of the tree and simulates it.
 
 Usage: python3 crates/simulation/plant_bugs.py [BUG]...
 """
@@ -60,7 +60,11 @@ BUGS: dict[str, tuple[str, list[tuple[str, str, str]]]] = {
         "Depth",
         [
             ("model/src/limits.rs", "CHAIN_DEPTH_MAX: u8 = 16", "CHAIN_DEPTH_MAX: u8 = 17"),
-            ("store/src/content/policy.rs", "= match policy {", "= match BasePolicy::PeriodicSnapshot {"),
+            (
+                "store/src/content/policy.rs",
+                "= match policy {",
+                "= match BasePolicy::PeriodicSnapshot {",
+            ),
         ],
     ),
     "drop-a-head": (
@@ -124,12 +128,15 @@ def copy_sources(edits: list[tuple[str, str, str]]) -> None:
             target.write_bytes(content)
 
 
-def count_violations() -> collections.Counter[str]:
-    cargo = ["--quiet", "--release", "--package", "deltastore-simulation"]
-    subprocess.run(["cargo", "build", *cargo], cwd=COPY, check=True)
-    command = ["cargo", "run", *cargo, "--", "run", "--seed-count", str(SEED_COUNT)]
+def count_violations(action: str, arguments: list[str], pattern: str) -> collections.Counter[str]:
+    """Runs `cargo ACTION` and counts the checkers that `pattern` finds in its output."""
+    options = ["--quiet", "--release", "--package", "deltastore-simulation"]
+    command = ["cargo", action, *options, *arguments]
     result = subprocess.run(command, cwd=COPY, check=False, capture_output=True, text=True)
-    return collections.Counter(re.findall(r"^seed \d+: (\w+)", result.stdout, re.MULTILINE))
+    violations = collections.Counter(re.findall(pattern, result.stdout, re.MULTILINE))
+    if result.returncode != 0 and not violations:
+        sys.exit(f"cargo {action} failed:\n{result.stderr}")
+    return violations
 
 
 def main() -> int:
@@ -139,10 +146,13 @@ def main() -> int:
             sys.exit(f"unknown bug {name!r}; choose from {', '.join(BUGS)}")
         checker, edits = BUGS[name]
         copy_sources(edits)
-        violations = count_violations()
-        missed_count += checker not in violations
-        verdict = "caught" if checker in violations else "MISSED"
-        print(f"{name}: {verdict} by {checker}; of {SEED_COUNT} seeds: {dict(violations)}", flush=True)
+        seed_arguments = ["--", "run", "--seed-count", str(SEED_COUNT)]
+        seeds = count_violations("run", seed_arguments, r"^seed \d+: (\w+)")
+        scenarios = count_violations("test", ["--test", "scenarios"], r"checker: (\w+)")
+        is_caught = checker in seeds + scenarios
+        missed_count += not is_caught
+        print(f"{name}: {'caught' if is_caught else 'MISSED'} by {checker}")
+        print(f"  seeds of {SEED_COUNT}: {dict(seeds)}; scenarios: {dict(scenarios)}", flush=True)
     return int(missed_count > 0)
 
 
