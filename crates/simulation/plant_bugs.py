@@ -39,8 +39,10 @@ BUGS: dict[str, tuple[str, list[tuple[str, str, str]]]] = {
             (
                 "cluster/src/catalog/catch_up.rs",
                 "let mut blocked_on = BTreeSet::new();",
-                "self.mark_ready(view, start_id, &partitions)?;"
-                "let mut blocked_on = BTreeSet::new();",
+                (
+                    "self.mark_ready(view, start_id, &partitions)?;"
+                    "let mut blocked_on = BTreeSet::new();"
+                ),
             )
         ],
     ),
@@ -50,8 +52,10 @@ BUGS: dict[str, tuple[str, list[tuple[str, str, str]]]] = {
             (
                 "cluster/src/content/fetch.rs",
                 "if let Some(transfer) = transfer.filter(has_base) {",
-                "if transfer.as_ref().is_some_and(|transfer| !has_base(transfer)) {return Ok(());}"
-                "if let Some(transfer) = transfer.filter(has_base) {",
+                (
+                    "if transfer.as_ref().is_some_and(|transfer| !has_base(transfer)) {return Ok(());}"
+                    "if let Some(transfer) = transfer.filter(has_base) {"
+                ),
             ),
             ("cluster/src/content/holder.rs", "node.has_content(id)", "true"),
         ],

@@ -41,6 +41,7 @@ impl World {
 
     /// Marks the beginning or the end of a disk fault.
     pub fn mark_disk_fault(&self) {
+        self.history.lock().are_records_stable = false;
         let count = self.disk_fault_count.fetch_add(1, Ordering::Relaxed);
         tracing::info!("a disk fault {}", if count.is_multiple_of(2) { "begins" } else { "ends" });
     }

@@ -77,6 +77,9 @@ impl World {
         match fault {
             Fault::Partition => return self.partition_network(names, duration).await,
             Fault::HeldMessages => return self.hold_messages(duration).await,
+            Fault::PowerCut | Fault::CrashInWrite | Fault::FailedSync => {
+                self.history.lock().are_records_stable = false;
+            }
             _ => {}
         }
         let injections = targets.iter().map(|machine| inject_at_machine(machine, fault, duration));

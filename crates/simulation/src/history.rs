@@ -38,6 +38,8 @@ struct IntentState {
 struct Acknowledgement {
     site: Name,
     intent_index: usize,
+    /// Whether the site only showed the change to a reader, which promises no durability.
+    is_observation: bool,
 }
 
 /// The number of acknowledgements that preceded a request.
@@ -51,6 +53,8 @@ pub(crate) struct History {
     versions: BTreeMap<VersionId, (usize, usize)>,
     acknowledgements: Vec<Acknowledgement>,
     wan_reply_counts: BTreeMap<Name, u64>,
+    /// While no written record can have been lost, a site must keep showing a change that it has shown.
+    pub are_records_stable: bool,
 }
 
 impl History {
@@ -88,8 +92,11 @@ impl History {
         if !versions.iter().map(|version| version.id).eq(self.list_ids(intent.index)) {
             report_violation(Checker::Heads, format!("intent={} got {versions:?}", intent.index));
         }
-        self.acknowledgements
-            .push(Acknowledgement { site: site.clone(), intent_index: intent.index });
+        self.acknowledgements.push(Acknowledgement {
+            site: site.clone(),
+            intent_index: intent.index,
+            is_observation: false,
+        });
     }
 
     fn check_refusal(&self, intent_index: usize) {
@@ -155,8 +162,12 @@ impl History {
     }
 
     pub fn list_acknowledged_ids(&self) -> Vec<VersionId> {
-        let indexes: BTreeSet<_> =
-            self.acknowledgements.iter().map(|ack| ack.intent_index).collect();
+        let indexes: BTreeSet<_> = self
+            .acknowledgements
+            .iter()
+            .filter(|ack| !ack.is_observation)
+            .map(|ack| ack.intent_index)
+            .collect();
         indexes.into_iter().flat_map(|index| self.list_ids(index)).collect()
     }
 
@@ -173,7 +184,9 @@ impl History {
 
     pub fn was_acknowledged(&self, id: VersionId, moment: Moment) -> bool {
         let intent_index = self.versions.get(&id).map(|indexes| indexes.0);
-        self.acknowledgements[..moment.0].iter().any(|ack| Some(ack.intent_index) == intent_index)
+        self.acknowledgements[..moment.0]
+            .iter()
+            .any(|ack| !ack.is_observation && Some(ack.intent_index) == intent_index)
     }
 
     /// Returns the proper ancestors of `ids`.
@@ -207,15 +220,33 @@ impl History {
             self.list_ids(intent_index).find(is_hidden)
         };
         for ack in self.acknowledgements[..moment.0].iter().filter(|ack| ack.site == *site) {
-            if let Some(id) = find_hidden(ack.intent_index) {
+            if let Some(id) = find_hidden(ack.intent_index)
+                && (!ack.is_observation || self.are_records_stable)
+            {
                 let message =
                     format!("site={site} omits version={id} of intent={}", ack.intent_index);
-                report_violation(Checker::OwnSaves, message);
+                report_violation(
+                    if ack.is_observation { Checker::Atomicity } else { Checker::OwnSaves },
+                    message,
+                );
             }
         }
         if let Some(id) = visible.iter().find_map(|id| find_hidden(self.versions[id].0)) {
             let message = format!("site={site} shows a change without its version={id}");
             report_violation(Checker::Atomicity, message);
+        }
+        ids.into_iter().for_each(|id| self.record_observation(site, id));
+    }
+
+    fn record_observation(&mut self, site: &Name, id: VersionId) {
+        let intent_index = self.versions[&id].0;
+        let is_same = |ack: &Acknowledgement| ack.intent_index == intent_index && ack.site == *site;
+        if self.are_records_stable && !self.acknowledgements.iter().any(is_same) {
+            self.acknowledgements.push(Acknowledgement {
+                site: site.clone(),
+                intent_index,
+                is_observation: true,
+            });
         }
     }
 

@@ -79,6 +79,7 @@ pub fn run_seed(seed: u64) -> Report {
 async fn run_random_scenario(world: Arc<World>) {
     let (workload, end_time) = (Workload::draw(), Instant::now() + draw_ms(5000..20_000));
     tracing::info!(?workload);
+    world.history.lock().are_records_stable = true;
     let mut actors = JoinSet::new();
     for _ in 0..workload.client_count {
         let site = draw_item(&world.list_sites(|_| true));

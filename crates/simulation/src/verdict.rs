@@ -21,7 +21,7 @@ pub enum Checker {
     Convergence,
     /// Promise 5: no save is acknowledged without a second site.
     TwoSites,
-    /// A listing shows all of a change or none of it.
+    /// A listing shows all of a change or none of it, and so do reads that follow each other.
     Atomicity,
     /// A refused save never becomes a version.
     Refusal,
