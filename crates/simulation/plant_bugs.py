@@ -82,7 +82,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str, str]]]] = {
         ],
     ),
     "ignore-generations": (
-        "Durability",
+        "OwnSaves",
         [("cluster/src/catalog/commit.rs", "fixed_generation == Some(vote.generation)", "true")],
     ),
     "refuse-after-commit": (

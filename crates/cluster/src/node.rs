@@ -174,6 +174,8 @@ fn open_stores(
         cache_bytes: settings.content_cache_bytes / 2,
         memtable_bytes: settings.memtable_bytes,
         segment_bytes: settings.segment_bytes,
+        inline_bytes_max: settings.inline_bytes_max,
+        reserved_free_bytes: 16 * settings.inline_bytes_max as u64,
         ..ContentOptions::default()
     };
     let catalog = Catalog::open(disk.clone(), catalog_options, host.generate_random());

@@ -11,6 +11,9 @@ pub struct Settings {
     /// The size at which the in-memory part of each index is written to disk.
     pub memtable_bytes: usize,
     pub segment_bytes: u64,
+    /// A snapshot or delta above this size is stored in a file of its own instead of a segment,
+    /// and is refused if it would leave less than 16 times this size free.
+    pub inline_bytes_max: usize,
     /// The rate at which the scrubber rebuilds content, in rebuilt bytes.
     pub scrub_bytes_per_s: u64,
     /// The pause between two scrub cycles.
@@ -33,6 +36,7 @@ impl Default for Settings {
             content_cache_bytes: 512 << 20,
             memtable_bytes: 32 << 20,
             segment_bytes: 256 << 20,
+            inline_bytes_max: deltastore_store::ContentOptions::default().inline_bytes_max,
             scrub_bytes_per_s: 1 << 30,
             scrub_interval_s: 24 * 3600,
             recompresses: true,

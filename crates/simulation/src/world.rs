@@ -124,6 +124,7 @@ fn draw_settings() -> Settings {
         content_cache_bytes: if draw_bool(0.7) { 0 } else { 64 << 10 },
         memtable_bytes: draw_item(&[2 << 10, 8 << 10, 1 << 20]),
         segment_bytes: draw_item(&[4 << 10, 32 << 10, 1 << 20]),
+        inline_bytes_max: draw_item(&[64, 700, 4 << 20]),
         scrub_interval_s: draw_in(3..10) as u64,
         second_copy_retention_s: draw_item(&[0, 0, 3, 3600]),
         ..Settings::default()

@@ -196,16 +196,40 @@ impl Node {
             let payloads = transfers.iter().flatten().map(|transfer| &transfer.payload);
             let _leases: Vec<_> = payloads.map(|payload| self.lease_payload(payload)).collect();
             for (item, transfer) in items.into_iter().zip(transfers) {
-                outcomes.push(match transfer {
+                let name = item.name;
+                let outcome = match transfer {
                     Ok(transfer) => self.insert_transfer(item.name, transfer, is_background).await,
                     Err(Failure::MissingBase) => {
                         self.fetch_by_signature(view, peer, item, is_background).await
                     }
                     Err(_) => Err(Failure::Absent),
+                };
+                outcomes.push(match outcome {
+                    Err(Failure::MissingBase) => {
+                        self.fetch_snapshot(view, peer, name, is_background).await
+                    }
+                    outcome => outcome,
                 });
             }
         }
         outcomes
+    }
+
+    /// The last resort when an offered base is unusable. It may even depend on the damaged content
+    /// that is being repaired, and would then be offered on every attempt.
+    async fn fetch_snapshot(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        name: ContentName,
+        is_background: bool,
+    ) -> Outcome<()> {
+        let items = vec![ExportItem { name, bases: Vec::new(), accepts_snapshot: true }];
+        let mut transfers =
+            self.call_peer(view, peer, ExportContents { items, is_background }).await?;
+        let transfer = transfers.pop().ok_or(Failure::Absent)??;
+        let _lease = self.lease_payload(&transfer.payload);
+        self.insert_transfer(name, transfer, is_background).await
     }
 
     /// Chooses the bases to offer for each of `names`, counting on the earlier ones to arrive.

@@ -187,6 +187,9 @@ impl Node {
             needed.iter().zip(self.fetch_contents(&names, options).await)
         {
             results.push((*number, outcome.is_ok()));
+            if let Err(failure) = &outcome {
+                tracing::debug!(hash = %item.name.content.hash, %failure, "a content was not fetched");
+            }
             if outcome.is_ok() {
                 self.content.missing.fetched_count.fetch_add(1, Ordering::Relaxed);
                 self.content
