@@ -239,9 +239,14 @@ impl Transport {
         let start_time = Instant::now();
         let reply = self.pool.request(message).await.map_err(|error| {
             endpoint.record_failure();
-            let (url, cause) = (&endpoint.url, describe_causes(&error));
+            let (url, cause) = (
+                &endpoint.url,
+                describe_causes(std::error::Error::source(&error).unwrap_or(&error)),
+            );
             if error.is_connect() {
-                Error::Unreachable(format!("cannot connect to url={url}: {cause}"))
+                Error::Unreachable(format!(
+                    "cannot connect to url={url}: {cause}; check the node, the URL and the CA file"
+                ))
             } else {
                 Error::Connection(format!("the connection to url={url} broke: {cause}"))
             }
