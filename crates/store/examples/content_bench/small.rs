@@ -14,6 +14,9 @@ const MAINTENANCE_INTERVAL_COUNT: usize = 1_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// Uses the studio workload with this many versions instead of uniform files.
+    #[arg(long)]
+    studio: Option<usize>,
     #[arg(long, default_value_t = 1_000)]
     file_count: usize,
     #[arg(long, default_value_t = 20)]
@@ -44,7 +47,11 @@ pub fn measure_small_files(directory: &Path, arguments: &Arguments) -> Result<()
     let template = UniformFile { kind: ContentKind::Level, size, version_count, edit_fraction };
     let [mut first, mut raw, mut replicated, mut cached, mut random] = Default::default();
     let mut versions = Vec::new();
-    for file in Workload::create_uniform(file_count, &template, 1).files {
+    let workload = match arguments.studio {
+        Some(version_count) => Workload::create_studio(version_count, 1),
+        None => Workload::create_uniform(file_count, &template, 1),
+    };
+    for file in workload.files {
         let (key, mut parent) = (create_key(&file.name), None);
         for revision in file.generate_history() {
             let request = create_request(key, parent, revision?.content.into());
