@@ -1,5 +1,6 @@
 //! Loads the links from a content down to its snapshot, and opens views of them.
 
+use std::cell::OnceCell;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -49,6 +50,8 @@ pub fn create_contention_error(key: StorageKey) -> StoreError {
 pub struct StoredChain {
     pub entries: Vec<Entry>,
     pub encodings: Vec<Arc<Encoding>>,
+    /// The contents of the links that were rebuilt from these encodings.
+    rebuilt: Vec<OnceCell<Bytes>>,
     /// The links from this index on were read whole, and their checksums matched.
     checked_start: usize,
     pub epoch: u64,
@@ -186,6 +189,7 @@ impl ContentStore {
             LOADED_LINK_BYTES_MAX
         };
         chain.encodings.reserve(chain.entries.len());
+        chain.rebuilt.resize(chain.entries.len(), OnceCell::new());
         for (link_index, entry) in chain.entries.iter().enumerate() {
             let header = &entry.header;
             let blob = if header.attachment.is_none() && header.stored_bytes <= loaded_bytes_max {
@@ -204,6 +208,11 @@ impl ContentStore {
         Ok(())
     }
 
+    fn find_link_bytes(&self, chain: &StoredChain, link_index: usize) -> Option<Bytes> {
+        let rebuilt = chain.rebuilt[link_index].get().cloned();
+        rebuilt.or_else(|| self.caches.get_whole(&chain.entries[link_index]))
+    }
+
     /// Like `StoredChain::fold_links`, but stops at the first link whose bytes are cached.
     ///
     /// A cached link stands in only for records that were just read and checked. Those records
@@ -215,7 +224,7 @@ impl ContentStore {
         link_index: usize,
     ) -> Result<Chain> {
         for cached_index in link_index.max(chain.checked_start)..chain.entries.len() {
-            if let Some(bytes) = self.caches.get_whole(&chain.entries[cached_index]) {
+            if let Some(bytes) = self.find_link_bytes(chain, cached_index) {
                 let links = [top].into_iter().chain(&chain.encodings[link_index..cached_index]);
                 return Ok(Chain::new(links.cloned().collect(), Some(Arc::new(bytes)))?);
             }
@@ -229,11 +238,12 @@ impl ContentStore {
         chain: &StoredChain,
         link_index: usize,
     ) -> Result<Arc<dyn ReadAt>> {
-        if let Some(bytes) = self.caches.get_whole(&chain.entries[link_index]) {
+        if let Some(bytes) = self.find_link_bytes(chain, link_index) {
             return Ok(Arc::new(bytes));
         }
         if chain.get_content(link_index).size <= PART_BYTES {
-            return Ok(Arc::new(self.rebuild_whole(chain, link_index)?));
+            let bytes = self.rebuild_whole(chain, link_index)?;
+            return Ok(Arc::new(chain.rebuilt[link_index].get_or_init(|| bytes).clone()));
         }
         Ok(Arc::new(chain.fold_links(None, link_index)?))
     }
