@@ -110,6 +110,12 @@ class PartialRequest:
         self.writer.write(body)
         await self.writer.drain()
 
+    async def reset_connection(self) -> None:
+        connection = self.writer.get_extra_info("socket")
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.writer.transport.abort()
+        await self.writer.wait_closed()
+
     async def read_reply(self) -> Reply:
         status_line, *lines = (await self.reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")
         headers = {n.title(): v for n, _, v in (line.partition(": ") for line in lines)}

@@ -138,7 +138,8 @@ async def test_cut_upload_resumes(cluster: Cluster, admin: Client, depot: str) -
     (await admin.send_request("GET", upload)).check_error(404, "not_found")
 
 
-async def test_new_append_interrupts_a_stalled_one(admin: Client, depot: str) -> None:
+@pytest.mark.parametrize("is_reset", [False, True], ids=["stalled", "reset"])
+async def test_new_append_continues_a_broken_one(admin: Client, depot: str, is_reset: bool) -> None:
     content, upload = Random(4).randbytes(6 * MIB), f"/v1/uploads/{depot}"
     await admin.send_request("PUT", f"{upload}?path={depot}/a")
     async with start_request(admin, "PATCH", f"{upload}?offset=0", len(content)) as stalled:
@@ -149,8 +150,11 @@ async def test_new_append_interrupts_a_stalled_one(admin: Client, depot: str) ->
             return None if offset > 0 else "offset=0"
 
         await wait_until(find_problem)
+        if is_reset:
+            await stalled.reset_connection()
         assert (await admin.send_request("PATCH", f"{upload}?offset=0", content)).status == 200
-        assert "newer request" in (await stalled.read_reply()).get_json(503)["message"]
+        if not is_reset:
+            assert "newer request" in (await stalled.read_reply()).get_json(503)["message"]
     header = {"path": f"{depot}/a", "upload": depot, "hash": compute_hash(content)}
     assert "receipt" in (await stage_contents(admin, [(header, b"")]))[0]
 

@@ -85,7 +85,9 @@ impl Upload {
         let length = self.offset.load(Relaxed);
         let writer = match std::mem::replace(&mut *state, State::Lost) {
             State::Open(writer) if offset <= length => writer,
-            State::Lost => return Err(create_missing_error()),
+            State::Lost => {
+                return Err(create_missing_error()).inspect_err(|error| self.record_loss(error));
+            }
             unchanged => {
                 *state = unchanged;
                 return Err(create_request_error(match *state {
