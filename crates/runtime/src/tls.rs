@@ -45,9 +45,14 @@ fn create_authority_parameters() -> CertificateParams {
     parameters
 }
 
+/// ring has assembly for P-256 but not for P-384, whose handshakes cost many times more.
+fn generate_key() -> io::Result<KeyPair> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)
+}
+
 impl CertificateAuthority {
     pub fn generate() -> io::Result<Self> {
-        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let key = generate_key()?;
         let certificate = create_authority_parameters().self_signed(&key);
         let certificate_pem = certificate.map_err(io::Error::other)?.pem();
         Ok(Self { certificate_pem, key_pem: key.serialize_pem() })
@@ -71,7 +76,7 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let key = generate_key()?;
         Ok(TlsIdentity {
             authority_pem: self.certificate_pem.clone(),
             certificate_pem: parameters.signed_by(&key, &issuer).map_err(io::Error::other)?.pem(),
@@ -80,12 +85,13 @@ impl CertificateAuthority {
     }
 }
 
-/// Prefers AES-128-GCM, the fastest suite on processors with AES instructions.
+/// Prefers X25519 and AES-128-GCM, the fastest choices on processors with AES instructions.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/transport.md")]
 fn create_provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     let preferred = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != preferred);
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
     Arc::new(provider)
 }
 
