@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, StageRequest, Upload};
+use deltastore_delta::{EncodeOptions, encode_delta};
 use deltastore_model::{
     ChangeHeader, ContentHash, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result,
     Version, VersionId,
 };
-use deltastore_store::ContentInput;
+use deltastore_store::{ContentInput, Encoded};
 use futures::TryStreamExt;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::history::{Intent, IntentEntry};
-use crate::random::{draw_bool, draw_in};
+use crate::history::{History, Intent, IntentEntry};
+use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
 use crate::verdict::{Checker, count_event, digest_event, report_violation};
 use crate::world::{Machine, World};
 
@@ -42,15 +43,29 @@ impl Checkout {
     }
 }
 
-fn create_upload(content: &Bytes) -> Upload {
+/// Uploads `content` whole or, sometimes, as a delta against `parent`.
+fn create_upload(content: &Bytes, parent: Option<Bytes>) -> Upload {
     let expected_hash = draw_bool(0.5).then(|| ContentHash::compute(content));
-    Upload { input: ContentInput::Raw(content.clone().into()), expected_hash, copied_from: None }
+    let input = match parent.filter(|_| draw_bool(0.3)) {
+        None => ContentInput::Raw(content.clone().into()),
+        Some(base) => {
+            let mut delta = Vec::new();
+            encode_delta(&base, content, &EncodeOptions::default(), &mut delta)
+                .expect("memory cannot fail");
+            ContentInput::Encoded(Encoded {
+                base: Some(ContentHash::compute(&base)),
+                blob: delta.into(),
+            })
+        }
+    };
+    Upload { input, expected_hash, copied_from: None }
 }
 
-fn create_request(entry: &IntentEntry) -> EntryRequest {
+fn create_request(history: &History, entry: &IntentEntry) -> EntryRequest {
+    let parent = entry.parents.first().and_then(|&id| history.get_entry(id).content.clone());
     let source = match (&entry.copied_from, &entry.content) {
         (Some(source), _) => EntrySource::Copy(source.clone()),
-        (None, Some(content)) => EntrySource::Upload(create_upload(content)),
+        (None, Some(content)) => EntrySource::Upload(create_upload(content, parent)),
         (None, None) => EntrySource::Deletion,
     };
     let (path, parents) = (entry.path.clone(), entry.parents.clone());
@@ -118,7 +133,12 @@ impl World {
         };
         let disk_fault_count = self.disk_fault_count.load(Ordering::Relaxed);
         tracing::info!("intent={} is sent to {}", intent.index, machine.name);
-        let result = send_change(machine, intent, stages).await;
+        let requests = intent
+            .entries
+            .iter()
+            .map(|entry| create_request(&self.history.lock(), entry))
+            .collect();
+        let result = send_change(machine, intent, requests, stages).await;
         let summarize = |version: &Version| {
             let entry = &version.entry;
             (
@@ -222,6 +242,7 @@ impl World {
             if cursor.is_none() {
                 break;
             }
+            pause_between_pages().await;
         }
         let mut history = self.history.lock();
         let heads = history.check_log(log);
@@ -231,7 +252,7 @@ impl World {
     }
 
     pub async fn list_files(&self, machine: &Machine, prefix: &str) -> Result<Checkout> {
-        let (moment, limit) = (self.history.lock().get_moment(), draw_in(1..8));
+        let (moment, limit) = (self.history.lock().get_moment(), draw_item(&[1, 1, 2, 7]));
         let prefix = PathPrefix::parse(prefix)?;
         let mut checkout = Checkout { prefix, files: BTreeMap::new(), feed_cursor: None };
         let mut cursor = None;
@@ -248,6 +269,7 @@ impl World {
             if cursor.is_none() {
                 break;
             }
+            pause_between_pages().await;
         }
         let is_in_scope = |path: &FilePath| checkout.prefix.matches(path);
         self.history.lock().check_heads(
@@ -261,7 +283,7 @@ impl World {
 
     /// Brings `checkout` up to date through the change feed, if it has one.
     pub async fn follow_feed(&self, machine: &Machine, mut checkout: Checkout) -> Result<Checkout> {
-        let (moment, limit) = (self.history.lock().get_moment(), draw_in(1..8));
+        let (moment, limit) = (self.history.lock().get_moment(), draw_item(&[1, 1, 2, 7]));
         while let Some(cursor) = checkout.feed_cursor.take() {
             let prefix = &checkout.prefix;
             let request = async |node: Arc<Node>| node.list_changes(prefix, &cursor, limit).await;
@@ -278,9 +300,15 @@ impl World {
                 count_event("feeds read");
                 break;
             }
+            pause_between_pages().await;
         }
         Ok(checkout)
     }
+}
+
+/// Lets other clients save while this one is in the middle of a result.
+async fn pause_between_pages() {
+    sleep(draw_ms(0..draw_item(&[5, 300]))).await;
 }
 
 fn accept_unknown_file<T: Default>(result: Result<T>) -> Result<T> {
@@ -290,8 +318,12 @@ fn accept_unknown_file<T: Default>(result: Result<T>) -> Result<T> {
     )
 }
 
-async fn send_change(machine: &Machine, intent: &Intent, stages: bool) -> Result<Vec<Version>> {
-    let mut requests: Vec<_> = intent.entries.iter().map(create_request).collect();
+async fn send_change(
+    machine: &Machine,
+    intent: &Intent,
+    mut requests: Vec<EntryRequest>,
+    stages: bool,
+) -> Result<Vec<Version>> {
     let byte_count = intent.entries.iter().flat_map(|entry| &entry.content).map(Bytes::len).sum();
     for request in requests.iter_mut().filter(|_| stages) {
         if let EntrySource::Upload(upload) = request.source.clone() {
