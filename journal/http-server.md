@@ -33,6 +33,22 @@ A request over a limit is refused at once. A semaphore was rejected on paper: it
 transfer at its head would hold up every small request. The budgets are atomic counters, and requests
 over 1 MiB may not take the last quarter of the memory.
 
+Fixed limits were not enough. With nine nodes confined to three cores and three times a load of 400
+saves and 4,000 reads a second, no limit was reached: work queued in the scheduler until saves timed
+out, and the cluster was still slow afterwards. Now each node measures how late a 20 ms timer fires,
+and cuts its limit of short requests by a quarter, down to 64, while that exceeds 15 ms. Transfers are
+exempt from the count, or 200 downloads would lock out every small request.
+
+| `deltastore-bench overload`, in the order run | completed / reference | saves with 504 | save p99, s | the same afterwards |
+|---|---|---|---|---|
+| adaptive | 1.37 | 0 | 3.7 | 0.15 |
+| fixed limits only | 0.83 | 1,043 | 10.4 | 4.3 |
+| adaptive | 0.86 | 0 | 3.6 | 0.49 |
+
+Other jobs shared those cores, and the reference load was below the peak, so the ratios are rough. A
+refusal still took 0.5 to 1.4 s at p99, because it waits for the same saturated cores. The signal is
+local: a node whose peers are saturated has only the fixed limits.
+
 - hyper drops a handler when its client disconnects, which would stop a save between two steps.
   `half_close` keeps it running.
 - Closing a socket with unread bytes resets it, and the client loses the refusal. The rest of a refused

@@ -1,8 +1,13 @@
 //! Admission control. A request over a limit is refused at once; nothing queues.
+//!
+//! Fixed limits bound the memory, but they admit more work than a saturated processor finishes
+//! within the timeouts. So the limit of short requests follows the scheduling delay: it shrinks
+//! while timers fire late, and grows otherwise. See `journal/http-server.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use deltastore_model::{Error, ErrorCode, Result};
 
@@ -11,6 +16,12 @@ use crate::config::Limits;
 /// A request that reserves more than this may not use the last quarter of the memory, so large
 /// transfers cannot lock out small ones.
 const SMALL_REQUEST_BYTES_MAX: usize = 1 << 20;
+/// The adaptive limit never falls below this, so that a slow machine still serves a few clients.
+const SHORT_REQUEST_COUNT_MIN: usize = 64;
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Two probes in a row that are later than this mean that the processor is saturated.
+const SCHEDULING_DELAY_MAX: Duration = Duration::from_millis(15);
 
 /// A quantity that requests take from and return to.
 struct Budget {
@@ -27,7 +38,7 @@ impl Budget {
     fn acquire(&self, amount: usize, ceiling: usize) -> Result<()> {
         let add_amount = |used: usize| Some(used + amount).filter(|&sum| sum <= ceiling);
         let result = self.used.fetch_update(Relaxed, Relaxed, add_amount);
-        result.map(drop).map_err(|_| create_overload_error(self.name, self.limit))
+        result.map(drop).map_err(|_| create_overload_error(self.name, ceiling))
     }
 
     fn release(&self, amount: usize) {
@@ -45,6 +56,9 @@ pub struct Admission {
     requests: Budget,
     saves: Budget,
     memory: Budget,
+    /// The small requests whose replies have not begun. Transfers last long on an idle node too.
+    short_requests: Budget,
+    short_request_ceiling: AtomicUsize,
 }
 
 impl Admission {
@@ -53,12 +67,42 @@ impl Admission {
             requests: Budget::new("request_count_max", limits.request_count_max),
             saves: Budget::new("save_count_max", limits.save_count_max),
             memory: Budget::new("request_memory_bytes", limits.request_memory_bytes),
+            short_requests: Budget::new("short_request_count", limits.request_count_max),
+            short_request_ceiling: limits.request_count_max.into(),
         })
     }
 
     /// Returns a permit that holds nothing yet.
     pub fn create_permit(self: &Arc<Self>) -> Permit {
-        Permit { admission: self.clone(), request_count: 0, save_count: 0, memory_bytes: 0 }
+        let admission = self.clone();
+        Permit { admission, request_count: 0, short_count: 0, save_count: 0, memory_bytes: 0 }
+    }
+
+    fn adjust_ceiling(&self, is_saturated: bool) {
+        let Budget { limit, used, .. } = &self.short_requests;
+        let ceiling = self.short_request_ceiling.load(Relaxed);
+        let next_ceiling = match is_saturated {
+            true => ceiling.min(used.load(Relaxed)) * 3 / 4,
+            false => ceiling.saturating_add(ceiling / 8),
+        };
+        let next_ceiling = next_ceiling.max(SHORT_REQUEST_COUNT_MIN).min(*limit);
+        self.short_request_ceiling.store(next_ceiling, Relaxed);
+    }
+
+    /// Measures the scheduling delay, and adjusts the limit of short requests to it.
+    pub async fn adapt_forever(&self) {
+        let mut was_late = false;
+        loop {
+            let is_idle = self.short_requests.used.load(Relaxed) < SHORT_REQUEST_COUNT_MIN / 2;
+            let interval = if is_idle { IDLE_PROBE_INTERVAL } else { PROBE_INTERVAL };
+            let start_time = Instant::now();
+            tokio::time::sleep(interval).await;
+            let is_late = start_time.elapsed() > interval + SCHEDULING_DELAY_MAX;
+            if !is_late || (was_late && !is_idle) {
+                self.adjust_ceiling(is_late);
+            }
+            was_late = is_late;
+        }
     }
 
     pub fn get_request_count(&self) -> usize {
@@ -74,6 +118,7 @@ impl Admission {
 pub struct Permit {
     admission: Arc<Admission>,
     request_count: usize,
+    short_count: usize,
     save_count: usize,
     memory_bytes: usize,
 }
@@ -82,7 +127,15 @@ impl Permit {
     pub fn admit_request(&mut self) -> Result<()> {
         self.admission.requests.acquire(1, self.admission.requests.limit)?;
         self.request_count += 1;
+        let ceiling = self.admission.short_request_ceiling.load(Relaxed);
+        self.admission.short_requests.acquire(1, ceiling)?;
+        self.short_count += 1;
         Ok(())
+    }
+
+    /// Stops counting this request as a short one.
+    pub fn begin_transfer(&mut self) {
+        self.admission.short_requests.release(std::mem::take(&mut self.short_count));
     }
 
     pub fn admit_save(&mut self) -> Result<()> {
@@ -102,12 +155,16 @@ impl Permit {
             memory.acquire(total_bytes - self.memory_bytes, ceiling)?;
             self.memory_bytes = total_bytes;
         }
+        if !is_small {
+            self.begin_transfer();
+        }
         Ok(())
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
+        self.begin_transfer();
         self.admission.requests.release(self.request_count);
         self.admission.saves.release(self.save_count);
         self.admission.memory.release(self.memory_bytes);
@@ -130,6 +187,23 @@ mod tests {
         assert_eq!(admission.get_reserved_bytes(), 13 << 20);
         permits.clear();
         assert_eq!(admission.get_reserved_bytes(), 0);
+    }
+
+    #[test]
+    fn saturation_limits_short_requests_until_it_ends() {
+        let admission = Admission::new(&Limits::default());
+        let admit_request = || {
+            let mut permit = admission.create_permit();
+            permit.admit_request().map(|()| permit)
+        };
+        let mut permits: Vec<Permit> = (0..200).map(|_| admit_request().unwrap()).collect();
+        admission.adjust_ceiling(true);
+        assert!(admit_request().is_err());
+        permits[..51].iter_mut().for_each(Permit::begin_transfer);
+        permits.push(admit_request().unwrap());
+        assert!(admit_request().is_err());
+        admission.adjust_ceiling(false);
+        assert!(admit_request().is_ok());
     }
 
     #[test]

@@ -150,6 +150,7 @@ impl Service {
         let service = self.clone();
         let mut call = Call { service, principal, parts, body, permit, parameter_offset };
         let mut response = handler(&mut call).await?;
+        call.permit.begin_transfer();
         response.body_mut().permit = Some(call.permit);
         Ok(response)
     }

@@ -70,6 +70,8 @@ fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Resul
     let node = Node::start(options, Arc::new(SystemHost::new()), Arc::new(disk), network)
         .with_context(describe)?;
     let service = Service::new(config.name.clone(), node, secret, config.limits.clone());
+    let admission = service.admission.clone();
+    tokio::spawn(async move { admission.adapt_forever().await });
     let background = service.clone();
     tokio::spawn(async move {
         let Service { revocations, uploads, node, limits, .. } = &*background;
