@@ -4,6 +4,14 @@ Goals, for the whole CLI process on 3 sites of 3 nodes: save an edit of each of 
 clone an old tag of them near 0.25 s; on 200,000 files, `status` and a 10-file `sync` within 0.2 s of `git status`.
 `deltastore-bench tree` and `deltastore-bench status` measure them.
 
+Two runs of `deltastore-bench tree` on a busy 32-core machine, median (worst) of 5, in seconds. The ratios to svn meet
+the goal of 3; the absolute goals were not shown, and need a quiet machine.
+
+| load average | save | `svn commit` | ratio | clone | `svn checkout` | ratio |
+|---|---|---|---|---|---|---|
+| about 60 | 0.48 (0.65) | 4.4 (11.9) | 9.3 | 0.36 (0.43) | 1.8 (3.2) | 4.9 |
+| 50 to 105 | 0.98 (1.15) | 11.4 (14.9) | 11.7 | 0.38 (0.81) | 3.1 (4.7) | 8.2 |
+
 ## Creating files
 
 A clone of 2,000 files is mostly kernel time: 0.08 s in user space and 0.4 to 0.5 s in the kernel, summed over
