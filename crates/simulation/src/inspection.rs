@@ -158,8 +158,8 @@ impl World {
             let is_missing =
                 |version: &&Version| !get_owner(version.entry.storage_key).has_content(version);
             if let Some(version) = versions.values().find(is_missing) {
-                let message =
-                    format!("site={} lacks the content of version={}", site.name, version.id);
+                let owner = &site.get_owner(version.entry.storage_key).name;
+                let message = format!("node={owner} lacks the content of version={}", version.id);
                 return Err((Checker::Durability, message));
             }
         }
