@@ -1,0 +1,80 @@
+"""Records a load on a cluster, audits the cluster afterwards, and checks the records.
+
+Run `load` for each site while faults are injected. After recovery run `audit` for each site, with
+a cluster file of the remaining nodes, and then `check` on all records. A further record describes
+the faults that change what is expected, in Unix seconds:
+
+    {"kind": "isolation", "site": "a", "start": 100.0, "end": 120.0}
+    {"kind": "unresponsive", "nodes": ["b1"], "start": 130.0, "end": 145.0}
+"""
+
+import argparse
+import gzip
+import json
+import sys
+from collections import Counter
+from pathlib import Path
+
+from audit import audit_site
+from checks import CHECKS
+from history import History
+from load import Load
+from recorder import Json, Recorder
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    commands = parser.add_subparsers(dest="command", required=True)
+    load, audit, check = (commands.add_parser(name) for name in ("load", "audit", "check"))
+    for command in (load, audit):
+        command.add_argument("--cluster", type=Path, required=True, help="a cluster.json")
+        command.add_argument("--ca-file", type=Path)
+        command.add_argument("--site", required=True)
+        command.add_argument("--output", type=Path, required=True, help="a new record file")
+    load.add_argument("--duration-s", type=float, default=600)
+    load.add_argument("--thread-count", type=int, default=24)
+    load.add_argument("--pause-s", type=float, default=0.25, help="mean time between operations")
+    audit.add_argument("--timeout-s", type=float, default=180, help="timeout for convergence")
+    audit.add_argument("records", type=Path, nargs="+", help="load records with tags and tokens")
+    check.add_argument("records", type=Path, nargs="+")
+    return parser.parse_args()
+
+
+def read_events(paths: list[Path]) -> list[Json]:
+    events = []
+    for path in paths:
+        with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as lines:
+            events += [json.loads(line) for line in lines]
+    return events
+
+
+def report_checks(history: History) -> int:
+    """Prints the counts and the first violations of each check, and returns their number."""
+    for kind in sorted({event["kind"] for event in history.replies}):
+        statuses = Counter(event["status"] for event in history.get_events(kind))
+        print(f"{kind}: {dict(sorted(statuses.items()))}")
+    print(f"{len(history.replies)} replies, {len(history.acknowledged_times)} versions saved")
+    violation_count = 0
+    for check in CHECKS:
+        violations = list(check(history))
+        violation_count += len(violations)
+        print(f"{check.__name__}: {len(violations)} violations", *violations[:5], sep="\n  ")
+    return violation_count
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.command == "check":
+        return 1 if report_checks(History(read_events(arguments.records))) else 0
+    recorder = Recorder(arguments.cluster, arguments.ca_file, arguments.site, arguments.output)
+    if arguments.command == "load":
+        Load(recorder, arguments.duration_s).run_threads(arguments.thread_count, arguments.pause_s)
+    else:
+        audit_site(recorder, read_events(arguments.records), arguments.timeout_s)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

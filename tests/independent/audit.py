@@ -1,0 +1,60 @@
+"""Reads everything back through each node of one site, after the load and all faults have ended."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import queries
+from recorder import Json, Node, Recorder
+
+BATCH_SIZE = 500
+BATCH_CONTENT_BYTES_MAX = 1 << 20
+
+
+def audit_site(recorder: Recorder, load_events: list[Json], timeout_s: float) -> None:
+    deadline = time.time() + timeout_s
+    while not all(queries.read_status(recorder, node) for node in recorder.nodes):
+        if time.time() > deadline:
+            raise TimeoutError(f"the nodes did not converge within timeout_s={timeout_s}")
+        time.sleep(1)
+    nodes = [node for node in recorder.nodes if node.site == recorder.site]
+    with ThreadPoolExecutor(len(nodes)) as executor:
+        results = list(executor.map(lambda node: audit_node(recorder, node, load_events), nodes))
+    for offset in range(0, len(results[0]), BATCH_SIZE):
+        verify_versions(recorder, nodes[0], results[0][offset : offset + BATCH_SIZE])
+
+
+def audit_node(recorder: Recorder, node: Node, load_events: list[Json]) -> list[Json]:
+    """Returns the versions with content that the node lists."""
+    recorder.write_event({"kind": "audit", "node": node.name, "start": time.time()})
+    files, _ = queries.read_listing(recorder, node, "", 1000) or ({}, "")
+    logs = [queries.read_log(recorder, node, path, 1000) for path in files]
+    versions = [version for log in logs for version in log if not version["deleted"]]
+    small_versions = []
+    for version in versions:
+        if version["size"] > BATCH_CONTENT_BYTES_MAX:
+            queries.read_content(recorder, node, version["path"], version["id"])
+        else:
+            small_versions.append(version)
+    for offset in range(0, len(small_versions), BATCH_SIZE):
+        queries.read_batch(recorder, node, small_versions[offset : offset + BATCH_SIZE])
+    for event in load_events:
+        if event["kind"] == "create_tag" and event["status"] != 409:
+            queries.read_tag(recorder, node, event["name"])
+        elif event["kind"] == "revoke":
+            queries.probe_token(recorder, node, event["token"])
+    return versions
+
+
+def verify_versions(recorder: Recorder, node: Node, versions: list[Json]) -> None:
+    """Records what this site rebuilds from its own disks; a read may be served by another site."""
+    entries = [{"path": version["path"], "id": version["id"]} for version in versions]
+    reply = recorder.send_request(node, "POST", "/v1/verify", {"versions": entries})
+    contents = [
+        (result["id"], site["content"])
+        for result in (reply.parse_json()["results"] if reply.status == 200 else [])
+        for site in result["sites"]
+        if site["site"] == node.site and site["content"] and not site["failure"]
+    ]
+    hashes = [[version_id, content["hash"]] for version_id, content in contents]
+    depths = [content["depth"] for _, content in contents]
+    recorder.record_reply(reply, "verify", hashes=hashes, depths=depths)

@@ -1,0 +1,259 @@
+"""One check for each promise. A check yields a message for each violation in the history."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+
+from history import History
+from recorder import TRANSFER_BYTES_PER_S, Json
+
+Violations = Iterator[str]
+CHAIN_DEPTH_MAX = 16
+ERROR_TIMEOUT_S = 10
+# The documented "about two seconds" of 504 after the other sites go silent, with a margin.
+ISOLATION_DETECTION_S = 4
+ERROR_CODES = {
+    400: {"invalid_path", "invalid_request", "hash_mismatch"},
+    401: {"unauthenticated"},
+    403: {"forbidden"},
+    404: {"not_found"},
+    409: {"multiple_heads"},
+    410: {"cursor_expired"},
+    422: {"unknown_parent"},
+    503: {"insufficient_sites", "unavailable", "overloaded"},
+    504: {"outcome_unknown"},
+    507: {"insufficient_storage"},
+}
+
+
+def describe_event(event: Json) -> str:
+    names = ("kind", "client", "node", "start", "end", "status", "error", "text", "key", "name")
+    return " ".join(f"{name}={event[name]}" for name in names if name in event)
+
+
+def collect_audited_ids(history: History) -> dict[str, set[str]]:
+    ids: dict[str, set[str]] = {node: set() for node in history.audit_starts}
+    for log in filter(history.is_audit, history.get_events("log")):
+        ids[log["node"]].update(log["ids"])
+    return ids
+
+
+def check_durability(history: History) -> Violations:
+    """After recovery each node returns, and each site stores, every acknowledged version."""
+    if not history.audit_starts or not history.acknowledgements:
+        yield "the record needs an audit and at least one acknowledged save"
+    returned: dict[str, set[str]] = {f"node {node}": set() for node in history.audit_starts}
+    returned |= {f"site {save['site']}": set() for save in history.acknowledgements}
+    for event in filter(history.is_audit, history.replies):
+        source = f"site {event['site']}" if event["kind"] == "verify" else f"node {event['node']}"
+        returned.setdefault(source, set()).update(pair[0] for pair in event.get("hashes", []))
+    listed = collect_audited_ids(history)
+    expected = set(history.acknowledged_times).union(*listed.values())
+    for source, ids in returned.items():
+        for version_id in expected - ids:
+            if not history.versions[version_id]["deleted"]:
+                yield f"{source} did not return the content of {version_id}"
+    for node, ids in listed.items():
+        for version_id in history.acknowledged_times.keys() - ids:
+            yield f"the logs of node {node} lack the acknowledged version {version_id}"
+
+
+def check_contents(history: History) -> Violations:
+    """A read returns exactly the bytes that were saved."""
+    for event in history.replies:
+        for version_id, actual in event.get("hashes", []):
+            if version_id in history.versions and history.versions[version_id]["hash"] != actual:
+                yield f"{version_id} was read with hash {actual}: {describe_event(event)}"
+    for event in history.get_events("range"):
+        if event["status"] in (200, 206) and event["actual"] != event["expected"]:
+            yield f"a range of {event['id']} differs: {describe_event(event)}"
+
+
+def check_lookups(history: History) -> Violations:
+    """No site denies an acknowledged version with a 404 or a 422."""
+    for event in history.replies:
+        ids = [pair[0] for pair in event.get("failures", []) if pair[1] == "not_found"]
+        if event["status"] == 404 and event.get("id"):
+            ids = [event["id"]] if not history.versions.get(event["id"], {}).get("deleted") else []
+        elif event["status"] == 422 and event["kind"] == "save":
+            ids = [i for e in history.intents[event["key"]]["entries"] for i in e["parents"]]
+        quantifier = all if event["status"] == 422 else any
+        if ids and quantifier(history.is_acknowledged(i, event) for i in ids):
+            yield f"acknowledged versions {ids} were denied: {describe_event(event)}"
+
+
+def check_identity(history: History) -> Violations:
+    """Each version is what one request asked for; a key gives one version for each path."""
+    ids: dict[tuple[str, str], str] = {}
+    for version in history.get_events("version"):
+        entry = {name: version[name] for name in ("path", "parents", "hash")}
+        if entry not in history.intents.get(version["message"], {}).get("entries", []):
+            yield f"no request asked for {version}"
+        if version != history.versions[version["id"]]:
+            yield f"id {version['id']} names two different versions"
+        if ids.setdefault((version["message"], version["path"]), version["id"]) != version["id"]:
+            yield f"key {version['message']} made two versions of {version['path']}"
+    for save in history.acknowledgements:
+        paths = [entry["path"] for entry in history.intents[save["key"]]["entries"]]
+        if set(save["ids"]) != {ids.get((save["key"], path)) for path in paths}:
+            yield f"the reply does not have the versions of its key: {describe_event(save)}"
+
+
+def check_refusals(history: History) -> Violations:
+    """A save whose every attempt got a 4xx, 503 or 507 never becomes a version."""
+    keys = {save["key"] for save in history.get_events("save") if save["status"] in (0, 201, 504)}
+    for version in history.versions.values():
+        if version["message"] not in keys:
+            yield f"the refused save {version['message']} became version {version['id']}"
+
+
+def check_heads(history: History) -> Violations:
+    """Heads include every version that the site must see, and no merged version."""
+    depot_paths: dict[str, list[str]] = defaultdict(list)
+    for path in history.path_ids:
+        depot_paths[path.split("/")[0] + "/"].append(path)
+        depot_paths[""].append(path)
+    for view in history.views:
+        for path in depot_paths[view["prefix"]] if "prefix" in view else view["files"]:
+            heads = view["files"].get(path, [])
+            # A read of the only head has no document; if none was fetched, its parents are unknown.
+            if view["kind"] == "read" and heads[0] not in history.versions:
+                continue
+            if missing := history.get_required(view, path) & ~history.get_closure(heads):
+                ids = history.list_ids(path, missing)
+                yield f"the heads of {path} omit {ids[:3]}: {describe_event(view)}"
+            if any(history.ancestors[head] & history.get_bits(heads) for head in heads):
+                yield f"a head of {path} is an ancestor of another: {describe_event(view)}"
+
+
+def check_logs(history: History) -> Violations:
+    """A log has the site's saves and all ancestors, once each, children before parents."""
+    for log in history.get_events("log"):
+        if log["status"] not in (200, 404):
+            continue
+        expected = history.get_required(log, log["path"]) | history.get_closure(log["ids"])
+        if missing := expected & ~history.get_bits(log["ids"]):
+            ids = history.list_ids(log["path"], missing)
+            yield f"the log of {log['path']} omits {ids[:3]}: {describe_event(log)}"
+        earlier = 0
+        for version_id in log["ids"]:
+            if earlier & history.get_closure([version_id]):
+                yield f"{version_id} repeats or follows its ancestor: {describe_event(log)}"
+            earlier |= history.bits[version_id]
+
+
+def check_listings(history: History) -> Violations:
+    """A listing is sorted. It, or a feed at its end, has all versions of a change or none."""
+    for view in history.views:
+        if "prefix" not in view:
+            continue
+        if (paths := view.get("paths", [])) != sorted(set(paths), key=str.encode):
+            yield f"paths repeat or are unsorted: {describe_event(view)}"
+        closures = {path: history.get_closure(heads) for path, heads in view["files"].items()}
+        for change in {history.versions[i]["change"] for h in view["files"].values() for i in h}:
+            for member in history.changes[change]:
+                if not closures.get(history.versions[member]["path"], 0) & history.bits[member]:
+                    yield f"change {change} lacks {member}: {describe_event(view)}"
+
+
+def check_convergence(history: History) -> Violations:
+    """After recovery all nodes have one version set, and list exactly its unmerged versions."""
+    listed = collect_audited_ids(history)
+    all_ids: set[str] = set().union(*listed.values())
+    heads = all_ids - {parent for i in all_ids for parent in history.versions[i]["parents"]}
+    for node, ids in listed.items():
+        if ids != all_ids:
+            yield f"node {node} lacks {len(all_ids - ids)} versions, such as {min(all_ids - ids)}"
+    for view in filter(history.is_audit, history.views):
+        if difference := heads ^ {i for ids in view["files"].values() for i in ids}:
+            yield f"the final heads differ in {min(difference)}: {describe_event(view)}"
+
+
+def check_depth(history: History) -> Violations:
+    """No version needs more than CHAIN_DEPTH_MAX delta applications."""
+    for event in history.replies:
+        if (depth := max(event.get("depths", []), default=0)) > CHAIN_DEPTH_MAX:
+            yield f"depth {depth} exceeds {CHAIN_DEPTH_MAX}: {describe_event(event)}"
+
+
+def check_isolation(history: History) -> Violations:
+    """A site that reaches no other site acknowledges no write, and soon refuses at once."""
+    for fault in history.get_events("isolation"):
+        writes = [
+            event
+            for kind in ("save", "revoke", "create_tag")
+            for event in history.get_events(kind)
+            if event["site"] == fault["site"]
+            and fault["start"] < event["start"] < event["end"] < fault["end"]
+        ]
+        if not writes:
+            yield f"no write was attempted during {fault}"
+        for write in writes:
+            is_late = write["start"] > fault["start"] + ISOLATION_DETECTION_S
+            if write["status"] in (201, 204) or (write["status"] == 504 and is_late):
+                yield f"an isolated site did not refuse a write: {describe_event(write)}"
+
+
+def check_errors(history: History) -> Violations:
+    """An error is documented, and arrives in time unless the node itself is unresponsive."""
+    for event in history.replies:
+        status = event["status"]
+        if status >= 400 and event["error"] not in ERROR_CODES.get(status, ()):
+            yield f"undocumented error: {describe_event(event)}"
+        if status == 503 and not event["has_retry_after"]:
+            yield f"no Retry-After: {describe_event(event)}"
+        timeout_s = ERROR_TIMEOUT_S + event["sent_bytes"] / TRANSFER_BYTES_PER_S
+        is_late = not 200 <= status < 400 and event["end"] - event["start"] > timeout_s
+        if is_late and not any(
+            event["node"] in fault["nodes"]
+            and event["start"] < fault["end"]
+            and fault["start"] < event["end"]
+            for fault in history.get_events("unresponsive")
+        ):
+            yield f"no error within {timeout_s:.0f} s: {describe_event(event)}"
+
+
+def check_tags(history: History) -> Violations:
+    """An acknowledged tag keeps its manifest; a refused tag never appears."""
+    first_creations: dict[str, Json] = {}
+    for creation in history.get_events("create_tag"):
+        first = first_creations.setdefault(creation["name"], creation)
+        if creation is not first and creation["status"] in (201, 504):
+            yield f"a second manifest was not refused: {describe_event(creation)}"
+    for read in history.get_events("read_tag"):
+        first = first_creations[read["name"]]
+        if read["status"] == 200:
+            if read["ids"] != first["ids"] or first["status"] not in (0, 201, 504):
+                yield f"the tag has a manifest that was not accepted: {describe_event(read)}"
+        elif first["status"] == 201 and (read["status"] in (404, 409) or history.is_audit(read)):
+            yield f"an acknowledged tag was not returned: {describe_event(read)}"
+
+
+def check_rights(history: History) -> Violations:
+    """A token gives only its rights. Once revoked, it is refused by that node and finally by all."""
+    for event in history.replies:
+        is_granted = event["status"] in (200, 201, 404, 409, 504)
+        if event.get("leaked") or (event.get("is_forbidden") and is_granted):
+            yield f"a token exceeded its rights: {describe_event(event)}"
+    revocations = {e["token"]: e for e in history.get_events("revoke") if e["status"] == 204}
+    for probe in history.get_events("probe_token"):
+        expected = (401,) if history.is_audit(probe) else (0, 401, 503)
+        if probe["token"] in revocations and probe["status"] not in expected:
+            yield f"a revoked token was not refused: {describe_event(probe)}"
+
+
+CHECKS: list[Callable[[History], Violations]] = [
+    check_durability,
+    check_contents,
+    check_lookups,
+    check_identity,
+    check_refusals,
+    check_heads,
+    check_logs,
+    check_listings,
+    check_convergence,
+    check_depth,
+    check_isolation,
+    check_errors,
+    check_tags,
+    check_rights,
+]

@@ -1,0 +1,106 @@
+"""The merged records of all clients, indexed for the checks."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable
+from graphlib import TopologicalSorter
+from itertools import accumulate
+from operator import or_
+
+from recorder import Json
+
+# The bound on the clock difference between two clients' machines.
+CLOCK_SKEW_S = 0.1
+
+
+def get_skew(event: Json) -> float:
+    """Returns the uncertainty of the event's times on the clock of its site's client."""
+    return 0 if event["client"] == event["site"] else CLOCK_SKEW_S
+
+
+class History:
+    """A set of versions of one path is an integer with one bit for each version."""
+
+    def __init__(self, events: list[Json]) -> None:
+        self._events: dict[str, list[Json]] = defaultdict(list)
+        for event in events:
+            self._events[event["kind"]].append(event)
+        self.replies = [event for event in events if "status" in event]
+        self.views = [event for event in self.replies if "files" in event]
+        self.versions = {version["id"]: version for version in self.get_events("version")}
+        self.intents = {intent["key"]: intent for intent in self.get_events("intent")}
+        self.audit_starts = {event["node"]: event["start"] for event in self.get_events("audit")}
+        self.acknowledgements = [save for save in self.get_events("save") if save["status"] == 201]
+        self.acknowledged_times: dict[str, float] = {}
+        for save in sorted(self.acknowledgements, key=lambda save: -save["end"]):
+            self.acknowledged_times |= dict.fromkeys(save["ids"], save["end"])
+        self.changes: dict[str, list[str]] = defaultdict(list)
+        self.path_ids: dict[str, list[str]] = defaultdict(list)
+        self.bits: dict[str, int] = defaultdict(int)
+        self.ancestors: dict[str, int] = defaultdict(int)
+        self._index_versions()
+        self._required = self._index_required_versions()
+
+    def get_events(self, kind: str) -> list[Json]:
+        return self._events[kind]
+
+    def is_audit(self, event: Json) -> bool:
+        return bool(event["start"] >= self.audit_starts.get(event["node"], float("inf")))
+
+    def is_acknowledged(self, version_id: str, event: Json) -> bool:
+        """Returns whether the version was acknowledged, at any site, before `event` started."""
+        time = self.acknowledged_times.get(version_id, float("inf"))
+        return bool(time + CLOCK_SKEW_S < event["start"])
+
+    def get_bits(self, ids: Iterable[str]) -> int:
+        return sum(self.bits[version_id] for version_id in set(ids))
+
+    def get_closure(self, ids: list[str]) -> int:
+        """Returns `ids` and their ancestors."""
+        closure = self.get_bits(ids)
+        for version_id in ids:
+            closure |= self.ancestors[version_id]
+        return closure
+
+    def get_required(self, event: Json, path: str) -> int:
+        """Returns the versions of `path` that a request must see at its site when it starts."""
+        times, sets = self._required.get((event["site"], path), ([], [0]))
+        return sets[bisect_left(times, event["start"] - get_skew(event))]
+
+    def list_ids(self, path: str, bits: int) -> list[str]:
+        return [version_id for version_id in self.path_ids[path] if self.bits[version_id] & bits]
+
+    def _index_versions(self) -> None:
+        graph = {version_id: version["parents"] for version_id, version in self.versions.items()}
+        for version_id in TopologicalSorter(graph).static_order():
+            if version := self.versions.get(version_id):
+                self.bits[version_id] = 1 << len(self.path_ids[version["path"]])
+                self.ancestors[version_id] = self.get_closure(version["parents"])
+                self.path_ids[version["path"]].append(version_id)
+                self.changes[version["change"]].append(version_id)
+
+    def _index_required_versions(self) -> dict[tuple[str, str], tuple[list[float], list[int]]]:
+        """A change is required at a site once it is acknowledged there, or is seen there after
+        an acknowledgement elsewhere. An unacknowledged change may vanish."""
+        observations = [(save, save["ids"][0]) for save in self.acknowledgements]
+        observations += [
+            (view, version_id)
+            for view in self.views
+            for heads in view["files"].values()
+            for version_id in heads
+            if self.is_acknowledged(version_id, view)
+        ]
+        first_times: dict[tuple[str, str], float] = {}
+        for event, version_id in observations:
+            key = (event["site"], self.versions[version_id]["change"])
+            time = event["end"] + get_skew(event)
+            first_times[key] = min(time, first_times.get(key, time))
+        timelines: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
+        for (site, change), time in sorted(first_times.items(), key=lambda item: item[1]):
+            for version_id in self.changes[change]:
+                path = self.versions[version_id]["path"]
+                timelines[site, path].append((time, self.bits[version_id]))
+        return {
+            key: ([time for time, _ in line], [0, *accumulate((bit for _, bit in line), or_)])
+            for key, line in timelines.items()
+        }

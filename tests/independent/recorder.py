@@ -1,0 +1,149 @@
+"""An HTTP client that records every exchange as one JSON line."""
+
+import http.client
+import json
+import ssl
+import struct
+import threading
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote, urlencode, urlsplit
+
+from blake3 import blake3
+
+Json = dict[str, Any]
+REQUEST_TIMEOUT_S = 15
+TRANSFER_BYTES_PER_S = 256 * 1024
+VERSION_FIELDS = ("id", "path", "parents", "hash", "size", "deleted", "message", "change")
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    site: str
+    url: str
+
+
+@dataclass
+class Reply:
+    """A response. `status` is 0 if none arrived in full; `event` is its line in the record."""
+
+    event: Json
+    status: int = 0
+    body: bytes = b""
+    headers: dict[str, str] = field(default_factory=dict)
+
+    def parse_json(self) -> Json:
+        document: Json = json.loads(self.body)
+        return document
+
+
+def hash_content(content: bytes) -> str:
+    return blake3(content).hexdigest()
+
+
+def build_target(endpoint: str, path: str = "", **query: Any) -> str:
+    parameters = {name: value for name, value in query.items() if value is not None}
+    target = f"/v1/{endpoint}/{quote(path)}" if path else f"/v1/{endpoint}"
+    query_text = urlencode(parameters, doseq=True, quote_via=quote)
+    return f"{target}?{query_text}" if query_text else target
+
+
+def encode_frame(header: Json, payload: bytes) -> bytes:
+    header_bytes = json.dumps(header).encode()
+    return struct.pack("<II", len(header_bytes), len(payload)) + header_bytes + payload
+
+
+def decode_frames(body: bytes) -> Iterator[tuple[Json, bytes]]:
+    offset = 0
+    while offset < len(body):
+        header_length, payload_length = struct.unpack_from("<II", body, offset)
+        payload_offset = offset + 8 + header_length
+        header = json.loads(body[offset + 8 : payload_offset])
+        offset = payload_offset + payload_length
+        yield header, body[payload_offset:offset]
+
+
+class Recorder:
+    """Sends requests from any thread on behalf of one site's client."""
+
+    def __init__(self, cluster_file: Path, ca_file: Path | None, site: str, output: Path) -> None:
+        cluster = json.loads(cluster_file.read_text())
+        self.site = site
+        self.token: str = cluster["token"]
+        self.nodes = [Node(node["name"], node["site"], node["url"]) for node in cluster["nodes"]]
+        # The start of the first request to each node since its last reply.
+        self.silence_starts: dict[Node, float] = {}
+        self._tls_context = ssl.create_default_context(cafile=ca_file)
+        self._output = output.open("x", buffering=1)
+        self._lock = threading.Lock()
+        self._recorded_versions: set[str] = set()
+        self._connections: dict[tuple[int, Node], http.client.HTTPConnection] = {}
+
+    def write_event(self, event: Json) -> None:
+        line = json.dumps(event, separators=(",", ":")) + "\n"
+        with self._lock:
+            self._output.write(line)
+
+    def record_reply(self, reply: Reply, kind: str, **fields: Any) -> None:
+        self.write_event({**reply.event, "kind": kind, **fields})
+
+    def record_versions(self, versions: list[Json]) -> list[str]:
+        """Writes each distinct version document once, and returns the ids."""
+        for version in versions:
+            event = {"kind": "version", **{name: version[name] for name in VERSION_FIELDS}}
+            if (text := json.dumps(event)) not in self._recorded_versions:
+                self.write_event(event)
+                self._recorded_versions.add(text)
+        return [version["id"] for version in versions]
+
+    def send_request(
+        self,
+        node: Node,
+        method: str,
+        target: str,
+        body: bytes | Json = b"",
+        headers: dict[str, str] | None = None,
+        token: str | None = None,
+    ) -> Reply:
+        """Sends one request, without retry. The caller records the reply."""
+        payload = body if isinstance(body, bytes) else json.dumps(body).encode()
+        headers = {"Authorization": f"Bearer {token or self.token}", **(headers or {})}
+        event: Json = {"client": self.site, "node": node.name, "site": node.site}
+        event |= {"start": time.time(), "sent_bytes": len(payload)}
+        reply = Reply(event)
+        connection = self._get_connection(node)
+        connection.timeout = REQUEST_TIMEOUT_S + len(payload) / TRANSFER_BYTES_PER_S
+        if connection.sock:
+            connection.sock.settimeout(connection.timeout)
+        self.silence_starts.setdefault(node, event["start"])
+        try:
+            connection.request(method, target, payload or None, headers)
+            response = connection.getresponse()
+            reply.body = response.read()
+            reply.status = response.status
+            reply.headers = {name.lower(): value for name, value in response.getheaders()}
+            self.silence_starts.pop(node, None)
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            event["error"] = type(error).__name__
+        event |= {"end": time.time(), "status": reply.status}
+        if reply.status >= 400:
+            document = reply.parse_json()
+            event |= {"error": document["error"], "text": document["message"][:200]}
+            event["has_retry_after"] = "retry-after" in reply.headers
+        return reply
+
+    def _get_connection(self, node: Node) -> http.client.HTTPConnection:
+        key = (threading.get_ident(), node)
+        if key not in self._connections:
+            url = urlsplit(node.url)
+            self._connections[key] = (
+                http.client.HTTPSConnection(url.netloc, context=self._tls_context)
+                if url.scheme == "https"
+                else http.client.HTTPConnection(url.netloc)
+            )
+        return self._connections[key]
