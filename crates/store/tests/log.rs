@@ -287,3 +287,15 @@ fn newer_segment_version_is_refused() {
     let error = Log::open(disk, "test", SEGMENT_BYTES, 0).err().unwrap();
     assert!(error.to_string().contains("format_version=2"), "{error}");
 }
+
+/// A scan from such an address must report the damage; the change feed once skipped it.
+#[test]
+fn address_between_two_damaged_records_is_a_boundary() {
+    let disk = MemoryDisk::new(0);
+    let log = open_log(&disk);
+    let [first, second, third] = [(); 3].map(|()| log.append(&[b"record"]).unwrap());
+    disk.flip_byte(FIRST_SEGMENT, first.payload_address);
+    disk.flip_byte(FIRST_SEGMENT, second.payload_address);
+    assert!(log.is_boundary(second.address).unwrap());
+    assert!(!log.is_boundary(third.address + 1).unwrap());
+}

@@ -184,3 +184,23 @@ fn the_attachment_of_a_lost_record_is_removed() {
     assert_eq!(store.list_files(".large").len(), 1);
     store.assert_readable(KEY, &kept);
 }
+
+/// Compaction moves a content and removes its segment, the power fails, and the moved record is
+/// damaged. Metadata from before the move must not survive, since it may claim the content.
+#[test]
+fn damage_to_a_record_that_was_just_moved_counts_as_a_loss() {
+    let mut store = Fixture::new();
+    let mut random = fastrand::Rng::with_seed(0);
+    let [kept, dropped] = [1000, 40_000].map(|size| create_random_bytes(&mut random, size));
+    store.insert_raw(None, &kept);
+    store.insert_history(OTHER_KEY, &[dropped]);
+    store.sync().unwrap();
+    store.put_metadata("cursor", b"complete").unwrap();
+    store.drop_key(OTHER_KEY);
+    store.run_maintenance();
+    store.disk.mount().sync_directory().unwrap();
+    store.disk.restore_snapshot(&store.disk.take_snapshot());
+    store.flip_stored_byte(&kept[100..120]);
+    store.reopen().unwrap();
+    assert_eq!((store.get_loss_count(), store.get_metadata("cursor").unwrap()), (1, None));
+}
