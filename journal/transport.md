@@ -47,3 +47,9 @@ The writer sends whatever is queued when it runs. Yielding to the scheduler firs
 
 Yielding gains a quarter at moderate concurrency and costs a lone call 35 µs on every hop, so it was removed. Calls of
 1 MiB move 2,030-2,220 MiB/s over four connections.
+
+## Handshakes
+
+rcgen's default key and rustls's first key exchange with ring are both P-384, which ring computes without assembly. A
+300-node cluster on one machine was not ready after 90 s, with about 70% of its CPU there. Keys are now P-256 and the exchange
+is X25519.

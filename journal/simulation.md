@@ -1,0 +1,74 @@
+# Deterministic simulation
+
+**Problem.** The promises depend on interleavings of crashes, delayed messages and disk faults that real processes
+reach too rarely and cannot replay. The simulation was written separately from the protocol, against its public methods.
+
+## Design
+
+- **Own host and network instead of turmoil.** The nodes already take clock, disk and network as traits, and the faults
+  that matter are on the disk. Tasks are plain tokio tasks on a paused clock, behind a wrapper that refuses to poll a
+  paused or dead process. A process is dead when its disk's crash count changes, so a power cut in the middle of an
+  operation also discards whatever that poll went on to compute.
+- **tokio's watch channel is not deterministic**: it picks one of eight wait lists with a thread-local random number.
+  Seeding that needs `--cfg tokio_unstable` for the whole workspace. A 100-line channel on `Notify` replaced it.
+- **Disk faults follow the nodes' own report.** The next one starts as soon as the last site is ready with nothing
+  pending. That is harsher than any operator, and it found holes 7 and 9 below.
+- **Acknowledgements are checked on copies of the disks**, with unsynced writes dropped. Waiting for a later fault to
+  expose a missing copy is far less sensitive.
+- **Planted bugs are text edits on a copy of the tree**, so that no shipped file has a switch that loses data.
+
+A seed costs 0.12 to 0.14 CPU s (about 20 virtual seconds) on a busy machine. The profile is flat; no function has 4%.
+
+## Holes found
+
+| # | seen as | cause | fix |
+|---|---|---|---|
+| 1 | a read got 507 | Read repair met a full replica and passed its error on. | Reads report 503. |
+| 2 | a task spun | Each error of a failed catalog invalidated the replicas, which restarted the membership driver, which failed again. | Only the first error invalidates. |
+| 3 | `pending_replication` stayed above 0 | The damaged content of a failed save had no other copy and was fetched forever. | After 30 s it is dismissed and the catalog is read again; it stays pending only if a version names it. |
+| 4 | **a change feed omitted an acknowledged version** | With damage on both sides of a cursor, the scan took the cursor for a stale one and skipped the damage silently. | A position inside damage counts as a record boundary. |
+| 5 | `mark-lost` was confirmed and never happened | The proposer crashed before any node had synced the chosen epoch. | A node that has accepted a proposal completes it. |
+| 6 | `rejoin` was confirmed and never happened | A node with an old layout saw nothing to do. | A majority confirms the epoch first. |
+| 7 | **a head could never be read** | A commit was delayed until its origin had been erased and repaired. It then arrived with one copy of its content, which the next disk fault destroyed. The save had not been acknowledged. | Holders announce each start, and replicas refuse commits that rest on an earlier one. |
+| 8 | a site could no longer vote | An added node that never started became a required member of a one-replica site's quorums. | Replicas move only to nodes that answer. |
+| 9 | **a site lacked a content and did not know** | Compaction moved a record, synced and removed the original. After a power cut, a flipped byte in that last batch looked like a torn tail and was cut off, while the earlier anti-entropy cursor survived. | A further record is synced before the removal, so the flip is recognized as damage. |
+| 10 | repair never finished | A damaged large content was offered its own dependant as a base on every attempt. | A snapshot is fetched when the offered base is unusable. |
+
+Holes 1 to 3 appeared in the first 2,000 seeds, and hole 7 once in 12,000. Hole 10 needed contents in files of their
+own, which no seed had until `inline_bytes_max` became a setting.
+
+Two fixes narrow a window and do not close it. A replica that was unreachable during the announcement, or has restarted
+since, can still store the commit of hole 7; closing that needs the remote generations fixed before sending, which is a
+second WAN round trip. The record of hole 9 is skipped on a full disk, because the removal is what frees space.
+
+## Wrong guesses
+
+- The first fix of hole 6 made a repeated `site add` wait for a vote that waited for the new site's nodes, which need
+  the reply in order to start. The next run found that.
+- Several early "violations" were the simulation's: it compared replica lists in order, and a clock set before 1970 stood
+  still, so no scrub cycle seemed to end.
+- Reading the code suggested that hole 7 would come from a stale local commit. The trace showed the remote one.
+
+## Planted bugs
+
+`plant_bugs.py` runs 200 seeds and the 19 scenarios on each bug. A seed stops at its first violation.
+
+| bug | expected checker | seeds that it fails | seeds that another fails | scenarios that fail |
+|---|---|---|---|---|
+| acknowledge content before the sync | `Durability` | 105 | 4 | 13 |
+| acknowledge a record before the sync | `Durability` | 109 | 1 | 15 |
+| acknowledge with one site | `TwoSites` | 24 | 8 | 2 |
+| skip catch-up | `OwnSaves` | 11 | 0 | 1 |
+| accept a delta without its base | `Durability` | 4 | 0 | 2 |
+| depth 17, with the parent as every base | `Depth` | 10 | 0 | 2 |
+| drop a head | `OwnSaves` | 75 | 7 | 0 |
+| ignore generations | `OwnSaves` | 0 | 0 | 1 |
+| refuse after a commit was sent | `Refusal` | 54 | 0 | 1 |
+| 404 on one site's word | `FalseError` | 11 | 0 | 0 |
+| list without a snapshot | `Atomicity` | 18 | 0 | 0 |
+| no anti-entropy | `Convergence` | 31 | 0 | 2 |
+
+Two were missed at first. The delta without a base needed the disks inspected at more than 5% of acknowledgements, so a
+quarter of the seeds now inspect all. The listing needed clients that pause between pages. Only a scripted scenario catches
+ignored generations: 200 random seeds do not reach that window, so random seeds alone are weak evidence for the restart rules.
+No bug was planted for `Heads`, `Deadline` or `Agreement`; `Agreement` caught hole 6.
