@@ -23,7 +23,7 @@ struct Arguments {
     #[arg(long, global = true, value_name = "FILE")]
     json: Option<PathBuf>,
     /// The worker threads of the load generator
-    #[arg(long, global = true, default_value = "8")]
+    #[arg(long, global = true, default_value = "12")]
     threads: std::num::NonZeroUsize,
     #[command(flatten)]
     options: ClusterOptions,
