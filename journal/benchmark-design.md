@@ -72,3 +72,5 @@ partitions. The other four were a mistake in the harness (below).
   completed handoffs; the pending ones are part of `pending_replication`.
 - Four failures of the fault harness were its own: it tried to remove the only node of a
   site, which the cluster rightly refused.
+- The first reads from `svnserve` went over TCP and had a median of 42 ms, the signature of a delayed
+  acknowledgement, which would have made svn look far slower than it is. The reader now uses pipes.

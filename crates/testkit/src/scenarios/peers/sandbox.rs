@@ -24,8 +24,8 @@ pub struct Measurement {
 pub struct Sandbox {
     pub tool: Tool,
     pub environment: Vec<(&'static str, String)>,
-    /// `svnserve`, which stops when this is dropped, and its port.
-    pub server: Option<(Child, u16)>,
+    /// `svnserve`, which stops when this is dropped.
+    server: Option<Child>,
     directory: TempDir,
 }
 
@@ -69,7 +69,7 @@ impl Sandbox {
         let mut command = Command::new("svnserve");
         command.args(["--daemon", "--foreground", "--threads", "--listen-host", "127.0.0.1"]);
         command.args(["--listen-port", &port.to_string(), "--root"]).arg(self.directory.path());
-        self.server = Some((command.kill_on_drop(true).spawn()?, port));
+        self.server = Some(command.kill_on_drop(true).spawn()?);
         self.environment.push(("SVN_URL", format!("svn://127.0.0.1:{port}/store")));
         let connect = async || Ok(TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?);
         wait_until(Duration::from_secs(10), connect).await.map(drop)
