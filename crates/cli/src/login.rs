@@ -141,7 +141,7 @@ fn read_token() -> io::Result<String> {
 
 pub fn run_login(arguments: LoginArguments, context: &Context) -> anyhow::Result<ExitStatus> {
     let token = arguments.token.map_or_else(read_token, Ok).context("cannot read the token")?;
-    let login = SavedLogin {
+    let mut login = SavedLogin {
         format_version: FORMAT_VERSION,
         urls: split_urls(&arguments.url),
         token: token.trim_start_matches('\u{feff}').trim().to_owned(),
@@ -151,6 +151,8 @@ pub fn run_login(arguments: LoginArguments, context: &Context) -> anyhow::Result
     options.ca_certificate_pem.clone_from(&login.ca_certificate_pem);
     let client = Client::new(apply_tuning_variables(options)?)?;
     let site = context.block_on(client.get_layout())?.site;
+    // With the site's other nodes, a later command can start while the named ones are down.
+    login.urls = context.block_on(client.list_node_urls())?;
     let path = get_login_path()?;
     write_login(&path, &login).with_context(|| format!("cannot write {path:?}"))?;
     let document = serde_json::json!({"site": site, "urls": login.urls, "file": path});

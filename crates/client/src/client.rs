@@ -79,6 +79,11 @@ impl Client {
             .await
     }
 
+    /// Returns the URLs that requests may go to: the configured ones, then those discovered.
+    pub async fn list_node_urls(&self) -> Result<Vec<String>> {
+        Ok(self.get_topology().await?.list_urls())
+    }
+
     /// Returns the known nodes. Only the first call waits for a layout.
     pub(crate) async fn get_topology(&self) -> Result<Arc<Topology>> {
         let topology = self.topology.read().clone();

@@ -82,6 +82,13 @@ impl Topology {
         })
     }
 
+    /// Returns the seeds' URLs, then those of the site's other nodes.
+    pub fn list_urls(&self) -> Vec<String> {
+        let is_seed = |endpoint| self.seeds.iter().any(|seed| Arc::ptr_eq(seed, endpoint));
+        let others = self.endpoints.iter().flatten().filter(|endpoint| !is_seed(endpoint));
+        self.seeds.iter().chain(others).map(|endpoint| endpoint.url.clone()).collect()
+    }
+
     /// Returns a number that is equal for keys with one owner.
     pub fn get_owner_index(&self, key: StorageKey) -> usize {
         let site = self.site.as_ref();

@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use crate::common::{create_command, wait_until};
+use crate::common::{DevCluster, create_command, wait_until};
 use crate::{create_content, run_command};
 
 struct NodeProcess(Child);
@@ -80,6 +80,16 @@ fn login_stores_a_checked_token_and_the_cluster_authority() {
     let mut other_cluster = create_bare_command(directory);
     other_cluster.env("DELTASTORE_URL", format!("{url}/other"));
     assert!(run_command(other_cluster, &["ls"], 2).stderr.contains("DELTASTORE_TOKEN"));
+}
+
+#[test]
+fn command_starts_after_the_node_of_the_login_has_died() {
+    let cluster = DevCluster::start(2, 3);
+    let login = ["login", &cluster.get_node("a1").url, "--token", cluster.get_token()];
+    run_command(create_bare_command(cluster.get_directory()), &login, 0);
+    cluster.kill_node("a1");
+    let listing = run_command(create_bare_command(cluster.get_directory()), &["ls", "--json"], 0);
+    assert_eq!(listing.stdout, r#"{"files":[]}"#);
 }
 
 #[test]
