@@ -1,0 +1,38 @@
+# Client failover: probe the node, not the request
+
+**Problem.** A killed node refuses connections, which is seen at once. A paused node accepts them and
+says nothing, and a request cannot tell that from slow work: a save legitimately takes from 2 ms to
+minutes. The goal is tens of milliseconds and no error.
+
+**Options.**
+
+- A fixed timeout has to exceed the slowest save. Not built.
+- A hedge after a fixed delay duplicates every slow request, most of all under overload. Not built.
+- Built: after 10 ms of silence, send `GET /healthz` on another connection. Hedge only if that is
+  unanswered for 25 ms, plus a term for the transfer's size. A busy but live node answers the probe,
+  so nothing is duplicated. The first attempt keeps running, so a false alarm costs load, not time.
+
+Whole CLI processes on 3 sites of 3 nodes, with the failed node as the first of three URLs. Mean
+(maximum) in ms over 20 runs; the 32-core machine had a load average near 30.
+
+| first URL | `heads` | `get`, tiny file | `put`, 30 KiB, repeated key |
+|---|---|---|---|
+| healthy | 9.3 (11.5) | 14.0 (20.3) | 13.5 (18.3) |
+| killed | 12.4 (21.1) | 14.5 (26.9) | 14.0 (20.2) |
+| paused | 53.2 (94.2) | 51.3 (54.9) | 53.4 (62.4) |
+
+A process pays the 40 ms once: the node stays suspect until it answers a probe.
+
+**What went wrong.**
+
+- The first run of this measurement failed outright. It had one URL, that of the failed node, and a
+  new process knows no other. `login` now stores all nodes of the site. With a single node in
+  `DELTASTORE_URL` the limit remains.
+- A test that flips one byte in transit showed that a small save returned `hash_mismatch` to the user,
+  although the client had hashed the very buffer that it sent. It is now sent again.
+- A test assumed that a restart of the pinned replica expires a listing's cursor. The listing went on
+  with the same cursor; only an erased disk exercises the restart.
+
+**Resuming after a cut.** Plain failover would move a 95% complete upload to a node that has none of
+it. So an upload retries its own node, and the hedge covers the case that the node is really gone.
+The delta is not stored for resumption: it is encoded again and the received bytes are skipped.
