@@ -49,6 +49,13 @@ fn count_voting_sites(layout: &Layout) -> usize {
         .count()
 }
 
+/// Returns whether the dead nodes of an active site leave a partition without a majority.
+fn lacks_live_majority(site: &Site) -> bool {
+    let is_live = |index: &&u16| site.nodes[usize::from(**index)].state != NodeState::Dead;
+    site.state == SiteState::Active
+        && site.replicas.iter().any(|set| 2 * set.iter().filter(is_live).count() <= set.len())
+}
+
 impl MembershipChange {
     /// Returns the first epoch of this change, or `None` if `layout` includes the change.
     pub(super) fn plan_epoch(&self, layout: &Layout) -> Result<Option<Layout>> {
@@ -67,6 +74,16 @@ impl MembershipChange {
                     node.ok_or_else(|| create_error(format!("node={name} is not in the layout")))?;
                 let is_dead = *is_dead || node.state == NodeState::Dead;
                 node.state = if is_dead { NodeState::Dead } else { NodeState::Draining };
+                if is_dead
+                    && next
+                        .sites
+                        .iter()
+                        .any(|site| site.find_node(name).is_some() && lacks_live_majority(site))
+                {
+                    return Err(create_error(format!(
+                        "without node={name} a catalog partition has no majority to move it; start the node with an empty data directory, and remove it without --dead"
+                    )));
+                }
             }
             Self::AddSite { name, nodes } => {
                 if layout.find_site(name).is_none_or(|site| site.nodes != *nodes) {
@@ -263,6 +280,13 @@ mod tests {
         assert!(mark_lost(false).plan_epoch(&layout).unwrap_err().message.contains("--force"));
         let leaving = mark_lost(true).plan_epoch(&layout).unwrap().unwrap();
         assert_eq!(plan_completion(&leaving).sites[1].state, SiteState::Lost);
+    }
+
+    #[test]
+    fn only_replica_of_a_partition_cannot_be_removed_as_dead() {
+        let remove = |is_dead| MembershipChange::RemoveNode { name: "a1".into(), is_dead };
+        assert!(remove(true).plan_epoch(&create_layout(2)).unwrap_err().message.contains("--dead"));
+        assert_eq!(apply_change(&create_layout(2), remove(false)).sites[0].nodes.len(), 1);
     }
 
     #[test]

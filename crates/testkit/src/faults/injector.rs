@@ -189,7 +189,11 @@ impl<'a> Injector<'a> {
 
     async fn replace_node(&mut self, nodes: &[Node]) -> Result<()> {
         let (target, timeout, node) = (&self.cluster.target, self.recovery_timeout, &nodes[0]);
-        let (operator, is_dead) = (self.find_remote_node(node)?, self.rng.bool());
+        // A partition of a smaller site has one replica, which cannot be removed as dead.
+        let has_three_replicas =
+            target.nodes.iter().filter(|other| other.site == node.site).count() >= 3;
+        let (operator, is_dead) =
+            (self.find_remote_node(node)?, self.rng.bool() && has_three_replicas);
         if is_dead {
             self.processes.erase_nodes(nodes).await?;
         }
