@@ -9,7 +9,7 @@ from recorder import TRANSFER_BYTES_PER_S, Json
 Violations = Iterator[str]
 CHAIN_DEPTH_MAX = 16
 ERROR_TIMEOUT_S = 10
-# The documented "about two seconds" of 504 after the other sites go silent, with a margin.
+# The documented "three seconds or so" of 504 after a node's first save to silent sites.
 ISOLATION_DETECTION_S = 4
 ERROR_CODES = {
     400: {"invalid_path", "invalid_request", "hash_mismatch"},
@@ -187,9 +187,13 @@ def check_isolation(history: History) -> Violations:
         ]
         if not writes:
             yield f"no write was attempted during {fault}"
-        for write in writes:
-            is_late = write["start"] > fault["start"] + ISOLATION_DETECTION_S
-            if write["status"] in (201, 204) or (write["status"] == 504 and is_late):
+        first_unknown_starts: dict[str, float] = {}
+        for write in sorted(writes, key=lambda write: write["start"]):
+            is_late = write["status"] == 504 and write["start"] > (
+                first_unknown_starts.setdefault(write["node"], write["start"])
+                + ISOLATION_DETECTION_S
+            )
+            if write["status"] in (201, 204) or is_late:
                 yield f"an isolated site did not refuse a write: {describe_event(write)}"
 
 

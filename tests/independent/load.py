@@ -111,7 +111,7 @@ class Load:
                 is_unknown = False
             else:
                 is_unknown |= reply is not None and reply.status in (0, 504)
-                if not is_unknown or time.time() > self.deadline:
+                if not is_unknown or token or time.time() > self.deadline:
                     return
                 time.sleep(0.2)
             node = self.choose_node(is_local=False)

@@ -52,6 +52,7 @@ def create_record() -> dict[str, Json]:
         "remote heads": create_reply("heads", "c", 8, 200, files={"d/y": ["y1"]}),
         "range": create_reply("range", "a", 6, 206, id="x1", expected="same", actual="same"),
         "isolation": {"kind": "isolation", "site": "a", "start": 10, "end": 40},
+        "unknown": create_reply("save", "a", 15, 504, key="second", error="outcome_unknown"),
         "refusal": create_reply("save", "a", 20, 503, key="third", **refusal),
         "tag": create_reply("create_tag", "a", 50, 201, name="t", ids=["x1"]),
         "retag": create_reply("create_tag", "a", 52, 409, name="t", error="multiple_heads"),
