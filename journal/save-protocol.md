@@ -1,0 +1,37 @@
+# The save path: who coordinates, and what a round trip buys
+
+**Problem.** A save must take one WAN round trip, survive the loss of its holder in mid-request, and stay
+one piece of code for uploads, copies, deletions and 100,000-file changes.
+
+**The receiving node coordinates, not the holder.** Forwarding the request to the holder saves one LAN
+hop, but the holder's death then always means 504, and a multi-file change needs a coordinator apart from
+its holders anyway. The client library sends to the holder, so there the hop costs nothing.
+
+**Messages, not streams.** A payload up to 4 MiB travels in the request. A larger one stays where it is and
+is pulled in 1 MiB chunks, 16 in flight. That gives flow control, bounded memory and resumption with a
+network interface of one method, which is what made the simulation small. The price is that upload,
+encoding and WAN transfer of a large file run one after another. A 2 GB incompressible first version took
+173 s over a 200 Mbit/s link whose floor is 80 s, and 200 MB took 13.3 s against 8 s, on machines whose LAN
+moved 55 to 200 MB/s. Streaming while the upload runs is not built, and is the largest gap left for first
+versions.
+
+**One generation for each node**, not for each partition. It is replaced whenever any partition's would be,
+so it is at least as strict, and a vote's reply refreshes it for all partitions. A vote reports its
+generation instead of being sent one, so a replica needs no second code path.
+
+**Roofline of a small save on separate machines.** Measured there: WAN 82 ms, LAN 3.4 ms, `fdatasync` of an
+append 2.4 ms (1.0 ms when overwriting). The path has one WAN round trip, three LAN round trips (client, and
+a commit at each site) and four syncs in sequence: 101.6 ms. The product takes 104.5 to 105.5 ms at the
+median. So the goal of one round trip plus 20 ms is below the roofline of these machines.
+
+- Wrong guess: that the two refreshes of generations, one at each site, cost two more LAN round trips at
+  5 saves/s. Carrying generations on the follower's polls moved the median from 105.5 to 105.0 ms, within
+  the noise. It stays because it removes two calls from each save on an idle node.
+- Not tried: preallocated segments. The figures above suggest 5 ms. The log's recovery relies on the
+  file's length.
+
+**Failure detection without heartbeats.** With 100 nodes a site, heartbeats fast enough to notice a pause
+in 50 ms would be 2,000 messages a second for each idle node. A peer is instead probed only while a call to
+it is slow. The first version moved to the fallback holder after the same 40 ms for every size; on a starved
+machine a false suspicion then stored a 1.18 GB snapshot beside a healthy owner. The wait now grows with the
+content, by 1 ms for each 100 KiB.

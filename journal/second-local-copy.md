@@ -1,0 +1,30 @@
+# A second local copy of recent content
+
+**Problem.** A site holds each content once. While its owner is down, its reads cross the WAN and the
+fallback holder has no base for a delta.
+
+**Built.** With `second_copy_retention_s`, the owner offers each saved content to its first fallback holder
+in the background. No acknowledgement waits for it. Eviction is an ordinary handoff, so it needed no new
+way to delete data.
+
+**Measured** with `deltastore-bench node-failure --versions 2000 --rates 200:2000 --wan-rtt-ms 80`, 3 sites
+of 3 nodes on one 8-core machine, one run each. The figure is the p99 of the worst second in ms; no run had
+an error.
+
+| | off | on (1 hour) |
+|---|---|---|
+| no failure: save / read p99 over the run | 111 / 6.0 | 112 / 7.1 |
+| killed node: save / read | 146 / 89 | 118 / 5.4 |
+| paused node: save / read | 223 / 98 | 133 / 85 |
+
+The goal, the limit plus two round trips, is 290 ms for a save and 210 ms for a read. Both settings meet it.
+
+- With the copy, a killed node's reads stay local, as expected.
+- With a paused node they still crossed the WAN, which I did not expect. The pause follows the restart of
+  the killed node, and a restart evicts that node's second copies and leaves gaps in them; that is the
+  likely cause, and I did not confirm it.
+
+**Decision: off.** The goal is met without it. It doubles the inserts of every save, which are half of the
+server's CPU time, and stores a second snapshot of every recently edited file, against a storage budget in
+which first copies already dominate. This workload has small files. With 2 GB files and a slow WAN a dead
+node's reads cost minutes, and there it should be on; that case was not measured.
