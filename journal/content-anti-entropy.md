@@ -34,4 +34,4 @@ into it; digests need no state at all.
 
 **Measured.** On separate one-core machines 80 ms apart, a site with three empty disks was `ready` 13 s
 after its start with about 93,000 versions to fetch, and held all their content (50 MB stored, 2.7 GB
-rebuilt) when it was first polled, about 17 s after its start.
+rebuilt) when it was first polled, within 25 s of its start.
