@@ -21,6 +21,9 @@ Whole CLI processes on 3 sites of 3 nodes, with the failed node as the first of 
 | killed | 12.4 (21.1) | 14.5 (26.9) | 14.0 (20.2) |
 | paused | 53.2 (94.2) | 51.3 (54.9) | 53.4 (62.4) |
 
+On an idle machine, the median of `heads` was 5.4 to 6.3 ms healthy, 5.6 to 6.1 ms killed and 43 to
+44 ms paused (three runs; worst single process 87 ms).
+
 A process pays the 40 ms once: the node stays suspect until it answers a probe.
 
 **What went wrong.**
