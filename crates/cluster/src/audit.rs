@@ -135,7 +135,10 @@ impl Node {
             let ticket = pass.begin_pass();
             match run().await {
                 Ok(()) => pass.complete_pass(ticket),
-                Err(_) => self.sleep_with_jitter(RETRY_INTERVAL).await,
+                Err(failure) => {
+                    tracing::debug!(%failure, "a pass of the audit is incomplete");
+                    self.sleep_with_jitter(RETRY_INTERVAL).await;
+                }
             }
         }
     }

@@ -1,0 +1,104 @@
+"""Writes the data directories that every later release must open, and runs a cluster on them.
+
+Usage, once for each new format version: python tests/format/fixture.py BINARY DIRECTORY
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import Any
+
+NODE_NAMES = ("a1", "b1")
+START_TIMEOUT_S = 90
+PATHS = ("game/level.bin", "game/notes.txt", "game/renamed.txt")
+
+
+@dataclass
+class Cluster:
+    binary: str
+    directory: Path
+    manifest: dict[str, Any]
+
+    def run_command(self, *arguments: str, site_index: int = 0, cwd: Path | None = None) -> Any:
+        """Run the CLI with --json. Exit status 3, a second head, is not a failure."""
+        environment = os.environ | {
+            "DELTASTORE_URL": self.manifest["nodes"][site_index]["url"],
+            "DELTASTORE_TOKEN": self.manifest["token"],
+            "DELTASTORE_CONFIG_DIR": str(self.directory / "config"),
+        }
+        command = [self.binary, *arguments, "--json"]
+        result = subprocess.run(command, env=environment, cwd=cwd, capture_output=True, check=False)
+        if result.returncode not in (0, 3):
+            raise RuntimeError(f"{command} failed: {result.stdout!r} {result.stderr!r}")
+        return json.loads(result.stdout)
+
+    def save_file(self, path: str, content: bytes, *parents: str) -> str:
+        source = self.directory / "source"
+        source.write_bytes(content)
+        options = [f"--parent={parent}" for parent in parents]
+        return str(self.run_command("put", str(source), path, "-m", "édit", *options)["id"])
+
+
+@contextmanager
+def run_cluster(binary: str, directory: Path) -> Iterator[Cluster]:
+    """Run two sites of one node on the data in directory, and stop them gracefully."""
+    manifest_path = directory / "cluster.json"
+    manifest_path.unlink(missing_ok=True)
+    command = [binary, "dev", "--dir", str(directory), "--sites", "2", "--nodes-per-site", "1"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        try:
+            deadline_s = time.monotonic() + START_TIMEOUT_S
+            while not manifest_path.exists():
+                if process.poll() is not None or time.monotonic() > deadline_s:
+                    raise RuntimeError(f"{command} did not start")
+                time.sleep(0.05)
+            yield Cluster(binary, directory, json.loads(manifest_path.read_text()))
+        finally:
+            process.terminate()
+
+
+def save_history(cluster: Cluster) -> None:
+    """Save a chain that reaches depth 16, a merge, a tag and a rename."""
+    rng = Random(1)
+    content, parents = bytearray(rng.randbytes(16_000) + b"wall " * 4000), []
+    for _ in range(200):
+        offset = rng.randrange(len(content))
+        content[offset : offset + rng.randrange(40)] = rng.randbytes(40)
+        parents = [cluster.save_file(PATHS[0], bytes(content), *parents)]
+    root = cluster.save_file(PATHS[1], b"root\n")
+    heads = [cluster.save_file(PATHS[1], text, root) for text in (b"left\n", b"right\n")]
+    cluster.save_file(PATHS[1], b"merged\n", *heads)
+    workspace = cluster.directory / "workspace"
+    cluster.run_command("clone", "game", str(workspace))
+    cluster.run_command("tag", "create", "build-1", cwd=workspace)
+    cluster.run_command("mv", "notes.txt", "renamed.txt", cwd=workspace)
+    cluster.run_command("save", "-m", "rename", cwd=workspace)
+
+
+def read_logs(cluster: Cluster, site_index: int) -> dict[str, Any]:
+    """Return the versions of each of PATHS by id."""
+    logs = {path: cluster.run_command("log", path, site_index=site_index) for path in PATHS}
+    return {path: {entry["id"]: entry for entry in log["versions"]} for path, log in logs.items()}
+
+
+def create_fixture(binary: str, output_directory: Path) -> None:
+    with tempfile.TemporaryDirectory() as name:
+        with run_cluster(binary, Path(name)) as cluster:
+            save_history(cluster)
+            logs = read_logs(cluster, 0)
+        for node_name in NODE_NAMES:
+            shutil.copytree(Path(name, node_name, "data"), output_directory / node_name)
+    (output_directory / "versions.json").write_text(json.dumps(logs, separators=(",", ":")) + "\n")
+
+
+if __name__ == "__main__":
+    create_fixture(os.path.abspath(sys.argv[1]), Path(sys.argv[2]))

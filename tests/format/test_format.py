@@ -1,0 +1,44 @@
+"""Data directories of every released format open whole. Never regenerate a released fixture."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from blake3 import blake3
+from fixture import NODE_NAMES, PATHS, read_logs, run_cluster
+
+
+@pytest.mark.parametrize("fixture_name", ["version-1"])
+def test_released_data_opens_whole(tmp_path, fixture_name):
+    binary, fixture = os.environ["DELTASTORE_BIN"], Path(__file__).parent / fixture_name
+    with run_cluster(binary, tmp_path):
+        pass  # Creates the keys and the configuration.
+    for name in NODE_NAMES:
+        shutil.rmtree(tmp_path / name / "data")
+        shutil.copytree(fixture / name, tmp_path / name / "data")
+    expected_logs = json.loads((fixture / "versions.json").read_text())
+    versions = {id_: version for log in expected_logs.values() for id_, version in log.items()}
+    assert any(len(version["parents"]) == 2 for version in versions.values())
+    assert any(version["copied_from"] for version in versions.values())
+
+    with run_cluster(binary, tmp_path) as cluster:
+        for site_index in range(2):
+            for path, log in read_logs(cluster, site_index).items():
+                assert log.keys() == expected_logs[path].keys()
+                assert all(versions[id_].items() <= log[id_].items() for id_ in log)
+        output = tmp_path / "output"
+        for id_, version in versions.items():
+            if not version["deleted"]:
+                cluster.run_command("get", version["path"], "--version", id_, "-o", str(output))
+                assert blake3(output.read_bytes()).hexdigest() == version["hash"]
+        cluster.run_command("verify")
+        holders = cluster.run_command("inspect", PATHS[0])["holders"]
+        assert [max(item["depth"] for item in holder["contents"]) for holder in holders] == [16, 16]
+
+        cluster.run_command("clone", "game", str(tmp_path / "tagged"), "--tag", "build-1")
+        assert (tmp_path / "tagged/notes.txt").read_bytes() == b"merged\n"
+        assert not (tmp_path / "tagged/renamed.txt").exists()
+        head_id = cluster.run_command("heads", PATHS[0])["heads"][0]["id"]
+        assert cluster.save_file(PATHS[0], b"a later version", head_id) not in versions
