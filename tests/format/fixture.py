@@ -69,7 +69,8 @@ def run_cluster(binary: str, directory: Path) -> Iterator[Cluster]:
 def save_history(cluster: Cluster) -> None:
     """Save a chain that reaches depth 16, a merge, a tag and a rename."""
     rng = Random(1)
-    content, parents = bytearray(rng.randbytes(16_000) + b"wall " * 4000), []
+    content = bytearray(rng.randbytes(16_000) + b"wall " * 4000)
+    parents: list[str] = []
     for _ in range(200):
         offset = rng.randrange(len(content))
         content[offset : offset + rng.randrange(40)] = rng.randbytes(40)
