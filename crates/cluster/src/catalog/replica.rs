@@ -130,6 +130,11 @@ impl Node {
         if !is_continuous || previous.get_site().state == SiteState::Lost {
             self.audit.request_audit();
         }
+        // The fetch queue forgets the contents of other owners. If a later epoch restores the
+        // placement before the follower has seen this one, its cursors would stay past them.
+        if view.compute_placement_digest() != previous.compute_placement_digest() {
+            self.content.follower.request_rescan();
+        }
         state.view = Arc::new(view);
         state.acceptor = Acceptor::default();
         state.generation = self.host.generate_random();

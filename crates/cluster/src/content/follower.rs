@@ -105,7 +105,7 @@ impl Follower {
     }
 
     /// Makes the next cycle read every log from its start.
-    pub(super) fn request_rescan(&self) {
+    pub fn request_rescan(&self) {
         self.needs_rescan.store(true, Ordering::SeqCst);
     }
 

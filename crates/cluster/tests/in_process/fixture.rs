@@ -1,0 +1,168 @@
+//! A cluster in one process, on a network that tests can observe and disturb.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltastore_cluster::*;
+use deltastore_model::*;
+use deltastore_runtime::*;
+use deltastore_store::ContentInput;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, RngCore, SeedableRng};
+
+/// Makes each request of `kind` to the nodes of `sites` fail after `delay`, without being served.
+#[derive(Clone, Copy)]
+pub struct RequestFault {
+    pub kind: u8,
+    pub sites: &'static [char],
+    pub delay: Duration,
+}
+
+/// One process for all nodes. A panic in any task or job is counted.
+pub struct Fixture {
+    rng: Mutex<StdRng>,
+    nodes: Mutex<BTreeMap<String, Arc<Node>>>,
+    /// The latest request of each kind, with its receiver.
+    pub requests: Mutex<BTreeMap<u8, (String, Bytes)>>,
+    pub mutates_replies: Mutex<bool>,
+    pub request_faults: Mutex<Vec<RequestFault>>,
+    start_time: tokio::time::Instant,
+    tasks: Mutex<tokio::task::JoinSet<()>>,
+}
+
+impl Fixture {
+    pub fn mutate_message(&self, message: &[u8]) -> Bytes {
+        let (mut rng, mut bytes) = (self.rng.lock(), message.to_vec());
+        let index = rng.random_range(0..bytes.len().min(200));
+        match rng.random_range(0..4) {
+            0 => bytes.truncate(index),
+            1 => bytes[index] = rng.random(),
+            2 => drop(bytes.splice(index..=index, [0xff; 9].into_iter().chain([1]))),
+            _ => bytes[index] ^= 1 << rng.random_range(0..8),
+        }
+        bytes.into()
+    }
+
+    pub fn get_node(&self, name: &str) -> Arc<Node> {
+        self.nodes.lock()[name].clone()
+    }
+
+    pub fn count_panics(&self) -> usize {
+        let mut tasks = self.tasks.lock();
+        std::iter::from_fn(|| tasks.try_join_next()).filter(|result| result.is_err()).count()
+    }
+}
+
+impl Host for Fixture {
+    fn get_time_us(&self) -> u64 {
+        1_800_000_000_000_000 + self.start_time.elapsed().as_micros() as u64
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.rng.lock().next_u64()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        self.tasks.lock().spawn(task);
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.tasks.lock().spawn(async { job() });
+    }
+}
+
+impl Network for Fixture {
+    fn call_peer<'a>(
+        &'a self,
+        peer: PeerAddress<'a>,
+        _: Priority,
+        request: Bytes,
+    ) -> BoxFuture<'a, std::result::Result<Bytes, NetworkError>> {
+        Box::pin(async move {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            let faults = self.request_faults.lock().clone();
+            for RequestFault { kind, sites, delay } in faults {
+                if kind == request[1] && peer.address.starts_with(sites) {
+                    tokio::time::sleep(delay).await;
+                    return Err(NetworkError::Disconnected("a planned fault".into()));
+                }
+            }
+            let node = self.nodes.lock().get(peer.address).cloned();
+            let node = node.ok_or(NetworkError::NotSent("no such node".into()))?;
+            self.requests.lock().insert(request[1], (peer.address.into(), request.clone()));
+            let reply = node.handle_request(request).await;
+            let is_mutated =
+                *self.mutates_replies.lock() && self.generate_random().is_multiple_of(4);
+            Ok(if is_mutated { self.mutate_message(&reply) } else { reply })
+        })
+    }
+
+    fn get_wan_bytes_sent(&self) -> u64 {
+        0
+    }
+}
+
+pub fn create_node_entry(name: String) -> NodeEntry {
+    NodeEntry {
+        name: name.as_str().into(),
+        url: name.clone(),
+        peer_address: name,
+        capacity: 1,
+        holds_catalog: true,
+        state: NodeState::Active,
+    }
+}
+
+pub async fn start_cluster(site_names: &[&str]) -> Arc<Fixture> {
+    let fixture = Arc::new(Fixture {
+        rng: StdRng::seed_from_u64(1).into(),
+        nodes: Default::default(),
+        requests: Default::default(),
+        mutates_replies: false.into(),
+        request_faults: Default::default(),
+        start_time: tokio::time::Instant::now(),
+        tasks: Default::default(),
+    });
+    let create_site = |&site: &&str| {
+        let nodes = (1..=5).map(|number| create_node_entry(format!("{site}{number}")));
+        Site::new(site.into(), nodes.collect(), 4)
+    };
+    let layout = Layout::new(site_names.iter().map(create_site).collect()).unwrap();
+    for entry in layout.sites.iter().flat_map(|site| &site.nodes) {
+        let options = NodeOptions {
+            name: entry.name.clone(),
+            initial_layout: layout.clone(),
+            secret: [0; 32],
+            settings: Settings { content_cache_bytes: 0, ..Settings::default() },
+        };
+        let disk = MemoryDisk::new(0).mount();
+        let node = Node::start(options, fixture.clone(), disk, fixture.clone()).unwrap();
+        fixture.nodes.lock().insert(entry.peer_address.clone(), node);
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    fixture
+}
+
+/// Saves `content` as a child of `parents`.
+pub async fn save_content(
+    node: &Arc<Node>,
+    path: &FilePath,
+    parents: &[Version],
+    content: Vec<u8>,
+) -> Result<Version> {
+    let input = ContentInput::Raw(content.into());
+    let source = EntrySource::Upload(Upload { input, expected_hash: None, copied_from: None });
+    let header = ChangeHeader {
+        idempotency_key: IdempotencyKey::default(),
+        author: "artist".into(),
+        message: "edit".into(),
+        authored_time_us: None,
+    };
+    let parents = parents.iter().map(|version| version.id).collect();
+    let entry = EntryRequest { path: path.clone(), parents, attributes: BTreeMap::new(), source };
+    Ok(node.save_change(header, vec![entry]).await?.swap_remove(0).version)
+}

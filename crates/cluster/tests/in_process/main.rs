@@ -1,0 +1,5 @@
+//! Tests that control single requests between the nodes of a cluster in one process.
+
+mod fixture;
+mod placement;
+mod wire_fuzz;
