@@ -101,6 +101,26 @@ async def test_revocation_reaches_every_node_and_survives_an_old_disk() -> None:
         (await users[1].send_request("GET", "/v1/whoami")).check_error(401, "unauthenticated")
 
 
+async def test_revoked_admin_is_refused_while_every_survivor_catches_up() -> None:
+    async with open_dev(sites=3) as cluster:
+        first, second, third = cluster.nodes
+        token = await run_cli(first.client, "token", "create", "--user", "ada", "--admin")
+        revoked = Client(cluster.session, first.client.url, token["token"])
+        await run_cli(first.client, "token", "revoke", token["id"])
+        await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.nodes)
+        cluster.wipe_nodes([first])
+        cluster.restart_nodes([first, second])
+        assert (await second.client.get_status())["state"] == "catching_up"
+        # Only the disk of `second` has the revocation, and no replica can become ready.
+        for target in ("/v1/status", "/v1/layout", "/v1/cluster", "/metrics"):
+            await wait_for_status(revoked, target, 401)
+        refusal = await run_cli(revoked, "site", "mark-lost", third.site, expected_status=1)
+        assert refusal["error"] == "unauthenticated"
+        await run_cli(first.client, "site", "mark-lost", third.site)
+        await cluster.wait_until_ready([first, second])
+
+
 async def test_blocked_node_serves_reads_by_version() -> None:
     async with open_dev(sites=3) as cluster:
         first, second, third = cluster.nodes

@@ -158,8 +158,9 @@ impl Service {
     async fn admit_request(&self, access: Access, principal: &Principal) -> Result<Permit> {
         let mut permit = self.admission.create_permit();
         match access {
-            Access::Monitor => {}
-            Access::Recovery => drop(self.revocations.wait_until_loaded().await),
+            // The status of a node that reaches no replica is what an operator needs most.
+            Access::Monitor => drop(self.revocations.load_without_quorum(&self.node).await),
+            Access::Recovery => self.revocations.load_without_quorum(&self.node).await?,
             Access::Read | Access::Save | Access::Admin => {
                 permit.admit_request()?;
                 self.revocations.wait_until_loaded().await?;

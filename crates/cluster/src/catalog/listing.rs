@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
-use deltastore_model::{FileHeads, Name, Partition, Result};
+use deltastore_model::{FileHeads, Name, Partition, PathPrefix, Result};
 use deltastore_store::{ListQuery, LogPosition};
 use futures::future::try_join_all;
+use futures::stream::{FuturesUnordered, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::cursor::{Pin, create_expiry_error};
-use super::{REPLY_BYTES_TARGET, compute_encoded_size};
+use super::{GetSnapshot, REPLY_BYTES_TARGET, compute_encoded_size};
 use crate::api::{ListPage, ListRequest};
 use crate::node::Node;
-use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, retry_until};
+use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Request, retry_until};
 use crate::view::View;
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +88,45 @@ impl Node {
         let cursor: Option<ListCursor> = cursor.transpose()?;
         let list = |_| async { self.list_page(&self.get_view(), &request, cursor.as_ref()).await };
         Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, list).await?)
+    }
+
+    /// Yields the files with `prefix` on each replica of its depot, ready or not, at every site that
+    /// is not marked lost. It needs no quorum, so each list may lack acknowledged saves.
+    pub fn list_replica_files(
+        self: &Arc<Self>,
+        prefix: &PathPrefix,
+    ) -> impl Stream<Item = Result<Vec<FileHeads>>> {
+        let view = self.get_view();
+        let partition = view.layout.get_partition(prefix.get_depot().unwrap_or_default());
+        let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
+        let list = |peer| async move { Ok(self.list_replica(&peer, partition, prefix).await?) };
+        replicas.map(list).collect::<FuturesUnordered<_>>()
+    }
+
+    async fn list_replica(
+        self: &Arc<Self>,
+        peer: &Arc<Peer>,
+        partition: Partition,
+        prefix: &PathPrefix,
+    ) -> Outcome<Vec<FileHeads>> {
+        let view = self.get_view();
+        let position = self.call_peer(&view, peer, GetSnapshot(Vec::new())).await?.position;
+        let mut files = Vec::new();
+        loop {
+            let query = ListQuery {
+                prefix: prefix.clone(),
+                after: files.last().map(|file| get_folded_path(file).to_owned()),
+                limit: PAGE_ENTRY_COUNT_MAX,
+                includes_deleted: false,
+                at_time_us: None,
+            };
+            let request = ListFiles { query, positions: BTreeMap::from([(partition, position)]) };
+            let page = self.call_peer(&view, peer, request).await?;
+            files.extend(page.files);
+            if !page.has_more {
+                return Ok(files);
+            }
+        }
     }
 
     async fn list_page(

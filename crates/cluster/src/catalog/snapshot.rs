@@ -15,11 +15,11 @@ use crate::rpc::{Failure, Health, Outcome, Peer, Replies, Request};
 use crate::view::View;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetSnapshot(Vec<Partition>);
+pub(crate) struct GetSnapshot(pub(super) Vec<Partition>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Snapshot {
-    position: LogPosition,
+    pub(super) position: LogPosition,
     /// The ready partitions, with their summaries at `position` unless they were changing.
     summaries: BTreeMap<Partition, Option<Summary>>,
 }

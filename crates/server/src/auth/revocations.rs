@@ -8,12 +8,13 @@ use bytes::Bytes;
 use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, Upload};
 use deltastore_model::api::PAGE_ENTRY_COUNT_DEFAULT;
 use deltastore_model::{
-    ChangeHeader, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result,
+    ChangeHeader, Error, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result,
 };
 use deltastore_store::ContentInput;
+use futures::StreamExt;
 use parking_lot::RwLock;
-use tokio::sync::{Notify, SetOnce};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Mutex, Notify, SetOnce};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::rights::parse_token_id;
 use super::{Principal, TokenId};
@@ -21,6 +22,8 @@ use super::{Principal, TokenId};
 const DIRECTORY: &str = "revocations/";
 /// How long a request waits for the first load after a start.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long one result of `read_replicas` serves further requests.
+const REPLICA_READ_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
 
@@ -29,6 +32,19 @@ pub struct Revocations {
     ids: RwLock<HashSet<TokenId>>,
     loaded: SetOnce<()>,
     load_request: Notify,
+    /// When `read_replicas` last ended, and whether any replica answered it.
+    last_replica_read: Mutex<Option<(Instant, bool)>>,
+}
+
+fn create_prefix() -> PathPrefix {
+    PathPrefix::create_system_prefix(DIRECTORY).expect("DIRECTORY is a valid prefix")
+}
+
+fn create_load_error() -> Error {
+    ErrorCode::Unavailable.with_message(
+        "this node has not read the revoked tokens since it started; retry, or see blocked_on in \
+         /v1/status",
+    )
 }
 
 impl Revocations {
@@ -42,12 +58,36 @@ impl Revocations {
             return Ok(());
         }
         self.load_request.notify_one();
-        timeout(LOAD_TIMEOUT, self.loaded.wait()).await.map(drop).map_err(|_| {
-            ErrorCode::Unavailable.with_message(
-                "this node has not read the revoked tokens since it started; retry, or see \
-                 blocked_on in /v1/status",
-            )
-        })
+        timeout(LOAD_TIMEOUT, self.loaded.wait()).await.map(drop).map_err(|_| create_load_error())
+    }
+
+    /// Like `wait_until_loaded`, for the requests that must work without a ready quorum: it takes the
+    /// union of the lists of all replicas that answer, ready or not, and fails only if none does.
+    pub async fn load_without_quorum(&self, node: &Arc<Node>) -> Result<()> {
+        tokio::select! {
+            biased;
+            _ = self.loaded.wait() => Ok(()),
+            has_reply = self.read_replicas(node) => has_reply.then_some(()).ok_or_else(create_load_error),
+        }
+    }
+
+    /// Returns whether any replica answered. Revocations are never undone, so a stale list has no
+    /// false entry.
+    async fn read_replicas(&self, node: &Arc<Node>) -> bool {
+        let mut last_read = self.last_replica_read.lock().await;
+        if let Some((time, has_reply)) = *last_read
+            && time.elapsed() < REPLICA_READ_INTERVAL
+        {
+            return has_reply;
+        }
+        let (prefix, mut has_reply) = (create_prefix(), false);
+        let mut lists =
+            std::pin::pin!(node.list_replica_files(&prefix).take_until(sleep(LOAD_TIMEOUT)));
+        while let Some(list) = lists.next().await {
+            has_reply |= list.inspect(|files| self.insert_files(files)).is_ok();
+        }
+        *last_read = Some((Instant::now(), has_reply));
+        has_reply
     }
 
     pub fn check_token(&self, principal: &Principal) -> Result<()> {
@@ -110,7 +150,7 @@ impl Revocations {
         node: &Arc<Node>,
         cursor: Option<String>,
     ) -> Result<Option<String>> {
-        let prefix = PathPrefix::create_system_prefix(DIRECTORY)?;
+        let prefix = create_prefix();
         let Some(mut cursor) = cursor else { return self.read_list(node, &prefix).await };
         loop {
             let Ok(page) = node.list_changes(&prefix, &cursor, PAGE_ENTRY_COUNT_DEFAULT).await
