@@ -333,6 +333,13 @@ async def test_download_is_never_rendered(admin: Client, depot: str) -> None:
     assert (await admin.send_request("GET", target, headers=condition)).status == 304
     await admin.save_file(version["path"], b"<p>text</p>", [version])
     assert (await admin.send_request("GET", target, headers=condition)).status == 200
+    # A resumed download of the head must not continue with the bytes of a newer version.
+    resumption = {"Range": "bytes=3-", "If-Match": headers["ETag"]}
+    assert (await admin.send_request("GET", target, headers=resumption)).status == 412
+    resumption["If-Match"] += ", " + (await admin.send_request("HEAD", target)).headers["ETag"]
+    assert (await admin.send_request("GET", target, headers=resumption)).body == b"text</p>"
+    refusal = await admin.send_request("PUT", target, headers={"If-None-Match": "*"})
+    refusal.check_error(400, "invalid_request")
 
 
 async def test_monitoring_endpoints(admin: Client, depot: str) -> None:

@@ -24,7 +24,7 @@ pub enum Access {
     /// Counts toward `save_count_max`.
     Save,
     Admin,
-    /// Needs the admin right and answers in any state, because a node that waits for a lost site
+    /// Needs the admin right but no ready quorum, because a node that waits for a lost site
     /// can load the revocations only after that site is marked lost.
     Recovery,
 }
@@ -136,7 +136,7 @@ macro_rules! route {
     }};
 }
 
-const DOWNLOAD_HEADERS: &[&str] = &["Range", "If-Range", "If-None-Match"];
+const DOWNLOAD_HEADERS: &[&str] = &["Range", "If-Range", "If-Match", "If-None-Match"];
 
 fn list_file_routes() -> Vec<Route> {
     vec![
@@ -298,9 +298,8 @@ pub fn refuse_request(parts: &Parts) -> Response {
         let message = format!("path={path:.200} is not an endpoint; see /v1/openapi.json");
         return create_error_response(&ErrorCode::NotFound.with_message(message).into());
     }
-    let error = create_request_error(format!("method={method} is not allowed; use {methods}"));
-    let mut response = create_error_response(&error.into());
-    *response.status_mut() = StatusCode::METHOD_NOT_ALLOWED;
+    let message = format!("method={method} is not allowed; use {methods}");
+    let mut response = create_refusal(StatusCode::METHOD_NOT_ALLOWED, message);
     response.headers_mut().insert(ALLOW, HeaderValue::try_from(methods).expect("ASCII methods"));
     response
 }

@@ -98,6 +98,7 @@ impl Download {
                 let text = format!("bytes {}-{}/{size}", range.start, range.end - 1);
                 response.headers_mut().insert(CONTENT_RANGE, create_header_value(text));
             }
+            Selection::PreconditionFailed => return create_precondition_error(&self.etag),
             Selection::Unsatisfiable => return create_range_error(size),
         }
         let headers = response.headers_mut();
@@ -115,10 +116,14 @@ impl Download {
     }
 }
 
+fn create_precondition_error(etag: &str) -> Response {
+    let message = format!("If-Match does not name the current ETag={etag}; read it from the start");
+    create_refusal(StatusCode::PRECONDITION_FAILED, message)
+}
+
 fn create_range_error(size: u64) -> Response {
-    let error = create_request_error(format!("Range selects no byte of size={size}"));
-    let mut response = create_error_response(&error.into());
-    *response.status_mut() = StatusCode::RANGE_NOT_SATISFIABLE;
+    let message = format!("Range selects no byte of size={size}");
+    let mut response = create_refusal(StatusCode::RANGE_NOT_SATISFIABLE, message);
     response.headers_mut().insert(CONTENT_RANGE, create_header_value(format!("bytes */{size}")));
     response
 }

@@ -8,6 +8,7 @@ use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX, PARENT
 use deltastore_model::{ChangeHeader, ContentHash, CopySource, ErrorCode, IdempotencyKey, Result};
 use deltastore_store::{BLOB_MEMORY_BYTES_MAX, Blob, ContentInput, Encoded};
 use hyper::StatusCode;
+use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use jiff::Timestamp;
 
 use crate::auth::{Principal, ReceiptScope};
@@ -36,6 +37,15 @@ fn create_header(
     author: Option<&str>,
     time: Option<Timestamp>,
 ) -> Result<ChangeHeader> {
+    // Ignoring a precondition would store a version that the client asked not to store.
+    if let Some(name) =
+        [IF_MATCH, IF_NONE_MATCH].iter().find(|name| call.parts.headers.contains_key(*name))
+    {
+        let message = format!(
+            "a save takes no header={name}; name the version that it succeeds with `parent`"
+        );
+        return Err(create_request_error(message));
+    }
     if author.is_some() || time.is_some() {
         call.principal.check_import()?;
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hyper::HeaderMap;
-use hyper::header::{IF_NONE_MATCH, IF_RANGE, RANGE};
+use hyper::header::{IF_MATCH, IF_NONE_MATCH, IF_RANGE, RANGE};
 
 /// The part of a representation that a request asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,6 +11,7 @@ pub enum Selection {
     Whole,
     Partial(Range<u64>),
     NotModified,
+    PreconditionFailed,
     Unsatisfiable,
 }
 
@@ -20,7 +21,7 @@ impl Selection {
         match self {
             Self::Whole => 0..size,
             Self::Partial(range) => range.clone(),
-            Self::NotModified | Self::Unsatisfiable => 0..0,
+            Self::NotModified | Self::PreconditionFailed | Self::Unsatisfiable => 0..0,
         }
     }
 }
@@ -46,13 +47,20 @@ fn parse_range(text: &str, size: u64) -> Option<Selection> {
 }
 
 pub fn select_range(headers: &HeaderMap, etag: &str, size: u64) -> Selection {
-    let get_text = |name| headers.get(name).and_then(|value| value.to_str().ok());
-    let matches_etag = |text: &str| text == "*" || text.trim().trim_start_matches("W/") == etag;
-    if get_text(IF_NONE_MATCH).is_some_and(|list| list.split(',').any(matches_etag)) {
+    let list_etags = |name| {
+        let lines = headers.get_all(name).iter().filter_map(|value| value.to_str().ok());
+        lines.flat_map(|line| line.split(',')).map(str::trim)
+    };
+    let matches_etag = |text: &str| text == "*" || text == etag;
+    if headers.contains_key(IF_MATCH) && !list_etags(IF_MATCH).any(matches_etag) {
+        return Selection::PreconditionFailed;
+    }
+    if list_etags(IF_NONE_MATCH).any(|text| matches_etag(text.trim_start_matches("W/"))) {
         return Selection::NotModified;
     }
-    let range = get_text(RANGE).filter(|_| headers.get(IF_RANGE).is_none_or(|value| value == etag));
-    range.and_then(|text| parse_range(text, size)).unwrap_or(Selection::Whole)
+    let range =
+        headers.get(RANGE).filter(|_| headers.get(IF_RANGE).is_none_or(|value| value == etag));
+    range.and_then(|value| parse_range(value.to_str().ok()?, size)).unwrap_or(Selection::Whole)
 }
 
 #[cfg(test)]

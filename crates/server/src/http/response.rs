@@ -147,6 +147,13 @@ pub fn serialize_elements(
     }))
 }
 
+/// Returns an `invalid_request` error for which HTTP has a more specific `status` than 400.
+pub fn create_refusal(status: StatusCode, message: String) -> Response {
+    let mut response = create_error_response(&super::create_request_error(message).into());
+    *response.status_mut() = status;
+    response
+}
+
 pub fn create_error_response(error: &ErrorReply) -> Response {
     let status = StatusCode::from_u16(error.error.get_http_status()).expect("a valid status");
     let mut response = create_json_response(status, error);
