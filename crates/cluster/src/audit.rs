@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_runtime::Priority;
 use deltastore_runtime::watch;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -95,6 +96,10 @@ pub(crate) struct RunPass {
 impl Request for RunPass {
     type Reply = Option<(u64, u64)>;
     const IS_EPOCH_BOUND: bool = true;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Background
+    }
 
     async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let (pass, start_id) = (node.audit.get_pass(self.kind), node.replica.read().start_id);

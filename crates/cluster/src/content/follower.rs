@@ -180,7 +180,8 @@ impl Node {
                     () = self.sleep_with_jitter(interval) => {}
                 }
             }
-            if peer.get_health() != Health::Healthy {
+            // A pass needs every log, and in a large site some replica is nearly always suspected.
+            if peer.get_health() >= if is_urgent { Health::Down } else { Health::Suspect } {
                 outcome = Err(Failure::NotSent(format!("node={} is unreachable", peer.name)));
             } else if is_active && let Err(failure) = self.follow_log(view, peer, progress).await {
                 outcome = Err(failure);

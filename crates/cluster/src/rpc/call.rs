@@ -18,6 +18,8 @@ use crate::membership::InstallLayout;
 use crate::node::Node;
 use crate::view::View;
 
+/// Nobody waits for a background call, and some are long polls, so a slow one causes no probe soon.
+const BACKGROUND_PROBE_DELAY: Duration = Duration::from_millis(2500);
 const SUSPICION_GRACE: Duration = Duration::from_millis(100);
 const WARM_UP_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -46,9 +48,11 @@ impl Node {
                 return Err(Failure::NotSent(describe("is unreachable")));
             }
             let timeout = CALL_TIMEOUT + compute_allowance(request.get_work_bytes());
+            let is_background = request.get_priority() == Priority::Background;
+            let probe_delay = if is_background { BACKGROUND_PROBE_DELAY } else { SILENCE_MARGIN };
             let watch_peer = async {
                 // A call that is answered in time sets only this timer.
-                sleep(peer.get_round_trip() + SILENCE_MARGIN).await;
+                sleep(peer.get_round_trip() + probe_delay).await;
                 tokio::time::timeout(timeout, node.wait_until_unhealthy(&peer, Health::Down)).await
             };
             tokio::select! {

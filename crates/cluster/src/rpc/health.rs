@@ -120,9 +120,12 @@ impl Node {
         if peer.is_self {
             return std::future::pending().await;
         }
+        // The longer a call has taken, the less often its peer is probed.
+        let mut backoff = Duration::ZERO;
         while peer.get_health() < level {
             let reply_count = peer.reply_count.load(Ordering::Relaxed);
-            sleep(peer.get_silence_timeout()).await;
+            sleep(peer.get_silence_timeout() + backoff).await;
+            backoff = (2 * backoff + SILENCE_MARGIN).min(PROBE_INTERVAL_MAX / 2);
             if peer.reply_count.load(Ordering::Relaxed) == reply_count {
                 let mut changes = peer.health.subscribe();
                 self.start_probe(peer);
