@@ -26,7 +26,7 @@ const METADATA_NAME: &str = "follower";
 const SCAN_VERSION_COUNT: usize = 16_384;
 const CYCLE_INTERVAL: Duration = Duration::from_millis(600);
 /// Keeps an idle node of a large site cheap.
-const POLL_INTERVAL_MIN: Duration = Duration::from_millis(100);
+const POLL_INTERVAL_MIN: Duration = Duration::from_millis(200);
 const STORE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the contents after a position in a replica's log that `owner` owns.
