@@ -29,7 +29,8 @@ Both directions write down what they are about to do.
   again from any later command. That would make `sync` complete a save that the user had cancelled with Ctrl-C, so only
   a `save` of the same files, contents and message sends it again; any other looks it up in the log.
 
-Working files are not synced to disk: an fsync for each would dominate a clone, and the content is on the server.
+At first, working files were not synced to disk: an fsync for each would dominate a clone, and the content is on the
+server. That was wrong, because the next `save` stores a truncated file as a version. See [review.md](review.md).
 
 ## Timestamps
 

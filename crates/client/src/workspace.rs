@@ -6,6 +6,7 @@
 mod apply;
 mod import;
 mod inspect;
+mod install;
 mod local;
 mod plan;
 mod platform;

@@ -192,6 +192,8 @@ class Client:
         try:
             with open(temporary_path, "xb") as file:
                 file.writelines(self.read_chunks(path, version))
+                file.flush()
+                os.fsync(file.fileno())
             with suppress(FileNotFoundError):
                 shutil.copymode(output, temporary_path)
             temporary_path.replace(output)

@@ -88,6 +88,8 @@ async fn replace_file(
     let base = base.map(|version| LocalBase { file: target.clone(), version });
     download_file(client, Download { version, output: partial.path.clone(), base }).await?;
     let rename_file = || {
+        // Otherwise a power loss could leave neither the old content nor the new one.
+        OpenOptions::new().write(true).open(&partial.path)?.sync_data()?;
         if let Ok(metadata) = target.metadata() {
             std::fs::set_permissions(&partial.path, metadata.permissions())?;
         }

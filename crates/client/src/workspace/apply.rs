@@ -1,22 +1,24 @@
-//! Writing versions into working files, so that a kill at any point loses nothing.
+//! Writing versions into working files, so that a kill or a power loss at any point loses nothing.
 //!
-//! The intended states are made durable first. Each file is then downloaded into `.deltastore/`
-//! and renamed into place. After an interruption, the next command gives each working file its
-//! intended state if it has the intended value, and leaves it its old state otherwise.
+//! The intended states are made durable first. Each file is then downloaded into `.deltastore/`,
+//! synced and renamed into place, and the new states are recorded once the renames are durable.
+//! After an interruption, the next command gives each working file its intended state if it has
+//! the intended value, and leaves it its old state otherwise.
 
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use deltastore_model::StorageKey;
 use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
 
 use super::inspect::{LocalFile, get_local_value};
+use super::install::{Installation, Installer};
 use super::platform::Signature;
 use super::report::{ChangeKind, Failure, FileChange};
 use super::state::{FileState, FileValue, Setting, Update};
-use super::tree::{Locator, Tree, join_path, split_path};
+use super::tree::{Locator, join_path, split_path};
 use super::{Remote, STATE_DIRECTORY, Workspace};
 use crate::{Download, Error, LocalBase, Result, VersionReference};
 
@@ -71,30 +73,6 @@ impl DownloadDirectory {
     }
 }
 
-/// The last step of a download.
-struct Installation {
-    temporary_path: PathBuf,
-    location: String,
-    expected: Option<Signature>,
-    /// The location with the new spelling, if only the case of the name changes.
-    new_location: Option<String>,
-    is_executable: bool,
-    signature: OnceLock<Signature>,
-}
-
-impl Installation {
-    fn install_file(&self, tree: &Tree) -> Result<()> {
-        let Self { temporary_path, location, expected, is_executable, .. } = self;
-        let signature = tree.install_file(temporary_path, location, *expected, *is_executable)?;
-        match (&self.new_location, signature) {
-            (Some(new_location), _) => tree.move_file(location, new_location)?,
-            (None, Some(signature)) => drop(self.signature.set(signature)),
-            (None, None) => {}
-        }
-        Ok(())
-    }
-}
-
 /// The result of `apply_writes`.
 #[derive(Default)]
 pub(super) struct Applied {
@@ -123,6 +101,7 @@ impl Workspace {
         let mut results: Vec<Result<Option<Signature>>> = vec![Ok(None); writes.len()];
         let moved_bases = self.remove_files(&writes, &directory, &mut results);
         self.download_files(remote, &writes, &directory, &moved_bases, &mut results).await;
+        self.tree.sync_directories(writes.iter().map(|write| write.key.as_str()))?;
 
         let mut applied = Applied::default();
         for (write, result) in writes.into_iter().zip(results) {
@@ -216,12 +195,12 @@ impl Workspace {
         let is_respelled = local.is_some() && write.file.get_name() != target.get_name();
         let installation = Installation {
             temporary_path: directory.get_output_path(&version),
+            size: version.content.size,
             expected: local.as_ref().map(|local| local.signature),
             new_location: is_respelled
                 .then(|| join_path(split_path(&location).0, target.get_name())),
             location,
             is_executable: value.is_executable,
-            signature: OnceLock::new(),
         };
         Ok(Some((version, installation)))
     }
@@ -252,14 +231,16 @@ impl Workspace {
         }
         let total_bytes = downloads.iter().map(|download| download.version.content.size).sum();
         let progress = (remote.start_progress)(total_bytes);
-        let installations = Arc::new(installations);
-        let (tree, shared) = (self.tree.clone(), installations.clone());
-        let finish = Arc::new(move |index: usize| shared[index].install_file(&tree));
+        let installer = Arc::new(Installer::new(self.tree.clone(), installations));
+        let shared = installer.clone();
+        let finish = Arc::new(move |index: usize| {
+            shared.queue_file(index);
+            Ok(())
+        });
         let outcomes = remote.client.download_files(downloads, finish, &progress).await;
-        for ((index, outcome), installation) in
-            indexes.into_iter().zip(outcomes).zip(&*installations)
-        {
-            results[index] = outcome.map(|()| installation.signature.get().copied());
+        installer.install_batch();
+        for (download_index, (index, outcome)) in indexes.into_iter().zip(outcomes).enumerate() {
+            results[index] = outcome.and_then(|()| installer.get_result(download_index));
         }
     }
 
@@ -270,6 +251,7 @@ impl Workspace {
         let find_file = |(key, target, _): &PendingWrite| self.state.find_file(key, &target.path);
         let files = pending.iter().map(find_file).collect::<Result<Vec<_>>>()?;
         let locals = self.inspect_files(pending.iter().map(|write| write.0.as_str()).zip(&files));
+        self.tree.sync_directories(pending.iter().map(|write| write.0.as_str()))?;
         let mut update = Update::default();
         for ((key, mut target, value), local) in pending.into_iter().zip(locals) {
             if let Some(local) = local.ok().filter(|local| get_local_value(local) == value) {

@@ -171,6 +171,11 @@ impl Workspace {
         if transfer == Transfer::Move {
             planned.iter().for_each(|(located, _)| self.tree.prune_directories(&located.location));
         }
+        let keys: Vec<_> = planned
+            .iter()
+            .flat_map(|(source, target)| [source.key.clone(), fold_path(&target.path)])
+            .collect();
+        self.tree.sync_directories(keys.iter().map(String::as_str))?;
         self.state.commit_update(update).and(result).map(|()| changes)
     }
 
@@ -178,7 +183,9 @@ impl Workspace {
         let temporary_path = self.get_root().join(STATE_DIRECTORY).join("copy");
         let copy_content = || {
             let mut input = fs::File::open(self.tree.get_path(location))?;
-            std::io::copy(&mut input, &mut fs::File::create(&temporary_path)?)?;
+            let mut output = fs::File::create(&temporary_path)?;
+            std::io::copy(&mut input, &mut output)?;
+            output.sync_data()?;
             Ok(platform::is_executable(&input.metadata()?))
         };
         let is_executable = copy_content().map_err(|e| self.tree.describe_error(location, e))?;

@@ -163,6 +163,14 @@ mod system {
             Ok(rustix::fs::renameat(&self.0, name, CWD, destination)?)
         }
 
+        /// Makes every write to this directory's file system durable, and returns true. Only Linux
+        /// has a call that waits for that.
+        pub fn try_sync_file_system(&self) -> io::Result<bool> {
+            #[cfg(target_os = "linux")]
+            rustix::fs::syncfs(&self.0)?;
+            Ok(cfg!(target_os = "linux"))
+        }
+
         /// Makes the renames in this directory durable.
         pub fn sync_entries(&self) -> io::Result<()> {
             Ok(rustix::fs::fsync(&self.0)?)
@@ -247,6 +255,10 @@ mod system {
 
         pub fn move_file_out(&self, name: &str, destination: &Path) -> io::Result<()> {
             fs::rename(self.path.join(name), destination)
+        }
+
+        pub fn try_sync_file_system(&self) -> io::Result<bool> {
+            Ok(false)
         }
 
         /// Windows cannot flush a directory; NTFS logs renames in order.

@@ -3,16 +3,20 @@
 //! A *location* is the `/`-separated path of a working file as it is spelled on disk. It differs
 //! from the spelling of a version when a directory already exists in another case.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, FileType, OpenOptions};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use deltastore_model::fold_path;
+use rayon::prelude::*;
 
 use super::STATE_DIRECTORY;
 use super::platform::{self, Directory, Signature};
 use crate::{Error, Result};
+
+/// Above this many files or directories, one sync of the file system is faster than one for each.
+const SEPARATE_SYNC_COUNT_MAX: usize = 32;
 
 /// Splits `path` into its directory, which is empty for the root, and its name.
 pub(super) fn split_path(path: &str) -> (&str, &str) {
@@ -254,6 +258,52 @@ impl Tree {
         self.change_entry(location, |directory, name| match is_respelling {
             true => directory.replace_file(name, &path),
             false => directory.add_file(name, &path),
+        })
+    }
+
+    /// Syncs the whole file system and returns true, if that is possible and replaces more than
+    /// `SEPARATE_SYNC_COUNT_MAX` syncs. It also waits for the unwritten data of other programs.
+    fn try_sync_file_system(&self, sync_count: usize) -> Result<bool> {
+        if sync_count <= SEPARATE_SYNC_COUNT_MAX {
+            return Ok(false);
+        }
+        self.directory.try_sync_file_system().map_err(|error| Error::from_io(&self.root, error))
+    }
+
+    /// Makes the bytes of the temporary files `paths` durable.
+    pub fn sync_files(&self, paths: &[&Path]) -> Result<()> {
+        let sync_file = |path: &&Path| {
+            let file = OpenOptions::new().write(true).open(path);
+            file.and_then(|file| file.sync_data()).map_err(|error| Error::from_io(path, error))
+        };
+        if self.try_sync_file_system(paths.len())? {
+            return Ok(());
+        }
+        paths.par_iter().try_for_each(sync_file)
+    }
+
+    /// Makes the creation, replacement or removal of the files `keys` durable, by syncing every
+    /// directory above them.
+    pub fn sync_directories<'a>(&self, keys: impl Iterator<Item = &'a str>) -> Result<()> {
+        let mut directory_keys = BTreeSet::new();
+        for mut key in keys {
+            while !key.is_empty() && directory_keys.insert(split_path(key).0) {
+                key = split_path(key).0;
+            }
+        }
+        if self.try_sync_file_system(directory_keys.len())? {
+            return Ok(());
+        }
+        let mut locator = self.create_locator();
+        // No file was changed below a directory that cannot be found, such as a symbolic link.
+        let find_locations = |key| locator.find_directories(key).unwrap_or_default();
+        directory_keys.into_iter().flat_map(find_locations).try_for_each(|location| {
+            match Directory::open(&self.get_path(&location)) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+                directory => directory
+                    .and_then(|directory| directory.sync_entries())
+                    .map_err(|error| self.describe_error(&location, error)),
+            }
         })
     }
 
