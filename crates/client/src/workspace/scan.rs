@@ -46,7 +46,7 @@ struct IgnoreRules<'a> {
 
 fn is_ignored(rules: Option<&IgnoreRules>, location: &str, is_directory: bool) -> bool {
     std::iter::successors(rules, |level| level.parent)
-        .map(|level| level.rules.matched(&location[level.prefix_length..], is_directory))
+        .map(|level| level.rules.matched(fold_path(&location[level.prefix_length..]), is_directory))
         .find(|decision| !decision.is_none())
         .is_some_and(|decision| decision.is_ignore())
 }
@@ -54,7 +54,9 @@ fn is_ignored(rules: Option<&IgnoreRules>, location: &str, is_directory: bool) -
 fn parse_ignore_file(text: &str) -> io::Result<Gitignore> {
     let mut builder = GitignoreBuilder::new("");
     builder.case_insensitive(true).map_err(io::Error::other)?;
-    for (index, line) in text.trim_start_matches('\u{feff}').split(['\n', '\r']).enumerate() {
+    // Patterns and paths are folded, so that they match in any Unicode normalization form.
+    let text = fold_path(text.trim_start_matches('\u{feff}'));
+    for (index, line) in text.split(['\n', '\r']).enumerate() {
         builder.add_line(None, line).map_err(|error| {
             io::Error::other(format!("pattern {} is not valid: {error}", index + 1))
         })?;
@@ -234,6 +236,16 @@ impl Workspace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ignore_patterns_match_names_in_any_case_and_normalization_form() {
+        let names = ["caf\u{e9}", "cafe\u{301}", "CAF\u{c9}"];
+        for pattern in names {
+            let rules = parse_ignore_file(pattern).unwrap();
+            let rules = IgnoreRules { rules, prefix_length: 0, parent: None };
+            assert!(names.iter().all(|name| is_ignored(Some(&rules), name, false)), "{pattern}");
+        }
+    }
 
     #[test]
     fn ignore_files_accept_a_byte_order_mark_and_any_line_ending() {
