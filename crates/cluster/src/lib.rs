@@ -18,7 +18,7 @@ mod status;
 mod view;
 
 pub use api::*;
-pub use membership::MembershipChange;
+pub use deltastore_model::api::MembershipChange;
 pub use node::{Node, NodeOptions};
 pub use settings::Settings;
 pub use status::NodeStatus;

@@ -261,7 +261,7 @@ fn list_administration_routes() -> Vec<Route> {
             .with_summary("Revoke a token"),
         route!(POST "/v1/membership", Recovery, administration::change_membership)
             .with_summary("Add or remove a node, or add, mark lost or rejoin a site")
-            .with_request(describe_json::<MembershipRequest>())
+            .with_request(describe_json::<MembershipChange>())
             .with_reply(describe_json::<LayoutReply>()),
         route!(GET "/healthz", Public, administration::check_health)
             .with_summary("Succeed if this node is ready")

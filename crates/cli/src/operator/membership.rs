@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use deltastore_client::Method;
-use deltastore_model::api::{LayoutReply, MembershipRequest};
+use deltastore_model::api::{LayoutReply, MembershipChange};
 use deltastore_model::{Layout, Name};
 use deltastore_server::provision::{ClusterDirectory, NodeSpecification};
 use serde_json::json;
@@ -56,7 +56,7 @@ pub enum SiteCommand {
 }
 
 /// A node accepts a change that its layout already includes, so a command can be run again.
-fn send_request(request: &MembershipRequest, context: &Context) -> anyhow::Result<Layout> {
+fn send_request(request: &MembershipChange, context: &Context) -> anyhow::Result<Layout> {
     let client = context.create_client()?;
     let reply = client.call_json::<LayoutReply>(Method::POST, "/v1/membership", Some(request));
     Ok(context.block_on(reply)?.layout)
@@ -76,7 +76,7 @@ fn print_change(layout: &Layout, configs: &[PathBuf], context: &Context) -> anyh
     })
 }
 
-fn change_membership(request: MembershipRequest, context: &Context) -> anyhow::Result<()> {
+fn change_membership(request: MembershipChange, context: &Context) -> anyhow::Result<()> {
     print_change(&send_request(&request, context)?, &[], context)
 }
 
@@ -85,7 +85,7 @@ fn add_nodes(
     directory: &Path,
     selection: &str,
     is_selected: impl Fn(&NodeSpecification) -> bool,
-    create_request: impl FnOnce(&[&NodeSpecification]) -> MembershipRequest,
+    create_request: impl FnOnce(&[&NodeSpecification]) -> MembershipChange,
     context: &Context,
 ) -> anyhow::Result<()> {
     let cluster = ClusterDirectory::open(directory)?;
@@ -108,14 +108,14 @@ pub fn run_node_command(command: NodeCommand, context: &Context) -> anyhow::Resu
             &cluster.directory,
             &format!("name={name:?}"),
             |node| *node.name == name,
-            |nodes| MembershipRequest::AddNode {
+            |nodes| MembershipChange::AddNode {
                 site: nodes[0].site.clone(),
                 node: nodes[0].create_entry(),
             },
             context,
         ),
         NodeCommand::Remove { name, dead } => change_membership(
-            MembershipRequest::RemoveNode { name: name.into(), is_dead: dead },
+            MembershipChange::RemoveNode { name: name.into(), is_dead: dead },
             context,
         ),
     }
@@ -127,18 +127,18 @@ pub fn run_site_command(command: SiteCommand, context: &Context) -> anyhow::Resu
             &cluster.directory,
             &format!("site={name:?}"),
             |node| *node.site == name,
-            |nodes| MembershipRequest::AddSite {
+            |nodes| MembershipChange::AddSite {
                 name: Name::from(&*name),
                 nodes: nodes.iter().map(|node| node.create_entry()).collect(),
             },
             context,
         ),
         SiteCommand::MarkLost { name, force } => change_membership(
-            MembershipRequest::MarkLost { site: Name::from(&*name), force },
+            MembershipChange::MarkLost { site: Name::from(&*name), force },
             context,
         ),
         SiteCommand::Rejoin { name } => {
-            change_membership(MembershipRequest::Rejoin { site: Name::from(&*name) }, context)
+            change_membership(MembershipChange::Rejoin { site: Name::from(&*name) }, context)
         }
     }
 }

@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_model::api::MembershipChange;
 use deltastore_model::{ErrorCode, Layout, Name, NodeState, Result, Site, SiteState, StorageKey};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use super::MembershipChange;
-use super::plan::{list_retiring_nodes, plan_completion, plan_removal, plan_replica_moves};
+use super::plan::{
+    list_retiring_nodes, plan_completion, plan_epoch, plan_removal, plan_replica_moves,
+};
 use crate::audit::PassKind;
 use crate::node::Node;
 use crate::rpc::{Failure, Health, Outcome, Peer, Ping, REQUEST_TIMEOUT, Replies, Request};
@@ -55,7 +57,7 @@ impl Node {
         let mut last_failure = Failure::from_timeout();
         while Instant::now() < deadline {
             let view = self.get_view();
-            let proposal = change.plan_epoch(&view.layout)?;
+            let proposal = plan_epoch(&change, &view.layout)?;
             let agreement = async {
                 match &proposal {
                     Some(proposal) => self.agree_on_epoch(&view, proposal.clone()).await,

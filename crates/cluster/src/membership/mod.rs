@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use agreement::{Acceptor, CastVote};
 pub(crate) use driver::IsDrained;
-pub use plan::MembershipChange;
 
 use crate::catalog::ReplicaState;
 use crate::node::Node;

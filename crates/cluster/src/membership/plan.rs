@@ -1,34 +1,9 @@
 //! The layouts that follow a layout: after an operator's change, and after each step of carrying it out.
 
+use deltastore_model::api::MembershipChange;
 use deltastore_model::{
     Error, ErrorCode, Layout, Name, NodeEntry, NodeState, Result, Site, SiteState,
 };
-use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum MembershipChange {
-    AddNode {
-        site: Name,
-        node: NodeEntry,
-    },
-    /// A node that is not dead hands off its content first.
-    RemoveNode {
-        name: Name,
-        is_dead: bool,
-    },
-    AddSite {
-        name: Name,
-        nodes: Vec<NodeEntry>,
-    },
-    /// Of two sites, the survivor is no majority, and its operator must `force` the change.
-    MarkLost {
-        site: Name,
-        force: bool,
-    },
-    Rejoin {
-        site: Name,
-    },
-}
 
 fn create_error(message: String) -> Error {
     ErrorCode::InvalidRequest.with_message(message)
@@ -56,69 +31,67 @@ fn lacks_live_majority(site: &Site) -> bool {
         && site.replicas.iter().any(|set| 2 * set.iter().filter(is_live).count() <= set.len())
 }
 
-impl MembershipChange {
-    /// Returns the first epoch of this change, or `None` if `layout` includes the change.
-    pub(super) fn plan_epoch(&self, layout: &Layout) -> Result<Option<Layout>> {
-        let mut next = layout.clone();
-        match self {
-            Self::AddNode { site, node } => {
-                let nodes = &mut find_site(&mut next, site)?.nodes;
-                if !nodes.contains(node) {
-                    nodes.push(node.clone());
-                }
+/// Returns the first epoch of `change`, or `None` if `layout` includes the change.
+pub(super) fn plan_epoch(change: &MembershipChange, layout: &Layout) -> Result<Option<Layout>> {
+    let mut next = layout.clone();
+    match change {
+        MembershipChange::AddNode { site, node } => {
+            let nodes = &mut find_site(&mut next, site)?.nodes;
+            if !nodes.contains(node) {
+                nodes.push(node.clone());
             }
-            Self::RemoveNode { name, is_dead } => {
-                let mut nodes = next.sites.iter_mut().flat_map(|site| &mut site.nodes);
-                let node = nodes.find(|node| node.name == *name);
-                let node =
-                    node.ok_or_else(|| create_error(format!("node={name} is not in the layout")))?;
-                let is_dead = *is_dead || node.state == NodeState::Dead;
-                node.state = if is_dead { NodeState::Dead } else { NodeState::Draining };
-                if is_dead
-                    && next
-                        .sites
-                        .iter()
-                        .any(|site| site.find_node(name).is_some() && lacks_live_majority(site))
-                {
-                    return Err(create_error(format!(
-                        "without node={name} a catalog partition has no majority to move it; start the node with an empty data directory, and remove it without --dead"
-                    )));
-                }
-            }
-            Self::AddSite { name, nodes } => {
-                if layout.find_site(name).is_none_or(|site| site.nodes != *nodes) {
-                    let site = Site::new(name.clone(), nodes.clone(), layout.get_partition_count());
-                    next.sites.push(Site { state: SiteState::Joining, ..site });
-                }
-            }
-            Self::MarkLost { site, force } => {
-                let state = &mut find_site(&mut next, site)?.state;
-                if matches!(state, SiteState::Leaving | SiteState::Lost) {
-                    return Ok(None);
-                }
-                *state = SiteState::Leaving;
-                if !next.sites.iter().any(|site| site.state == SiteState::Active) {
-                    return Err(create_error(format!("site={site} is the last active site")));
-                }
-                if count_voting_sites(layout) == 2 && !force {
-                    return Err(create_error(format!(
-                        "without site={site} there is no majority of sites; add --force, at the surviving site only"
-                    )));
-                }
-            }
-            Self::Rejoin { site } => match &mut find_site(&mut next, site)?.state {
-                state @ SiteState::Lost => *state = SiteState::Joining,
-                SiteState::Leaving => {
-                    let message =
-                        format!("site={site} is still being marked lost; retry when it is lost");
-                    return Err(ErrorCode::Unavailable.with_message(message));
-                }
-                SiteState::Active | SiteState::Joining => {}
-            },
         }
-        next.validate()?;
-        Ok((next != *layout).then(|| finish_epoch(next)))
+        MembershipChange::RemoveNode { name, is_dead } => {
+            let mut nodes = next.sites.iter_mut().flat_map(|site| &mut site.nodes);
+            let node = nodes.find(|node| node.name == *name);
+            let node =
+                node.ok_or_else(|| create_error(format!("node={name} is not in the layout")))?;
+            let is_dead = *is_dead || node.state == NodeState::Dead;
+            node.state = if is_dead { NodeState::Dead } else { NodeState::Draining };
+            if is_dead
+                && next
+                    .sites
+                    .iter()
+                    .any(|site| site.find_node(name).is_some() && lacks_live_majority(site))
+            {
+                return Err(create_error(format!(
+                    "without node={name} a catalog partition has no majority to move it; start the node with an empty data directory, and remove it without --dead"
+                )));
+            }
+        }
+        MembershipChange::AddSite { name, nodes } => {
+            if layout.find_site(name).is_none_or(|site| site.nodes != *nodes) {
+                let site = Site::new(name.clone(), nodes.clone(), layout.get_partition_count());
+                next.sites.push(Site { state: SiteState::Joining, ..site });
+            }
+        }
+        MembershipChange::MarkLost { site, force } => {
+            let state = &mut find_site(&mut next, site)?.state;
+            if matches!(state, SiteState::Leaving | SiteState::Lost) {
+                return Ok(None);
+            }
+            *state = SiteState::Leaving;
+            if !next.sites.iter().any(|site| site.state == SiteState::Active) {
+                return Err(create_error(format!("site={site} is the last active site")));
+            }
+            if count_voting_sites(layout) == 2 && !force {
+                return Err(create_error(format!(
+                    "without site={site} there is no majority of sites; add --force, at the surviving site only"
+                )));
+            }
+        }
+        MembershipChange::Rejoin { site } => match &mut find_site(&mut next, site)?.state {
+            state @ SiteState::Lost => *state = SiteState::Joining,
+            SiteState::Leaving => {
+                let message =
+                    format!("site={site} is still being marked lost; retry when it is lost");
+                return Err(ErrorCode::Unavailable.with_message(message));
+            }
+            SiteState::Active | SiteState::Joining => {}
+        },
     }
+    next.validate()?;
+    Ok((next != *layout).then(|| finish_epoch(next)))
 }
 
 /// Returns `current` with one replica replaced, added or removed, so that it is nearer to `target`.
@@ -235,7 +208,7 @@ mod tests {
 
     /// Carries out `change`, checking that each epoch changes at most one replica of a partition.
     fn apply_change(layout: &Layout, change: MembershipChange) -> Layout {
-        let mut layout = change.plan_epoch(layout).unwrap().unwrap();
+        let mut layout = plan_epoch(&change, layout).unwrap().unwrap();
         while let Some(joint) = plan_replica_moves(&layout) {
             let next = plan_completion(&joint);
             for (before, after) in layout.sites[0].replicas.iter().zip(&next.sites[0].replicas) {
@@ -268,30 +241,32 @@ mod tests {
     fn removal_of_a_joining_node_aborts_its_moves() {
         let add = MembershipChange::AddNode { site: "a".into(), node: create_node("a4") };
         let joint =
-            plan_replica_moves(&add.plan_epoch(&create_layout(3)).unwrap().unwrap()).unwrap();
+            plan_replica_moves(&plan_epoch(&add, &create_layout(3)).unwrap().unwrap()).unwrap();
         let remove = MembershipChange::RemoveNode { name: "a4".into(), is_dead: true };
-        assert_eq!(remove.plan_epoch(&joint).unwrap().unwrap().sites[0].next_replicas, None);
+        assert_eq!(plan_epoch(&remove, &joint).unwrap().unwrap().sites[0].next_replicas, None);
     }
 
     #[test]
     fn one_of_two_sites_is_marked_lost_only_by_force() {
         let layout = create_layout(1);
         let mark_lost = |force| MembershipChange::MarkLost { site: "b".into(), force };
-        assert!(mark_lost(false).plan_epoch(&layout).unwrap_err().message.contains("--force"));
-        let leaving = mark_lost(true).plan_epoch(&layout).unwrap().unwrap();
+        assert!(plan_epoch(&mark_lost(false), &layout).unwrap_err().message.contains("--force"));
+        let leaving = plan_epoch(&mark_lost(true), &layout).unwrap().unwrap();
         assert_eq!(plan_completion(&leaving).sites[1].state, SiteState::Lost);
     }
 
     #[test]
     fn only_replica_of_a_partition_cannot_be_removed_as_dead() {
         let remove = |is_dead| MembershipChange::RemoveNode { name: "a1".into(), is_dead };
-        assert!(remove(true).plan_epoch(&create_layout(2)).unwrap_err().message.contains("--dead"));
+        assert!(
+            plan_epoch(&remove(true), &create_layout(2)).unwrap_err().message.contains("--dead")
+        );
         assert_eq!(apply_change(&create_layout(2), remove(false)).sites[0].nodes.len(), 1);
     }
 
     #[test]
     fn last_node_of_a_site_cannot_be_removed() {
         let remove = MembershipChange::RemoveNode { name: "a1".into(), is_dead: false };
-        assert!(remove.plan_epoch(&create_layout(1)).is_err());
+        assert!(plan_epoch(&remove, &create_layout(1)).is_err());
     }
 }

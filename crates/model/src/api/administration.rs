@@ -80,12 +80,13 @@ pub struct NodeReport {
 /// epoch is chosen, and the rest runs in the background.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "operation", rename_all = "snake_case", deny_unknown_fields)]
-pub enum MembershipRequest {
+pub enum MembershipChange {
     AddNode {
         site: Name,
         #[schemars(extend("type" = "object"), with = "serde_json::Value")]
         node: NodeEntry,
     },
+    /// A node that is not dead hands off its content first.
     RemoveNode {
         name: Name,
         is_dead: bool,
@@ -95,6 +96,7 @@ pub enum MembershipRequest {
         #[schemars(with = "Vec<serde_json::Value>")]
         nodes: Vec<NodeEntry>,
     },
+    /// Of two sites, the survivor is no majority, and its operator must `force` the change.
     MarkLost {
         site: Name,
         force: bool,

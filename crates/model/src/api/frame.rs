@@ -46,11 +46,6 @@ fn parse_lengths(input: &[u8]) -> Result<Option<(usize, usize)>> {
     Ok(Some((header_length, payload_length)))
 }
 
-/// Returns the length of the frame that `input` starts with, or `None` if its prefix is incomplete.
-pub fn get_frame_length(input: &[u8]) -> Result<Option<usize>> {
-    Ok(parse_lengths(input)?.map(|(header, payload)| FRAME_PREFIX_BYTES + header + payload))
-}
-
 /// Removes the first frame from `input` and returns its header and payload. Returns `None`, and
 /// leaves `input` as it is, if the frame is incomplete.
 pub fn split_frame<H: DeserializeOwned>(input: &mut Bytes) -> Result<Option<(H, Bytes)>> {
@@ -92,7 +87,6 @@ mod tests {
             assert_eq!(input.len(), length);
         }
         let mut input = Bytes::from(frame.repeat(2));
-        assert_eq!(get_frame_length(&input), Ok(Some(frame.len())));
         assert_eq!(split_frame(&mut input), Ok(Some((header, Bytes::from("payload")))));
         assert_eq!(input, frame);
     }

@@ -1,7 +1,7 @@
 //! Status, membership, tokens, inspection and verification.
 
 use bytes::Bytes;
-use deltastore_cluster::{HolderChains, MembershipChange, NodeStatus, SiteCheck};
+use deltastore_cluster::{HolderChains, NodeStatus, SiteCheck};
 use deltastore_model::api::*;
 use deltastore_model::{ErrorCode, Layout, Result, Version};
 use deltastore_store::ContentInfo;
@@ -84,20 +84,11 @@ pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
 }
 
 pub async fn change_membership(call: &mut Call) -> HandlerResult {
-    let request: MembershipRequest = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
-    if !matches!(request, MembershipRequest::MarkLost { .. }) {
+    let change: MembershipChange = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
+    if !matches!(change, MembershipChange::MarkLost { .. }) {
         call.service.revocations.wait_until_loaded().await?;
     }
-    tracing::info!(user = ?call.principal.get_user(), ?request, "changing the membership");
-    let change = match request {
-        MembershipRequest::AddNode { site, node } => MembershipChange::AddNode { site, node },
-        MembershipRequest::RemoveNode { name, is_dead } => {
-            MembershipChange::RemoveNode { name, is_dead }
-        }
-        MembershipRequest::AddSite { name, nodes } => MembershipChange::AddSite { name, nodes },
-        MembershipRequest::MarkLost { site, force } => MembershipChange::MarkLost { site, force },
-        MembershipRequest::Rejoin { site } => MembershipChange::Rejoin { site },
-    };
+    tracing::info!(user = ?call.principal.get_user(), ?change, "changing the membership");
     let layout = call.service.node.change_membership(change).await?;
     reply_layout(&call.service, &layout)
 }

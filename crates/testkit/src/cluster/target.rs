@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use deltastore_model::api::{
-    LayoutReply, MembershipRequest, StatusReply, VerifyReply, VerifyRequest, VersionReference,
+    LayoutReply, MembershipChange, StatusReply, VerifyReply, VerifyRequest, VersionReference,
     header,
 };
 use deltastore_model::{ContentHash, Layout, Name, StorageKey, VersionId};
@@ -184,7 +184,7 @@ impl Target {
     pub async fn change_membership(
         &self,
         node: &Node,
-        request: &MembershipRequest,
+        request: &MembershipChange,
     ) -> Result<Layout, Failure> {
         Ok(self.post_json::<LayoutReply>(node, "/v1/membership", request).await?.layout)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use deltastore_model::api::{MembershipRequest, VersionReference};
+use deltastore_model::api::{MembershipChange, VersionReference};
 use deltastore_model::{Layout, NodeState, SiteState};
 use fastrand::Rng;
 
@@ -179,11 +179,11 @@ impl<'a> Injector<'a> {
         };
         self.processes.erase_nodes(nodes).await?;
         let request =
-            MembershipRequest::MarkLost { site: site.clone(), force: target.sites.len() == 2 };
+            MembershipChange::MarkLost { site: site.clone(), force: target.sites.len() == 2 };
         change_layout(target, operator, &request, timeout, has_state(SiteState::Lost)).await?;
         self.record_fault("  rejoin".into(), nodes);
         self.processes.start_nodes(nodes)?;
-        let request = MembershipRequest::Rejoin { site: site.clone() };
+        let request = MembershipChange::Rejoin { site: site.clone() };
         change_layout(target, operator, &request, timeout, has_state(SiteState::Active)).await
     }
 
@@ -216,22 +216,22 @@ pub async fn remove_node(
     node: &Node,
     is_dead: bool,
     timeout: Duration,
-) -> Result<MembershipRequest> {
+) -> Result<MembershipChange> {
     let layout = target.get_layout(operator).await?;
     let (_, entry) = layout.find_node(&node.name).context("the layout lacks the node")?;
-    let request = MembershipRequest::RemoveNode { name: node.name.clone(), is_dead };
+    let request = MembershipChange::RemoveNode { name: node.name.clone(), is_dead };
     change_layout(target, operator, &request, timeout, |layout| {
         layout.find_node(&node.name).is_none()
     })
     .await?;
-    Ok(MembershipRequest::AddNode { site: node.site.clone(), node: entry.clone() })
+    Ok(MembershipChange::AddNode { site: node.site.clone(), node: entry.clone() })
 }
 
 /// Sends `request`, and waits until the layout satisfies `is_done` and no change is in progress.
 pub async fn change_layout(
     target: &Target,
     operator: &Node,
-    request: &MembershipRequest,
+    request: &MembershipChange,
     timeout: Duration,
     is_done: impl Fn(&Layout) -> bool,
 ) -> Result<()> {
