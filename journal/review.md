@@ -73,7 +73,7 @@ shape, and one of the other three is a function signature. The last is listed be
 | Handoff | invariant 7 | The drop ticket precedes the listing, and the epoch is held during the drop. |
 | Rights | each route | Every path is checked, also of copy sources, delta bases and batch entries. The store hashes the received bytes, so knowing a hash gives no access. |
 | Users' text | headers and logs | Headers hold only hex and numbers; log fields are escaped. |
-| Log, attachments, index | the rules of fsync(2) and rename(2), from memory | Directories are synced after creation. A failed fsync is never retried as if it could succeed. The index is derived data. |
+| Log, attachments, index | fsync(2) | Directories are synced after creation. A failed fsync is never retried as if it could succeed. The index is derived data. |
 | `syncfs` | sync(2) | Linux waits, with the guarantees of an `fsync` of every file. |
 | TLS | the rustls configuration | Peers need a client certificate of the cluster's authority and TLS 1.3. Plain HTTP is refused off loopback at both ends. |
 | `node.toml`, topology, ignore file | 69 generated variants | No silent misread or crash. 23 were rejected with the cause: invalid TOML, invalid names, missing fields. |
@@ -88,6 +88,7 @@ cursors follow their contents in the same log, so they roll back too.
 
 - If no replica of the revocations answers, monitoring accepts any unexpired signed token.
 - On macOS and Windows a clone syncs each file separately. Neither was run.
+- The executable bit is set after a download is synced, so it relies on the file system ordering it before the rename.
 - `save` does not sync the user's own files. If an editor did not either, a power loss can truncate them.
 - `HEAD` honors `Range`, which HTTP defines only for `GET`.
 - hyper buffers up to about 400 KB of a request head, before authentication, on each of `connection_count_max` connections.
