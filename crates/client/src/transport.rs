@@ -277,8 +277,10 @@ fn create_tls_config(options: &ClientOptions) -> Result<rustls::ClientConfig> {
     } else if options.urls.iter().any(|url| url.starts_with("https:")) {
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     }
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let builder = rustls::ClientConfig::builder_with_provider(provider)
+    let mut provider = rustls::crypto::ring::default_provider();
+    // Nodes refuse the default first group, P-384, which would cost a round trip.
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    let builder = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()
         .expect("ring supports the default protocol versions");
     Ok(builder.with_root_certificates(roots).with_no_client_auth())

@@ -86,12 +86,13 @@ impl CertificateAuthority {
 }
 
 /// Prefers X25519 and AES-128-GCM, the fastest choices on processors with AES instructions.
+/// A server takes the first group that the client offers, so the slow P-384 is not accepted.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/transport.md")]
 fn create_provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     let preferred = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != preferred);
-    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
     Arc::new(provider)
 }
 
