@@ -17,6 +17,10 @@ use crate::view::View;
 
 /// What a reply may take, beyond round trips, before the peer is probed or suspected.
 pub(super) const SILENCE_MARGIN: Duration = Duration::from_millis(20);
+/// A suspected peer that replies was only slow, and work sent to other nodes adds to the load that
+/// slowed it. So each such reply doubles its margin up to this, which halves again over time.
+const SILENCE_MARGIN_MAX: Duration = Duration::from_millis(640);
+const SILENCE_MARGIN_HALF_LIFE: Duration = Duration::from_secs(4);
 /// The sum of unanswered probes' timeouts at which a peer is down.
 const DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(1);
@@ -44,6 +48,8 @@ pub(crate) struct Peer {
     health: watch::Sender<Health>,
     reply_count: AtomicU64,
     round_trip_us: AtomicU64,
+    /// The silence margin after the last false suspicion, and the time of that suspicion.
+    raised_margin: Mutex<Option<(Duration, Instant)>>,
     is_probing: AtomicBool,
     probe_trigger: Notify,
 }
@@ -62,6 +68,7 @@ impl Peer {
             health: watch::Sender::new(Health::Healthy),
             reply_count: AtomicU64::new(0),
             round_trip_us: AtomicU64::new(round_trip_us),
+            raised_margin: Mutex::new(None),
             is_probing: AtomicBool::new(false),
             probe_trigger: Notify::new(),
         })
@@ -88,6 +95,10 @@ impl Peer {
         let estimate_us = self.round_trip_us.load(Ordering::Relaxed);
         let next_us = (elapsed.as_micros() as u64).min(estimate_us + estimate_us / 16 + 1);
         self.round_trip_us.store(next_us, Ordering::Relaxed);
+        if self.get_health() == Health::Suspect {
+            let margin = (2 * self.get_silence_margin()).min(SILENCE_MARGIN_MAX);
+            *self.raised_margin.lock() = Some((margin, Instant::now()));
+        }
         self.set_health(Health::Healthy);
     }
 
@@ -98,8 +109,14 @@ impl Peer {
         }
     }
 
+    fn get_silence_margin(&self) -> Duration {
+        let Some((margin, time)) = *self.raised_margin.lock() else { return SILENCE_MARGIN };
+        let halving_count = time.elapsed().as_secs() / SILENCE_MARGIN_HALF_LIFE.as_secs();
+        (margin / (1 << halving_count.min(16))).max(SILENCE_MARGIN)
+    }
+
     fn get_silence_timeout(&self) -> Duration {
-        self.get_round_trip() * 5 / 4 + SILENCE_MARGIN
+        self.get_round_trip() * 5 / 4 + self.get_silence_margin()
     }
 }
 
@@ -190,5 +207,36 @@ impl Node {
             }
             interval = (2 * interval).min(PROBE_INTERVAL_MAX + peer.get_round_trip());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_model::NodeState;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn false_suspicions_raise_the_margin_and_time_lowers_it() {
+        let entry = NodeEntry {
+            name: "a2".into(),
+            peer_address: String::new(),
+            url: String::new(),
+            capacity: 1,
+            holds_catalog: true,
+            state: NodeState::Active,
+        };
+        let peer = Peer::new(&entry, false, false);
+        let reply_as = |health| {
+            peer.set_health(health);
+            peer.record_reply(Duration::from_millis(1));
+            peer.get_silence_margin().as_millis()
+        };
+        assert_eq!([Health::Healthy, Health::Down].map(reply_as), [20, 20]);
+        assert_eq!([Health::Suspect; 6].map(reply_as), [40, 80, 160, 320, 640, 640]);
+        sleep(2 * SILENCE_MARGIN_HALF_LIFE).await;
+        assert_eq!(reply_as(Health::Healthy), 160);
+        sleep(100 * SILENCE_MARGIN_HALF_LIFE).await;
+        assert_eq!(reply_as(Health::Healthy), 20);
     }
 }
