@@ -56,7 +56,10 @@ async fn serve_connection(
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
     let stream = Box::pin(stream);
     let Some(acceptor) = acceptor else { return serve_requests(stream, service, watcher).await };
+    let mut permit = service.admission.create_permit();
+    permit.admit_handshake()?;
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    drop(permit);
     serve_requests(stream, service, watcher).await
 }
 

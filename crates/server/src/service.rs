@@ -163,6 +163,7 @@ impl Service {
             Access::Recovery => self.revocations.load_without_quorum(&self.node).await?,
             Access::Read | Access::Save | Access::Admin => {
                 permit.admit_request()?;
+                self.admission.yield_if_saturated().await;
                 self.revocations.wait_until_loaded().await?;
             }
         }
