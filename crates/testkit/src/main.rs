@@ -60,10 +60,14 @@ async fn run_command(command: Command, bench: &mut Bench) -> Result<()> {
     }
 }
 
+const DESCRIPTOR_MAX: i32 = (16 << 10) - 1;
+
 fn main() -> Result<()> {
     let Arguments { command, seed, json, threads, options } = Arguments::parse();
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    // Growing the descriptor table later would block every thread that connects.
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), DESCRIPTOR_MAX));
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.get())
         .enable_all()
