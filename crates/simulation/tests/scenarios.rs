@@ -2,7 +2,7 @@
 //! checks of convergence and durability that end a random seed.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use deltastore_model::{ErrorCode, FilePath, Result, Version};
@@ -465,5 +465,56 @@ fn version_that_cannot_be_replicated_blocks_no_other() {
             [2, 3]
         );
         disk.set_capacity(None);
+    });
+}
+
+/// Saves `merge_count` merges, each of a branch of one version with a branch of three.
+async fn save_merges(world: &World, node: &str, merge_count: usize) -> Version {
+    let save = async |parents: &[&Version]| {
+        let (parents, content) = (parents.iter().map(|p| p.id).collect(), draw_bytes(8).into());
+        let entry =
+            IntentEntry { path: get_path(), parents, content: Some(content), copied_from: None };
+        retry_save(world, node, &world.create_intent(vec![entry])).await
+    };
+    let mut head = save(&[]).await;
+    for _ in 0..merge_count {
+        let short_branch = save(&[&head]).await;
+        for _ in 0..3 {
+            head = save(&[&head]).await;
+        }
+        head = save(&[&short_branch, &head]).await;
+    }
+    head
+}
+
+/// Returns the number of requests for changes that `site` sends during `action`.
+async fn count_fetches(world: &World, site: &'static str, action: impl Future) -> usize {
+    let fetch_count = Arc::new(AtomicUsize::new(0));
+    let counter = fetch_count.clone();
+    let _observer = world.block_messages(move |message| {
+        let is_fetch = message.request_kind == FETCH_CHANGES
+            && !message.is_reply
+            && *message.sender.site == *site;
+        counter.fetch_add(usize::from(is_fetch), Ordering::Relaxed);
+        false
+    });
+    action.await;
+    fetch_count.load(Ordering::Relaxed)
+}
+
+/// Ancestors that arrived in breadth-first order used to cost one round trip for each merge.
+#[test]
+fn gap_with_merges_takes_few_fetches() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let isolation = isolate_site(world, "c");
+        // Deliveries that were held back would each fetch their own parents.
+        let _deliveries = world.block_messages(|message| {
+            message.request_kind == REPLICATE && !message.is_reply && *message.receiver.site == *"c"
+        });
+        let head = save_merges(world, "a1", 60).await;
+        let intent = create_intent(world, Some(&head), draw_bytes(8));
+        drop(isolation);
+        let fetch_count = count_fetches(world, "c", retry_save(world, "c1", &intent)).await;
+        assert!(fetch_count < 20, "fetch_count={fetch_count}");
     });
 }

@@ -1,6 +1,6 @@
 //! Applying changes after their parents, fetching those that this replica lacks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use deltastore_model::{ChangeRecord, Partition, Stamp, VersionId};
@@ -17,7 +17,7 @@ pub(super) const FETCH_ID_COUNT_MAX: usize = 8192;
 const ANCESTOR_COUNT_MAX: usize = 4096;
 
 /// Returns the changes that hold a prefix of `version_ids`, then up to `ancestor_count` changes
-/// that hold their ancestors, children first.
+/// that hold their ancestors, breadth first.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchChanges {
     pub version_ids: Vec<VersionId>,
@@ -65,6 +65,38 @@ impl FetchChanges {
     }
 }
 
+/// Sorts `records` topologically. Across merges, breadth-first order puts some parents before their
+/// children, and each such child would cost a round trip for a parent that is already here.
+fn sort_children_first(records: Vec<ChangeRecord>) -> Vec<ChangeRecord> {
+    if records.len() < 2 {
+        return records;
+    }
+    let mut indexes = BTreeMap::new();
+    for (index, record) in records.iter().enumerate() {
+        let (id, entry_count) = (record.change.get_id(), record.change.get_entries().len());
+        indexes.extend((0..entry_count).map(|entry| (id.get_version_id(entry), index)));
+    }
+    let list_parents = |index: usize| {
+        let parents = records[index].change.get_entries().iter().flat_map(|entry| &entry.parents);
+        parents.filter_map(|id| indexes.get(id).copied())
+    };
+    let mut child_counts = vec![0_usize; records.len()];
+    (0..records.len()).flat_map(list_parents).for_each(|parent| child_counts[parent] += 1);
+    let mut queue: VecDeque<_> =
+        (0..records.len()).filter(|&index| child_counts[index] == 0).collect();
+    let mut sorted = Vec::with_capacity(records.len());
+    while let Some(index) = queue.pop_front() {
+        sorted.push(records[index].clone());
+        for parent in list_parents(index) {
+            child_counts[parent] -= 1;
+            if child_counts[parent] == 0 {
+                queue.push_back(parent);
+            }
+        }
+    }
+    sorted
+}
+
 impl Node {
     /// Applies `record` and returns its stored stamp. Missing ancestors come from `source`, or
     /// else from any replica.
@@ -84,9 +116,9 @@ impl Node {
                 Applied::Stored(stamp) if stack.len() == 1 => return Ok(stamp),
                 Applied::Stored(_) => drop(stack.pop()),
                 Applied::MissingParents(ids) => {
-                    stack.extend(
-                        self.fetch_changes(view, partition, ids, ancestor_count, source).await?,
-                    );
+                    let records =
+                        self.fetch_changes(view, partition, ids, ancestor_count, source).await?;
+                    stack.extend(sort_children_first(records));
                     // A gap of any length takes a logarithmic number of round trips.
                     ancestor_count = (8 * ancestor_count + 8).min(ANCESTOR_COUNT_MAX);
                 }

@@ -163,6 +163,10 @@ impl Node {
         if sources.is_empty() {
             return Ok(Vec::new());
         }
+        if sources.len() == partitions.len() {
+            // A long transfer must not keep reporting the peers that an earlier attempt missed.
+            self.replica.write().blocked_on.clear();
+        }
         self.pull_from_sources(view, &replies, &sources).await?;
         self.merge_acceptors(
             view,

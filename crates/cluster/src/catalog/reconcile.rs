@@ -191,6 +191,12 @@ impl Node {
             difference.subranges.extend(subranges);
             return Ok(());
         }
+        // Keys are fetched before subranges. While an earlier range of the partition is open, these
+        // changes would arrive before their ancestors, so the caller asks for them again.
+        if difference.subranges.last().is_some_and(|earlier| earlier.partition == partition) {
+            difference.subranges.push(SummarizedRange { partition, times_us, summary });
+            return Ok(());
+        }
         let keys = self.catalog.list_change_keys(partition, times_us, usize::MAX);
         difference.keys.extend(self.check_catalog(keys)?);
         Ok(())
