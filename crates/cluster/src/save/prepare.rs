@@ -46,6 +46,12 @@ impl EntrySource {
     }
 }
 
+/// Returns when the timeout of the upload at `index` begins. One that had to wait for earlier
+/// uploads is part of a request that has progressed.
+fn select_start_time(request_start_time: Instant, index: usize) -> Instant {
+    if index < STORE_CONCURRENCY { request_start_time } else { Instant::now() }
+}
+
 fn refuse<T>(message: String) -> Result<T> {
     Err(ErrorCode::InvalidRequest.with_message(message))
 }
@@ -138,8 +144,8 @@ impl Node {
         };
         let lineages =
             self.find_lineages((0..requests.len()).map(create_references).collect()).await;
-        let stage = |(request, lineage): (StageRequest, Result<Lineage>)| {
-            let node = self.clone();
+        let stage = |(index, (request, lineage)): (usize, (StageRequest, Result<Lineage>))| {
+            let (node, start_time) = (self.clone(), select_start_time(start_time, index));
             self.run_parallel(async move {
                 let copied_from = request.upload.copied_from.clone();
                 let held = node.store_upload(request.upload, lineage?, false, start_time).await?;
@@ -147,7 +153,7 @@ impl Node {
                 Ok(StagedContent { name: held.name, receipt, copied_from })
             })
         };
-        stream::iter(requests.into_iter().zip(lineages))
+        stream::iter(requests.into_iter().zip(lineages).enumerate())
             .map(stage)
             .buffered(STORE_CONCURRENCY)
             .collect()
@@ -172,14 +178,14 @@ impl Node {
             let (source, lineage) = sources.swap_remove(0);
             return Ok(vec![self.hold_content(source, lineage, true, start_time).await?]);
         }
-        let hold = |(source, lineage)| {
-            let node = self.clone();
+        let hold = |(index, (source, lineage))| {
+            let (node, start_time) = (self.clone(), select_start_time(start_time, index));
             self.run_parallel(
                 async move { node.hold_content(source, lineage, false, start_time).await },
             )
         };
         let results: Vec<_> =
-            stream::iter(sources).map(hold).buffered(STORE_CONCURRENCY).collect().await;
+            stream::iter(sources).enumerate().map(hold).buffered(STORE_CONCURRENCY).collect().await;
         results.into_iter().collect()
     }
 
@@ -259,8 +265,7 @@ impl Node {
                 self.call_peer(&view, &peer, request.clone())
             })
         };
-        // The uploads of a large request wait for each other, so theirs is a timeout per upload.
-        let start_time = if returns_transfer { start_time } else { Instant::now() };
+
         let stored = retry_until(start_time + REQUEST_TIMEOUT + allowance, store).await?;
         let transfer = stored.transfer.map(|transfer| {
             let lease = Arc::new(self.lease_payload(&transfer.payload));
