@@ -132,7 +132,14 @@ impl World {
             (history.get_moment(), history.get_wan_reply_count(&machine.site))
         };
         let disk_fault_count = self.disk_fault_count.load(Ordering::Relaxed);
-        tracing::info!("intent={} is sent to {}", intent.index, machine.name);
+        let contents = intent.entries.iter().flat_map(|entry| &entry.content);
+        let hashes = contents.map(|content| ContentHash::compute(content));
+        tracing::info!(
+            "intent={} is sent to {} with {:?}",
+            intent.index,
+            machine.name,
+            Vec::from_iter(hashes)
+        );
         let requests = intent
             .entries
             .iter()

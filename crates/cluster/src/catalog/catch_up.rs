@@ -126,8 +126,30 @@ impl Node {
         let rule = CoveringRule { sites: view.get_active_sites().collect(), needs_ready: false };
         let covered =
             self.reconcile_with(&view, start_id, &rule, &partitions, &mut BTreeSet::new()).await?;
-        self.check_start(start_id)?;
-        if covered.len() == partitions.len() { Ok(()) } else { Err(Failure::NotReady) }
+        if covered.len() < partitions.len() {
+            return Err(Failure::NotReady);
+        }
+        self.pull_from_reachable_replicas(&view, &partitions).await;
+        self.check_start(start_id)
+    }
+
+    /// An unacknowledged change may be on a minority. It would arrive after the audit, when this
+    /// site no longer reports that it lacks the content.
+    async fn pull_from_reachable_replicas(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        partitions: &[Partition],
+    ) {
+        let mut groups = view.group_by_replica(view.get_active_sites(), partitions);
+        groups.remove(&self.name);
+        let pull = |peer: Arc<Peer>| {
+            let partitions = groups[&peer.name].clone();
+            async move {
+                let roots = self.get_roots(view, &peer, partitions.clone(), None).await?;
+                self.pull_changes(view, (&peer, &roots), &partitions, &[ALL_TIMES_US], true).await
+            }
+        };
+        self.gather_replies(view.get_peers(groups.keys()), pull, |_| false).await;
     }
 
     /// Durably reconciles those of `partitions` for which `rule` can be met, and returns them.

@@ -56,7 +56,23 @@ impl Node {
         if has_quorums { Ok(()) } else { Err(Failure::NotReady) }
     }
 
-    /// Fails if the holder of one of `receipts` is known to have restarted since.
+    pub(crate) async fn learn_incarnation(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+    ) -> Outcome<u64> {
+        let known = *peer.incarnation.lock();
+        let current = self.call_peer(view, peer, GetIncarnation).await?;
+        // An announcement that overtook the reply is more recent.
+        let mut slot = peer.incarnation.lock();
+        if *slot == known {
+            *slot = Some(current);
+        }
+        Ok(slot.unwrap_or(current))
+    }
+
+    /// Fails if the holder of one of `receipts` has restarted since. A holder that has not been heard
+    /// from since this node's start is asked.
     pub(crate) async fn check_remote_receipts(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -64,13 +80,12 @@ impl Node {
     ) -> Outcome<()> {
         let find_doubtful = |receipt: &Receipt| {
             let peer = view.find_peer(&receipt.node)?;
-            let announced = (*peer.incarnation.lock())?;
-            (announced != receipt.incarnation).then_some((peer, receipt.incarnation))
+            let announced = *peer.incarnation.lock();
+            (announced != Some(receipt.incarnation)).then_some((peer, receipt.incarnation))
         };
         // Incarnations have no order, so only the holder knows which of two is current.
         let ask_holder = |(peer, expected): (Arc<Peer>, u64)| async move {
-            let current = self.call_peer(view, &peer, GetIncarnation).await?;
-            *peer.incarnation.lock() = Some(current);
+            let current = self.learn_incarnation(view, &peer).await?;
             if current == expected { Ok(()) } else { Err(Failure::Restarted) }
         };
         let checks: Vec<_> = receipts.iter().filter_map(find_doubtful).map(ask_holder).collect();

@@ -83,11 +83,23 @@ impl MissingContents {
         &self.lanes[usize::from(key.0[7]) % LANE_COUNT]
     }
 
-    pub(super) fn remove_content(&self, id: ContentId) {
-        let mut queue = self.get_lane(id).0.lock();
-        if queue.ids.remove(&id) {
-            queue.items.retain(|_, item| item.name.get_id() != id);
+    pub(super) fn remove_contents(&self, ids: &BTreeSet<ContentId>) {
+        for (queue, _) in &self.lanes {
+            let mut queue = queue.lock();
+            queue.ids.retain(|id| !ids.contains(id));
+            queue.items.retain(|_, item| !ids.contains(&item.name.get_id()));
         }
+    }
+
+    /// Returns the contents whose fetch has failed at least `failure_count` times.
+    pub(super) fn list_failing(&self, failure_count: u32) -> BTreeSet<ContentId> {
+        let mut ids = BTreeSet::new();
+        for (queue, _) in &self.lanes {
+            let queue = queue.lock();
+            let failing = queue.items.values().filter(|item| item.failure_count >= failure_count);
+            ids.extend(failing.map(|item| item.name.get_id()));
+        }
+        ids
     }
 
     pub fn get_length(&self) -> usize {

@@ -108,6 +108,7 @@ impl Node {
         self.spawn_task(self.clone().run_handoff());
         self.spawn_task(self.clone().run_scrubber());
         self.spawn_task(self.clone().queue_damaged_contents());
+        self.spawn_task(self.clone().review_failing_fetches());
         if self.settings.recompresses {
             self.spawn_task(self.clone().run_recompression());
         }

@@ -1,6 +1,6 @@
 //! Scheduled work on the stores: scrubbing, queueing damaged content for repair, and recompression.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -21,6 +21,8 @@ const STORE_INTERVAL: Duration = Duration::from_secs(60);
 const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a damaged content is fetched without knowing whether any version needs it.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+const REVIEW_FAILURE_COUNT: u32 = 7;
 const DAMAGE_BATCH_LENGTH: usize = 1024;
 /// The time without a save after which recompression starts.
 const QUIET_INTERVAL: Duration = Duration::from_secs(10);
@@ -119,10 +121,32 @@ impl Node {
     /// catalog is read again instead, which queues the content if a version needs it.
     fn dismiss_damage(&self, (key, hash): ContentId) {
         tracing::warn!(%key, %hash, "no copy of a damaged content was found; checking the catalog");
-        self.content.missing.remove_content((key, hash));
+        self.requeue_from_catalog(&[(key, hash)].into());
+        self.store.dismiss_damage(key, hash);
+    }
+
+    /// Takes `ids` out of the fetch queue. Those that a version names return to it.
+    fn requeue_from_catalog(&self, ids: &BTreeSet<ContentId>) {
+        let _pending = self.missing_record_count.add_term(1);
+        self.content.missing.remove_contents(ids);
         self.content.follower.request_rescan();
         self.audit.request_audit();
-        self.store.dismiss_damage(key, hash);
+    }
+
+    /// A queued content may no longer be needed: recovery may have discarded its damaged copy or
+    /// its unacknowledged record. The reviews get rarer while they change nothing.
+    pub(super) async fn review_failing_fetches(self: Arc<Self>) {
+        let mut failure_count = REVIEW_FAILURE_COUNT;
+        loop {
+            sleep(REVIEW_INTERVAL).await;
+            let ids = self.content.missing.list_failing(failure_count);
+            if !ids.is_empty() {
+                self.requeue_from_catalog(&ids);
+                failure_count = failure_count.saturating_mul(2);
+            } else if !self.audit.is_pending() && self.content.missing.get_length() == 0 {
+                failure_count = REVIEW_FAILURE_COUNT;
+            }
+        }
     }
 
     pub(super) async fn run_recompression(self: Arc<Self>) {

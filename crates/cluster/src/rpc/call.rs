@@ -88,11 +88,10 @@ impl Node {
             changes.mark_unchanged();
             let view = self.get_view();
             for peer in view.get_source_sites().flat_map(|site| view.get_site_peers(site)) {
-                let pings = [(); 2].map(|()| self.call_peer(&view, &peer, Ping));
+                let (node, view) = (self.clone(), view.clone());
                 self.spawn_task(async move {
-                    for ping in pings {
-                        let _ = ping.await;
-                    }
+                    let _ = node.learn_incarnation(&view, &peer).await;
+                    let _ = node.call_peer(&view, &peer, Ping).await;
                 });
                 sleep(WARM_UP_INTERVAL).await;
             }
