@@ -2,11 +2,14 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import cycle
 
 import queries
 from recorder import Json, Node, Recorder
 
 BATCH_SIZE = 500
+VERIFY_CONCURRENCY = 9
 BATCH_CONTENT_BYTES_MAX = 1 << 20
 
 
@@ -19,8 +22,14 @@ def audit_site(recorder: Recorder, load_events: list[Json], timeout_s: float) ->
     nodes = [node for node in recorder.nodes if node.site == recorder.site]
     with ThreadPoolExecutor(len(nodes)) as executor:
         results = list(executor.map(lambda node: audit_node(recorder, node, load_events), nodes))
-    for offset in range(0, len(results[0]), BATCH_SIZE):
-        verify_versions(recorder, nodes[0], results[0][offset : offset + BATCH_SIZE])
+    verify_site(recorder, nodes, results[0])
+
+
+def verify_site(recorder: Recorder, nodes: list[Node], versions: list[Json]) -> None:
+    offsets = range(0, len(versions), BATCH_SIZE)
+    batches = [versions[offset : offset + BATCH_SIZE] for offset in offsets]
+    with ThreadPoolExecutor(VERIFY_CONCURRENCY) as executor:
+        list(executor.map(partial(verify_versions, recorder), cycle(nodes), batches))
 
 
 def audit_node(recorder: Recorder, node: Node, load_events: list[Json]) -> list[Json]:
