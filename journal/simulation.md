@@ -37,9 +37,23 @@ A seed costs 0.12 to 0.14 CPU s (about 20 virtual seconds) on a busy machine. Th
 Holes 1 to 3 appeared in the first 2,000 seeds, and hole 7 once in 12,000. Hole 10 needed contents in files of their
 own, which no seed had until `inline_bytes_max` became a setting.
 
-Two fixes narrow a window and do not close it. A replica that was unreachable during the announcement, or has restarted
-since, can still store the commit of hole 7; closing that needs the remote generations fixed before sending, which is a
-second WAN round trip. The record of hole 9 is skipped on a full disk, because the removal is what frees space.
+The first long run, 111,000 seeds on other machines, had nine violations: two of `Deadline` (a lookup and a store each
+took their own 8 s) and seven of `Convergence`. None of the seven involved an acknowledged version.
+
+| # | seeds | cause, as read from the traces | fix |
+|---|---|---|---|
+| 11 | 2 | A damaged content of a failed save was queued, and recovery then forgot the damage, so hole 3's dismissal never came. | Any fetch that keeps failing is checked against the catalog, at doubling intervals. |
+| 12 | 2 | Hole 7 at a replica that had restarted and forgotten the announcement. | A replica asks a holder that it has not heard from. Warm-up asks in advance, so saves rarely pay that round trip. |
+| 13 | 2 | The record was on a minority, which the audit's majority missed. | The audit also reads every reachable replica. |
+| 14 | 1 | Hole 7 again; probably the receipts were checked before a slow fetch of the parents. | They are checked just before the record is applied. |
+
+A fix changes the course of every seed, so these seeds cannot confirm their own fixes; only another long run can.
+
+**What remains.** Anti-entropy copies only content that a version names. So a version that was never acknowledged can
+still end up without content, after disk faults at both of its sites in turn, if its record is hidden during the first
+repair: on an unreachable minority replica, or in a backup that is restored later. It reads as 503 and stays in
+`pending_replication` until its client retries or the same bytes are saved again. Closing that needs a reconciliation of
+unnamed content between sites. Also, the record of hole 9 is skipped on a full disk, because the removal is what frees space.
 
 ## Wrong guesses
 

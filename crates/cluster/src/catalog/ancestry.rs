@@ -9,6 +9,7 @@ use deltastore_store::Applied;
 use serde::{Deserialize, Serialize};
 
 use super::{REPLY_BYTES_TARGET, SHORT_ENTRY_COUNT, compute_encoded_size};
+use crate::content::Receipt;
 use crate::node::Node;
 use crate::rpc::{Failure, Outcome, Peer, Request};
 use crate::view::View;
@@ -99,16 +100,21 @@ fn sort_children_first(records: Vec<ChangeRecord>) -> Vec<ChangeRecord> {
 
 impl Node {
     /// Applies `record` and returns its stored stamp. Missing ancestors come from `source`, or
-    /// else from any replica.
+    /// else from any replica. It fails if one of `remote_receipts` is no longer valid.
     pub(super) async fn apply_with_ancestors(
         self: &Arc<Self>,
         view: &Arc<View>,
         record: ChangeRecord,
         source: Option<&Arc<Peer>>,
+        remote_receipts: &[Receipt],
     ) -> Outcome<Stamp> {
         let partition = view.layout.get_partition(record.change.get_depot());
         let (mut stack, mut ancestor_count) = (vec![record], 0);
         loop {
+            // Checked last, because fetching the ancestors may take any time.
+            if stack.len() == 1 {
+                self.check_remote_receipts(view, remote_receipts).await?;
+            }
             let top = stack.last().expect("the stack is left when it is empty").clone();
             let is_short = top.change.get_entries().len() <= SHORT_ENTRY_COUNT;
             let apply = move |node: &Node| node.check_catalog(node.catalog.apply_change(&top));
@@ -136,7 +142,7 @@ impl Node {
         for &id in version_ids {
             while self.check_catalog(self.catalog.get_version(id))?.is_none() {
                 for record in self.fetch_changes(view, partition, vec![id], 0, None).await? {
-                    self.apply_with_ancestors(view, record, None).await?;
+                    self.apply_with_ancestors(view, record, None, &[]).await?;
                 }
             }
         }

@@ -68,8 +68,8 @@ impl Request for Commit {
         let Self { record, remote_receipts, lists_other_heads } = self;
         let partition = view.layout.get_partition(record.change.get_depot());
         let start_id = node.check_ready(view, partition)?;
-        node.check_remote_receipts(view, &remote_receipts).await?;
-        let stamp = node.apply_with_ancestors(view, record.clone(), None).await?;
+
+        let stamp = node.apply_with_ancestors(view, record.clone(), None, &remote_receipts).await?;
         node.sync_store(StoreKind::Catalog).await?;
         let mut other_heads = Vec::new();
         if lists_other_heads {

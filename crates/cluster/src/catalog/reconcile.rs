@@ -291,7 +291,7 @@ impl Node {
                 records.iter().map(|record| record.change.get_id()).collect();
             keys.retain(|key| !received.contains(&key.id));
             for record in self.run_job(false, |node| node.apply_changes(records)).await? {
-                self.apply_with_ancestors(view, record, Some(peer)).await?;
+                self.apply_with_ancestors(view, record, Some(peer), &[]).await?;
             }
         }
         Ok(())
