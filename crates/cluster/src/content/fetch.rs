@@ -108,8 +108,7 @@ impl Node {
     ) -> bool {
         let (key, hash) = name.get_id();
         let verify = move |node: &Node| node.check_store(node.store.verify(key, hash)).is_ok();
-        self.has_content((key, hash))
-            && self.run_job(name.is_short() && !is_background, verify).await
+        self.has_content((key, hash)) && self.run_content_job(name, is_background, verify).await
     }
 
     async fn insert_transfer(
@@ -126,7 +125,7 @@ impl Node {
             input: ContentInput::Encoded(Encoded { base: transfer.base, blob }),
         };
         let insert = move |node: &Node| node.check_store(node.store.insert_replicated(request));
-        match self.run_job(name.is_short() && !is_background, insert).await {
+        match self.run_content_job(name, is_background, insert).await {
             // The user's request is valid; the sending node's copy is not.
             Err(Failure::Refused(error)) => Err(Failure::Storage(error.message)),
             outcome => outcome.map(drop),

@@ -180,7 +180,8 @@ impl Node {
             if self.has_content(id) || !view.is_owner(item.name.key) {
                 results.push((number, true));
             } else if let Some(arrival) = self.content.arrivals.try_begin(id) {
-                arrivals.push(arrival);
+                // A save would wait for this whole batch; fetching a small content twice costs less.
+                arrivals.extend((!item.name.is_short()).then_some(arrival));
                 needed.push((number, item));
             } else {
                 results.push((number, false));

@@ -11,6 +11,7 @@ mod payload;
 mod read;
 mod scrub;
 mod second_copy;
+mod throttle;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -69,6 +70,7 @@ pub(crate) struct ContentState {
     acknowledged_count: AtomicU64,
     payloads: payload::Payloads,
     arrivals: fetch::Arrivals,
+    throttle: throttle::Throttle,
     part_cache: Option<read::PartCache>,
     pub missing: missing::MissingContents,
     pub follower: follower::Follower,
@@ -84,6 +86,7 @@ impl ContentState {
             acknowledged_count: 0.into(),
             payloads: Default::default(),
             arrivals: Default::default(),
+            throttle: Default::default(),
             part_cache: read::create_part_cache(settings.content_cache_bytes / 2),
             missing: Default::default(),
             follower: Default::default(),
