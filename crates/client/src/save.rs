@@ -181,9 +181,10 @@ impl Client {
         }
         let receipts = self.stage_uploads(&uploads, progress).await?;
         match self.commit_change(&request, receipts).await {
-            // A holder has lost its disk since it gave a receipt.
+            // A holder has lost its disk, or stopped, since it gave a receipt.
             Err(Error::Api(error))
-                if error.code == ErrorCode::InvalidRequest && !uploads.is_empty() =>
+                if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Unavailable)
+                    && !uploads.is_empty() =>
             {
                 let receipts = self.stage_uploads(&uploads, &Progress::default()).await?;
                 self.commit_change(&request, receipts).await

@@ -36,7 +36,7 @@ pub struct NodeDescription {
     pub name: String,
     pub site: String,
     pub url: String,
-    pid: i32,
+    pub pid: i32,
     command: Vec<String>,
 }
 

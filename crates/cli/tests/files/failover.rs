@@ -7,7 +7,7 @@ use deltastore_client::{
     Upload, UploadInput, VersionReference, create_idempotency_key,
 };
 use deltastore_model::FilePath;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::common::DevCluster;
 use crate::common::proxy::{Proxy, Verdict};
@@ -177,4 +177,29 @@ fn listing_starts_again_when_its_cursor_expires() {
         request_receiver.try_iter().any(|has_cursor| !has_cursor),
         "the first page is repeated"
     );
+}
+
+#[test]
+fn holder_that_dies_between_staging_and_commit_causes_no_error() {
+    let cluster = DevCluster::start(2, 3);
+    let pid = Pid::from_raw(cluster.get_node("a2").pid).unwrap();
+    let is_killed = AtomicBool::new(false);
+    let proxy = Proxy::start(&cluster.get_node("a1").url, move |line| {
+        if line.starts_with("POST /v1/changes") && !is_killed.swap(true, Ordering::SeqCst) {
+            kill_process(pid, Signal::KILL).unwrap();
+        }
+        Verdict::Forward
+    });
+    let directory = cluster.get_directory().join("workspace");
+    fs::create_dir(&directory).unwrap();
+    for index in 0..FILE_COUNT {
+        fs::write(directory.join(index.to_string()), create_content(index as u64, 1000)).unwrap();
+    }
+    for arguments in [&["init", "art"][..], &["save", "-m", "first"]] {
+        let mut command = create_proxied_command(&cluster, &proxy);
+        command.current_dir(&directory).env("DELTASTORE_RETRY_TIMEOUT_S", "5");
+        run_command(command, arguments, 0);
+    }
+    let listing = run_command(cluster.create_command("a"), &["ls", "art/"], 0);
+    assert_eq!(listing.stdout.lines().count(), FILE_COUNT);
 }
