@@ -27,3 +27,11 @@ stayed at `pending_replication: 1`, because their audit sends a request that the
 the other six nodes on the later build too, so the read-back ran on that one. Nothing was released between the two, but
 it shows what a rolling upgrade must handle: the protocol version was not raised with the new request, and the stalled
 audit logged nothing. The WAN delay was removed for most of the read-back.
+
+## Larger clusters
+
+Both on `7b1b6d1`, with no violation.
+
+- 3 sites of 102 nodes, three on each one-core machine: 100 s of load, during which about 65 machines were killed, paused or,
+  at one site, erased, each with its three nodes. 5,545 saves were acknowledged and read back from every site.
+- 8 sites of 3 nodes on one machine, `deltastore-bench faults --sites 8`: 20 faults and 5,958 acknowledged saves.
