@@ -86,3 +86,15 @@ Two were missed at first. The delta without a base needed the disks inspected at
 quarter of the seeds now inspect all. The listing needed clients that pause between pages. Only a scripted scenario catches
 ignored generations: 200 random seeds do not reach that window, so random seeds alone are weak evidence for the restart rules.
 No bug was planted for `Heads`, `Deadline` or `Agreement`; `Agreement` caught hole 6.
+
+## Long runs
+
+| commit | seeds | violations |
+|---|---|---|
+| before holes 11 to 14 were fixed | 111,000 | 9: seven of convergence, and two requests that failed later than 10 s |
+| with the first of those fixes | 64,000 | 0 |
+| `2917547` | 102,000 (0 to 101,999) | 0 |
+
+The two late failures were batches whose lookups and uploads each had a timeout of their own. The last run took five minutes
+on 40 cores. A change of the code changes what a seed does, so these runs show that the rate fell from about one in 12,000 to
+none in 166,000, not that the remaining window is closed.
