@@ -10,12 +10,14 @@ use tokio::time::sleep;
 
 use super::workload_run::parse_rates;
 use super::{Bench, REPLICATION_TIMEOUT, create_files, preload_workload};
-use crate::cluster::{Cluster, ClusterOptions, Routing, is_replicated};
+use crate::cluster::{Cluster, ClusterOptions, Node, Routing, is_replicated};
 use crate::faults::{change_layout, remove_node};
 use crate::load::{Driver, DriverOptions, LoadPlan, LoadReport, OperationKind, run_tasks};
 use crate::workload::{ContentKind, UniformFile, Workload};
 
 const STORM_DURATION: Duration = Duration::from_secs(60);
+/// A saturated node refuses saves with `overloaded`.
+const STORM_ATTEMPT_COUNT: usize = 100;
 const CONTINUOUS_SCRUB: &str = "scrub_interval_s=1";
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -97,7 +99,7 @@ impl Studio {
         &self,
         bench: &mut Bench,
         name: &str,
-        nodes: &[crate::cluster::Node],
+        nodes: &[Node],
         is_kill: bool,
     ) -> Result<()> {
         let processes = self.cluster.get_processes()?;
@@ -157,7 +159,8 @@ async fn save_each_file(driver: &Arc<Driver>) -> Result<()> {
         async move {
             let delay = STORM_DURATION.mul_f64(file_index as f64 / file_count as f64);
             tokio::time::sleep_until(start + delay).await;
-            driver.send_save(&driver.prepare_save(file_index)?, 1, &mut Rng::new()).await?;
+            let save = driver.prepare_save(file_index)?;
+            driver.send_save(&save, STORM_ATTEMPT_COUNT, &mut Rng::new()).await?;
             Ok(())
         }
     };
@@ -226,6 +229,14 @@ pub async fn run_large_save(
     Ok(())
 }
 
+/// Polls one node at a time: under load, `nodes` rarely all have an empty queue at once.
+async fn wait_until_each_replicated(cluster: &Cluster, nodes: &[Node]) -> Result<()> {
+    for node in nodes.chunks(1) {
+        cluster.wait_for_status(node, REPLICATION_TIMEOUT, is_replicated).await?;
+    }
+    Ok(())
+}
+
 pub async fn run_catch_up(
     bench: &mut Bench,
     arguments: StudioArguments,
@@ -241,7 +252,7 @@ pub async fn run_catch_up(
     missed.preload_history(super::PRELOAD_CONCURRENCY).await?;
     let catch_up = async {
         processes.start_nodes(site)?;
-        cluster.wait_for_status(site, REPLICATION_TIMEOUT, is_replicated).await
+        wait_until_each_replicated(cluster, site).await
     };
     studio.measure_event(bench, ("catch-up", "<= 1.5"), catch_up).await?;
     missed.check_all_versions(target.sites.len() - 1, 16).await
@@ -272,7 +283,7 @@ pub async fn run_membership(bench: &mut Bench, arguments: StudioArguments) -> Re
         let is_added =
             |layout: &deltastore_model::Layout| layout.find_node(&nodes[0].name).is_some();
         change_layout(target, operator, &request, REPLICATION_TIMEOUT, is_added).await?;
-        cluster.wait_until_replicated(REPLICATION_TIMEOUT).await
+        wait_until_each_replicated(cluster, site).await
     };
     let (report, ()) = studio.measure_event(bench, ("add", "<= 1.5"), addition).await?;
     add_movement(bench, "add", &report, &between, &cluster.get_statuses().await?);
