@@ -1,0 +1,98 @@
+# Independent check
+
+The product's own harnesses share its client, its types and its authors' assumptions. This check was
+written from the documents alone, by a model that had written none of the product: `tests/independent`
+has its own HTTP client and checker. Its tests corrupt a correct record in 37 ways, and each must be
+reported.
+
+## Promises and their checks
+
+| promise | source | check |
+|---|---|---|
+| 1. Every node returns every acknowledged version, and every site rebuilds it from its own disks | core | `durability`, `contents` |
+| 2. Concurrent saves are distinct versions; heads are exactly the unmerged ones | core | `identity`, `heads`, `convergence` |
+| 3. At most 16 delta applications, as the nodes report it | core | `depth` |
+| 4. A site shows its own saves in heads, reads, logs, listings and feeds; all nodes converge | core | `heads`, `logs`, `convergence` |
+| 5. An isolated site acknowledges no save, tag or revocation, and soon answers 503 | core | `isolation` |
+| A change is atomic; a listing is one sorted state across pages; a feed ends in such a state | guarantees, API | `heads`, `listings` |
+| A 4xx, 503 or 507 never becomes a version | guarantees | `refusals` |
+| One key is one version, through any site; a version is what was sent, copies and deletions included | API | `identity` |
+| No 404 or 422 for an acknowledged version | guarantees | `lookups` |
+| Whole, range and batch reads return the saved bytes | API | `contents` |
+| A log lists children before parents | API | `logs` |
+| An error arrives within 10 s, with a documented code, and a 503 has `Retry-After` | guarantees, API | `errors` |
+| A tag is immutable and durable; a second manifest is refused | API | `tags` |
+| Rights hold for saves, reads and listings; a revocation holds at once at its node, and finally everywhere | security | `rights` |
+| Installation, `node add`, `node remove`, `--dead`, a full disk, `mark-lost` and `rejoin` work online | operations | done under load |
+
+## Method
+
+Three sites of three one-core virtual machines, 80 ms apart, with TLS, were installed from one topology
+file as `docs/operations.md` says. One more machine at each site ran a closed-loop client of 27 threads,
+and two of these also ran the nodes that joined. All clients edit the same files, unevenly, and merge each
+other's heads. Files are up to 8 KiB, and a few are 4 to 6 MB. After an unknown outcome a client repeats
+the save through any site. Afterwards every version is read through every remaining node.
+
+The faults of the final run, in 580 s:
+
+| fault | count |
+|---|---|
+| power loss, which drops unsynced writes | 7 of one node, 2 of all original nodes |
+| pause of 6 or 12 s | 2 |
+| partition of 12 to 18 s | 2 isolated sites, 1 site that cannot send, 1 across all sites, 2 cut links |
+| old disk | 1 node; 1 whole site |
+| empty disk | 1 node; 1 whole site while another was isolated |
+| full disk | 1 node, then its whole site |
+| destroyed site | 1, while it was the others' only second site; marked lost, new machines, rejoined |
+| membership | 2 nodes added, 1 drained, 1 removed as dead |
+
+## Results
+
+| run | commit | requests | saves acknowledged; 503; 504; 507; no reply | versions | violations |
+|---|---|---|---|---|---|
+| 1: 520 s, stopped early to study finding 1 | before the fix | 338,578 | 38,364; 1,924; 259; 160; 787 | 57,337 | none, but see below |
+| 2: 300 s, one partition, power losses and membership; development build | the fix | 232,173 | 26,572; 1,604; 20; 0; 519 | 39,989 | none |
+| **final**: 580 s, from empty disks | `2917547` | 390,449 | 45,814; 1,672; 283; 184; 721 | 68,537 | **none** |
+
+A paged log or listing counts as one request, and saves count attempts. The final run also had 110,754
+answered reads of heads, 88,816 of contents, 15,508 of ranges, 8,838 listings, 6,137 feed states, 1,027 tags
+and 502 revocations. The deepest chain that a node reported was 15. Status samples show that each site's
+disk fault had ended before the next began.
+
+Not a violation, but slow: with a node draining and another just added, site `a` had work pending for about
+90 s and saved at little over half its usual rate. The new node shared one saturated core with the client;
+the cause was not isolated.
+
+## Findings
+
+1. **An empty site took about four minutes to catch up on 47,500 versions** (run 1; fixed in `05564ee`,
+   whose message understates the count). Reconciliation fetched late time ranges before earlier ones
+   that were still being split, so those changes lacked ancestors. The ancestors then came in
+   breadth-first order, which is not topological across merges, and each misplaced one cost a WAN round
+   trip. Ranges are now listed in order, and ancestors are sorted. In the final run the same step took 34 s for 44,000 versions,
+   under load. The two parts were not timed
+   separately. The scenario `gap_with_merges_takes_few_fetches` fails without the fix.
+2. **During that transfer, `cluster status` advised `site mark-lost` for healthy sites**, because
+   `blocked_on` was left from an earlier attempt. Fixed in the same commit, without a test of its own.
+3. **"504 for about two seconds after the other sites go silent" was false.** In a trial on one machine, a
+   save that began 5.3 s into an outage got 504: each node detects failures only through its own requests.
+   That is by design, so `docs/guarantees.md` was corrected, and the check's 4 s now count from that node's
+   first 504 instead of from the outage. This is the only check that changed after a failure.
+4. **"507 only when three holders are full" was incomplete.** With a site's disks full, 82 saves got 504,
+   and a large body gets 507 from the receiving node alone. `docs/operations.md` now says so, and also how
+   to replace a lost site's machines.
+
+A wrong guess of the checker's own: run 1 reported 19 requests without an answer in 10 s. All were in flight
+to a node at the moment that it lost power, which closes no connection. The fault record had omitted power
+losses, and now lists those moments.
+
+## Not checked
+
+- The CLI's file and workspace commands, the client libraries, the web page and the import.
+- Delta uploads and downloads, resumable uploads, `at=`, `other_heads`, conditional requests, racing tags,
+  tags without entries, token expiry, the 5 s spread of a revocation, path folding and the stated limits.
+- Corrupt bytes, failed `fsync`, wrong clocks, and lost or repeated packets.
+- `site add`, two-site clusters, the systemd unit and the kernel settings; nodes were started directly,
+  as the service's user.
+- Single replicas: heads and logs come from a quorum, so convergence is checked for each node's answers.
+- Performance and capacity figures.
