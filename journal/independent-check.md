@@ -67,11 +67,11 @@ the cause was not isolated.
 
 1. **An empty site took about four minutes to catch up on 47,500 versions** (run 1; fixed in `05564ee`,
    whose message understates the count). Reconciliation fetched late time ranges before earlier ones
-   that were still being split, so those changes lacked ancestors. The ancestors then came in
-   breadth-first order, which is not topological across merges, and each misplaced one cost a WAN round
-   trip. Ranges are now listed in order, and ancestors are sorted. In the final run the same step took 34 s for 44,000 versions,
-   under load. The two parts were not timed
-   separately. The scenario `gap_with_merges_takes_few_fetches` fails without the fix.
+   that were still being split, so those changes lacked ancestors. The ancestors then came in breadth-
+   first order, which is not topological across merges, and each misplaced one cost a WAN round trip.
+   Ranges are now listed in order, and ancestors are sorted. In the final run the same step took 34 s
+   for 44,000 versions, under load. The two parts were not timed separately. The scenario
+   `gap_with_merges_takes_few_fetches` fails without the fix.
 2. **During that transfer, `cluster status` advised `site mark-lost` for healthy sites**, because
    `blocked_on` was left from an earlier attempt. Fixed in the same commit, without a test of its own.
 3. **"504 for about two seconds after the other sites go silent" was false.** In a trial on one machine, a
