@@ -78,6 +78,8 @@ the cause was not isolated.
    save that began 5.3 s into an outage got 504: each node detects failures only through its own requests.
    That is by design, so `docs/guarantees.md` was corrected, and the check's 4 s now count from that node's
    first 504 instead of from the outage. This is the only check that changed after a failure.
+   The protocol's author reviewed the change: it is as strict about acknowledgements, which is promise 5, and
+   looser about how soon 504 gives way to 503, for which the interface states no time.
 4. **"507 only when three holders are full" was incomplete.** With a site's disks full, 82 saves got 504,
    and a large body gets 507 from the receiving node alone. `docs/operations.md` now says so, and also how
    to replace a lost site's machines.
