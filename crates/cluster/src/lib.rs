@@ -21,4 +21,3 @@ pub use api::*;
 pub use deltastore_model::api::MembershipChange;
 pub use node::{Node, NodeOptions};
 pub use settings::Settings;
-pub use status::NodeStatus;

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::audit::Audit;
-use crate::catalog::ReplicaState;
+use crate::catalog::{ReplicaState, VersionCache};
 use crate::content::ContentState;
 use crate::durability::Durability;
 use crate::membership::StoredMembership;
@@ -40,6 +40,7 @@ pub struct Node {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) network: Arc<dyn Network>,
     pub(crate) catalog: Catalog,
+    pub(crate) version_cache: VersionCache,
     pub(crate) store: ContentStore,
     pub(crate) replica: parking_lot::RwLock<ReplicaState>,
     /// Signals a new epoch or a loss of readiness.
@@ -79,6 +80,7 @@ impl Node {
             replica: ReplicaState::new(view, stored.acceptor, &*host).into(),
             replica_changes: watch::Sender::new(()),
             missing_record_count: Gauge::default(),
+            version_cache: VersionCache::new(settings.get_version_cache_bytes()),
             content: ContentState::new(&settings, &*host),
             durability: Durability::default(),
             deliveries: Deliveries::default(),
@@ -167,7 +169,7 @@ fn open_stores(
     };
     let catalog_options = CatalogOptions {
         partition_count: layout.get_partition_count(),
-        cache_bytes: settings.catalog_cache_bytes,
+        cache_bytes: settings.catalog_cache_bytes - settings.get_version_cache_bytes(),
         memtable_bytes: settings.memtable_bytes,
     };
     let content_options = ContentOptions {

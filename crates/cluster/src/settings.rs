@@ -29,6 +29,13 @@ pub struct Settings {
     pub second_copy_retention_s: u64,
 }
 
+impl Settings {
+    /// Returns the part of `catalog_cache_bytes` for versions that other nodes hold.
+    pub(crate) fn get_version_cache_bytes(&self) -> usize {
+        self.catalog_cache_bytes / 4
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use deltastore_model::api::{Readiness, StatusReply, convert_time};
 use deltastore_model::{Error, Name, Result, SiteState};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -11,53 +12,19 @@ use crate::node::Node;
 use crate::rpc::{Outcome, Request};
 use crate::view::View;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeStatus {
-    pub name: Name,
-    pub site: Name,
-    pub is_ready: bool,
-    /// The nodes that catch-up waits for.
-    pub blocked_on: Vec<Name>,
-    pub content_bytes: u64,
-    pub metadata_bytes: u64,
-    /// The sum of the sizes of the stored contents.
-    pub logical_bytes: u64,
-    pub free_bytes: u64,
-    pub wan_bytes_sent: u64,
-    /// The records and contents that the node knows it lacks or has yet to send, plus one for
-    /// each check that must finish before it knows them all.
-    pub pending_replication: u64,
-    pub epoch: u64,
-    pub damaged_count: u64,
-    /// The contents in the fetch queue.
-    pub missing_count: u64,
-    /// The contents that repair has fetched since start, and the sum of their sizes.
-    pub fetched_count: u64,
-    pub fetched_bytes: u64,
-    /// The contents handed off since start.
-    pub handoff_count: u64,
-    pub rewritten_bytes: u64,
-    pub rebuilt_bytes: u64,
-    pub disk_read_bytes: u64,
-    pub last_scrub_time_us: Option<u64>,
-    pub oldest_missing_age_ms: u64,
-    pub fetch_contents_per_s: u64,
-    pub uptime_ms: u64,
-}
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetStatus;
 
 impl Request for GetStatus {
-    type Reply = NodeStatus;
+    type Reply = StatusReply;
 
-    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<NodeStatus> {
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<StatusReply> {
         Ok(node.get_status())
     }
 }
 
 impl Node {
-    pub fn get_status(&self) -> NodeStatus {
+    pub fn get_status(&self) -> StatusReply {
         let (view, unready_count, blocked_on) = {
             let state = self.replica.read();
             (
@@ -73,10 +40,10 @@ impl Node {
         let (statistics, missing) = (self.store.get_statistics(), &self.content.missing);
         let missing_count = missing.get_length() as u64;
         let last_scrub_time_us = self.content.last_scrub_time_us.load(Ordering::Relaxed);
-        NodeStatus {
+        StatusReply {
             name: self.name.clone(),
             site: self.site_name.clone(),
-            is_ready,
+            state: if is_ready { Readiness::Ready } else { Readiness::CatchingUp },
             blocked_on: if is_ready { Vec::new() } else { blocked_on },
             content_bytes: statistics.content_bytes,
             metadata_bytes: statistics.metadata_bytes + self.catalog.get_disk_bytes(),
@@ -98,7 +65,8 @@ impl Node {
             rewritten_bytes: statistics.rewritten_bytes,
             rebuilt_bytes: statistics.rebuilt_bytes,
             disk_read_bytes: statistics.disk_read_bytes,
-            last_scrub_time_us: (last_scrub_time_us > 0).then_some(last_scrub_time_us),
+            last_scrub_time: (last_scrub_time_us > 0)
+                .then(|| convert_time(last_scrub_time_us as i64)),
             oldest_missing_age_ms: missing.get_oldest_age().as_millis() as u64,
             fetch_contents_per_s: missing.get_fetch_rate(),
             uptime_ms: self.start_time.elapsed().as_millis() as u64,
@@ -106,7 +74,7 @@ impl Node {
     }
 
     /// Returns the status of every node in the layout, or why it did not answer.
-    pub async fn get_cluster_status(self: &Arc<Self>) -> Vec<(Name, Result<NodeStatus>)> {
+    pub async fn get_cluster_status(self: &Arc<Self>) -> Vec<(Name, Result<StatusReply>)> {
         let view = self.get_view();
         let mut calls = Vec::new();
         for peer in view.get_all_peers() {

@@ -67,6 +67,16 @@ pub struct Layout {
     pub sites: Vec<Site>,
 }
 
+impl NodeEntry {
+    /// Returns the weighted rendezvous rank of this node for `key`.
+    fn compute_rank(&self, key: StorageKey) -> u64 {
+        let hash = xxh3_64_with_seed(self.name.as_bytes(), key.get_slot().into());
+        let uniform = ((hash >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
+        // `libm` gives the same result on every platform, and positive floats order as bits.
+        (-libm::log(uniform) / f64::from(self.capacity)).to_bits()
+    }
+}
+
 impl Site {
     pub fn new(name: Name, nodes: Vec<NodeEntry>, partition_count: usize) -> Self {
         let replicas = vec![Vec::new(); partition_count];
@@ -125,14 +135,18 @@ impl Site {
         })
     }
 
-    /// Returns the active nodes with their weighted rendezvous ranks; the smallest is the owner.
+    /// Returns the active nodes with their ranks; the smallest is the owner.
     fn rank_holders(&self, key: StorageKey) -> impl Iterator<Item = (u64, &NodeEntry)> {
-        self.nodes.iter().filter(|node| node.state == NodeState::Active).map(move |node| {
-            let hash = xxh3_64_with_seed(node.name.as_bytes(), key.get_slot().into());
-            let uniform = ((hash >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
-            // `libm` gives the same result on every platform, and positive floats order as bits.
-            ((-libm::log(uniform) / f64::from(node.capacity)).to_bits(), node)
-        })
+        let nodes = self.nodes.iter().filter(|node| node.state == NodeState::Active);
+        nodes.map(move |node| (node.compute_rank(key), node))
+    }
+
+    /// Returns whether `get_owner` would return `node`. It stops at the first smaller rank, so it
+    /// computes about ln(N) of the N ranks.
+    pub fn is_owner(&self, key: StorageKey, node: &NodeEntry) -> bool {
+        let own_rank = node.compute_rank(key);
+        self.rank_holders(key).all(|(rank, _)| rank >= own_rank)
+            && self.get_owner(key).name == node.name
     }
 
     pub fn get_owner(&self, key: StorageKey) -> &NodeEntry {
@@ -228,5 +242,47 @@ impl Layout {
 
     pub fn find_node(&self, name: &str) -> Option<(&Site, &NodeEntry)> {
         self.sites.iter().find_map(|site| Some((site, site.find_node(name)?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_site(capacities: impl IntoIterator<Item = u32>) -> Site {
+        let create_node = |(index, capacity): (usize, u32)| NodeEntry {
+            name: format!("a{}", index + 1).into(),
+            peer_address: String::new(),
+            url: String::new(),
+            capacity,
+            holds_catalog: true,
+            state: NodeState::Active,
+        };
+        Site::new("a".into(), capacities.into_iter().enumerate().map(create_node).collect(), 256)
+    }
+
+    fn list_slot_keys() -> impl Iterator<Item = StorageKey> {
+        std::iter::successors(Some(StorageKey::default()), |key| key.get_next_slot_start())
+    }
+
+    #[test]
+    fn is_owner_agrees_with_get_owner() {
+        let mut site = create_site([1, 5, 5, 100, 7]);
+        site.nodes[3].state = NodeState::Draining;
+        for key in list_slot_keys() {
+            let owners: Vec<_> =
+                site.nodes.iter().filter(|node| site.is_owner(key, node)).collect();
+            assert_eq!(owners, [site.get_owner(key)]);
+        }
+    }
+
+    #[test]
+    fn each_of_32_nodes_owns_slots_in_proportion_to_its_capacity() {
+        let site = create_site((0..32).map(|index| 100 + 100 * (index % 2)));
+        for node in &site.nodes {
+            let slot_count = list_slot_keys().filter(|&key| site.is_owner(key, node)).count();
+            let ratio = slot_count as f64 / (65_536.0 * f64::from(node.capacity) / 4800.0);
+            assert!((0.9..1.1).contains(&ratio), "node={} ratio={ratio}", node.name);
+        }
     }
 }

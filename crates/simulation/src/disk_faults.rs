@@ -103,7 +103,7 @@ impl World {
             self.get_layout().find_node(&machine.name)?;
             // A start reports an earlier cycle, so only later changes count.
             let status = machine.get_status().filter(|status| status.uptime_ms >= 200);
-            let current = status.as_ref().map(|status| status.last_scrub_time_us);
+            let current = status.as_ref().map(|status| status.last_scrub_time);
             cycle_count +=
                 u32::from(previous.is_some() && current.is_some() && previous != current);
             previous = current;

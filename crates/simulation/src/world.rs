@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
-use deltastore_cluster::{Node, NodeOptions, NodeStatus, Settings};
+use deltastore_cluster::{Node, NodeOptions, Settings};
+use deltastore_model::api::StatusReply;
 use deltastore_model::{Layout, Name, NodeEntry, NodeState, Site, SiteState};
 use deltastore_runtime::MemoryDisk;
 use parking_lot::Mutex;
@@ -43,12 +44,12 @@ impl Machine {
         self.power.lock().process.clone().filter(|(process, _)| process.is_alive())
     }
 
-    pub fn get_status(&self) -> Option<NodeStatus> {
+    pub fn get_status(&self) -> Option<StatusReply> {
         Some(self.get_process()?.1.get_status())
     }
 
     pub fn is_ready(&self) -> bool {
-        self.get_status().is_some_and(|status| status.is_ready)
+        self.get_status().is_some_and(|status| status.is_ready())
     }
 
     /// Cuts the power, and leaves the machine off until `switch_on`.
@@ -293,20 +294,22 @@ impl World {
         self.list_site_machines(site).iter().find_map(|machine| match machine.get_status() {
             None => Some(format!("node={} is down", machine.name)),
             Some(status)
-                if status.is_ready && status.pending_replication == 0 && status.epoch == epoch =>
+                if status.is_ready()
+                    && status.pending_replication == 0
+                    && status.epoch == epoch =>
             {
                 None
             }
-            Some(NodeStatus {
+            Some(StatusReply {
                 name,
-                is_ready,
+                state,
                 pending_replication,
                 missing_count,
                 damaged_count,
                 epoch,
                 ..
             }) => Some(format!(
-                "node={name} has is_ready={is_ready} pending={pending_replication} \
+                "node={name} has state={state:?} pending={pending_replication} \
                      missing={missing_count} damaged={damaged_count} epoch={epoch}"
             )),
         })

@@ -250,7 +250,7 @@ fn empty_one_node_site_is_not_ready_while_it_is_alone() {
         machine.replace_disk();
         sleep_ms(20_000).await;
         let status = machine.get_status().unwrap();
-        assert_eq!((status.is_ready, status.blocked_on), (false, vec!["b1".into()]));
+        assert_eq!((status.is_ready(), status.blocked_on), (false, vec!["b1".into()]));
         let error = world.read_heads(&machine, &get_path()).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::Unavailable);
         drop(partition);

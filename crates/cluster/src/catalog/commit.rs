@@ -14,8 +14,8 @@ use crate::node::Node;
 use crate::rpc::{Failure, FanOut, Outcome, Peer, Request};
 use crate::view::View;
 
-/// The age at which a cached generation is refreshed. A stale one costs a repeated round only.
-const GENERATION_AGE_MAX: Duration = Duration::from_secs(2);
+/// The age at which an origin refreshes a cached generation. A stale one costs a repeated round only.
+pub(crate) const GENERATION_AGE_MAX: Duration = Duration::from_secs(2);
 /// The work that one entry adds to a commit, in the unit of `Request::get_work_bytes`.
 pub(crate) const ENTRY_WORK_BYTES: u64 = 256;
 
@@ -107,21 +107,21 @@ impl Node {
     }
 
     /// Returns the generations of this site's replicas of `partition`, from the cache if
-    /// `accepts_cached` and a quorum of them is recent.
+    /// a quorum of them is younger than `age_max`.
     pub(crate) async fn fix_generations(
         self: &Arc<Self>,
         view: &Arc<View>,
         partition: Partition,
-        accepts_cached: bool,
+        age_max: Duration,
     ) -> Outcome<Generations> {
         let site = view.get_site();
         let (replicas, now) = (view.get_replicas(site, partition), Instant::now());
         let is_recent = |name: &Name| {
             let cached = replicas.iter().find(|peer| peer.name == *name);
             let cached = cached.and_then(|peer| *peer.generation.lock());
-            cached.is_some_and(|(_, time)| now.saturating_duration_since(time) < GENERATION_AGE_MAX)
+            cached.is_some_and(|(_, time)| now.saturating_duration_since(time) < age_max)
         };
-        if !accepts_cached || !site.has_quorum(partition, is_recent) {
+        if !site.has_quorum(partition, is_recent) {
             let refresh = |peer: Arc<Peer>| {
                 let call = self.call_peer(view, &peer, GetGeneration(Some(partition)));
                 async move { call.await.map(|generation| peer.record_generation(generation)) }
@@ -164,6 +164,9 @@ impl Node {
         };
         let target = (view.get_site(), partition);
         let votes = self.gather_quorum(view, target, FanOut::Complete, request_vote).await?;
+        if !view.get_site().is_replica(partition, &self.name) {
+            self.version_cache.insert_change(record);
+        }
         Ok(votes.into_iter().map(|(_, vote)| vote).collect())
     }
 }

@@ -61,15 +61,29 @@ fn select_version(found: Option<Version>, path: &FilePath, id: VersionId) -> Res
 }
 
 impl Node {
-    /// Returns version `id` of `path`. The error is `not_found` only if every site has said so.
+    /// Like `get_current_version`, but the stamp may be one that a retried save has since lowered.
     pub async fn get_version(self: &Arc<Self>, path: &FilePath, id: VersionId) -> Result<Version> {
+        match self.version_cache.get_version(id) {
+            Some(version) => select_version(Some(version), path, id),
+            None => self.get_current_version(path, id).await,
+        }
+    }
+
+    /// Returns version `id` of `path`. The error is `not_found` only if every site has said so.
+    pub async fn get_current_version(
+        self: &Arc<Self>,
+        path: &FilePath,
+        id: VersionId,
+    ) -> Result<Version> {
         if let Ok(Some(version)) = self.check_catalog(self.catalog.get_version(id)) {
             return select_version(Some(version), path, id);
         }
         let partition = self.get_view().layout.get_partition(path.get_depot());
         let (mut found, outcome) = Box::pin(self.find_versions(partition, &[id])).await;
         outcome?;
-        select_version(found.remove(&id), path, id)
+        let version =
+            found.remove(&id).inspect(|version| self.version_cache.insert_version(version.clone()));
+        select_version(version, path, id)
     }
 
     /// Returns the result of `get_version` for each of `requests`.

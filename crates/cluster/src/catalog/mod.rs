@@ -12,11 +12,12 @@ mod lookup;
 mod reconcile;
 mod replica;
 mod snapshot;
+mod version_cache;
 
 use std::sync::Arc;
 
 pub(crate) use ancestry::FetchChanges;
-pub(crate) use commit::{Commit, ENTRY_WORK_BYTES, GetGeneration, Vote};
+pub(crate) use commit::{Commit, ENTRY_WORK_BYTES, GENERATION_AGE_MAX, GetGeneration, Vote};
 pub(crate) use feed::ListChanges;
 pub(crate) use heads::{GetHeads, GetLog};
 pub(crate) use listing::ListFiles;
@@ -24,6 +25,7 @@ pub(crate) use lookup::FindVersions;
 pub(crate) use reconcile::{CompareRanges, GetRoots};
 pub(crate) use replica::ReplicaState;
 pub(crate) use snapshot::{GetSnapshot, RepairFrom};
+pub(crate) use version_cache::VersionCache;
 
 use crate::node::Node;
 

@@ -58,7 +58,8 @@ impl Request for ScanContents {
         let end = node.catalog.get_position();
         let after = self.after.map_or(0, |position| node.catalog.resolve_position(position));
         let scan = move |node: &Node| {
-            let is_owned = |key| view.get_site().get_owner(key).name == self.owner;
+            let (site, owner) = (view.get_site(), view.get_site().find_node(&self.owner));
+            let is_owned = |key| owner.is_some_and(|owner| site.is_owner(key, owner));
             node.check_catalog(node.catalog.scan_contents(after, SCAN_VERSION_COUNT, &is_owned))
         };
         let (references, sequence, is_complete) = node.run_job(after == end.sequence, scan).await?;

@@ -140,7 +140,9 @@ impl Request for CommitAtSite {
         // Repeating here is safe: to the origin it is a commit that arrived later.
         let commit = |index| async move {
             node.replica.read().check_epoch(view).map_err(deltastore_model::Error::from)?;
-            let generations = node.fix_generations(view, partition, index == 0).await?;
+            // A stale generation costs only a repetition inside this site.
+            let age_max = if index == 0 { Duration::MAX } else { Duration::ZERO };
+            let generations = node.fix_generations(view, partition, age_max).await?;
             node.commit_locally(view, record, origin_receipts, &generations, false).await
         };
         let deadline = Instant::now() + COMMIT_TIMEOUT + compute_allowance(self.get_work_bytes());

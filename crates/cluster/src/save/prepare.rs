@@ -9,6 +9,7 @@ use deltastore_model::{
     Stamp, StorageKey, Version, VersionId,
 };
 use deltastore_store::ContentInput;
+use futures::FutureExt;
 use futures::stream::{self, StreamExt};
 use tokio::time::Instant;
 
@@ -112,7 +113,9 @@ impl Node {
         let lineages = lineages.into_iter().collect::<Result<Vec<_>>>()?;
         let sources =
             requests.into_iter().map(|request| request.source).zip(lineages.iter().copied());
-        let held_contents = self.hold_contents(sources.collect(), start_time).await?;
+        let prefetch = self.prefetch_generations(&entries[0].path).map(Ok);
+        let hold = self.hold_contents(sources.collect(), start_time);
+        let ((), held_contents) = tokio::try_join!(biased; prefetch, hold)?;
 
         let (mut contents, mut content_ids) = (Vec::new(), BTreeSet::new());
         for ((entry, lineage), held) in entries.iter_mut().zip(lineages).zip(held_contents) {

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::delivery::{CommitTracker, Delivery};
 use super::{HeldContent, Replicate};
 use crate::api::SavedVersion;
-use crate::catalog::{ENTRY_WORK_BYTES, Vote};
+use crate::catalog::{ENTRY_WORK_BYTES, GENERATION_AGE_MAX, Vote};
 use crate::content::Receipt;
 use crate::node::Node;
 use crate::rpc::{Failure, Health, Outcome, REQUEST_TIMEOUT, compute_allowance, retry_until};
@@ -49,6 +49,14 @@ impl Node {
         check_sites(&view, view.layout.get_partition(path.get_depot()))
     }
 
+    /// Spares the first round of a save of `path` the wait for generations. That round reports a
+    /// failure.
+    pub(super) async fn prefetch_generations(self: &Arc<Self>, path: &FilePath) {
+        let view = self.get_view();
+        let partition = view.layout.get_partition(path.get_depot());
+        let _ = self.fix_generations(&view, partition, GENERATION_AGE_MAX * 3 / 4).await;
+    }
+
     pub(super) async fn commit_change(
         self: &Arc<Self>,
         record: ChangeRecord,
@@ -61,7 +69,11 @@ impl Node {
         let deadline = start_time + REQUEST_TIMEOUT + compute_allowance(work_bytes);
         let (contents, tracker) = (Mutex::new(Arc::new(contents)), CommitTracker::default());
         let run_round = |index| self.run_round(&record, &contents, &tracker, index > 0);
-        match retry_until(deadline, run_round).await {
+        let outcome = retry_until(deadline, run_round).await;
+        if outcome.is_err() {
+            self.version_cache.remove_parents(&record);
+        }
+        match outcome {
             Ok(votes) => Ok(self.describe_versions(record, votes).await),
             Err(failure) if tracker.may_have_committed() => Err(ErrorCode::OutcomeUnknown.with_message(format!(
                 "the save may have been stored ({failure}); retry it with the same Idempotency-Key"
@@ -95,7 +107,8 @@ impl Node {
             held = Arc::new(Box::pin(self.renew_receipts(&view, &held)).await?);
             *contents.lock() = held.clone();
         }
-        let generations = self.fix_generations(&view, partition, !is_repeated).await?;
+        let age_max = if is_repeated { Duration::ZERO } else { GENERATION_AGE_MAX };
+        let generations = self.fix_generations(&view, partition, age_max).await?;
         let delivery = Delivery {
             view: view.clone(),
             record: record.clone(),

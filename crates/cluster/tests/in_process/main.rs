@@ -2,4 +2,5 @@
 
 mod fixture;
 mod placement;
+mod version_cache;
 mod wire_fuzz;

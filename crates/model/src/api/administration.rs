@@ -28,6 +28,8 @@ pub struct StatusReply {
     pub logical_bytes: u64,
     pub free_bytes: u64,
     pub wan_bytes_sent: u64,
+    /// The records and contents that the node knows it lacks or has yet to send, plus one for
+    /// each check that must finish before it knows them all.
     pub pending_replication: u64,
     pub epoch: u64,
     /// The contents that failed verification and await repair.
@@ -47,6 +49,12 @@ pub struct StatusReply {
     pub oldest_missing_age_ms: u64,
     pub fetch_contents_per_s: u64,
     pub uptime_ms: u64,
+}
+
+impl StatusReply {
+    pub fn is_ready(&self) -> bool {
+        self.state == Readiness::Ready
+    }
 }
 
 /// The reply of `GET /v1/layout` and `POST /v1/membership`.

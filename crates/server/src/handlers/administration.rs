@@ -1,7 +1,7 @@
 //! Status, membership, tokens, inspection and verification.
 
 use bytes::Bytes;
-use deltastore_cluster::{HolderChains, NodeStatus, SiteCheck};
+use deltastore_cluster::{HolderChains, SiteCheck};
 use deltastore_model::api::*;
 use deltastore_model::{ErrorCode, Layout, Result, Version};
 use deltastore_store::ContentInfo;
@@ -15,39 +15,13 @@ use crate::service::{Call, Service};
 const ADMINISTRATION_BODY_BYTES_MAX: usize = 1 << 20;
 const CONCURRENT_VERIFICATION_COUNT: usize = 16;
 
-fn convert_status(status: NodeStatus) -> StatusReply {
-    StatusReply {
-        name: status.name,
-        site: status.site,
-        state: if status.is_ready { Readiness::Ready } else { Readiness::CatchingUp },
-        blocked_on: status.blocked_on,
-        content_bytes: status.content_bytes,
-        metadata_bytes: status.metadata_bytes,
-        logical_bytes: status.logical_bytes,
-        free_bytes: status.free_bytes,
-        wan_bytes_sent: status.wan_bytes_sent,
-        pending_replication: status.pending_replication,
-        epoch: status.epoch,
-        damaged_count: status.damaged_count,
-        missing_count: status.missing_count,
-        fetched_count: status.fetched_count,
-        fetched_bytes: status.fetched_bytes,
-        handoff_count: status.handoff_count,
-        rewritten_bytes: status.rewritten_bytes,
-        rebuilt_bytes: status.rebuilt_bytes,
-        disk_read_bytes: status.disk_read_bytes,
-        last_scrub_time: status.last_scrub_time_us.map(|time_us| convert_time(time_us as i64)),
-        oldest_missing_age_ms: status.oldest_missing_age_ms,
-        fetch_contents_per_s: status.fetch_contents_per_s,
-        uptime_ms: status.uptime_ms,
-    }
-}
-
 /// Returns this node's status. It is ready only once it can also check tokens.
 pub fn describe_node(service: &Service) -> StatusReply {
     let mut status = service.node.get_status();
-    status.is_ready &= service.revocations.is_loaded();
-    convert_status(status)
+    if !service.revocations.is_loaded() {
+        status.state = Readiness::CatchingUp;
+    }
+    status
 }
 
 pub async fn get_status(call: &mut Call) -> HandlerResult {
@@ -77,7 +51,7 @@ pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
     let reports = node.get_cluster_status().await.into_iter().map(|(name, result)| NodeReport {
         name,
         failure: result.as_ref().err().map(|error| error.clone().into()),
-        status: result.ok().map(convert_status),
+        status: result.ok(),
     });
     let nodes = reports.collect();
     reply_json(&ClusterReply { layout: (*node.get_layout()).clone(), nodes })

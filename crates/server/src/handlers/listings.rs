@@ -31,7 +31,11 @@ pub async fn get_heads(call: &mut Call) -> HandlerResult {
 
 pub async fn get_version(call: &mut Call) -> HandlerResult {
     let query: VersionQuery = call.parse_query()?;
-    reply_json(&VersionDocument::from(resolve_version(call, query.version).await?))
+    let version = match query.version {
+        Some(id) => call.service.node.get_current_version(&call.get_readable_path()?, id).await?,
+        None => resolve_version(call, None).await?,
+    };
+    reply_json(&VersionDocument::from(version))
 }
 
 pub async fn get_log(call: &mut Call) -> HandlerResult {
