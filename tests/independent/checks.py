@@ -19,7 +19,7 @@ ERROR_CODES = {
     409: {"multiple_heads"},
     410: {"cursor_expired"},
     422: {"unknown_parent"},
-    503: {"insufficient_sites", "unavailable", "overloaded"},
+    503: {"insufficient_sites", "unavailable", "overloaded", "receipt_expired"},
     504: {"outcome_unknown"},
     507: {"insufficient_storage"},
 }

@@ -15,6 +15,9 @@ use crate::routing::{Route, Topology};
 use crate::transport::{Request, Transport};
 use crate::{ClientOptions, Error, Result};
 
+/// Hashing this many bytes costs about as much as the two thread switches of `run_blocking`.
+pub(crate) const SHORT_JOB_BYTES_MAX: u64 = 256 << 10;
+
 /// A connection to one site. Clones share the connection pool and the knowledge of failed nodes.
 #[derive(Clone)]
 pub struct Client {
@@ -40,6 +43,14 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
         // The runtime is shutting down, and drops this task next.
         Err(Err(_cancelled)) => std::future::pending().await,
     }
+}
+
+/// Runs `work` on this thread if `is_short`, else on a blocking thread.
+pub(crate) async fn run_job<T: Send + 'static>(
+    is_short: bool,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if is_short { work() } else { run_blocking(work).await }
 }
 
 impl Client {

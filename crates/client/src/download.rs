@@ -18,7 +18,7 @@ use hyper::Method;
 use tokio::sync::Semaphore;
 
 use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, get_transfer_weight, plan_batches};
-use crate::client::run_blocking;
+use crate::client::{SHORT_JOB_BYTES_MAX, run_blocking, run_job};
 use crate::endpoint::Endpoint;
 use crate::failover::Policy;
 use crate::routing::Route;
@@ -204,7 +204,8 @@ impl Client {
         let read = |endpoint| async move {
             let mut response = self.transport.send(&endpoint, request).await?;
             let bytes = response.read_body(size as usize).await?;
-            let (hash, bytes) = run_blocking(move || (ContentHash::compute(&bytes), bytes)).await;
+            let compute_hash = move || (ContentHash::compute(&bytes), bytes);
+            let (hash, bytes) = run_job(size <= SHORT_JOB_BYTES_MAX, compute_hash).await;
             check_hash(hash, version.content).map_err(|text| response.create_reply_error(text))?;
             Ok(bytes)
         };

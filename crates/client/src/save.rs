@@ -17,7 +17,7 @@ use jiff::Timestamp;
 use tokio::sync::Semaphore;
 
 use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, get_transfer_weight, plan_batches};
-use crate::client::{check_result_count, run_blocking};
+use crate::client::{check_result_count, run_blocking, run_job};
 use crate::endpoint::Endpoint;
 use crate::failover::Policy;
 use crate::routing::Route;
@@ -164,6 +164,39 @@ fn fits_in_query(request: &SaveRequest) -> bool {
         && entry.attributes.keys().all(|name| !name.contains('=')))
 }
 
+fn has_one_short_upload(request: &SaveRequest) -> bool {
+    matches!(&request.entries[..], [SaveEntry { source: SaveSource::Upload(upload), .. }]
+        if upload.input.is_short())
+}
+
+/// Returns the request that commits `request` with `receipts`, which are by the index of the entry.
+fn create_commit_request(
+    request: &SaveRequest,
+    mut receipts: HashMap<usize, String>,
+) -> Result<Arc<Request>> {
+    let convert_entry = |(index, entry): (usize, &SaveEntry)| ChangeEntry {
+        path: entry.path.to_string(),
+        parents: entry.parents.clone(),
+        attributes: entry.attributes.clone(),
+        source: match &entry.source {
+            SaveSource::Deletion => ChangeSource::Deletion,
+            SaveSource::Copy(source) => ChangeSource::Copy(convert_copy_source(source)),
+            SaveSource::Upload(_) => {
+                ChangeSource::Receipt(receipts.remove(&index).expect("every upload is staged"))
+            }
+        },
+    };
+    let body = ChangeRequest {
+        message: request.message.clone(),
+        author: request.author.clone(),
+        time: request.time,
+        entries: request.entries.iter().enumerate().map(convert_entry).collect(),
+    };
+    let post_request = Request::new(Method::POST, "/v1/changes")
+        .with_header(header::IDEMPOTENCY_KEY, &request.idempotency_key);
+    post_request.with_json(&body).map(Arc::new)
+}
+
 impl Client {
     /// Saves `request.entries` as one atomic change, durable at two sites, and returns the versions
     /// in the order of the entries.
@@ -172,25 +205,16 @@ impl Client {
         request: SaveRequest,
         progress: &Progress,
     ) -> Result<Vec<SavedVersion>> {
-        let (request, uploads) =
-            run_blocking(move || plan_uploads(&request).map(|uploads| (request, uploads))).await?;
+        let is_short = has_one_short_upload(&request);
+        let plan = move || plan_uploads(&request).map(|uploads| (request, uploads));
+        let (request, uploads) = run_job(is_short, plan).await?;
         if let [upload] = &uploads[..]
             && fits_in_query(&request)
         {
             return Ok(vec![self.save_file(&request, upload, progress).await?]);
         }
         let receipts = self.stage_uploads(&uploads, progress).await?;
-        match self.commit_change(&request, receipts).await {
-            // A holder has lost its disk, or stopped, since it gave a receipt.
-            Err(Error::Api(error))
-                if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Unavailable)
-                    && !uploads.is_empty() =>
-            {
-                let receipts = self.stage_uploads(&uploads, &Progress::default()).await?;
-                self.commit_change(&request, receipts).await
-            }
-            result => result,
-        }
+        self.commit_change(&request, &uploads, receipts).await
     }
 
     /// Sends content and record in one request, which takes one WAN round trip instead of two.
@@ -225,7 +249,8 @@ impl Client {
         let policy = Policy::for_commit(upload.get_size());
         if upload.is_inline() {
             let source = upload.transfer.source.clone();
-            let (content, hash) = run_blocking(move || source.read_all()).await?;
+            let (content, hash) =
+                run_job(has_one_short_upload(request), move || source.read_all()).await?;
             let put_request = create_request(BodyFormat::Raw, None, hash).with_body(content);
             let commit =
                 |endpoint| self.send_for_json(endpoint, &put_request).map_err(retry_if_damaged);
@@ -328,39 +353,37 @@ impl Client {
         Ok(reply.results.into_iter().map(convert_result).collect())
     }
 
+    /// Stages `uploads` again whenever a holder has stopped or lost its disk since it gave a receipt.
     async fn commit_change(
         &self,
         request: &SaveRequest,
-        mut receipts: HashMap<usize, String>,
+        uploads: &[PlannedUpload],
+        receipts: HashMap<usize, String>,
     ) -> Result<Vec<SavedVersion>> {
-        let convert_entry = |(index, entry): (usize, &SaveEntry)| ChangeEntry {
-            path: entry.path.to_string(),
-            parents: entry.parents.clone(),
-            attributes: entry.attributes.clone(),
-            source: match &entry.source {
-                SaveSource::Deletion => ChangeSource::Deletion,
-                SaveSource::Copy(source) => ChangeSource::Copy(convert_copy_source(source)),
-                SaveSource::Upload(_) => {
-                    ChangeSource::Receipt(receipts.remove(&index).expect("every upload is staged"))
+        let first_request = create_commit_request(request, receipts)?;
+        let policy = Policy::for_commit(first_request.get_body_size());
+        let latest_request = &tokio::sync::Mutex::new(first_request);
+        let commit = |endpoint: Arc<Endpoint>| async move {
+            let sent_request = latest_request.lock().await.clone();
+            let reply = match self.send_for_json(endpoint.clone(), &sent_request).await {
+                Err(error) if error.get_code() == Some(ErrorCode::ReceiptExpired) => {
+                    let mut latest_request = latest_request.lock().await;
+                    // A hedged attempt may have staged them meanwhile.
+                    if Arc::ptr_eq(&latest_request, &sent_request) {
+                        let receipts = self.stage_uploads(uploads, &Progress::default()).await?;
+                        *latest_request = create_commit_request(request, receipts)?;
+                    }
+                    let renewed_request = latest_request.clone();
+                    drop(latest_request);
+                    self.send_for_json(endpoint, &renewed_request).await
                 }
-            },
-        };
-        let body = ChangeRequest {
-            message: request.message.clone(),
-            author: request.author.clone(),
-            time: request.time,
-            entries: request.entries.iter().enumerate().map(convert_entry).collect(),
-        };
-        let post_request = &Request::new(Method::POST, "/v1/changes")
-            .with_header(header::IDEMPOTENCY_KEY, &request.idempotency_key)
-            .with_json(&body)?;
-        let commit = |endpoint| async move {
-            let reply: ChangeReply = self.send_for_json(endpoint, post_request).await?;
-            check_result_count(reply.versions.len(), request.entries.len())?;
-            Ok(reply.versions)
+                reply => reply,
+            };
+            let ChangeReply { versions, .. } = reply?;
+            check_result_count(versions.len(), request.entries.len())?;
+            Ok(versions)
         };
         let route = Route::Catalog(request.entries[0].path.get_depot());
-        let policy = Policy::for_commit(post_request.get_body_size());
         let versions = self.run_attempts(route, policy, commit).await?;
         Ok(restore_entry_order(&request.entries, versions))
     }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use deltastore_delta::{FileSource, ReadAt, compute_hash};
 use deltastore_model::ContentHash;
 
+use crate::client::SHORT_JOB_BYTES_MAX;
 use crate::{Error, Result};
 
 /// The coarsest resolution of modification times, that of FAT. A write to a file that is younger
@@ -20,6 +21,13 @@ const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
 pub enum UploadInput {
     File(PathBuf),
     Bytes(Bytes),
+}
+
+impl UploadInput {
+    /// Returns whether examining and hashing it takes too little time for a blocking thread.
+    pub(crate) fn is_short(&self) -> bool {
+        matches!(self, Self::Bytes(bytes) if bytes.len() as u64 <= SHORT_JOB_BYTES_MAX)
+    }
 }
 
 /// The metadata that a write to a file changes.

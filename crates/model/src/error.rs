@@ -23,6 +23,8 @@ pub enum ErrorCode {
     Overloaded,
     OutcomeUnknown,
     InsufficientStorage,
+    /// No reachable node holds a staged content; the caller stages it again.
+    ReceiptExpired,
 }
 
 impl ErrorCode {
@@ -36,7 +38,10 @@ impl ErrorCode {
             Self::CursorExpired => 410,
             Self::TooLarge => 413,
             Self::UnknownParent => 422,
-            Self::InsufficientSites | Self::Unavailable | Self::Overloaded => 503,
+            Self::InsufficientSites
+            | Self::Unavailable
+            | Self::Overloaded
+            | Self::ReceiptExpired => 503,
             Self::OutcomeUnknown => 504,
             Self::InsufficientStorage => 507,
         }

@@ -179,14 +179,19 @@ fn listing_starts_again_when_its_cursor_expires() {
     );
 }
 
-#[test]
-fn holder_that_dies_between_staging_and_commit_causes_no_error() {
+/// Saves a workspace, sends `signal` to a holder just before the commit, and returns the first
+/// lines of the requests from then on.
+fn save_with_holder_failure(signal: Signal) -> Vec<String> {
     let cluster = DevCluster::start(2, 3);
     let pid = Pid::from_raw(cluster.get_node("a2").pid).unwrap();
-    let is_killed = AtomicBool::new(false);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let has_failed = AtomicBool::new(false);
     let proxy = Proxy::start(&cluster.get_node("a1").url, move |line| {
-        if line.starts_with("POST /v1/changes") && !is_killed.swap(true, Ordering::SeqCst) {
-            kill_process(pid, Signal::KILL).unwrap();
+        if line.starts_with("POST /v1/changes") && !has_failed.swap(true, Ordering::SeqCst) {
+            kill_process(pid, signal).unwrap();
+        }
+        if has_failed.load(Ordering::SeqCst) && line.starts_with("POST") {
+            sender.send(line.replace(" HTTP/1.1", "")).unwrap();
         }
         Verdict::Forward
     });
@@ -197,9 +202,21 @@ fn holder_that_dies_between_staging_and_commit_causes_no_error() {
     }
     for arguments in [&["init", "art"][..], &["save", "-m", "first"]] {
         let mut command = create_proxied_command(&cluster, &proxy);
-        command.current_dir(&directory).env("DELTASTORE_RETRY_TIMEOUT_S", "5");
+        command.current_dir(&directory);
         run_command(command, arguments, 0);
+    }
+    if signal == Signal::STOP {
+        cluster.kill_node("a2");
     }
     let listing = run_command(cluster.create_command("a"), &["ls", "art/"], 0);
     assert_eq!(listing.stdout.lines().count(), FILE_COUNT);
+    receiver.try_iter().collect()
+}
+
+#[test]
+fn holder_that_fails_before_the_commit_causes_staging_instead_of_retries() {
+    for signal in [Signal::KILL, Signal::STOP] {
+        let requests = save_with_holder_failure(signal);
+        assert_eq!(requests[..2], ["POST /v1/changes", "POST /v1/stage"], "signal={signal:?}");
+    }
 }

@@ -19,5 +19,7 @@ struct HeldContent {
     receipt: Option<Receipt>,
     /// Whether an earlier version has this content, so that other sites probably hold it.
     is_copy: bool,
+    /// Whether the user stored it with an earlier request, and can do so again.
+    is_staged: bool,
     transfer: Option<(Transfer, Arc<PayloadLease>)>,
 }

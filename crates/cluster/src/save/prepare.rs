@@ -206,13 +206,20 @@ impl Node {
                 name: ContentName { key, content, parent: None },
                 receipt: None,
                 is_copy: true,
+                is_staged: false,
                 transfer: None,
             }),
             EntrySource::Upload(upload) => {
                 Some(self.store_upload(upload, lineage, returns_transfer, start_time).await?)
             }
             EntrySource::Staged(StagedContent { name, receipt, .. }) if name.key == key => {
-                Some(HeldContent { name, receipt: Some(receipt), is_copy: false, transfer: None })
+                Some(HeldContent {
+                    name,
+                    receipt: Some(receipt),
+                    is_copy: false,
+                    is_staged: true,
+                    transfer: None,
+                })
             }
             EntrySource::Staged(staged) => {
                 let hash = staged.name.content.hash;
@@ -275,7 +282,13 @@ impl Node {
             (transfer, lease)
         });
         let name = ContentName { key, content: stored.content, parent: parent_hash };
-        Ok(HeldContent { name, receipt: Some(stored.receipt), is_copy: false, transfer })
+        Ok(HeldContent {
+            name,
+            receipt: Some(stored.receipt),
+            is_copy: false,
+            is_staged: false,
+            transfer,
+        })
     }
 }
 

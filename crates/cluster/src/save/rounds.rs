@@ -187,12 +187,12 @@ impl Node {
             .await
         {
             Ok(receipt) => Ok(HeldContent { receipt: Some(receipt), ..held }),
-            Err(Failure::Absent) if held.receipt.is_some() && held.transfer.is_none() => {
+            Err(Failure::Absent | Failure::NotSent(_) | Failure::NoReply(_)) if held.is_staged => {
                 let hash = held.name.content.hash;
                 let message = format!(
                     "no reachable node holds the staged content hash={hash}; stage it again"
                 );
-                Err(ErrorCode::Unavailable.with_message(message).into())
+                Err(ErrorCode::ReceiptExpired.with_message(message).into())
             }
             Err(failure) => Err(failure),
         }
