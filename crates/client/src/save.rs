@@ -100,7 +100,9 @@ impl PlannedUpload {
             copied_from: upload.copied_from.as_ref().map(convert_copy_source),
             ..StageHeader::default()
         };
-        Ok(Self { entry_index, transfer: Transfer { path, storage_key, source, base }, header })
+        let (first_parent, copied_from) = (header.parent, upload.copied_from.clone());
+        let transfer = Transfer { path, storage_key, source, base, first_parent, copied_from };
+        Ok(Self { entry_index, transfer, header })
     }
 
     fn get_size(&self) -> u64 {

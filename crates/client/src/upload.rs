@@ -13,7 +13,7 @@ use deltastore_delta::{
     EncodeOptions, MAX_SIGNATURE_BYTES, ReadAt, Signature, encode_from_signature,
 };
 use deltastore_model::api::{AppendUploadQuery, BodyFormat, CreateUploadQuery, UploadReply};
-use deltastore_model::{ContentHash, ErrorCode, FilePath, StorageKey};
+use deltastore_model::{ContentHash, CopySource, ErrorCode, FilePath, StorageKey, VersionId};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::Method;
 use hyper::body::Frame;
@@ -40,6 +40,20 @@ pub(crate) struct Transfer {
     pub storage_key: StorageKey,
     pub source: Source,
     pub base: Option<VersionReference>,
+    pub first_parent: Option<VersionId>,
+    pub copied_from: Option<CopySource>,
+}
+
+impl Transfer {
+    fn create_query(&self, is_raw: bool) -> CreateUploadQuery {
+        CreateUploadQuery {
+            path: self.path.to_string(),
+            size: is_raw.then(|| self.source.get_size()),
+            parent: self.first_parent,
+            copy_path: self.copied_from.as_ref().map(|source| source.path.to_string()),
+            copy_version: self.copied_from.as_ref().map(|source| source.id),
+        }
+    }
 }
 
 /// An upload that a node has received in full, for a save or a staging at that node.
@@ -95,7 +109,7 @@ impl Write for BodyWriter {
 /// The bytes of one upload id.
 struct UploadStream {
     id: String,
-    path: FilePath,
+    query: CreateUploadQuery,
     source: Source,
     base: Option<(ContentHash, Signature)>,
     tracker: Arc<ProgressTracker>,
@@ -153,10 +167,10 @@ impl Client {
     ) -> Result<T> {
         let tracker =
             Arc::new(ProgressTracker { progress: progress.clone(), reported_bytes: 0.into() });
-        let run_upload = |id, base| {
-            let (path, source) = (transfer.path.clone(), transfer.source.clone());
+        let run_upload = |id, base: Option<_>| {
+            let (query, source) = (transfer.create_query(base.is_none()), transfer.source.clone());
             let (tracker, hash, finish) = (tracker.clone(), OnceLock::new(), &finish);
-            let stream = Arc::new(UploadStream { id, path, source, base, tracker, hash });
+            let stream = Arc::new(UploadStream { id, query, source, base, tracker, hash });
             self.run_attempts(Route::Content(transfer.storage_key), policy, move |endpoint| {
                 let stream = stream.clone();
                 async move {
@@ -223,9 +237,7 @@ impl Client {
         endpoint: &Arc<Endpoint>,
         stream: &Arc<UploadStream>,
     ) -> Result<CompleteUpload> {
-        let create_request = stream
-            .create_request(Method::PUT)
-            .with_query(&CreateUploadQuery { path: stream.path.to_string() });
+        let create_request = stream.create_request(Method::PUT).with_query(&stream.query);
         // The highest offset that the node has reported, and the first cut since then.
         let (mut highest_offset, mut first_cut_time) = (None, None);
         loop {

@@ -10,7 +10,7 @@ use deltastore_store::{ContentInfo, ContentInput};
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-use crate::content::{ContentName, Receipt};
+use crate::content::{ContentName, Receipt, Transfer, UploadStream};
 
 /// One version to save.
 #[derive(Clone)]
@@ -37,6 +37,18 @@ pub struct Upload {
     pub expected_hash: Option<ContentHash>,
     /// The source of a rename or copy that was also edited.
     pub copied_from: Option<CopySource>,
+    /// The stream that was given the bytes of a raw `input` while they arrived.
+    pub stream: Option<UploadStream>,
+}
+
+/// What is known of a raw upload before its bytes arrive.
+#[derive(Clone)]
+pub struct UploadPlan {
+    pub path: FilePath,
+    pub first_parent: Option<VersionId>,
+    pub copied_from: Option<CopySource>,
+    pub size: u64,
+    pub expected_hash: Option<ContentHash>,
 }
 
 /// A content to store ahead of the change that will name it.
@@ -53,6 +65,8 @@ pub struct StagedContent {
     pub(crate) name: ContentName,
     pub(crate) receipt: Receipt,
     pub(crate) copied_from: Option<CopySource>,
+    /// The encoding that is being pushed to the other sites.
+    pub(crate) transfer: Option<Transfer>,
 }
 
 impl StagedContent {

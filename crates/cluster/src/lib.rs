@@ -18,6 +18,7 @@ mod status;
 mod view;
 
 pub use api::*;
+pub use content::UploadStream;
 pub use deltastore_model::api::MembershipChange;
 pub use node::{Node, NodeOptions};
 pub use settings::Settings;

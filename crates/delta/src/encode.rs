@@ -48,6 +48,10 @@ pub fn encode_snapshot(
     })
 }
 
+pub(crate) fn aligns_sparse_edits(target_size: u64, options: &EncodeOptions) -> bool {
+    target_size <= WINDOW_BYTES as u64 || options.compression_level > MAX_FAST_LEVEL
+}
+
 /// Writes a delta. The output depends only on the two contents and `options`.
 pub fn encode_delta(
     base: &dyn ReadAt,
@@ -57,8 +61,7 @@ pub fn encode_delta(
 ) -> Result<EncodeSummary> {
     check_content_size(base.get_length(), "base")?;
     let header = Header { is_snapshot: false, target_size: target.get_length() };
-    let is_small = header.target_size <= WINDOW_BYTES as u64;
-    let matcher = Matcher::new(base, is_small || options.compression_level > MAX_FAST_LEVEL)?;
+    let matcher = Matcher::new(base, aligns_sparse_edits(header.target_size, options))?;
     write_encoding(header, options, output, |index| {
         let range = get_window_range(header.target_size, index);
         let bytes = read_range(target, range.clone())?;

@@ -73,6 +73,49 @@ impl Header {
     }
 }
 
+/// Writes the header, then the windows in order, then the table.
+pub(crate) struct EncodingWriter<W> {
+    header: Header,
+    pub output: W,
+    table: Vec<u8>,
+    summary: EncodeSummary,
+}
+
+impl<W: Write> EncodingWriter<W> {
+    pub fn new(header: Header, output: W) -> Result<Self> {
+        check_content_size(header.target_size, "target")?;
+        let mut writer = Self { header, output, table: Vec::new(), summary: Default::default() };
+        let mut header_bytes = vec![header.get_tag()];
+        write_varint(&mut header_bytes, header.target_size);
+        writer.write_bytes(&header_bytes)?;
+        Ok(writer)
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.summary.encoded_bytes += bytes.len() as u64;
+        Ok(self.output.write_all(bytes)?)
+    }
+
+    pub fn write_window(&mut self, window: &EncodedWindow) -> Result<()> {
+        let length = (window.prefix.len() + window.body.len()) as u32;
+        self.table.extend_from_slice(&length.to_le_bytes());
+        self.summary.copied_bytes += window.copied_bytes;
+        self.write_bytes(&window.prefix)?;
+        self.write_bytes(&window.body)
+    }
+
+    pub fn finish(mut self) -> Result<(W, EncodeSummary)> {
+        let window_count = count_windows(self.header.target_size);
+        if window_count > 1 {
+            let mut table = std::mem::take(&mut self.table);
+            let checksum = self.header.compute_checksum(window_count, &table);
+            table.extend_from_slice(&checksum.to_le_bytes());
+            self.write_bytes(&table)?;
+        }
+        Ok((self.output, self.summary))
+    }
+}
+
 /// Writes an encoding whose windows `encode_window` produces in parallel. Each window comes with
 /// a value that is passed to `consume_extra`, in window order.
 pub(crate) fn write_encoding_with<T: Send>(
@@ -82,32 +125,14 @@ pub(crate) fn write_encoding_with<T: Send>(
     encode_window: impl Fn(usize) -> Result<(EncodedWindow, T)> + Sync,
     mut consume_extra: impl FnMut(T),
 ) -> Result<EncodeSummary> {
-    check_content_size(header.target_size, "target")?;
-    let mut summary = EncodeSummary::default();
-    let mut write_bytes = |bytes: &[u8]| {
-        summary.encoded_bytes += bytes.len() as u64;
-        output.write_all(bytes)
-    };
-    let mut header_bytes = vec![header.get_tag()];
-    write_varint(&mut header_bytes, header.target_size);
-    write_bytes(&header_bytes)?;
-
+    let mut writer = EncodingWriter::new(header, output)?;
     let window_count = count_windows(header.target_size);
-    let mut table = Vec::new();
     let get_batch_size = |previous: &[_]| choose_batch_size(previous, options);
     map_in_order(window_count, get_batch_size, encode_window, |(window, extra)| {
-        write_bytes(&window.prefix)?;
-        write_bytes(&window.body)?;
-        table.extend_from_slice(&((window.prefix.len() + window.body.len()) as u32).to_le_bytes());
-        summary.copied_bytes += window.copied_bytes;
         consume_extra(extra);
-        Ok(())
+        writer.write_window(&window)
     })?;
-    if window_count > 1 {
-        table.extend_from_slice(&header.compute_checksum(window_count, &table).to_le_bytes());
-        write_bytes(&table)?;
-    }
-    Ok(summary)
+    Ok(writer.finish()?.1)
 }
 
 pub(crate) fn write_encoding(

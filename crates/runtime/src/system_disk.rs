@@ -117,6 +117,14 @@ impl DiskFile for SystemFile {
         self.0.sync_data()
     }
 
+    #[cfg(target_os = "linux")]
+    fn start_writeback(&self, range: std::ops::Range<u64>) {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.0);
+        let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
+        // SAFETY: the descriptor is open. Without a wait flag, the call consumes no write error.
+        unsafe { libc::sync_file_range(descriptor, offset, length, libc::SYNC_FILE_RANGE_WRITE) };
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
     }

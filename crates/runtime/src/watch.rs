@@ -27,6 +27,7 @@ pub struct Closed;
 #[derive(Default)]
 pub struct Sender<T>(Arc<Shared<T>>);
 
+#[derive(Clone)]
 pub struct Receiver<T> {
     shared: Arc<Shared<T>>,
     seen_version: u64,
@@ -67,6 +68,15 @@ impl<T> Drop for Sender<T> {
 }
 
 impl<T> Receiver<T> {
+    /// Returns the value, or `None` if the sender was dropped.
+    pub fn get_open_value(&self) -> Option<T>
+    where
+        T: Clone,
+    {
+        let state = self.shared.state.read();
+        (!state.is_closed).then(|| state.value.clone())
+    }
+
     pub fn mark_unchanged(&mut self) {
         self.seen_version = self.shared.state.read().version;
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
+use deltastore_cluster::UploadStream;
 use deltastore_model::api::UploadReply;
 use deltastore_model::{Error, ErrorCode, Result};
 use deltastore_store::{Blob, BlobWriter};
@@ -20,6 +21,13 @@ const ID_BYTES_MAX: usize = 128;
 /// How long an upload stays after it was stored, for a retry whose reply was lost.
 const STORED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Gives `stream` the bytes that `writer` has written.
+pub fn extend_stream(stream: Option<&UploadStream>, writer: &BlobWriter) {
+    if let Some((stream, prefix)) = stream.zip(writer.get_prefix()) {
+        stream.extend_to(prefix);
+    }
+}
+
 enum State {
     Open(BlobWriter),
     Sealed(Blob),
@@ -32,6 +40,7 @@ pub struct Upload {
     state: tokio::sync::Mutex<State>,
     /// Changes when a request wants `state`, which interrupts the append that holds it.
     lock_requests: watch::Sender<()>,
+    pub stream: Option<UploadStream>,
     offset: AtomicU64,
     is_sealed: AtomicBool,
     is_stored: AtomicBool,
@@ -46,8 +55,9 @@ fn create_missing_error() -> Error {
 }
 
 impl Upload {
-    fn new(writer: BlobWriter) -> Self {
+    fn new((writer, stream): (BlobWriter, Option<UploadStream>)) -> Self {
         Self {
+            stream,
             state: State::Open(writer).into(),
             lock_requests: watch::Sender::new(()),
             offset: 0.into(),
@@ -100,8 +110,11 @@ impl Upload {
             let _ = lock_requests.changed().await;
             ErrorCode::Unavailable.with_message("a newer request took over this upload")
         };
-        let report_length = |length| self.offset.store(length, Relaxed);
-        let spooled = body.spool_into(writer, length - offset, interruption, report_length).await;
+        let report_write = |writer: &BlobWriter| {
+            self.offset.store(writer.get_length(), Relaxed);
+            extend_stream(self.stream.as_ref(), writer);
+        };
+        let spooled = body.spool_into(writer, length - offset, interruption, report_write).await;
         let (writer, result) = spooled.inspect_err(|error| self.record_loss(error))?;
         *state = State::Open(writer);
         self.record_use();
@@ -166,8 +179,13 @@ impl Uploads {
         upload.inspect(|upload| upload.record_use()).ok_or_else(create_missing_error)
     }
 
-    /// Returns the existing upload, or a new one that writes to `writer`.
-    pub fn open_upload(&self, user: &str, id: &str, writer: BlobWriter) -> Result<Arc<Upload>> {
+    /// Returns the existing upload, or a new one that writes to what `create_outputs` returns.
+    pub fn open_upload(
+        &self,
+        user: &str,
+        id: &str,
+        create_outputs: impl FnOnce() -> (BlobWriter, Option<UploadStream>),
+    ) -> Result<Arc<Upload>> {
         let key = create_key(user, id)?;
         let mut entries = self.entries.lock();
         if let Some(upload) = entries.get(&key).filter(|upload| !upload.is_lost.load(Relaxed)) {
@@ -187,7 +205,7 @@ impl Uploads {
         if is_full(&entries) {
             return Err(create_overload_error("upload_count_max", self.count_max));
         }
-        Ok(entries.entry(key).insert_entry(Arc::new(Upload::new(writer))).get().clone())
+        Ok(entries.entry(key).insert_entry(Arc::new(Upload::new(create_outputs()))).get().clone())
     }
 
     pub fn delete_upload(&self, user: &str, id: &str) -> Result<()> {

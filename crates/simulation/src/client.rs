@@ -14,10 +14,12 @@ use deltastore_model::{
 };
 use deltastore_store::{ContentInput, Encoded};
 use futures::TryStreamExt;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::history::{History, Intent, IntentEntry};
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
+use crate::streaming::stream_upload;
 use crate::verdict::{Checker, count_event, digest_event, report_violation};
 use crate::world::{Machine, World};
 
@@ -58,7 +60,7 @@ fn create_upload(content: &Bytes, parent: Option<Bytes>) -> Upload {
             })
         }
     };
-    Upload { input, expected_hash, copied_from: None }
+    Upload { input, expected_hash, copied_from: None, stream: None }
 }
 
 fn create_request(history: &History, entry: &IntentEntry) -> EntryRequest {
@@ -333,9 +335,12 @@ async fn send_change(
 ) -> Result<Vec<Version>> {
     let byte_count = intent.entries.iter().flat_map(|entry| &entry.content).map(Bytes::len).sum();
     for request in requests.iter_mut().filter(|_| stages) {
-        if let EntrySource::Upload(upload) = request.source.clone() {
-            let (path, first_parent) = (request.path.clone(), request.parents.first().copied());
+        if let EntrySource::Upload(_) = request.source {
+            let mut streamed = request.clone();
             let stage = async |node: Arc<Node>| {
+                stream_upload(&node, &mut streamed).await;
+                let EntrySource::Upload(upload) = streamed.source else { unreachable!() };
+                let (path, first_parent) = (streamed.path, streamed.parents.first().copied());
                 node.stage_contents(vec![StageRequest { path, first_parent, upload }])
                     .await
                     .remove(0)
@@ -350,7 +355,10 @@ async fn send_change(
         message: intent.index.to_string().into(),
         authored_time_us: None,
     };
-    let save = async |node: Arc<Node>| node.save_change(header, requests).await;
+    let save = async |node: Arc<Node>| {
+        join_all(requests.iter_mut().map(|request| stream_upload(&node, request))).await;
+        node.save_change(header, requests).await
+    };
     let saved = machine.send_request(("save", byte_count), save).await?;
     Ok(saved.into_iter().map(|saved| saved.version).collect())
 }

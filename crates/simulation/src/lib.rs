@@ -12,6 +12,7 @@ mod operator;
 mod process;
 pub mod random;
 mod run;
+mod streaming;
 mod verdict;
 mod workload;
 mod world;

@@ -7,8 +7,10 @@ use std::{fmt, io};
 use bytes::Bytes;
 use deltastore_delta::ReadAt;
 use deltastore_runtime::{Disk, DiskFile};
+use parking_lot::Mutex;
 
 use crate::Result;
+use crate::content::Attachment;
 
 /// A `BlobWriter` holds at most this many bytes in memory.
 pub const BLOB_MEMORY_BYTES_MAX: usize = 4 << 20;
@@ -22,7 +24,14 @@ pub struct Blob(Backing);
 #[derive(Clone)]
 enum Backing {
     Memory(Bytes),
-    File { file: Arc<dyn DiskFile>, start: u64, length: u64, read_bytes: Option<Arc<AtomicU64>> },
+    File {
+        file: Arc<dyn DiskFile>,
+        start: u64,
+        length: u64,
+        read_bytes: Option<Arc<AtomicU64>>,
+        /// The name of a spool's file, until an insert takes it.
+        attachment: Option<Arc<Mutex<Option<Attachment>>>>,
+    },
 }
 
 impl Blob {
@@ -33,7 +42,22 @@ impl Blob {
         length: u64,
         read_bytes: Option<Arc<AtomicU64>>,
     ) -> Self {
-        Self(Backing::File { file, start, length, read_bytes })
+        Self(Backing::File { file, start, length, read_bytes, attachment: None })
+    }
+
+    pub(crate) fn with_attachment(mut self, value: Attachment) -> Self {
+        if let Backing::File { attachment, .. } = &mut self.0 {
+            *attachment = Some(Arc::new(Mutex::new(Some(value))));
+        }
+        self
+    }
+
+    /// Returns the file of a finished spool, to the first caller only. The blob stays readable.
+    pub(crate) fn take_attachment(&self) -> Option<Attachment> {
+        match &self.0 {
+            Backing::File { attachment, .. } => attachment.as_ref()?.lock().take(),
+            Backing::Memory(_) => None,
+        }
     }
 
     pub fn get_length(&self) -> u64 {
@@ -143,6 +167,11 @@ impl BlobWriter {
 
     pub fn get_length(&self) -> u64 {
         self.file_length + self.buffer.len() as u64
+    }
+
+    /// Returns the bytes that have reached the temporary file, if there is one yet.
+    pub fn get_prefix(&self) -> Option<Blob> {
+        Some(Blob::from_file(self.file.clone()?, 0, self.file_length, None))
     }
 
     pub fn finish(mut self) -> io::Result<Blob> {

@@ -18,6 +18,7 @@ mod recompress;
 mod record;
 mod replay;
 mod scrub;
+mod spool;
 mod storage;
 mod types;
 
@@ -37,6 +38,8 @@ pub use self::drop_registry::DropTicket;
 pub use self::policy::BasePolicy;
 use self::record::{ContentId, LogRecord};
 pub use self::scrub::ScrubCursor;
+pub(crate) use self::spool::Attachment;
+pub use self::spool::{Spool, UploadEncoder};
 use self::storage::Storage;
 pub use self::types::*;
 use crate::Result;

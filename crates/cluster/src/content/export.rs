@@ -17,7 +17,7 @@ use crate::rpc::{
 use crate::view::View;
 
 /// An encoding on its way between nodes.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Transfer {
     pub base: Option<ContentHash>,
     pub payload: Payload,

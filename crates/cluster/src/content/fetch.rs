@@ -4,11 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltastore_model::Name;
+use deltastore_model::{ContentHash, Name};
 use deltastore_runtime::watch;
-use deltastore_store::{ContentInput, Encoded, InsertRequest};
+use deltastore_store::{Blob, ContentInput, Encoded, InsertRequest};
 use parking_lot::Mutex;
 
+use super::push::Pushed;
 use super::{
     ContentId, ContentName, ExportContents, ExportForSignature, ExportItem, GetSignature, Transfer,
 };
@@ -82,14 +83,24 @@ impl Node {
                 None => arrivals.wait_until_ended(name.get_id()).await,
             }
         };
-        if self.verify_own_copy(name, false).await {
+        let pushed = match &transfer {
+            Some(transfer) => self.receive_push(name, &transfer.payload).await,
+            None => None,
+        };
+        if matches!(pushed, Some(Pushed::Inserted)) || self.verify_own_copy(name, false).await {
             return Ok(());
         }
         let has_base = |transfer: &Transfer| {
             transfer.base.is_none_or(|base| self.has_content((name.key, base)))
         };
         if let Some(transfer) = transfer.filter(has_base) {
-            match self.insert_transfer(name, transfer, false).await {
+            let outcome = match pushed {
+                Some(Pushed::Received(blob)) => {
+                    self.insert_encoding(name, transfer.base, blob, false).await
+                }
+                _ => self.insert_transfer(name, transfer, false).await,
+            };
+            match outcome {
                 Err(failure) if !matches!(failure, Failure::Full(_)) => {
                     tracing::debug!(%failure, "an offered transfer failed");
                 }
@@ -118,11 +129,21 @@ impl Node {
         is_background: bool,
     ) -> Outcome<()> {
         let blob = self.pull_payload(transfer.payload, is_background).await?;
+        self.insert_encoding(name, transfer.base, blob, is_background).await
+    }
+
+    pub(super) async fn insert_encoding(
+        self: &Arc<Self>,
+        name: ContentName,
+        base: Option<ContentHash>,
+        blob: Blob,
+        is_background: bool,
+    ) -> Outcome<()> {
         let request = InsertRequest {
             key: name.key,
-            parent: transfer.base.or(name.parent),
+            parent: base.or(name.parent),
             expected_hash: Some(name.content.hash),
-            input: ContentInput::Encoded(Encoded { base: transfer.base, blob }),
+            input: ContentInput::Encoded(Encoded { base, blob }),
         };
         let insert = move |node: &Node| node.check_store(node.store.insert_replicated(request));
         match self.run_content_job(name, is_background, insert).await {

@@ -10,7 +10,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::payload::Payload;
-use super::{BULK_BYTES_MIN, ContentId, ContentName, SHORT_CONTENT_BYTES, Transfer};
+use super::upload::StreamedUpload;
+use super::{BULK_BYTES_MIN, ContentId, ContentName, SHORT_CONTENT_BYTES, Transfer, UploadShape};
 use crate::durability::StoreKind;
 use crate::node::Node;
 use crate::rpc::{Failure, Outcome, Request};
@@ -35,6 +36,8 @@ pub(crate) struct StoreContent {
     /// `Some(base)` if the payload is an encoding.
     pub encoding_base: Option<Option<ContentHash>>,
     pub returns_transfer: bool,
+    /// The handle of the `UploadStream` that received the payload.
+    pub stream_handle: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +45,7 @@ pub(crate) struct StoredContent {
     pub content: Content,
     pub receipt: Receipt,
     /// What to send to other sites. Without it they ask for a form that suits what they hold.
+    /// One that is being pushed to them is returned even without `returns_transfer`.
     pub transfer: Option<Transfer>,
 }
 
@@ -63,6 +67,12 @@ impl Request for StoreContent {
     async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<StoredContent> {
         let Self { key, parent, expected_hash, size, .. } = self;
         let incarnation = node.begin_acknowledgement()?;
+        if let Some(handle) = self.stream_handle
+            && let Some(stored) =
+                Box::pin(self.store_streamed(node, view, handle, incarnation)).await?
+        {
+            return Ok(stored);
+        }
         let blob = node.pull_payload(self.payload, false).await?;
         let input = match self.encoding_base {
             None => ContentInput::Raw(blob),
@@ -97,6 +107,34 @@ impl Request for StoreContent {
         let name = ContentName { key, content, parent: parent.map(|parent| parent.hash) };
         node.send_second_copy(view, name, transfer.as_ref());
         Ok(StoredContent { content, receipt, transfer })
+    }
+}
+
+impl StoreContent {
+    /// Stores the encoding that was made while the upload arrived. Returns `None` if there is no
+    /// usable one.
+    async fn store_streamed(
+        &self,
+        node: &Arc<Node>,
+        view: &Arc<View>,
+        handle: u64,
+        incarnation: u64,
+    ) -> Outcome<Option<StoredContent>> {
+        let (key, parent, size) = (self.key, self.parent.map(|parent| parent.hash), self.size);
+        let shape = UploadShape { key, parent, size };
+        let streamed = node.finish_upload_stream(handle, shape, self.expected_hash).await;
+        let Some(StreamedUpload { encoded, hash, transfer, lease }) = streamed else {
+            return Ok(None);
+        };
+        let name = ContentName { key, content: Content { hash, size }, parent };
+        if let Err(failure) = node.insert_encoding(name, encoded.base, encoded.blob, false).await {
+            tracing::debug!(%failure, "a streamed encoding was not stored");
+            return Ok(None);
+        }
+        let receipt = node.acknowledge_contents(incarnation, [key]).await?;
+        node.send_second_copy(view, name, None);
+        lease.hand_over();
+        Ok(Some(StoredContent { content: name.content, receipt, transfer: Some(transfer) }))
     }
 }
 

@@ -8,28 +8,35 @@ mod holder;
 mod incarnation;
 mod missing;
 mod payload;
+mod push;
 mod read;
+mod registry;
 mod scrub;
 mod second_copy;
 mod throttle;
+mod upload;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use deltastore_model::{Content, ContentHash, StorageKey, Version};
-use deltastore_runtime::Host;
+use deltastore_runtime::{Host, watch};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use export::{ExportContents, ExportForSignature, ExportItem, GetSignature, Transfer};
 pub(crate) use follower::ScanContents;
 pub(crate) use handoff::AcceptHandoff;
-pub(crate) use holder::{ConfirmContents, Receipt, StoreContent};
+pub(crate) use holder::{ConfirmContents, Receipt, StoreContent, StoredContent};
 pub(crate) use incarnation::{AnnounceIncarnation, GetIncarnation};
 pub(crate) use payload::{PayloadLease, ReadPayload, ReleasePayload};
+pub(crate) use push::{CancelPush, PushChunk};
 pub(crate) use read::ReadPart;
 pub(crate) use second_copy::KeepSecondCopy;
+pub use upload::UploadStream;
+pub(crate) use upload::{CancelEncoding, StartEncoding, UploadShape};
 
-use crate::node::Node;
+use self::registry::{IDLE_TIMEOUT, Registry};
+use crate::node::{Gauge, Node};
 use crate::settings::Settings;
 
 /// The largest content that a store operation handles on an async thread.
@@ -68,7 +75,11 @@ pub(crate) struct ContentState {
     incarnation: AtomicU64,
     /// The number of contents acknowledged since start, which tells whether the node is quiet.
     acknowledged_count: AtomicU64,
-    payloads: payload::Payloads,
+    payloads: Registry<watch::Sender<payload::Prefix>>,
+    /// By the handle of the upload.
+    encodings: Registry<upload::PendingEncoding>,
+    pushes: Registry<Arc<push::IncomingPush>>,
+    spool_count: Gauge,
     arrivals: fetch::Arrivals,
     throttle: throttle::Throttle,
     part_cache: Option<read::PartCache>,
@@ -85,6 +96,9 @@ impl ContentState {
             incarnation: host.generate_random().into(),
             acknowledged_count: 0.into(),
             payloads: Default::default(),
+            encodings: Default::default(),
+            pushes: Default::default(),
+            spool_count: Default::default(),
             arrivals: Default::default(),
             throttle: Default::default(),
             part_cache: read::create_part_cache(settings.content_cache_bytes / 2),
@@ -105,8 +119,18 @@ impl ContentState {
 }
 
 impl Node {
+    async fn expire_handles(self: Arc<Self>) {
+        let ContentState { payloads, encodings, pushes, .. } = &self.content;
+        loop {
+            tokio::time::sleep(IDLE_TIMEOUT / 4).await;
+            let expired =
+                (payloads.remove_expired(), encodings.remove_expired(), pushes.remove_expired());
+            self.run_job(false, move |_| drop(expired)).await;
+        }
+    }
+
     pub(crate) fn start_content_tasks(self: &Arc<Self>) {
-        self.spawn_task(self.clone().expire_payloads());
+        self.spawn_task(self.clone().expire_handles());
         self.spawn_task(self.clone().run_follower());
         self.spawn_task(self.clone().run_handoff());
         self.spawn_task(self.clone().run_scrubber());

@@ -87,6 +87,10 @@ define_request_kinds! {
     46 => content::GetIncarnation,
     50 => inspect::ListContents,
     51 => inspect::VerifyContent,
+    60 => content::StartEncoding,
+    61 => content::CancelEncoding,
+    62 => content::PushChunk,
+    63 => content::CancelPush,
 }
 
 fn serve_request<R: Request>(

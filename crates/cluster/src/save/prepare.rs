@@ -14,8 +14,12 @@ use futures::stream::{self, StreamExt};
 use tokio::time::Instant;
 
 use super::HeldContent;
-use crate::api::{EntryRequest, EntrySource, SavedVersion, StageRequest, StagedContent, Upload};
-use crate::content::{ContentName, StoreContent};
+use crate::api::{
+    EntryRequest, EntrySource, SavedVersion, StageRequest, StagedContent, Upload, UploadPlan,
+};
+use crate::content::{
+    ContentName, Receipt, StoreContent, StoredContent, Transfer, UploadShape, UploadStream,
+};
 use crate::node::Node;
 use crate::rpc::{REQUEST_TIMEOUT, compute_allowance, retry_until};
 
@@ -131,6 +135,23 @@ impl Node {
         self.commit_change(record, contents, start_time).await
     }
 
+    /// Starts to encode a large upload, and to send it to the other sites, ahead of its save.
+    /// Returns `None` for one that is too small to gain from that.
+    pub fn begin_upload(self: &Arc<Self>, plan: UploadPlan) -> Option<UploadStream> {
+        let UploadPlan { path, first_parent, copied_from, size, expected_hash } = plan;
+        if size <= self.settings.inline_bytes_max as u64 || size > CONTENT_BYTES_MAX {
+            return None;
+        }
+        let node = self.clone();
+        let find_shape = async move {
+            let (parents, copied_from) = (first_parent.as_slice(), copied_from.as_ref());
+            let references = References { path: &path, parents, copied_from };
+            let Lineage { key, base } = node.find_lineages(vec![references]).await.pop()?.ok()?;
+            Some(UploadShape { key, parent: base.map(|base| base.hash), size })
+        };
+        Some(self.open_upload_stream(find_shape, expected_hash))
+    }
+
     /// Stores contents at this site ahead of the change that will name them.
     pub async fn stage_contents(
         self: &Arc<Self>,
@@ -151,9 +172,9 @@ impl Node {
             let (node, start_time) = (self.clone(), select_start_time(start_time, index));
             self.run_parallel(async move {
                 let copied_from = request.upload.copied_from.clone();
-                let held = node.store_upload(request.upload, lineage?, false, start_time).await?;
-                let receipt = held.receipt.expect("a stored upload has a receipt");
-                Ok(StagedContent { name: held.name, receipt, copied_from })
+                let (name, StoredContent { receipt, transfer, .. }) =
+                    node.store_upload(request.upload, lineage?, false, start_time).await?;
+                Ok(StagedContent { name, receipt, copied_from, transfer })
             })
         };
         stream::iter(requests.into_iter().zip(lineages).enumerate())
@@ -210,16 +231,14 @@ impl Node {
                 transfer: None,
             }),
             EntrySource::Upload(upload) => {
-                Some(self.store_upload(upload, lineage, returns_transfer, start_time).await?)
+                let (name, stored) =
+                    self.store_upload(upload, lineage, returns_transfer, start_time).await?;
+                Some(self.lease_content(name, stored.receipt, stored.transfer, false))
             }
-            EntrySource::Staged(StagedContent { name, receipt, .. }) if name.key == key => {
-                Some(HeldContent {
-                    name,
-                    receipt: Some(receipt),
-                    is_copy: false,
-                    is_staged: true,
-                    transfer: None,
-                })
+            EntrySource::Staged(StagedContent { name, receipt, transfer, .. })
+                if name.key == key =>
+            {
+                Some(self.lease_content(name, receipt, transfer, true))
             }
             EntrySource::Staged(staged) => {
                 let hash = staged.name.content.hash;
@@ -230,6 +249,20 @@ impl Node {
         })
     }
 
+    fn lease_content(
+        self: &Arc<Self>,
+        name: ContentName,
+        receipt: Receipt,
+        transfer: Option<Transfer>,
+        is_staged: bool,
+    ) -> HeldContent {
+        let transfer = transfer.map(|transfer| {
+            let lease = Arc::new(self.lease_payload(&transfer.payload));
+            (transfer, lease)
+        });
+        HeldContent { name, receipt: Some(receipt), is_copy: false, is_staged, transfer }
+    }
+
     /// Stores `upload` at the first local holder that can take it.
     async fn store_upload(
         self: &Arc<Self>,
@@ -237,7 +270,7 @@ impl Node {
         lineage: Lineage,
         returns_transfer: bool,
         start_time: Instant,
-    ) -> Result<HeldContent> {
+    ) -> Result<(ContentName, StoredContent)> {
         let Lineage { key, base: parent } = lineage;
         let size = self.check_store(upload.input.get_size())?;
         if size > CONTENT_BYTES_MAX {
@@ -256,6 +289,8 @@ impl Node {
         }
         let allowance =
             compute_allowance(size + blob.get_length() + parent.map_or(0, |parent| parent.size));
+        let stream = upload.stream.filter(|_| encoding_base.is_none());
+        stream.iter().for_each(|stream| stream.extend_to(blob.clone()));
         let payload = self.publish_blob(blob)?;
         let _lease = self.lease_payload(&payload);
         let expected_hash = upload.expected_hash;
@@ -267,6 +302,7 @@ impl Node {
             payload,
             encoding_base,
             returns_transfer,
+            stream_handle: stream.as_ref().map(UploadStream::get_handle),
         };
         let store = |_| {
             let (view, request) = (self.get_view(), &request);
@@ -277,18 +313,7 @@ impl Node {
         };
 
         let stored = retry_until(start_time + REQUEST_TIMEOUT + allowance, store).await?;
-        let transfer = stored.transfer.map(|transfer| {
-            let lease = Arc::new(self.lease_payload(&transfer.payload));
-            (transfer, lease)
-        });
-        let name = ContentName { key, content: stored.content, parent: parent_hash };
-        Ok(HeldContent {
-            name,
-            receipt: Some(stored.receipt),
-            is_copy: false,
-            is_staged: false,
-            transfer,
-        })
+        Ok((ContentName { key, content: stored.content, parent: parent_hash }, stored))
     }
 }
 

@@ -103,7 +103,7 @@ impl Node {
             });
         }
         let mut held = contents.lock().clone();
-        if is_repeated || held.iter().any(|held| held.transfer.is_none()) {
+        if is_repeated || held.iter().any(|held| held.is_staged || held.transfer.is_none()) {
             held = Arc::new(Box::pin(self.renew_receipts(&view, &held)).await?);
             *contents.lock() = held.clone();
         }

@@ -155,7 +155,8 @@ pub async fn save_content(
     content: Vec<u8>,
 ) -> Result<Version> {
     let input = ContentInput::Raw(content.into());
-    let source = EntrySource::Upload(Upload { input, expected_hash: None, copied_from: None });
+    let source =
+        EntrySource::Upload(Upload { input, expected_hash: None, copied_from: None, stream: None });
     let header = ChangeHeader {
         idempotency_key: IdempotencyKey::default(),
         author: "artist".into(),

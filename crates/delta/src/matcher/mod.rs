@@ -11,9 +11,11 @@ mod align;
 mod base;
 mod classify;
 mod compare;
+mod owned;
 mod sparse;
 
 pub(crate) use compare::{MULTIPLIER, load_word};
+pub(crate) use owned::OwnedMatcher;
 
 use crate::compression::is_random;
 use crate::error::Result;
@@ -25,6 +27,7 @@ use base::Base;
 use classify::{Classifier, CostModel};
 use sparse::SparseIndex;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// How far the reference extends on each side of the base range that corresponds to a window.
 const REFERENCE_MARGIN_BYTES: i64 = 512 << 10;
@@ -39,7 +42,7 @@ const RELATED_COPY_DIVISOR: usize = 16;
 
 pub(crate) struct Matcher<'a> {
     base: Base<'a>,
-    index: SparseIndex,
+    index: Arc<SparseIndex>,
     /// Whether windows without dense edits go through stages 2 and 3.
     aligns_sparse_edits: bool,
 }
@@ -47,7 +50,7 @@ pub(crate) struct Matcher<'a> {
 impl<'a> Matcher<'a> {
     pub fn new(source: &'a dyn ReadAt, aligns_sparse_edits: bool) -> Result<Self> {
         let base = Base::load(source)?;
-        let index = SparseIndex::build(&base)?;
+        let index = Arc::new(SparseIndex::build(&base)?);
         Ok(Self { base, index, aligns_sparse_edits })
     }
 

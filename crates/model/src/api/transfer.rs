@@ -143,6 +143,15 @@ pub struct ChangeReply {
 pub struct CreateUploadQuery {
     /// The file that the upload is for.
     pub path: String,
+    /// The size of a raw content. With it, the node encodes the bytes and sends them to the other
+    /// sites while they arrive. That work is discarded if the save has another size, first parent
+    /// or copy source.
+    pub size: Option<u64>,
+    /// The first parent of the save.
+    pub parent: Option<VersionId>,
+    /// With `copy_version`, the copy source of the save.
+    pub copy_path: Option<String>,
+    pub copy_version: Option<VersionId>,
 }
 
 /// The query of `PATCH /v1/uploads/{id}`, which appends the body. If the request is cut, the bytes

@@ -111,7 +111,12 @@ impl Revocations {
             authored_time_us: None,
         };
         let input = ContentInput::Raw(Bytes::new().into());
-        let source = EntrySource::Upload(Upload { input, expected_hash: None, copied_from: None });
+        let source = EntrySource::Upload(Upload {
+            input,
+            expected_hash: None,
+            copied_from: None,
+            stream: None,
+        });
         let entry = EntryRequest { path, parents: Vec::new(), attributes: BTreeMap::new(), source };
         node.save_change(header, vec![entry]).await?;
         self.ids.write().insert(token_id);

@@ -92,7 +92,8 @@ async fn parse_frame(
         None => Bytes::copy_from_slice(&payload).into(),
     };
     let input = create_input(header.format, blob);
-    let content = Upload { input, expected_hash: header.hash, copied_from };
+    let stream = upload.as_ref().and_then(|upload| upload.stream.clone());
+    let content = Upload { input, expected_hash: header.hash, copied_from, stream };
     let request = StageRequest { path: path.clone(), first_parent, upload: content };
     Ok((request, StagedFrame { path, first_parent, upload }))
 }

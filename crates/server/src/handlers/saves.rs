@@ -2,10 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use deltastore_cluster::{EntryRequest, EntrySource, SavedVersion, Upload};
+use deltastore_cluster::{
+    EntryRequest, EntrySource, SavedVersion, Upload, UploadPlan, UploadStream,
+};
 use deltastore_model::api::*;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX, PARENT_COUNT_MAX};
-use deltastore_model::{ChangeHeader, ContentHash, CopySource, ErrorCode, IdempotencyKey, Result};
+use deltastore_model::{
+    ChangeHeader, ContentHash, CopySource, ErrorCode, IdempotencyKey, Result, VersionId,
+};
 use deltastore_store::{BLOB_MEMORY_BYTES_MAX, Blob, ContentInput, Encoded};
 use hyper::StatusCode;
 use hyper::header::{IF_MATCH, IF_NONE_MATCH};
@@ -14,6 +18,7 @@ use jiff::Timestamp;
 use crate::auth::{Principal, ReceiptScope};
 use crate::http::*;
 use crate::service::Call;
+use crate::uploads::extend_stream;
 
 /// A content in memory is held as received, as its base and as encoded.
 pub const CONTENT_MEMORY_FACTOR: usize = 3;
@@ -29,6 +34,20 @@ pub fn create_input(format: BodyFormat, blob: Blob) -> ContentInput {
 
 pub fn parse_copy_source(principal: &Principal, source: &VersionReference) -> Result<CopySource> {
     Ok(CopySource { path: principal.parse_readable(&source.path)?, id: source.id })
+}
+
+pub fn parse_copy_query(
+    principal: &Principal,
+    copy_path: Option<String>,
+    copy_version: Option<VersionId>,
+) -> Result<Option<CopySource>> {
+    match (copy_path, copy_version) {
+        (Some(path), Some(id)) => {
+            parse_copy_source(principal, &VersionReference { path, id }).map(Some)
+        }
+        (None, None) => Ok(None),
+        _ => Err(create_request_error("a copy needs both copy_path and copy_version")),
+    }
 }
 
 fn create_header(
@@ -102,19 +121,26 @@ pub fn prepare_spooling(call: &mut Call, offset: u64) -> Result<()> {
     call.permit.reserve_memory(SPOOL_MEMORY_BYTES)
 }
 
-async fn receive_content(call: &mut Call) -> Result<Blob> {
+/// `create_plan` is given the stated length of a large body, and returns `None` unless it is raw.
+async fn receive_content(
+    call: &mut Call,
+    create_plan: impl FnOnce(u64) -> Option<UploadPlan>,
+) -> Result<(Blob, Option<UploadStream>)> {
     if call.body.get_length().is_some_and(|length| length <= BLOB_MEMORY_BYTES_MAX as u64) {
         let body =
             call.body.read_all(BLOB_MEMORY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
-        return Ok(body.await?.into());
+        return Ok((body.await?.into(), None));
     }
     prepare_spooling(call, 0)?;
     let writer = call.service.node.create_blob_writer();
-    let spooling = call.body.spool_into(writer, 0, std::future::pending(), drop);
+    let plan = call.body.get_length().and_then(create_plan);
+    let stream = plan.and_then(|plan| call.service.node.begin_upload(plan));
+    let report_write = |writer: &_| extend_stream(stream.as_ref(), writer);
+    let spooling = call.body.spool_into(writer, 0, std::future::pending(), report_write);
     // The box keeps the future of a small save small.
     let (writer, result) = Box::pin(spooling).await?;
     result?;
-    run_blocking(|| writer.finish()).await.map_err(convert_io_error)
+    Ok((run_blocking(|| writer.finish()).await.map_err(convert_io_error)?, stream))
 }
 
 async fn check_empty_body(call: &mut Call, request_kind: &str) -> Result<()> {
@@ -150,13 +176,7 @@ async fn commit_entry(call: &Call, header: ChangeHeader, entry: EntryRequest) ->
 pub async fn save_file(call: &mut Call) -> HandlerResult {
     let (query, header, mut entry) = parse_save(call)?;
     let expected_hash = parse_expected_hash(call)?;
-    let copied_from = match (query.copy_path, query.copy_version) {
-        (Some(path), Some(id)) => {
-            Some(parse_copy_source(&call.principal, &VersionReference { path, id })?)
-        }
-        (None, None) => None,
-        _ => Err(create_request_error("a copy needs both copy_path and copy_version"))?,
-    };
+    let copied_from = parse_copy_query(&call.principal, query.copy_path, query.copy_version)?;
     if let (Some(source), None, None) = (&copied_from, query.format, &query.upload) {
         check_empty_body(call, "a copy without `format`").await?;
         if let Some(expected) = expected_hash {
@@ -168,15 +188,27 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
     call.service.node.check_writable(&entry.path)?;
     let (uploads, user) = (&call.service.uploads, call.principal.get_user());
     let upload = query.upload.map(|id| uploads.get_upload(user, &id)).transpose()?;
-    let blob = match &upload {
+    let format = query.format.unwrap_or_default();
+    let create_plan = |size| {
+        let (path, first_parent) = (entry.path.clone(), entry.parents.first().copied());
+        let plan = UploadPlan {
+            path,
+            first_parent,
+            copied_from: copied_from.clone(),
+            size,
+            expected_hash,
+        };
+        (format == BodyFormat::Raw).then_some(plan)
+    };
+    let (blob, stream) = match &upload {
         Some(upload) => {
             check_empty_body(call, "a save with `upload`").await?;
-            upload.seal().await?
+            (upload.seal().await?, upload.stream.clone())
         }
-        None => receive_content(call).await?,
+        None => receive_content(call, create_plan).await?,
     };
-    let input = create_input(query.format.unwrap_or_default(), blob);
-    entry.source = EntrySource::Upload(Upload { input, expected_hash, copied_from });
+    let input = create_input(format, blob);
+    entry.source = EntrySource::Upload(Upload { input, expected_hash, copied_from, stream });
     let response = commit_entry(call, header, entry).await?;
     upload.inspect(|upload| upload.mark_stored());
     Ok(response)

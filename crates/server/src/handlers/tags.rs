@@ -244,8 +244,12 @@ pub async fn create_tag(call: &mut Call) -> HandlerResult {
         (ENTRY_COUNT_ATTRIBUTE.into(), manifest.entry_count.to_string()),
     ]);
     let input = ContentInput::Raw(manifest.writer.finish().map_err(convert_io_error)?);
-    let source =
-        EntrySource::Upload(Upload { input, expected_hash: Some(hash), copied_from: None });
+    let source = EntrySource::Upload(Upload {
+        input,
+        expected_hash: Some(hash),
+        copied_from: None,
+        stream: None,
+    });
     let entry = EntryRequest { path: path.clone(), parents: Vec::new(), attributes, source };
     let saved = call.service.node.save_change(header, vec![entry]).await?.swap_remove(0);
     if !saved.other_heads.is_empty()

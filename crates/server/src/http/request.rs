@@ -116,13 +116,13 @@ impl RequestBody {
 
     /// Appends the body, without its first `skip_bytes`, to `writer`, until it ends or
     /// `interruption` completes. The outer error is the writer's, which is then lost. After the
-    /// inner error, the writer holds every byte that arrived. `report_length` sees each new length.
+    /// inner error, the writer holds every byte that arrived. `report_write` follows each write.
     pub async fn spool_into(
         &mut self,
         mut writer: BlobWriter,
         mut skip_bytes: u64,
         interruption: impl Future<Output = Error>,
-        report_length: impl Fn(u64),
+        report_write: impl Fn(&BlobWriter),
     ) -> Result<(BlobWriter, Result<()>)> {
         let mut interruption = std::pin::pin!(interruption);
         let mut batch: Vec<Bytes> = Vec::new();
@@ -136,10 +136,10 @@ impl RequestBody {
             };
             let (written, has_ended) = tokio::join!(write_batch(writer, batch), read);
             (writer, batch) = (written?, next_batch);
-            report_length(writer.get_length());
+            report_write(&writer);
             if has_ended != Ok(false) {
                 writer = write_batch(writer, batch).await?;
-                report_length(writer.get_length());
+                report_write(&writer);
                 return Ok((writer, has_ended.map(drop)));
             }
         }

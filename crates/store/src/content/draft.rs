@@ -9,16 +9,12 @@ use deltastore_delta::{
 };
 use deltastore_model::Content;
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
-use xxhash_rust::xxh3::Xxh3;
 
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
 use super::record::{ContentId, Entry, Header, IndexValue, get_hash_suffix};
+use super::spool::{Attachment, Spool, convert_to_io_error};
 use super::{ContentStore, Encoded};
-use crate::log::AttachmentWriter;
-use crate::{Blob, Result, StoreError};
-
-/// The free space is checked each time that this many bytes were written to an attachment.
-const FREE_SPACE_CHECK_BYTES: u64 = 16 << 20;
+use crate::{Blob, Result};
 
 /// The content that is being stored.
 pub struct Target {
@@ -50,8 +46,6 @@ pub struct Draft<'a> {
     pub encoding: Arc<Encoding>,
     /// Whether the target was rebuilt from it.
     pub is_verified: bool,
-    /// The file that `blob` reads and its checksum, if the draft was written as an attachment.
-    pub attachment: Option<(AttachmentWriter, [u8; 8])>,
 }
 
 impl Draft<'_> {
@@ -72,48 +66,24 @@ pub struct Precondition {
     pub previous: Option<IndexValue>,
 }
 
-/// Collects an encoding in memory, or in an attachment once it is too long for the log.
+/// Collects an encoding in memory, or in a spool once it is too long for the log.
 struct DraftWriter<'a> {
     store: &'a ContentStore,
     buffer: Vec<u8>,
-    attachment: Option<(AttachmentWriter, Box<Xxh3>)>,
-    next_check_length: u64,
-}
-
-impl DraftWriter<'_> {
-    fn write_attached(&mut self, bytes: &[u8]) -> Result<()> {
-        let buffer = std::mem::take(&mut self.buffer);
-        let (writer, hasher) = match &mut self.attachment {
-            Some(attachment) => attachment,
-            None => {
-                let writer = self.store.storage.log.create_attachment()?;
-                self.attachment.insert((writer, Box::default()))
-            }
-        };
-        if writer.get_length() >= self.next_check_length {
-            self.next_check_length = writer.get_length() + FREE_SPACE_CHECK_BYTES;
-            self.store.check_free_space((buffer.len() + bytes.len()) as u64)?;
-        }
-        for chunk in [&buffer, bytes] {
-            hasher.update(chunk);
-            writer.write_all(chunk)?;
-        }
-        Ok(())
-    }
+    spool: Option<Spool>,
 }
 
 impl Write for DraftWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let length = self.buffer.len() + bytes.len();
-        if self.attachment.is_none() && length <= self.store.options.inline_bytes_max {
+        if self.spool.is_none() && length > self.store.options.inline_bytes_max {
+            let spool = self.spool.insert(self.store.create_spool().map_err(convert_to_io_error)?);
             self.buffer.extend_from_slice(bytes);
-            return Ok(bytes.len());
+            return spool.write_all(&std::mem::take(&mut self.buffer)).map(|()| bytes.len());
         }
-        match self.write_attached(bytes) {
-            Ok(()) => Ok(bytes.len()),
-            Err(StoreError::Full) => Err(io::ErrorKind::StorageFull.into()),
-            Err(StoreError::Io(error)) => Err(error),
-            Err(error) => Err(io::Error::other(error)),
+        match &mut self.spool {
+            Some(spool) => spool.write(bytes),
+            None => self.buffer.write(bytes),
         }
     }
 
@@ -123,11 +93,6 @@ impl Write for DraftWriter<'_> {
 }
 
 impl ContentStore {
-    fn check_free_space(&self, required_bytes: u64) -> Result<()> {
-        let required_bytes = required_bytes.saturating_add(self.options.reserved_free_bytes);
-        if self.disk.get_free_bytes()? < required_bytes { Err(StoreError::Full) } else { Ok(()) }
-    }
-
     pub(super) fn get_encode_options(&self) -> EncodeOptions {
         EncodeOptions { compression_level: self.options.compression_level }
     }
@@ -138,18 +103,14 @@ impl ContentStore {
         base: Option<Base<'a>>,
         write: impl FnOnce(&mut dyn Write) -> deltastore_delta::Result<T>,
     ) -> Result<(Draft<'a>, T)> {
-        let mut writer =
-            DraftWriter { store: self, buffer: Vec::new(), attachment: None, next_check_length: 0 };
+        let mut writer = DraftWriter { store: self, buffer: Vec::new(), spool: None };
         let result = write(&mut writer)?;
-        let (blob, attachment) = match writer.attachment {
-            Some((mut writer, hasher)) => {
-                let blob = Blob::from_file(writer.flush_to_file()?, 0, writer.get_length(), None);
-                (blob, Some((writer, hasher.digest().to_le_bytes())))
-            }
-            None => (writer.buffer.into(), None),
+        let blob = match writer.spool {
+            Some(spool) => spool.finish()?,
+            None => writer.buffer.into(),
         };
         let encoding = Arc::new(Encoding::open(Arc::new(blob.clone()))?);
-        Ok((Draft { base, blob, encoding, is_verified: false, attachment }, result))
+        Ok((Draft { base, blob, encoding, is_verified: false }, result))
     }
 
     /// Encodes `target` against `base`, or as a snapshot.
@@ -180,22 +141,22 @@ impl ContentStore {
     }
 
     /// Returns `draft` as the log takes it: in memory if it is short, else as an attachment.
-    fn localize_draft<'a>(&self, draft: Draft<'a>) -> Result<Draft<'a>> {
-        let length = draft.blob.get_length();
-        if draft.attachment.is_some() {
-            return Ok(draft);
-        }
-        if length > self.options.inline_bytes_max as u64 {
-            self.check_free_space(length)?;
+    fn localize_draft<'a>(&self, draft: Draft<'a>) -> Result<(Draft<'a>, Option<Attachment>)> {
+        if draft.blob.get_length() > self.options.inline_bytes_max as u64 {
+            let attachment = draft.blob.take_attachment();
+            if attachment.as_ref().is_some_and(|file| file.epoch == self.storage.get_epoch()) {
+                return Ok((draft, attachment));
+            }
         } else if draft.blob.as_slice().is_some() {
-            return Ok(draft);
+            return Ok((draft, None));
         }
         let copy_blob = |output: &mut dyn Write| {
             Ok(draft.blob.visit_chunks(|chunk| output.write_all(chunk))?)
         };
         let (copy, ()) = self.write_draft(draft.base, copy_blob)?;
         copy.encoding.verify_checksums()?;
-        Ok(Draft { is_verified: draft.is_verified, ..copy })
+        let attachment = copy.blob.take_attachment();
+        Ok((Draft { is_verified: draft.is_verified, ..copy }, attachment))
     }
 
     /// Verifies and stores `draft`. Returns false, and stores nothing, if `precondition` no longer
@@ -209,12 +170,14 @@ impl ContentStore {
     ) -> Result<bool> {
         let depth = draft.get_depth();
         assert!(depth <= usize::from(CHAIN_DEPTH_MAX), "a draft has depth={depth}");
-        let draft = self.localize_draft(draft)?;
+        let (draft, attachment) = self.localize_draft(draft)?;
         if !draft.is_verified {
             self.verify_draft(target, &draft)?;
         }
-        let attachment = match draft.attachment {
-            Some((writer, checksum)) => Some((self.storage.log.sync_attachment(writer)?, checksum)),
+        let attachment = match attachment {
+            Some(Attachment { writer, checksum, .. }) => {
+                Some((self.storage.log.sync_attachment(writer)?, checksum))
+            }
             None => None,
         };
         let id = target.id;

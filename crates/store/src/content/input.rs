@@ -138,7 +138,7 @@ impl ContentStore {
         let target = create_target(request, Arc::new(view))?;
         let is_kept = origin == Origin::Node || self.is_efficient(received)?;
         let blob = received.blob.clone();
-        let draft = Draft { base, blob, encoding, is_verified: true, attachment: None };
+        let draft = Draft { base, blob, encoding, is_verified: true };
         Ok((target, is_kept.then_some(draft)))
     }
 

@@ -1,0 +1,322 @@
+//! Sending an encoding to the holders at the other sites while it is being written.
+//!
+//! A receiver spools the chunks, and on the last one inserts the content, in parallel with the
+//! sender's own insert. It syncs and acknowledges only when the save's `Replicate` arrives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltastore_model::Name;
+use deltastore_runtime::{Priority, watch};
+use deltastore_store::{Blob, Spool};
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::payload::{Payload, Prefix};
+use super::upload::UploadShape;
+use super::{BULK_BYTES_MIN, ContentId, ContentName};
+use crate::node::{GaugeTerm, Node};
+use crate::rpc::{Failure, Health, Outcome, Peer, Request, compute_allowance};
+use crate::view::View;
+
+const CHUNK_BYTES_MAX: u64 = BULK_BYTES_MIN;
+/// Chunks in flight to one site, which covers 800 Mbit/s at a round trip of 80 ms.
+const CHUNK_WINDOW: usize = 32;
+const WINDOW_BYTES: u64 = CHUNK_BYTES_MAX * CHUNK_WINDOW as u64;
+const RESUME_DELAY: Duration = Duration::from_millis(200);
+/// A save stops waiting for a push that delivers no chunk for this long, and pulls the encoding.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The spools that a node has open for pushes.
+const SPOOL_COUNT_MAX: u64 = 1024;
+
+/// Ends a push. The encoding is a delta against the content's `parent`, or a snapshot without one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct PushEnd(pub ContentName);
+
+#[derive(Clone)]
+enum PushState {
+    Receiving {
+        length: u64,
+    },
+    Inserting,
+    Inserted {
+        id: ContentId,
+        incarnation: u64,
+    },
+    /// Complete, but not inserted; usually its base is still arriving.
+    Received(Blob),
+    /// Used, cancelled or failed. The entry stays, so that a late chunk does not start it again.
+    Closed,
+}
+
+/// The receiver's side of one push.
+pub(super) struct IncomingPush {
+    state: watch::Sender<PushState>,
+    /// Held while `state` leaves or changes within `Receiving`.
+    spool: Mutex<Option<(Spool, GaugeTerm)>>,
+}
+
+/// What a push has brought to this node.
+pub(super) enum Pushed {
+    Inserted,
+    Received(Blob),
+}
+
+/// Appends to a push, and returns the number of bytes that the receiver then has. With no bytes, it
+/// only asks for that number. The error is `Absent` if the receiver takes no more.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PushChunk {
+    handle: u64,
+    offset: u64,
+    bytes: Bytes,
+    end: Option<PushEnd>,
+}
+
+impl Request for PushChunk {
+    type Reply = u64;
+
+    fn get_priority(&self) -> Priority {
+        if self.offset == 0 && self.end.is_some() { Priority::Interactive } else { Priority::Bulk }
+    }
+
+    fn get_work_bytes(&self) -> u64 {
+        WINDOW_BYTES
+    }
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<u64> {
+        let (push, offset) = (node.open_push(self.handle), self.offset);
+        let mut states = push.state.subscribe();
+        let is_next =
+            |state: &_| !matches!(state, PushState::Receiving { length } if *length < offset);
+        let _ = timeout(compute_allowance(WINDOW_BYTES), states.wait_for(is_next)).await;
+        let (job_node, job_push) = (node.clone(), push.clone());
+        let outcome = node.run_job(false, move |_| job_node.append_chunk(&job_push, self)).await;
+        if outcome.is_err() {
+            node.run_job(false, move |_| push.close_spool()).await;
+        }
+        outcome.map_err(|_| Failure::Absent)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CancelPush(u64);
+
+impl Request for CancelPush {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<()> {
+        let push = node.open_push(self.0);
+        node.run_job(false, move |_| push.close_spool()).await;
+        Ok(())
+    }
+}
+
+impl IncomingPush {
+    /// Discards an incomplete encoding.
+    fn close_spool(&self) {
+        let mut spool = self.spool.lock();
+        if matches!(self.get_state(), PushState::Receiving { .. }) {
+            self.state.send_replace(PushState::Closed);
+            *spool = None;
+        }
+    }
+
+    fn get_state(&self) -> PushState {
+        self.state.borrow().clone()
+    }
+}
+
+/// Returns the chunk at `offset` once it is written, or `None` if the encoding was released.
+async fn wait_for_chunk(
+    prefixes: &mut watch::Receiver<Prefix>,
+    offset: u64,
+    chunk_bytes: u64,
+) -> Option<(Blob, Option<PushEnd>)> {
+    // A byte must follow the chunk, so that the last chunk, which carries the end, is never empty.
+    let has_successor =
+        |prefix: &Prefix| prefix.blob.get_length() > offset.saturating_add(chunk_bytes);
+    prefixes.wait_for(|prefix| prefix.end.is_some() || has_successor(prefix)).await.ok()?;
+    let prefix = prefixes.get_open_value()?;
+    let end = prefix.end.filter(|_| !has_successor(&prefix));
+    Some((prefix.blob, end))
+}
+
+impl Node {
+    /// Starts to push the growing payload `handle` to the holder at each other site, and returns
+    /// those holders.
+    pub(super) fn start_pushes(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        shape: UploadShape,
+        handle: u64,
+    ) -> Vec<Name> {
+        let chunk_bytes = shape.size.div_ceil(4).clamp(1, CHUNK_BYTES_MAX);
+        let start_push = |site| {
+            let mut holders = view.get_holders(site, shape.key).into_iter();
+            let peer = holders.find(|peer| peer.get_health() != Health::Down)?;
+            let name = peer.name.clone();
+            self.spawn_task(self.clone().push_payload(peer, handle, chunk_bytes));
+            Some(name)
+        };
+        view.get_other_active_sites().filter_map(start_push).collect()
+    }
+
+    /// Pushes until `peer` has everything or takes no more, or the payload is released. After a
+    /// failure it continues from the receiver's length, which is 0 after a restart.
+    async fn push_payload(self: Arc<Self>, peer: Arc<Peer>, handle: u64, chunk_bytes: u64) {
+        let Ok(prefixes) = self.subscribe_to_payload(handle) else { return };
+        let mut offset = Ok(0);
+        while prefixes.get_open_value().is_some() {
+            let outcome = match offset {
+                Ok(offset) => {
+                    self.push_chunks(&peer, handle, prefixes.clone(), offset, chunk_bytes).await
+                }
+                Err(failure) => Err(failure),
+            };
+            match outcome {
+                Ok(true) | Err(Failure::Absent) => return,
+                Ok(false) => break,
+                Err(failure) => tracing::debug!(peer = %peer.name, %failure, "a push was cut"),
+            }
+            sleep(RESUME_DELAY).await;
+            let probe = PushChunk { handle, offset: 0, bytes: Bytes::new(), end: None };
+            offset = self.call_peer(&self.get_view(), &peer, probe).await;
+        }
+        let _ = self.call_peer(&self.get_view(), &peer, CancelPush(handle)).await;
+    }
+
+    /// Returns whether the end was sent, which it is not if the payload was released.
+    async fn push_chunks(
+        self: &Arc<Self>,
+        peer: &Arc<Peer>,
+        handle: u64,
+        prefixes: watch::Receiver<Prefix>,
+        start: u64,
+        chunk_bytes: u64,
+    ) -> Outcome<bool> {
+        let chunks = stream::unfold(Some((prefixes, start)), move |state| async move {
+            let (mut prefixes, offset) = state?;
+            let (blob, end) = wait_for_chunk(&mut prefixes, offset, chunk_bytes).await?;
+            Some(((blob, offset, end), end.is_none().then(|| (prefixes, offset + chunk_bytes))))
+        });
+        let send_chunk = |(blob, offset, end): (Blob, u64, Option<PushEnd>)| {
+            let (node, peer) = (self.clone(), peer.clone());
+            self.run_parallel(async move {
+                let read =
+                    move |node: &Node| node.check_store(blob.read_bytes(offset, chunk_bytes as _));
+                let bytes = node.run_job(false, read).await?;
+                let expected_length = offset + bytes.len() as u64;
+                let request = PushChunk { handle, offset, bytes, end };
+                if node.call_peer(&node.get_view(), &peer, request).await? < expected_length {
+                    return Err(Failure::Restarted);
+                }
+                Ok(end.is_some())
+            })
+        };
+        let mut outcomes = std::pin::pin!(chunks.map(send_chunk).buffer_unordered(CHUNK_WINDOW));
+        while let Some(outcome) = outcomes.next().await {
+            if outcome? {
+                return Ok(true);
+            }
+            self.content.payloads.use_entry(handle, |_| ());
+        }
+        Ok(false)
+    }
+
+    fn open_push(&self, handle: u64) -> Arc<IncomingPush> {
+        let create_push = || {
+            let state = watch::Sender::new(PushState::Receiving { length: 0 });
+            Arc::new(IncomingPush { state, spool: Mutex::new(None) })
+        };
+        self.content.pushes.open_entry(handle, create_push, Arc::clone)
+    }
+
+    /// Ignores the bytes of `chunk` that have arrived before, and all of it if it leaves a gap.
+    fn append_chunk(self: &Arc<Self>, push: &Arc<IncomingPush>, chunk: PushChunk) -> Outcome<u64> {
+        let mut slot = push.spool.lock();
+        let PushState::Receiving { length } = push.get_state() else { return Err(Failure::Absent) };
+        let skipped_bytes = length.checked_sub(chunk.offset);
+        let bytes = skipped_bytes.and_then(|count| chunk.bytes.get(usize::try_from(count).ok()?..));
+        let Some(bytes) = bytes.filter(|bytes| !bytes.is_empty()) else { return Ok(length) };
+        let (mut spool, term) = match slot.take() {
+            Some(open) => open,
+            // An earlier append has failed.
+            None if length > 0 => return Err(Failure::Absent),
+            None if self.content.spool_count.get_sum() >= SPOOL_COUNT_MAX => {
+                return Err(Failure::Overloaded);
+            }
+            None => {
+                (self.check_store(self.store.create_spool())?, self.content.spool_count.add_term(1))
+            }
+        };
+        self.check_store(spool.append_bytes(bytes))?;
+        let length = spool.get_length();
+        if let Some(PushEnd(name)) = chunk.end {
+            let blob = self.check_store(spool.finish())?;
+            push.state.send_replace(PushState::Inserting);
+            self.spawn_task(self.clone().insert_pushed(push.clone(), name, blob));
+        } else {
+            *slot = Some((spool, term));
+            push.state.send_replace(PushState::Receiving { length });
+        }
+        Ok(length)
+    }
+
+    async fn insert_pushed(
+        self: Arc<Self>,
+        push: Arc<IncomingPush>,
+        name: ContentName,
+        blob: Blob,
+    ) {
+        let insert = async {
+            let incarnation = self.begin_acknowledgement()?;
+            self.insert_encoding(name, name.parent, blob.clone(), false).await?;
+            self.schedule_handoff(name.key);
+            Outcome::Ok(PushState::Inserted { id: name.get_id(), incarnation })
+        };
+        let state = insert.await.unwrap_or_else(|_| PushState::Received(blob.clone()));
+        push.state.send_replace(state);
+        self.run_job(false, move |_| drop(blob)).await;
+    }
+
+    /// Waits for the push of `payload`, if there is one to this node and `name` is not here already.
+    pub(super) async fn receive_push(
+        self: &Arc<Self>,
+        name: ContentName,
+        payload: &Payload,
+    ) -> Option<Pushed> {
+        let Payload::Published { handle, receivers, .. } = payload else { return None };
+        let push = receivers.contains(&self.name).then(|| self.open_push(*handle))?;
+        let mut states = push.state.subscribe();
+        let state = loop {
+            states.mark_unchanged();
+            match push.get_state() {
+                PushState::Receiving { .. } => {
+                    if self.has_content(name.get_id())
+                        || timeout(STALL_TIMEOUT, states.changed()).await.is_err()
+                    {
+                        let push = push.clone();
+                        self.run_job(false, move |_| push.close_spool()).await;
+                    }
+                }
+                PushState::Inserting => drop(states.changed().await),
+                state => break state,
+            }
+        };
+        push.state.send_replace(PushState::Closed);
+        match state {
+            PushState::Received(blob) => Some(Pushed::Received(blob)),
+            // That insert rebuilt the content from this start of the store.
+            PushState::Inserted { id: (key, hash), incarnation } => {
+                let is_current =
+                    (key, hash) == name.get_id() && incarnation == self.content.get_incarnation();
+                (is_current && self.check_store(self.store.retain_content(key, hash)).ok()?)
+                    .then_some(Pushed::Inserted)
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Encoding a large upload at its holder, and pushing the encoding to the other sites, while the
+//! client is still sending.
+//!
+//! All of it is speculative: nothing is stored before the save arrives, and after any failure the
+//! save starts from the complete upload instead.
+
+use std::sync::Arc;
+
+use deltastore_model::{Content, ContentHash, Name, StorageKey};
+use deltastore_store::{Blob, Encoded};
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::payload::{CHUNK_WINDOW, Payload, PayloadLease};
+use super::push::PushEnd;
+use super::{ContentName, Transfer};
+use crate::node::Node;
+use crate::rpc::{Failure, Health, Outcome, Request};
+use crate::view::View;
+
+/// The origin's side of an upload in progress. Dropping the last clone discards the work that no
+/// save has used.
+#[derive(Clone)]
+pub struct UploadStream(Arc<StreamState>);
+
+struct StreamState {
+    node: Arc<Node>,
+    /// The handle of the received bytes at the origin, and of the `PendingEncoding` at the holder.
+    handle: u64,
+    _lease: PayloadLease,
+    /// Its drop ends the task that cancels the encoding.
+    _cancellation: oneshot::Sender<()>,
+}
+
+impl UploadStream {
+    /// Offers `prefix`, all bytes that have arrived.
+    pub fn extend_to(&self, prefix: Blob) {
+        self.0.node.extend_payload(self.0.handle, prefix, None);
+    }
+
+    pub(crate) fn get_handle(&self) -> u64 {
+        self.0.handle
+    }
+}
+
+/// What an encoding must agree on with the save that uses it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct UploadShape {
+    pub key: StorageKey,
+    pub parent: Option<ContentHash>,
+    pub size: u64,
+}
+
+pub(super) struct PendingEncoding {
+    shape: UploadShape,
+    /// Names the encoding while it grows.
+    handle: u64,
+    receivers: Vec<Name>,
+    lease: PayloadLease,
+    result: oneshot::Receiver<(Encoded, ContentHash)>,
+}
+
+/// A complete encoding of an upload, which the other sites are inserting.
+pub(super) struct StreamedUpload {
+    pub encoded: Encoded,
+    pub hash: ContentHash,
+    pub transfer: Transfer,
+    pub lease: PayloadLease,
+}
+
+/// Makes a holder start to encode the growing payload `handle` of `origin`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StartEncoding {
+    origin: Name,
+    handle: u64,
+    shape: UploadShape,
+    expected_hash: Option<ContentHash>,
+}
+
+impl Request for StartEncoding {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<()> {
+        let Self { origin, handle: upload_handle, shape, expected_hash } = self;
+        node.begin_acknowledgement()?;
+        // The other sites probably hold a content that this node holds.
+        let is_held = |hash| node.has_content((shape.key, hash));
+        if expected_hash.is_some_and(is_held) || !shape.parent.is_none_or(is_held) {
+            return Ok(());
+        }
+        let create_encoding = || {
+            let (sender, result) = oneshot::channel();
+            let (handle, lease) = node.publish_growing_blob();
+            let receivers = node.start_pushes(view, shape, handle);
+            let node = node.clone();
+            node.clone().spawn_task(async move {
+                match node.encode_upload(origin, upload_handle, shape, handle).await {
+                    Ok(result) => drop(sender.send(result)),
+                    Err(failure) => {
+                        tracing::debug!(%failure, "an upload was not encoded while it arrived");
+                        node.cancel_encoding(upload_handle).await;
+                    }
+                }
+            });
+            PendingEncoding { shape, handle, receivers, lease, result }
+        };
+        node.content.encodings.open_entry(upload_handle, create_encoding, |_| ());
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CancelEncoding(u64);
+
+impl Request for CancelEncoding {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<()> {
+        node.cancel_encoding(self.0).await;
+        Ok(())
+    }
+}
+
+impl Node {
+    /// Returns a stream whose holder starts to encode once `find_shape` has returned.
+    pub(crate) fn open_upload_stream(
+        self: &Arc<Self>,
+        find_shape: impl Future<Output = Option<UploadShape>> + Send + 'static,
+        expected_hash: Option<ContentHash>,
+    ) -> UploadStream {
+        let (handle, _lease) = self.publish_growing_blob();
+        let (_cancellation, cancellation) = oneshot::channel();
+        let node = self.clone();
+        self.spawn_task(async move {
+            let Some(shape) = find_shape.await else { return };
+            let view = node.get_view();
+            let mut holders = view.get_holders(view.get_site(), shape.key).into_iter();
+            let Some(holder) = holders.find(|peer| peer.get_health() != Health::Down) else {
+                return;
+            };
+            let request = StartEncoding { origin: node.name.clone(), handle, shape, expected_hash };
+            let _ = node.call_peer(&view, &holder, request).await;
+            let _ = cancellation.await;
+            let _ = node.call_peer(&view, &holder, CancelEncoding(handle)).await;
+        });
+        UploadStream(Arc::new(StreamState { node: self.clone(), handle, _lease, _cancellation }))
+    }
+
+    async fn cancel_encoding(self: &Arc<Self>, upload_handle: u64) {
+        if let Some(encoding) = self.content.encodings.remove_entry(upload_handle) {
+            self.run_job(false, move |_| drop(encoding)).await;
+        }
+    }
+
+    async fn encode_upload(
+        self: &Arc<Self>,
+        origin: Name,
+        upload_handle: u64,
+        UploadShape { key, parent, size }: UploadShape,
+        encoding_handle: u64,
+    ) -> Outcome<(Encoded, ContentHash)> {
+        let create = move |node: &Node| {
+            node.check_store(node.store.create_upload_encoder(key, parent, size))
+        };
+        let mut encoder = self.run_job(false, create).await?;
+        let chunks = self.stream_chunks(&origin, upload_handle, size, false)?;
+        let mut batches = std::pin::pin!(chunks.ready_chunks(CHUNK_WINDOW));
+        while let Some(parts) = batches.next().await {
+            let parts = parts.into_iter().collect::<Outcome<Vec<_>>>()?;
+            let encode = move |node: &Node| {
+                node.check_store(encoder.encode_parts(&parts)).map(|prefix| (encoder, prefix))
+            };
+            let prefix;
+            (encoder, prefix) = self.run_job(false, encode).await?;
+            self.content.encodings.use_entry(upload_handle, |_| ());
+            self.extend_payload(encoding_handle, prefix, None).ok_or(Failure::Absent)?;
+        }
+        self.run_job(false, move |node| node.check_store(encoder.finish())).await
+    }
+
+    /// Waits for the encoding of a complete upload. If it has `shape` and `expected_hash`, the
+    /// other sites get its last bytes, on which they insert it.
+    pub(super) async fn finish_upload_stream(
+        self: &Arc<Self>,
+        upload_handle: u64,
+        shape: UploadShape,
+        expected_hash: Option<ContentHash>,
+    ) -> Option<StreamedUpload> {
+        let pending = self.content.encodings.remove_entry(upload_handle);
+        let PendingEncoding { handle, receivers, lease, result, .. } =
+            pending.filter(|pending| pending.shape == shape)?;
+        let (encoded, hash) = result.await.ok()?;
+        if expected_hash.is_some_and(|expected| expected != hash) {
+            return None;
+        }
+        let content = Content { hash, size: shape.size };
+        let name = ContentName { key: shape.key, content, parent: shape.parent };
+        self.extend_payload(handle, encoded.blob.clone(), Some(PushEnd(name)))?;
+        let (node, length) = (self.name.clone(), encoded.blob.get_length());
+        let payload = Payload::Published { node, handle, length, receivers };
+        let transfer = Transfer { base: encoded.base, payload };
+        Some(StreamedUpload { encoded, hash, transfer, lease })
+    }
+}
