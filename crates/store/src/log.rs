@@ -8,6 +8,7 @@ mod frame;
 mod recovery;
 mod scan;
 mod segments;
+mod watermark;
 
 use std::io;
 use std::ops::Range;
@@ -121,7 +122,8 @@ impl Log {
         let file_names = disk.list_files()?;
         let segments = Segments::open(disk.clone(), prefix, &file_names)?;
         recovery::check_format_version(&segments)?;
-        let tail = recovery::find_tail(&segments, checkpoint)?;
+        let watermark = watermark::find_stored_watermark(prefix, &file_names);
+        let tail = recovery::find_tail(&segments, checkpoint, watermark)?;
         let unsynced_files = recovery::rewrite_tail(&segments, &tail)?;
         let writer = Writer { unsynced_files, ..recovery::truncate_log(&segments, tail.end)? };
         let log = Self {
@@ -382,12 +384,13 @@ impl Log {
         ranges
     }
 
-    /// Syncs the log, so that relocated records are durable, then removes a sealed segment.
+    /// Syncs the log and the directory, so that relocated records and earlier removals are durable,
+    /// then removes a sealed segment.
     pub fn remove_segment(&self, start: u64) -> Result<()> {
         if start >= self.writer.lock().segment_start {
             return Err(StoreError::InvalidInput(format!("segment_start={start} is not sealed")));
         }
-        self.sync()?;
+        self.store_watermark()?;
         self.segments.remove_segment(start)
     }
 }

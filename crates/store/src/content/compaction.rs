@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 
 use super::ContentStore;
 use super::record::*;
+use crate::Result;
 use crate::log::{Record, ScanItem};
-use crate::{Result, StoreError};
 
 /// A segment is compacted once its garbage reaches its length divided by this.
 const GARBAGE_DIVISOR: u64 = 4;
@@ -58,27 +58,12 @@ impl ContentStore {
         match self.move_live_records(&segment, address)? {
             Some(next_address) => compaction.current = Some((segment, next_address)),
             None => {
-                self.confirm_moved_records()?;
-                // Drop records were discarded on the premise that earlier removals are final.
-                self.disk.sync_directory()?;
+                // This makes earlier removals final, which the discarded drop records relied on.
                 self.storage.log.remove_segment(segment.start)?;
                 self.caches.clear_chains();
             }
         }
         Ok(true)
-    }
-
-    /// Appends a record after the sync of the moved ones. Damage in the last synced batch looks like
-    /// a torn tail, which would discard them unnoticed although their originals are gone.
-    fn confirm_moved_records(&self) -> Result<()> {
-        self.sync()?;
-        // It drops nothing and creates no garbage, which would call for another compaction.
-        let marker = LogRecord::Drop { key: Default::default(), before: 0 };
-        match self.storage.lock_writer().append(&marker, &[]) {
-            // The removal is what frees space.
-            Err(StoreError::Full) => Ok(()),
-            result => result.map(drop),
-        }
     }
 
     fn remove_obsolete_attachments(&self) -> Result<bool> {

@@ -35,9 +35,13 @@ pub(super) fn check_format_version(segments: &Segments) -> Result<()> {
     Ok(())
 }
 
-/// Scans from `checkpoint`. Invalid bytes below a later frame's watermark were durable, so they
-/// are damage and the frames after them are kept. Any others are a torn tail.
-pub(super) fn find_tail(segments: &Segments, checkpoint: u64) -> Result<Tail> {
+/// Scans from `checkpoint`. Invalid bytes below `stored_watermark` or a later frame's watermark were
+/// durable, so they are damage and the frames after them are kept. Any others are a torn tail.
+pub(super) fn find_tail(
+    segments: &Segments,
+    checkpoint: u64,
+    stored_watermark: u64,
+) -> Result<Tail> {
     let file_end = segments.list_ranges().pop().map_or(0, |range| range.end);
     let start = if checkpoint <= file_end { checkpoint } else { 0 };
     let mut tail = Tail { watermark: start, end: start, attachments: Vec::new() };
@@ -74,6 +78,8 @@ pub(super) fn find_tail(segments: &Segments, checkpoint: u64) -> Result<Tail> {
             }
         }
     }
+    tail.watermark = tail.watermark.max(stored_watermark);
+    tears.retain(|&(start, _)| start >= tail.watermark);
     tail.end = tears.first().map_or(tail.end, |&(_, boundary)| boundary).max(tail.watermark);
     tail.attachments.retain(|&(id, _)| id < tail.end);
     Ok(tail)

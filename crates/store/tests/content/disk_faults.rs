@@ -133,3 +133,34 @@ fn a_failed_fsync_of_an_attachment_fails_only_its_insert() {
     store.sync().unwrap();
     assert_eq!(store.get_statistics().content_count, 1);
 }
+
+/// Compaction moves a record into the last free bytes and removes its segment. Then a byte of the
+/// moved record flips, and the power is cut before any further record is synced.
+#[test]
+fn damage_to_a_moved_record_is_noticed_although_the_disk_was_full() {
+    let (live, dropped) = (create_history(7, 1_000, 1), create_history(8, 40_000, 1));
+    let mut compaction_count = 0;
+    for free_bytes in 1_050..1_250 {
+        let mut store = Fixture::with_options(free_bytes, create_options());
+        store.insert_history(KEY, &live);
+        store.insert_history(OTHER_KEY, &dropped);
+        store.sync().unwrap();
+        store.put_metadata("cursor", b"after the live content").unwrap();
+        store.drop_key(OTHER_KEY);
+        store.sync().unwrap();
+        let first_segment = store.list_files(".log").remove(0);
+        store.disk.set_capacity(Some(store.disk.get_used_bytes() + free_bytes));
+        while matches!(store.maintain(), Ok(true)) {}
+        if store.list_files(".log").contains(&first_segment) {
+            continue;
+        }
+        compaction_count += 1;
+        store.disk.mount().sync_directory().unwrap();
+        store.flip_stored_byte(&live[0][500..532]);
+        store.crash_and_reopen();
+        assert_eq!(store.get_loss_count(), 1, "free_bytes={free_bytes}");
+        assert_eq!(store.get_metadata("cursor").unwrap(), None);
+    }
+    // The range includes the least space in which the record fits.
+    assert!((1..200).contains(&compaction_count), "compaction_count={compaction_count}");
+}

@@ -146,7 +146,7 @@ impl Fixture {
 }
 
 pub fn is_index_file(name: &str) -> bool {
-    ![".log", ".large", ".part"].iter().any(|extension| name.ends_with(extension))
+    ![".log", ".large", ".part", ".synced"].iter().any(|extension| name.ends_with(extension))
 }
 
 pub fn compute_hash(bytes: &[u8]) -> ContentHash {
