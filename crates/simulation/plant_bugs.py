@@ -1,5 +1,7 @@
 """Shows that the checkers can fail: plants each bug in a copy of the tree and simulates it.
 
+It also reverts the fixes that have a regression test, and shows that the test then fails.
+
 Usage: python3 crates/simulation/plant_bugs.py [BUG]...
 """
 
@@ -13,8 +15,11 @@ ROOT = Path(__file__).resolve().parents[2]
 COPY = ROOT / "target" / "planted"
 SEED_COUNT = 200
 
-# Each bug has the checker that must catch it, and edits of the form (file, old text, new text).
-BUGS: dict[str, tuple[str, list[tuple[str, str, str]]]] = {
+# The file under `crates`, the old text and the new text.
+Edit = tuple[str, str, str]
+
+# Each bug has the checker that must catch it, and its edits.
+BUGS: dict[str, tuple[str, list[Edit]]] = {
     "acknowledge-content-before-sync": (
         "Durability",
         [("cluster/src/content/holder.rs", "self.sync_store(StoreKind::Content).await?;", "")],
@@ -115,8 +120,98 @@ BUGS: dict[str, tuple[str, list[tuple[str, str, str]]]] = {
     ),
 }
 
+# Each reverted fix has the scenarios of `tests/scenarios/repair.rs` that must fail, and its edits.
+REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
+    "keep-failing-fetches": (
+        [
+            "queued_content_of_a_failed_save_does_not_stay_pending",
+            "damaged_content_of_another_site_does_not_stay_pending",
+        ],
+        [
+            (
+                "cluster/src/content/mod.rs",
+                "self.spawn_task(self.clone().review_failing_fetches());",
+                "",
+            )
+        ],
+    ),
+    "trust-unknown-terms": (
+        ["delayed_commit_is_refused_by_replicas_that_have_restarted"],
+        [
+            (
+                "cluster/src/content/term.rs",
+                "if peer.term.lock().id != Some(receipt.term) {",
+                (
+                    "if {let known = peer.term.lock(); known.id != Some(receipt.term)"
+                    "&& (known.id.is_some() || known.announcement_count > 0)} {"
+                ),
+            )
+        ],
+    ),
+    "audit-only-a-quorum": (
+        ["repaired_site_has_the_record_of_a_minority"],
+        [
+            (
+                "cluster/src/catalog/catch_up.rs",
+                "self.pull_from_reachable_replicas(&view, &partitions).await;",
+                "",
+            )
+        ],
+    ),
+    "check-receipts-before-parents": (
+        ["commit_that_waited_for_its_parent_is_refused"],
+        [
+            (
+                "cluster/src/catalog/ancestry.rs",
+                "if stack.len() == 1 {",
+                "if ancestor_count == 0 {",
+            )
+        ],
+    ),
+    "announce-to-reachable-nodes": (
+        ["delayed_commit_is_refused_by_a_replica_that_was_cut_off"],
+        [
+            (
+                "cluster/src/content/term.rs",
+                "self.call_until_answered(&view, peer, AnnounceTerm(self.name.clone()))",
+                (
+                    "futures::FutureExt::map("
+                    "self.call_peer(&view, peer, AnnounceTerm(self.name.clone())),"
+                    "|_| Outcome::Ok(()))"
+                ),
+            )
+        ],
+    ),
+    "keep-term-after-handoff": (
+        ["delayed_commit_is_refused_after_a_handoff_to_an_erased_owner"],
+        [("cluster/src/content/handoff.rs", "self.content.term.record_handoff();", "")],
+    ),
+    "skip-inventory": (
+        [
+            "record_on_a_stopped_replica_keeps_its_content",
+            "record_in_a_backup_keeps_its_content",
+            "record_at_a_lost_site_keeps_its_content",
+        ],
+        [("cluster/src/content/inventory.rs", "in [false, true] {", "in [false; 0] {")],
+    ),
+    "no-audit-after-a-lost-site": (
+        ["record_at_a_lost_site_keeps_its_content"],
+        [("cluster/src/audit.rs", "summarize(previous) != summarize(next)", "false")],
+    ),
+    "keep-blocked-on": (
+        ["blocked_on_is_empty_during_the_transfer"],
+        [
+            (
+                "cluster/src/catalog/catch_up.rs",
+                "if sources.len() == partitions.len() {",
+                "if false {",
+            )
+        ],
+    ),
+}
 
-def copy_sources(edits: list[tuple[str, str, str]]) -> None:
+
+def copy_sources(edits: list[Edit]) -> None:
     """Writes only the files that differ, so that Cargo rebuilds little."""
     listing = ["git", "ls-files", "Cargo.*", "crates"]
     for name in subprocess.check_output(listing, cwd=ROOT, text=True).splitlines():
@@ -132,32 +227,49 @@ def copy_sources(edits: list[tuple[str, str, str]]) -> None:
             target.write_bytes(content)
 
 
-def count_violations(action: str, arguments: list[str], pattern: str) -> collections.Counter[str]:
-    """Runs `cargo ACTION` and counts the checkers that `pattern` finds in its output."""
-    options = ["--quiet", "--release", "--package", "deltastore-simulation"]
-    command = ["cargo", action, *options, *arguments]
+def count_matches(action: str, arguments: list[str], pattern: str) -> collections.Counter[str]:
+    """Runs `cargo ACTION` and counts the names that `pattern` finds in its output."""
+    command = ["cargo", action, "--package", "deltastore-simulation", *arguments]
     result = subprocess.run(command, cwd=COPY, check=False, capture_output=True, text=True)
-    violations = collections.Counter(re.findall(pattern, result.stdout, re.MULTILINE))
-    if result.returncode != 0 and not violations:
+    names = collections.Counter(re.findall(pattern, result.stdout, re.MULTILINE))
+    if result.returncode != 0 and not names:
         sys.exit(f"cargo {action} failed:\n{result.stderr}")
-    return violations
+    return names
+
+
+def check_bug(name: str) -> bool:
+    """Returns whether the expected checker reports the bug."""
+    checker, edits = BUGS[name]
+    copy_sources(edits)
+    seed_arguments = ["--", "run", "--seed-count", str(SEED_COUNT)]
+    seeds = count_matches("run", seed_arguments, r"^seed \d+: (\w+)")
+    scenarios = count_matches("test", ["--test", "scenarios"], r"checker: (\w+)")
+    is_caught = checker in seeds + scenarios
+    print(f"{name}: {'caught' if is_caught else 'MISSED'} by {checker}")
+    print(f"  seeds of {SEED_COUNT}: {dict(seeds)}; scenarios: {dict(scenarios)}", flush=True)
+    return is_caught
+
+
+def check_reverted_fix(name: str) -> bool:
+    """Returns whether every regression test of the fix fails without it."""
+    test_names, edits = REVERTED_FIXES[name]
+    copy_sources(edits)
+    arguments = ["--test", "scenarios", "--", *test_names]
+    failures = count_matches("test", arguments, r"^test repair::(\w+) \.\.\. FAILED")
+    for test_name in test_names:
+        verdict = "caught" if test_name in failures else "MISSED"
+        print(f"{name}: {verdict} by {test_name}", flush=True)
+    return all(test_name in failures for test_name in test_names)
 
 
 def main() -> int:
-    missed_count = 0
-    for name in sys.argv[1:] or BUGS:
-        if name not in BUGS:
-            sys.exit(f"unknown bug {name!r}; choose from {', '.join(BUGS)}")
-        checker, edits = BUGS[name]
-        copy_sources(edits)
-        seed_arguments = ["--", "run", "--seed-count", str(SEED_COUNT)]
-        seeds = count_violations("run", seed_arguments, r"^seed \d+: (\w+)")
-        scenarios = count_violations("test", ["--test", "scenarios"], r"checker: (\w+)")
-        is_caught = checker in seeds + scenarios
-        missed_count += not is_caught
-        print(f"{name}: {'caught' if is_caught else 'MISSED'} by {checker}")
-        print(f"  seeds of {SEED_COUNT}: {dict(seeds)}; scenarios: {dict(scenarios)}", flush=True)
-    return int(missed_count > 0)
+    checks = dict.fromkeys(BUGS, check_bug) | dict.fromkeys(REVERTED_FIXES, check_reverted_fix)
+    names = sys.argv[1:] or list(checks)
+    for name in names:
+        if name not in checks:
+            sys.exit(f"unknown bug {name!r}; choose from {', '.join(checks)}")
+    results = [checks[name](name) for name in names]
+    return int(not all(results))
 
 
 if __name__ == "__main__":

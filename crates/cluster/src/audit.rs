@@ -1,8 +1,8 @@
 //! Passes on request, and the audit that ends a disk fault.
 //!
-//! A node that starts cannot tell what its disk lost. Its audit has the site's catalog reconciled
-//! with every other site, and then has every local node check its contents against that catalog.
-//! `pending_replication` stays above 0 until both are done.
+//! A node that starts cannot tell what its disk lost. Its audit has every local node run the passes
+//! of `PassKind` in order, which reconcile the site's catalog and contents with every other site.
+//! `pending_replication` stays above 0 until they are done.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,10 +22,28 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum PassKind {
+    /// Makes the other sites refuse the receipts of contents that this site may have lost.
+    Receipts,
     /// Reconciles a node's partitions with a quorum of every active site.
     Catalog,
     /// Reads every local catalog log to its end and queues the missing contents.
     Content,
+    /// Queues the contents that only other sites hold, whether or not a version names them.
+    Inventory,
+}
+
+const PASS_KINDS: [PassKind; 4] =
+    [PassKind::Receipts, PassKind::Catalog, PassKind::Content, PassKind::Inventory];
+
+/// Returns whether the step from `previous` to the next epoch may leave a content with one copy: a
+/// node or a site is gone, or the owners have changed and forget what they were fetching.
+pub(crate) fn needs_audit(previous: &View, next: &View) -> bool {
+    let summarize = |view: &View| {
+        let site_names: Vec<_> = view.get_active_sites().map(|site| site.name.clone()).collect();
+        let site = view.get_site();
+        (site_names, site.state, view.compute_placement_digest(), view.get_site_peers(site).len())
+    };
+    summarize(previous) != summarize(next)
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,7 +85,7 @@ impl Pass {
 
 #[derive(Default)]
 pub(crate) struct Audit {
-    passes: [Pass; 2],
+    passes: [Pass; PASS_KINDS.len()],
     audits: Pass,
 }
 
@@ -86,7 +104,7 @@ impl Audit {
 }
 
 /// Waits for a short time for a pass, and returns its ticket if it is not complete yet.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RunPass {
     kind: PassKind,
     /// The start id and the ticket of an earlier reply. Without it, a new pass is requested.
@@ -117,45 +135,45 @@ impl Request for RunPass {
 impl Node {
     pub(crate) fn start_audit_tasks(self: &Arc<Self>) {
         self.audit.request_audit();
-        let node = self.clone();
-        self.spawn_task(async move {
-            node.serve_passes(node.audit.get_pass(PassKind::Catalog), || {
-                node.reconcile_with_all_sites()
-            })
-            .await
-        });
-        let node = self.clone();
-        self.spawn_task(async move {
-            node.serve_passes(&node.audit.audits, || node.audit_site()).await
-        });
+        // The follower serves `PassKind::Content`.
+        self.serve_passes(|audit| audit.get_pass(PassKind::Receipts), Self::announce_term);
+        self.serve_passes(
+            |audit| audit.get_pass(PassKind::Catalog),
+            |node| async move { node.reconcile_with_all_sites().await },
+        );
+        self.serve_passes(|audit| audit.get_pass(PassKind::Inventory), Self::reconcile_inventory);
+        self.serve_passes(|audit| &audit.audits, Self::audit_site);
     }
 
-    async fn serve_passes<F: Future<Output = Outcome<()>>>(
-        &self,
-        pass: &Pass,
-        run: impl Fn() -> F,
+    fn serve_passes<F: Future<Output = Outcome<()>> + Send + 'static>(
+        self: &Arc<Self>,
+        select_pass: fn(&Audit) -> &Pass,
+        run: fn(Arc<Self>) -> F,
     ) {
-        loop {
-            pass.wait_until_requested().await;
-            let ticket = pass.begin_pass();
-            match run().await {
-                Ok(()) => pass.complete_pass(ticket),
-                Err(failure) => {
-                    tracing::debug!(%failure, "a pass of the audit is incomplete");
-                    self.sleep_with_jitter(RETRY_INTERVAL).await;
+        let node = self.clone();
+        self.spawn_task(async move {
+            let pass = select_pass(&node.audit);
+            loop {
+                pass.wait_until_requested().await;
+                let ticket = pass.begin_pass();
+                match run(node.clone()).await {
+                    Ok(()) => pass.complete_pass(ticket),
+                    Err(failure) => {
+                        tracing::debug!(%failure, "a pass of the audit is incomplete");
+                        node.sleep_with_jitter(RETRY_INTERVAL).await;
+                    }
                 }
             }
-        }
+        });
     }
 
-    async fn audit_site(self: &Arc<Self>) -> Outcome<()> {
+    async fn audit_site(self: Arc<Self>) -> Outcome<()> {
         if !self.replica.read().get_unready_partitions().is_empty() {
             return Err(Failure::NotReady);
         }
         let view = self.get_view();
-        self.announce_incarnation(&view).await?;
         let peers = view.get_site_peers(view.get_site());
-        for kind in [PassKind::Catalog, PassKind::Content] {
+        for kind in PASS_KINDS {
             let passes: Vec<_> =
                 peers.iter().map(|peer| self.run_pass_at(&view, peer, kind)).collect();
             join_all(passes).await.into_iter().collect::<Outcome<()>>()?;
@@ -173,12 +191,27 @@ impl Node {
     ) -> Outcome<()> {
         let mut ticket = None;
         loop {
-            self.replica.read().check_epoch(view)?;
-            match self.call_peer(view, peer, RunPass { kind, ticket }).await {
-                Ok(None) => return Ok(()),
-                Ok(next) => ticket = next,
-                Err(_) => self.sleep_with_jitter(RETRY_INTERVAL).await,
+            ticket = self.call_until_answered(view, peer, RunPass { kind, ticket }).await?;
+            if ticket.is_none() {
+                return Ok(());
             }
+        }
+    }
+
+    /// Repeats `request` until it succeeds or the epoch of `view` ends.
+    pub(crate) async fn call_until_answered<R: Request + Clone>(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        request: R,
+    ) -> Outcome<R::Reply> {
+        loop {
+            self.replica.read().check_epoch(view)?;
+            match self.call_peer(view, peer, request.clone()).await {
+                Ok(reply) => return Ok(reply),
+                Err(failure) => tracing::debug!(peer = %peer.name, %failure, "the audit waits"),
+            }
+            self.sleep_with_jitter(RETRY_INTERVAL).await;
         }
     }
 }

@@ -27,6 +27,8 @@ pub struct Settings {
     /// snapshot of each recently edited file twice. Turn it on where the WAN is slow for the size
     /// of the files. See `journal/second-local-copy.md`.
     pub second_copy_retention_s: u64,
+    /// The number of contents that one request of an audit compares with another site.
+    pub inventory_page_length: usize,
 }
 
 impl Settings {
@@ -48,6 +50,7 @@ impl Default for Settings {
             scrub_interval_s: 24 * 3600,
             recompresses: true,
             second_copy_retention_s: 0,
+            inventory_page_length: 16_384,
         }
     }
 }

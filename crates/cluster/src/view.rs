@@ -87,6 +87,11 @@ impl View {
         nodes.map(|node| self.get_peer(node)).collect()
     }
 
+    /// Returns the nodes of the other active sites that were not removed as dead.
+    pub fn get_remote_peers(&self) -> Peers {
+        self.get_other_active_sites().flat_map(|site| self.get_site_peers(site)).collect()
+    }
+
     /// Returns the replicas of `partition` at `site`, this node first.
     pub fn get_replicas(&self, site: &Site, partition: Partition) -> Peers {
         let mut peers: Peers =

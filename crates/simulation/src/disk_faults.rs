@@ -146,8 +146,7 @@ impl World {
         self.mark_site_lost(site).await;
         sleep(draw_duration()).await;
         machines.iter().filter(|_| is_off).for_each(|machine| machine.switch_on());
-        count_event("sites rejoined");
-        self.change_membership(MembershipChange::Rejoin { site: site.clone() }, Some(site)).await;
+        self.rejoin_site(site).await;
         self.wait_until_settled().await;
     }
 }

@@ -92,9 +92,7 @@ impl World {
             sleep(delay).await;
             self.wait_until_settled().await;
             for machine in self.list_machines(|state| state == SiteState::Active) {
-                if let Some((process, node)) = machine.get_process() {
-                    process.run_future(node.flush_stores()).await;
-                }
+                machine.flush_stores().await;
             }
             let problem = match self.check_disks() {
                 Ok(versions) => self.check_answers(&versions).await.err(),

@@ -33,6 +33,8 @@ pub mod request_kind {
     pub const COMMIT: u8 = 11;
     pub const FETCH_CHANGES: u8 = 21;
     pub const REPLICATE: u8 = 40;
+    pub const ANNOUNCE_TERM: u8 = 45;
+    pub const GET_TERM: u8 = 46;
     /// Every kind is below this.
     pub const END: u8 = 64;
 }
@@ -52,8 +54,9 @@ type Rule = dyn Fn(&Envelope) -> bool + Send + Sync;
 pub(crate) struct Links {
     pub faults: NetworkFaults,
     pub wan_delay_ms: usize,
-    /// Each rule blocks the messages that it matches for as long as its `Block` exists.
-    rules: Vec<Weak<Rule>>,
+    /// Each rule blocks the messages that it matches for as long as its `Block` exists, and has the
+    /// number of retransmissions after which they are lost.
+    rules: Vec<(Weak<Rule>, u32)>,
 }
 
 /// Blocks messages until it is dropped.
@@ -70,15 +73,29 @@ impl World {
         &self,
         rule: impl Fn(&Envelope) -> bool + Send + Sync + 'static,
     ) -> Block {
-        let rule: Arc<Rule> = Arc::new(rule);
-        self.links.lock().rules.push(Arc::downgrade(&rule));
+        self.add_rule(Arc::new(rule), RETRANSMISSION_COUNT)
+    }
+
+    /// Like `block_messages`, but the messages arrive however long they were held.
+    #[must_use]
+    pub fn delay_messages(
+        &self,
+        rule: impl Fn(&Envelope) -> bool + Send + Sync + 'static,
+    ) -> Block {
+        self.add_rule(Arc::new(rule), u32::MAX)
+    }
+
+    fn add_rule(&self, rule: Arc<Rule>, retransmission_count: u32) -> Block {
+        self.links.lock().rules.push((Arc::downgrade(&rule), retransmission_count));
         Block(rule)
     }
 
-    fn is_blocked(&self, envelope: &Envelope) -> bool {
+    /// Returns the smallest retransmission count of the rules that block `envelope`, if any does.
+    fn find_retransmission_count(&self, envelope: &Envelope) -> Option<u32> {
         let mut links = self.links.lock();
-        links.rules.retain(|rule| rule.strong_count() > 0);
-        links.rules.iter().filter_map(Weak::upgrade).any(|rule| rule(envelope))
+        links.rules.retain(|(rule, _)| rule.strong_count() > 0);
+        let is_match = |rule: &Weak<Rule>| rule.upgrade().is_some_and(|rule| rule(envelope));
+        links.rules.iter().filter(|(rule, _)| is_match(rule)).map(|(_, count)| *count).min()
     }
 
     /// Waits while the message travels, and returns whether it arrives.
@@ -99,13 +116,15 @@ impl World {
             sleep(draw_ms(0..6000)).await;
             return false;
         }
-        for _ in 0..RETRANSMISSION_COUNT {
-            if !self.is_blocked(&envelope) {
-                return true;
-            }
+        let mut attempt_count = 0;
+        while let Some(retransmission_count) = self.find_retransmission_count(&envelope) {
             sleep(RETRANSMISSION_INTERVAL).await;
+            attempt_count += 1;
+            if attempt_count >= retransmission_count {
+                return false;
+            }
         }
-        false
+        true
     }
 }
 

@@ -68,6 +68,12 @@ impl World {
         .await;
     }
 
+    pub async fn rejoin_site(&self, site: &str) {
+        count_event("sites rejoined");
+        let change = MembershipChange::Rejoin { site: site.into() };
+        self.change_membership(change, Some(&site.into())).await;
+    }
+
     /// Repeats `change` at random nodes outside `excluded_site` until one confirms it.
     pub(crate) async fn change_membership(
         &self,

@@ -52,6 +52,13 @@ impl Machine {
         self.get_status().is_some_and(|status| status.is_ready())
     }
 
+    /// Writes both stores and their indexes to the disk, if the node is running.
+    pub async fn flush_stores(&self) {
+        if let Some((process, node)) = self.get_process() {
+            process.run_future(node.flush_stores()).await;
+        }
+    }
+
     /// Cuts the power, and leaves the machine off until `switch_on`.
     pub fn switch_off(&self) {
         tracing::info!("{} is switched off", self.name);
@@ -128,6 +135,7 @@ fn draw_settings() -> Settings {
         inline_bytes_max: draw_item(&[64, 700, 4 << 20]),
         scrub_interval_s: draw_in(3..10) as u64,
         second_copy_retention_s: draw_item(&[0, 0, 3, 3600]),
+        inventory_page_length: draw_item(&[7, 16_384]),
         ..Settings::default()
     }
 }

@@ -12,6 +12,7 @@ mod drop_registry;
 mod export;
 mod input;
 mod insert;
+mod inventory;
 mod policy;
 mod read;
 mod recompress;

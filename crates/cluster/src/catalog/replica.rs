@@ -127,7 +127,7 @@ impl Node {
             && view.get_site().state != SiteState::Lost;
         let site = view.get_site();
         state.ready_partitions.retain(|&index| is_continuous && site.is_replica(index, &self.name));
-        if !is_continuous || previous.get_site().state == SiteState::Lost {
+        if !is_continuous || crate::audit::needs_audit(&previous, &view) {
             self.audit.request_audit();
         }
         // The fetch queue forgets the contents of other owners. If a later epoch restores the

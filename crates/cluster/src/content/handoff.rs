@@ -73,7 +73,7 @@ impl Request for AcceptHandoff {
     }
 
     async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<()> {
-        let incarnation = node.begin_acknowledgement()?;
+        let start = node.begin_acknowledgement()?;
         let mut needed = Vec::new();
         for &name in &self.names {
             if !node.verify_own_copy(name, true).await {
@@ -84,7 +84,7 @@ impl Request for AcceptHandoff {
             FetchOptions { source: Some(&self.source), is_background: true, is_exhaustive: false };
         node.fetch_contents(&needed, options).await.into_iter().collect::<Outcome<()>>()?;
         let key = self.names.first().map(|name| name.key);
-        node.acknowledge_contents(incarnation, key).await.map(drop)
+        node.acknowledge_contents(start, key).await.map(drop)
     }
 }
 
@@ -172,6 +172,7 @@ impl Node {
         }
         // Any acknowledgement of this key from here on cancels the drop.
         let ticket = self.store.begin_drop(key);
+        self.content.term.record_handoff();
         let mut contents = self
             .run_job(false, move |node| node.check_store(node.store.list_contents(key)))
             .await?;

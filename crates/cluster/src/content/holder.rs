@@ -17,11 +17,18 @@ use crate::node::Node;
 use crate::rpc::{Failure, Outcome, Request};
 use crate::view::View;
 
-/// States that one start of a node has verified and synced a content.
+/// States that a node has verified and synced a content in one of its terms.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Receipt {
     pub node: Name,
+    pub(super) term: u64,
+}
+
+/// The state of a holder before the inserts that it is about to acknowledge.
+#[derive(Clone, Copy)]
+pub(crate) struct AcknowledgementStart {
     pub(super) incarnation: u64,
+    term: u64,
 }
 
 /// Stores a user's upload at a local holder.
@@ -66,10 +73,9 @@ impl Request for StoreContent {
 
     async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<StoredContent> {
         let Self { key, parent, expected_hash, size, .. } = self;
-        let incarnation = node.begin_acknowledgement()?;
+        let start = node.begin_acknowledgement()?;
         if let Some(handle) = self.stream_handle
-            && let Some(stored) =
-                Box::pin(self.store_streamed(node, view, handle, incarnation)).await?
+            && let Some(stored) = Box::pin(self.store_streamed(node, view, handle, start)).await?
         {
             return Ok(stored);
         }
@@ -100,7 +106,7 @@ impl Request for StoreContent {
         let lacks_parent = transfer.base.is_none()
             && size >= BULK_BYTES_MIN
             && parent.is_some_and(|parent| !node.has_content((key, parent.hash)));
-        let receipt = node.acknowledge_contents(incarnation, [key]).await?;
+        let receipt = node.acknowledge_contents(start, [key]).await?;
         let transfer =
             (self.returns_transfer && !lacks_parent).then(|| node.publish_encoding(transfer));
         let transfer = transfer.transpose()?;
@@ -118,7 +124,7 @@ impl StoreContent {
         node: &Arc<Node>,
         view: &Arc<View>,
         handle: u64,
-        incarnation: u64,
+        start: AcknowledgementStart,
     ) -> Outcome<Option<StoredContent>> {
         let (key, parent, size) = (self.key, self.parent.map(|parent| parent.hash), self.size);
         let shape = UploadShape { key, parent, size };
@@ -131,17 +137,17 @@ impl StoreContent {
             tracing::debug!(%failure, "a streamed encoding was not stored");
             return Ok(None);
         }
-        let receipt = node.acknowledge_contents(incarnation, [key]).await?;
+        let receipt = node.acknowledge_contents(start, [key]).await?;
         node.send_second_copy(view, name, None);
         lease.hand_over();
         Ok(Some(StoredContent { content: name.content, receipt, transfer: Some(transfer) }))
     }
 }
 
-/// Succeeds if the holder has not restarted since `incarnation` and still has `contents`.
+/// Succeeds if the holder is still in `term` and still has `contents`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmContents {
-    incarnation: u64,
+    term: u64,
     contents: Vec<ContentId>,
 }
 
@@ -149,13 +155,13 @@ impl Request for ConfirmContents {
     type Reply = ();
 
     async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<()> {
-        let Self { incarnation, contents } = self;
+        let Self { term, contents } = self;
         let is_short = contents.len() <= 64;
         let has_all = move |node: &Node| contents.into_iter().all(|id| node.has_content(id));
         if !node.run_job(is_short, has_all).await {
             return Err(Failure::Absent);
         }
-        node.check_incarnation(incarnation)
+        if node.begin_acknowledgement()?.term == term { Ok(()) } else { Err(Failure::Restarted) }
     }
 }
 
@@ -164,14 +170,14 @@ impl Node {
         matches!(self.check_store(self.store.get_info(key, hash)), Ok(Some(_)))
     }
 
-    /// Returns the incarnation to pass to `acknowledge_contents` after the inserts.
-    pub(crate) fn begin_acknowledgement(&self) -> Outcome<u64> {
-        let incarnation = self.content.get_incarnation();
-        self.check_incarnation(incarnation).map(|()| incarnation)
+    /// Returns the value to pass to `acknowledge_contents` after the inserts.
+    pub(crate) fn begin_acknowledgement(&self) -> Outcome<AcknowledgementStart> {
+        let (term, incarnation) = (self.content.term.get_id(), self.content.get_incarnation());
+        self.check_incarnation(incarnation).map(|()| AcknowledgementStart { incarnation, term })
     }
 
     /// A draining node acknowledges nothing, so that it stays empty once it is.
-    fn check_incarnation(&self, incarnation: u64) -> Outcome<()> {
+    pub(super) fn check_incarnation(&self, incarnation: u64) -> Outcome<()> {
         let is_intact = !self.durability.needs_recovery(StoreKind::Content)
             && self.content.get_incarnation() == incarnation;
         if is_intact && self.get_view().accepts_content() {
@@ -181,10 +187,10 @@ impl Node {
         }
     }
 
-    /// Syncs what was inserted or verified under `keys` since `incarnation` was read.
+    /// Syncs what was inserted or verified under `keys` since `start`.
     pub(crate) async fn acknowledge_contents(
         self: &Arc<Self>,
-        incarnation: u64,
+        start: AcknowledgementStart,
         keys: impl IntoIterator<Item = StorageKey>,
     ) -> Outcome<Receipt> {
         for key in keys {
@@ -192,8 +198,8 @@ impl Node {
             self.schedule_handoff(key);
         }
         self.sync_store(StoreKind::Content).await?;
-        self.check_incarnation(incarnation)?;
-        Ok(Receipt { node: self.name.clone(), incarnation })
+        self.check_incarnation(start.incarnation)?;
+        Ok(Receipt { node: self.name.clone(), term: start.term })
     }
 
     /// Returns the receipts, of this site's nodes, that are no longer valid for their contents.
@@ -209,7 +215,7 @@ impl Node {
         let mut checks = Vec::new();
         for (receipt, contents) in groups {
             let peer = view.find_peer(&receipt.node).filter(|peer| !peer.is_remote);
-            let request = ConfirmContents { incarnation: receipt.incarnation, contents };
+            let request = ConfirmContents { term: receipt.term, contents };
             checks.push(async move {
                 let Some(peer) = peer else { return Some(receipt) };
                 self.call_unless_silent(view, &peer, request).await.is_err().then_some(receipt)

@@ -5,7 +5,7 @@ mod fetch;
 mod follower;
 mod handoff;
 mod holder;
-mod incarnation;
+mod inventory;
 mod missing;
 mod payload;
 mod push;
@@ -13,6 +13,7 @@ mod read;
 mod registry;
 mod scrub;
 mod second_copy;
+mod term;
 mod throttle;
 mod upload;
 
@@ -27,11 +28,12 @@ pub(crate) use export::{ExportContents, ExportForSignature, ExportItem, GetSigna
 pub(crate) use follower::ScanContents;
 pub(crate) use handoff::AcceptHandoff;
 pub(crate) use holder::{ConfirmContents, Receipt, StoreContent, StoredContent};
-pub(crate) use incarnation::{AnnounceIncarnation, GetIncarnation};
+pub(crate) use inventory::CompareInventory;
 pub(crate) use payload::{PayloadLease, ReadPayload, ReleasePayload};
 pub(crate) use push::{CancelPush, PushChunk};
 pub(crate) use read::ReadPart;
 pub(crate) use second_copy::KeepSecondCopy;
+pub(crate) use term::{AnnounceTerm, GetTerm, KnownTerm};
 pub use upload::UploadStream;
 pub(crate) use upload::{CancelEncoding, StartEncoding, UploadShape};
 
@@ -73,6 +75,7 @@ impl ContentName {
 pub(crate) struct ContentState {
     /// Identifies one start of the content store. Recovery counts as a start.
     incarnation: AtomicU64,
+    term: term::Term,
     /// The number of contents acknowledged since start, which tells whether the node is quiet.
     acknowledged_count: AtomicU64,
     payloads: Registry<watch::Sender<payload::Prefix>>,
@@ -94,6 +97,7 @@ impl ContentState {
     pub fn new(settings: &Settings, host: &dyn Host) -> Self {
         Self {
             incarnation: host.generate_random().into(),
+            term: term::Term::new(host),
             acknowledged_count: 0.into(),
             payloads: Default::default(),
             encodings: Default::default(),
@@ -115,6 +119,7 @@ impl ContentState {
 
     pub fn replace_incarnation(&self, host: &dyn Host) {
         self.incarnation.store(host.generate_random(), Ordering::SeqCst);
+        self.term.replace_id(host);
     }
 }
 

@@ -272,7 +272,7 @@ impl Node {
         blob: Blob,
     ) {
         let insert = async {
-            let incarnation = self.begin_acknowledgement()?;
+            let incarnation = self.begin_acknowledgement()?.incarnation;
             self.insert_encoding(name, name.parent, blob.clone(), false).await?;
             self.schedule_handoff(name.key);
             Outcome::Ok(PushState::Inserted { id: name.get_id(), incarnation })

@@ -90,7 +90,7 @@ impl Node {
             for peer in view.get_source_sites().flat_map(|site| view.get_site_peers(site)) {
                 let (node, view) = (self.clone(), view.clone());
                 self.spawn_task(async move {
-                    let _ = node.learn_incarnation(&view, &peer).await;
+                    let _ = node.learn_term(&view, &peer).await;
                     let _ = node.call_peer(&view, &peer, Ping).await;
                 });
                 sleep(WARM_UP_INTERVAL).await;

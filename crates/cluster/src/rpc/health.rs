@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Failure, Outcome, Request};
+use crate::content::KnownTerm;
 use crate::node::Node;
 use crate::view::View;
 
@@ -43,8 +44,7 @@ pub(crate) struct Peer {
     pub is_self: bool,
     /// The peer's catalog generation, and when it was last reported.
     pub generation: Mutex<Option<(u64, Instant)>>,
-    /// The incarnation of the content store of a peer at another site, as last reported.
-    pub incarnation: Mutex<Option<u64>>,
+    pub term: Mutex<KnownTerm>,
     health: watch::Sender<Health>,
     reply_count: AtomicU64,
     round_trip_us: AtomicU64,
@@ -64,7 +64,7 @@ impl Peer {
             is_remote,
             is_self,
             generation: Mutex::new(None),
-            incarnation: Mutex::new(None),
+            term: Mutex::default(),
             health: watch::Sender::new(Health::Healthy),
             reply_count: AtomicU64::new(0),
             round_trip_us: AtomicU64::new(round_trip_us),

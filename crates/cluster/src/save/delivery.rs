@@ -99,10 +99,10 @@ impl Request for Replicate {
         if node.deliveries.incoming_count.get_sum() > INCOMING_COUNT_MAX {
             return Err(Failure::Overloaded);
         }
-        let incarnation = node.begin_acknowledgement()?;
+        let start = node.begin_acknowledgement()?;
         let source = self.source.as_ref().map(|receipt| &receipt.node);
         node.obtain_content(self.name, source, self.transfer.clone()).await?;
-        let receipt = node.acknowledge_contents(incarnation, [self.name.key]).await?;
+        let receipt = node.acknowledge_contents(start, [self.name.key]).await?;
         node.send_second_copy(view, self.name, self.transfer.as_ref());
         if let Some(record) = self.record {
             let receipts = vec![(receipt.clone(), self.name.get_id())];

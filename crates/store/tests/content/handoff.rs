@@ -101,3 +101,29 @@ fn a_drop_that_no_checkpoint_covers_survives_compaction_and_a_crash() {
     store.crash_and_reopen();
     assert_eq!(store.list_contents(KEY).unwrap(), []);
 }
+
+#[test]
+fn the_inventory_lists_a_range_of_the_selected_slots_without_damaged_contents() {
+    let (store, keys) =
+        (Fixture::new(), [KEY, StorageKey([8; 8]), OTHER_KEY, StorageKey([255; 8])]);
+    let mut expected = Vec::new();
+    for (seed, key) in keys.into_iter().enumerate() {
+        let versions = create_history(seed as u64, 100, 200);
+        store.insert_history(key, &versions);
+        expected.extend(versions.iter().map(|bytes| (key, compute_hash(bytes))));
+    }
+    let damaged = create_history(9, 5_000, 1);
+    store.insert_history(KEY, &damaged);
+    store.flip_stored_byte(&damaged[0][100..132]);
+    store.run_scrub().unwrap();
+    let is_selected = |key| key == KEY || key == OTHER_KEY;
+    expected.retain(|&(key, _)| is_selected(key));
+    expected.sort();
+    let list = |start, end, limit| {
+        let contents = store.list_inventory(start, end, limit, &is_selected).unwrap();
+        Vec::from_iter(contents.into_iter().map(|(key, content)| (key, content.hash)))
+    };
+    assert_eq!(list((StorageKey::default(), compute_hash(b"")), None, 1000), expected);
+    assert_eq!(list(expected[150], None, 100), expected[150..250]);
+    assert_eq!(list(expected[150], Some(expected[390]), 1000), expected[150..390]);
+}

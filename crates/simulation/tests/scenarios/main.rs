@@ -1,128 +1,19 @@
 //! Scripted failures. Every answer goes through the checkers, and each scenario ends with the
 //! checks of convergence and durability that end a random seed.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::Duration;
+mod repair;
+mod support;
 
-use deltastore_model::{ErrorCode, FilePath, Result, Version};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use deltastore_model::{ErrorCode, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in, draw_ms};
 use deltastore_simulation::request_kind::{COMMIT, FETCH_CHANGES, REPLICATE};
-use deltastore_simulation::{
-    Block, Envelope, Intent, IntentEntry, Machine, NetworkFaults, World, run_scenario,
-};
+use deltastore_simulation::{Envelope, IntentEntry, NetworkFaults, World};
 use tokio::time::sleep;
 
-const SEED_COUNT: u64 = 6;
-
-fn check_scenario(node_counts: &[usize], scenario: impl AsyncFn(&World)) {
-    for seed in 0..SEED_COUNT {
-        let report = run_scenario(seed, node_counts, async |world| {
-            world.wait_until_settled().await;
-            scenario(&world).await;
-        });
-        assert_eq!(report.violation, None, "seed={seed}");
-    }
-}
-
-fn get_path() -> FilePath {
-    FilePath::parse("depot/file").unwrap()
-}
-
-fn create_intent(world: &World, parent: Option<&Version>, content: Vec<u8>) -> Arc<Intent> {
-    let parents = Vec::from_iter(parent.map(|parent| parent.id));
-    let content = Some(content.into());
-    world.create_intent(vec![IntentEntry { path: get_path(), parents, content, copied_from: None }])
-}
-
-async fn attempt_save(world: &World, node: &str, intent: &Intent) -> Result<Version> {
-    Ok(world.save_intent(&world.get_machine(node), intent, false).await?.remove(0))
-}
-
-async fn retry_save(world: &World, node: &str, intent: &Intent) -> Version {
-    for _ in 0..100 {
-        if let Ok(version) = attempt_save(world, node, intent).await {
-            return version;
-        }
-        sleep_ms(300).await;
-    }
-    panic!("node={node} keeps refusing intent={}", intent.index);
-}
-
-/// Saves small edits of one file, each the child of the previous, and returns the last content too.
-async fn save_history(world: &World, node: &str, version_count: usize) -> (Vec<Version>, Vec<u8>) {
-    let (mut versions, mut content) = (Vec::new(), draw_bytes(30_000));
-    for _ in 0..version_count {
-        content[draw_in(0..29_900)..][..100].copy_from_slice(&draw_bytes(100));
-        let intent = create_intent(world, versions.last(), content.clone());
-        versions.push(retry_save(world, node, &intent).await);
-    }
-    (versions, content)
-}
-
-async fn sleep_ms(duration_ms: u64) {
-    sleep(Duration::from_millis(duration_ms)).await;
-}
-
-/// Returns the catalog replicas of the file at `site`.
-fn list_replicas(world: &World, site: &str) -> Vec<Arc<Machine>> {
-    let layout = world.get_layout();
-    let nodes = layout.find_site(site).unwrap().get_replicas(layout.get_partition("depot"));
-    nodes.iter().map(|node| world.get_machine(&node.name)).collect()
-}
-
-/// Returns the owner of the file's content at `site`, then its fallback holders.
-fn list_holders(world: &World, site: &str) -> Vec<Arc<Machine>> {
-    let layout = world.get_layout();
-    let nodes = layout.find_site(site).unwrap().get_holders(get_path().compute_storage_key());
-    nodes.iter().map(|node| world.get_machine(&node.name)).collect()
-}
-
-fn isolate_site(world: &World, site: &'static str) -> Block {
-    world.block_messages(move |message| {
-        (*message.sender.site == *site) != (*message.receiver.site == *site)
-    })
-}
-
-/// Replaces the disks of `site`, and waits until it has repaired them.
-async fn erase_site(world: &World, site: &str) {
-    world.mark_disk_fault();
-    world.list_site_machines(site).iter().for_each(|machine| machine.replace_disk());
-    world.wait_until_repaired(site).await;
-    world.mark_disk_fault();
-}
-
-/// Holds back the messages that `rule` matches from the first one until `action` ends.
-async fn intercept_messages(
-    world: &World,
-    rule: impl Fn(&Envelope) -> bool + Send + Sync + 'static,
-    action: impl Future<Output = ()>,
-) {
-    let has_matched = Arc::new(AtomicBool::new(false));
-    let flag = has_matched.clone();
-    let _block = world.block_messages(move |message| {
-        let is_match = rule(message);
-        flag.fetch_or(is_match, Ordering::Relaxed);
-        is_match
-    });
-    world
-        .wait_until_clear(|| {
-            (!has_matched.load(Ordering::Relaxed)).then(|| "no message matched".into())
-        })
-        .await;
-    action.await;
-}
-
-async fn check_head(world: &World, node: &str, expected: &Version) {
-    let machine = world.get_machine(node);
-    for _ in 0..100 {
-        if let Ok(heads) = world.read_heads(&machine, &get_path()).await {
-            return assert!(heads.iter().any(|head| head.id == expected.id), "node={node}");
-        }
-        sleep_ms(300).await;
-    }
-    panic!("node={node} returns no heads");
-}
+use crate::support::*;
 
 /// Case 1. a1 votes, is rolled back and catches up from a2 and a3, which lack the record. Then a2
 /// votes, and heads are read from a1 and a3.
@@ -197,25 +88,6 @@ fn save_survives_erasure_of_the_local_holder_and_then_of_the_remote_site() {
         world.mark_site_lost("b").await;
         world.wait_until_settled().await;
         world.read_version(&holders[1], version.id).await.unwrap();
-    });
-}
-
-/// A's commit is delayed until A has been erased and repaired. B must not store the record, since
-/// it would hold the only copy of the content after the disk fault has ended.
-#[test]
-fn delayed_commit_of_an_erased_origin_is_refused() {
-    check_scenario(&[1, 3], async |world| {
-        let intent = create_intent(world, None, draw_bytes(100));
-        let erase = intercept_messages(
-            world,
-            |message| message.request_kind == REPLICATE,
-            erase_site(world, "a"),
-        );
-        let (result, ()) = tokio::join!(biased; attempt_save(world, "a1", &intent), erase);
-        assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
-
-        sleep_ms(3000).await;
-        assert_eq!(world.read_heads(&world.get_machine("b1"), &get_path()).await, Ok(Vec::new()));
     });
 }
 
