@@ -80,7 +80,7 @@ impl Node {
             replica: ReplicaState::new(view, stored.acceptor, &*host).into(),
             replica_changes: watch::Sender::new(()),
             missing_record_count: Gauge::default(),
-            version_cache: VersionCache::new(settings.get_version_cache_bytes()),
+            version_cache: VersionCache::new(settings.version_cache_bytes),
             content: ContentState::new(&settings, &*host),
             durability: Durability::default(),
             deliveries: Deliveries::default(),
@@ -169,12 +169,13 @@ fn open_stores(
     };
     let catalog_options = CatalogOptions {
         partition_count: layout.get_partition_count(),
-        cache_bytes: settings.catalog_cache_bytes - settings.get_version_cache_bytes(),
+        cache_bytes: settings.catalog_cache_bytes,
         memtable_bytes: settings.memtable_bytes,
     };
     let content_options = ContentOptions {
         cache_bytes: settings.content_cache_bytes / 2,
         memtable_bytes: settings.memtable_bytes,
+        index_cache_bytes: settings.content_index_cache_bytes,
         segment_bytes: settings.segment_bytes,
         inline_bytes_max: settings.inline_bytes_max,
         reserved_free_bytes: 16 * settings.inline_bytes_max as u64,

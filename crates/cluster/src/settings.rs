@@ -5,7 +5,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// Half of an index's cache holds its filters, about 2 bytes for each file and each version.
+    /// Beyond that, a lookup reads a filter from the page cache for each sorted run.
     pub catalog_cache_bytes: usize,
+    pub content_index_cache_bytes: usize,
+    /// Versions of the partitions of which the node is no replica.
+    pub version_cache_bytes: usize,
     /// Rebuilt content kept in memory. 0 turns the cache off.
     pub content_cache_bytes: usize,
     /// The size at which the in-memory part of each index is written to disk.
@@ -31,17 +36,12 @@ pub struct Settings {
     pub inventory_page_length: usize,
 }
 
-impl Settings {
-    /// Returns the part of `catalog_cache_bytes` for versions that other nodes hold.
-    pub(crate) fn get_version_cache_bytes(&self) -> usize {
-        self.catalog_cache_bytes / 4
-    }
-}
-
 impl Default for Settings {
     fn default() -> Self {
         Self {
             catalog_cache_bytes: 256 << 20,
+            content_index_cache_bytes: 256 << 20,
+            version_cache_bytes: 64 << 20,
             content_cache_bytes: 512 << 20,
             memtable_bytes: 32 << 20,
             segment_bytes: 256 << 20,

@@ -7,7 +7,7 @@ use deltastore_model::{
     Layout, Name, NodeEntry, NodeState, Partition, Site, SiteState, StorageKey,
 };
 
-use crate::rpc::Peer;
+use crate::rpc::{Peer, encode_value};
 
 /// The number of holders, owner included, that a save or a read tries at one site.
 const HOLDER_COUNT: usize = 3;
@@ -172,6 +172,12 @@ impl View {
     pub fn compute_placement_digest(&self) -> u64 {
         let nodes = self.get_site().nodes.iter().filter(|node| node.state == NodeState::Active);
         let weights: Vec<_> = nodes.map(|node| (&node.name, node.capacity)).collect();
-        xxhash_rust::xxh3::xxh3_64(&crate::rpc::encode_value(&weights))
+        let mut bytes = encode_value(&weights);
+        self.get_site()
+            .overrides
+            .owners
+            .iter()
+            .for_each(|owner| bytes.extend(encode_value(&owner)));
+        xxhash_rust::xxh3::xxh3_64(&bytes)
     }
 }

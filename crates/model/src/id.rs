@@ -127,7 +127,11 @@ impl StorageKey {
 
     /// Returns the smallest key of the next slot.
     pub fn get_next_slot_start(self) -> Option<Self> {
-        let slot = self.get_slot().checked_add(1)?;
-        Some(Self((u64::from(slot) << 48).to_be_bytes()))
+        self.get_slot().checked_add(1).map(Self::create_slot_start)
+    }
+
+    /// Returns the smallest key of `slot`.
+    pub fn create_slot_start(slot: u16) -> Self {
+        Self((u64::from(slot) << 48).to_be_bytes())
     }
 }

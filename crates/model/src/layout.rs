@@ -1,5 +1,6 @@
 //! The sites and nodes of a cluster, and the placement of records and content on them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,23 @@ pub enum SiteState {
     Lost,
 }
 
+/// Exceptions to the hashed placement, which even out a measured load. An exception has no effect
+/// while its node is not active.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overrides {
+    /// By slot. The holders that hashing gives follow this owner, in their order.
+    pub owners: BTreeMap<u16, Name>,
+    /// The preferred replicas of partitions.
+    pub replicas: BTreeMap<Partition, Vec<Name>>,
+}
+
+impl Overrides {
+    pub fn remove_node(&mut self, name: &Name) {
+        self.owners.retain(|_, owner| owner != name);
+        self.replicas.values_mut().for_each(|names| names.retain(|other| other != name));
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
     pub name: Name,
@@ -59,6 +77,8 @@ pub struct Site {
     pub replicas: Vec<Vec<u16>>,
     /// The successor of `replicas`. While it is set, a quorum is a majority of each.
     pub next_replicas: Option<Vec<Vec<u16>>>,
+    #[serde(default)]
+    pub overrides: Overrides,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,8 +88,11 @@ pub struct Layout {
 }
 
 impl NodeEntry {
-    /// Returns the weighted rendezvous rank of this node for `key`.
-    fn compute_rank(&self, key: StorageKey) -> u64 {
+    /// Returns the weighted rendezvous rank of this node for `key`, or 0 if it is `owner_override`.
+    fn compute_rank(&self, key: StorageKey, owner_override: Option<&Name>) -> u64 {
+        if owner_override == Some(&self.name) {
+            return 0;
+        }
         let hash = xxh3_64_with_seed(self.name.as_bytes(), key.get_slot().into());
         let uniform = ((hash >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
         // `libm` gives the same result on every platform, and positive floats order as bits.
@@ -79,30 +102,51 @@ impl NodeEntry {
 
 impl Site {
     pub fn new(name: Name, nodes: Vec<NodeEntry>, partition_count: usize) -> Self {
-        let replicas = vec![Vec::new(); partition_count];
-        let mut site =
-            Self { name, state: SiteState::Active, nodes, replicas, next_replicas: None };
+        let (replicas, overrides) = (vec![Vec::new(); partition_count], Overrides::default());
+        let mut site = Self {
+            name,
+            state: SiteState::Active,
+            nodes,
+            replicas,
+            next_replicas: None,
+            overrides,
+        };
         site.replicas = site.plan_replicas();
         site
+    }
+
+    /// Returns the indexes in `nodes` of those that may get a replica.
+    pub fn list_replica_candidates(&self) -> Vec<u16> {
+        let nodes = (0..).zip(&self.nodes);
+        let candidates =
+            nodes.filter(|(_, node)| node.holds_catalog && node.state == NodeState::Active);
+        candidates.map(|(index, _)| index).collect()
     }
 
     /// Returns the replicas that the active nodes should hold. Rendezvous hashing makes one added
     /// or removed node replace at most one replica of a partition.
     pub fn plan_replicas(&self) -> Vec<Vec<u16>> {
-        let mut candidates: Vec<u16> = (0..self.nodes.len() as u16).collect();
-        let get_node = |index: u16| &self.nodes[usize::from(index)];
-        candidates.retain(|&index| {
-            get_node(index).holds_catalog && get_node(index).state == NodeState::Active
-        });
+        let mut candidates = self.list_replica_candidates();
         let replica_count = if candidates.len() >= REPLICA_COUNT { REPLICA_COUNT } else { 1 };
         let plan_partition = |partition: usize| {
             let seed = !(partition as u64);
+            let preferred = self.overrides.replicas.get(&(partition as Partition));
             candidates.sort_by_cached_key(|&index| {
-                xxh3_64_with_seed(get_node(index).name.as_bytes(), seed)
+                let name = &self.nodes[usize::from(index)].name;
+                let is_preferred = preferred.is_some_and(|names| names.contains(name));
+                (!is_preferred, xxh3_64_with_seed(name.as_bytes(), seed))
             });
             candidates.iter().take(replica_count).copied().collect()
         };
         (0..self.replicas.len()).map(plan_partition).collect()
+    }
+
+    /// Returns whether every catalog replica is on the node that should hold it.
+    pub fn is_placed(&self) -> bool {
+        let is_equal = |(current, planned): (&Vec<u16>, Vec<u16>)| {
+            current.len() == planned.len() && planned.iter().all(|index| current.contains(index))
+        };
+        self.next_replicas.is_none() && self.replicas.iter().zip(self.plan_replicas()).all(is_equal)
     }
 
     fn get_replica_sets(&self, partition: Partition) -> impl Iterator<Item = &Vec<u16>> {
@@ -138,13 +182,14 @@ impl Site {
     /// Returns the active nodes with their ranks; the smallest is the owner.
     fn rank_holders(&self, key: StorageKey) -> impl Iterator<Item = (u64, &NodeEntry)> {
         let nodes = self.nodes.iter().filter(|node| node.state == NodeState::Active);
-        nodes.map(move |node| (node.compute_rank(key), node))
+        let owner = self.overrides.owners.get(&key.get_slot());
+        nodes.map(move |node| (node.compute_rank(key, owner), node))
     }
 
     /// Returns whether `get_owner` would return `node`. It stops at the first smaller rank, so it
     /// computes about ln(N) of the N ranks.
     pub fn is_owner(&self, key: StorageKey, node: &NodeEntry) -> bool {
-        let own_rank = node.compute_rank(key);
+        let own_rank = node.compute_rank(key, self.overrides.owners.get(&key.get_slot()));
         self.rank_holders(key).all(|(rank, _)| rank >= own_rank)
             && self.get_owner(key).name == node.name
     }
@@ -152,6 +197,14 @@ impl Site {
     pub fn get_owner(&self, key: StorageKey) -> &NodeEntry {
         let owner = self.rank_holders(key).min_by_key(|(rank, _)| *rank);
         owner.expect("a valid site has an active node").1
+    }
+
+    /// Makes the node `name` the owner of `slot`, with an override only if hashing gives another.
+    pub fn set_owner(&mut self, slot: u16, name: Name) {
+        self.overrides.owners.remove(&slot);
+        if self.get_owner(StorageKey::create_slot_start(slot)).name != name {
+            self.overrides.owners.insert(slot, name);
+        }
     }
 
     /// Returns the owner of `key`, then its fallback holders in order.
@@ -268,12 +321,30 @@ mod tests {
     #[test]
     fn is_owner_agrees_with_get_owner() {
         let mut site = create_site([1, 5, 5, 100, 7]);
+        (0..1000).for_each(|slot| site.set_owner(slot, format!("a{}", 1 + slot % 5).into()));
         site.nodes[3].state = NodeState::Draining;
         for key in list_slot_keys() {
             let owners: Vec<_> =
                 site.nodes.iter().filter(|node| site.is_owner(key, node)).collect();
             assert_eq!(owners, [site.get_owner(key)]);
         }
+    }
+
+    #[test]
+    fn overriding_owner_precedes_the_hashed_holders_while_it_is_active() {
+        let (mut site, key) = (create_site([1; 5]), StorageKey::create_slot_start(7));
+        let list_names = |site: &Site| -> Vec<Name> {
+            site.get_holders(key).iter().map(|node| node.name.clone()).collect()
+        };
+        let mut expected = list_names(&site);
+        site.set_owner(7, expected[0].clone());
+        assert!(site.overrides.owners.is_empty());
+        expected.rotate_right(1);
+        site.set_owner(7, expected[0].clone());
+        assert_eq!(list_names(&site), expected);
+        site.nodes.iter_mut().find(|node| node.name == expected[0]).unwrap().state =
+            NodeState::Dead;
+        assert_eq!(list_names(&site), expected[1..]);
     }
 
     #[test]

@@ -13,5 +13,5 @@ pub use change::{
 };
 pub use error::{Error, ErrorCode, Result};
 pub use id::{ChangeId, ContentHash, IdempotencyKey, ParseIdError, StorageKey, VersionId};
-pub use layout::{Layout, Name, NodeEntry, NodeState, Partition, Site, SiteState};
+pub use layout::{Layout, Name, NodeEntry, NodeState, Overrides, Partition, Site, SiteState};
 pub use path::{FilePath, PathPrefix, fold_path};

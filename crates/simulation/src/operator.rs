@@ -25,7 +25,8 @@ impl World {
             let site = &layout.sites[draw_in(0..layout.sites.len())];
             let mut nodes = site.nodes.clone();
             nodes.retain(|node| node.state == NodeState::Active);
-            match draw_in(0..7) {
+            match draw_in(0..9) {
+                7..9 => self.rebalance_site(&site.name).await,
                 0 if layout.sites.len() < SITE_COUNT_MAX => self.add_site(draw_in(1..4)).await,
                 1..4 if nodes.len() > 1 => self.drain_node(&draw_item(&nodes).name).await,
                 _ if nodes.len() < NODE_COUNT_MAX => self.add_node(&site.name).await,
@@ -45,6 +46,17 @@ impl World {
         count_event("nodes drained");
         let change = MembershipChange::RemoveNode { name: name.into(), is_dead: false };
         self.change_membership(change, None).await;
+    }
+
+    /// Makes one attempt, which fails while a node of `site` is unreachable.
+    pub async fn rebalance_site(&self, site: &Name) {
+        let change = MembershipChange::Rebalance { site: site.clone() };
+        let machine = draw_item(&self.list_machines(|state| state == SiteState::Active));
+        let request = async |node: Arc<Node>| node.change_membership(change.clone()).await;
+        if let Ok(layout) = machine.send_request(("membership", 0), request).await {
+            count_event("sites rebalanced");
+            self.record_layout(layout);
+        }
     }
 
     pub async fn add_site(&self, node_count: usize) {

@@ -130,6 +130,8 @@ fn draw_settings() -> Settings {
     Settings {
         catalog_cache_bytes: draw_item(&[1 << 10, 256 << 10]),
         content_cache_bytes: if draw_bool(0.7) { 0 } else { 64 << 10 },
+        content_index_cache_bytes: draw_item(&[1 << 10, 256 << 10]),
+        version_cache_bytes: draw_item(&[0, 4 << 10, 256 << 10]),
         memtable_bytes: draw_item(&[2 << 10, 8 << 10, 1 << 20]),
         segment_bytes: draw_item(&[4 << 10, 32 << 10, 1 << 20]),
         inline_bytes_max: draw_item(&[64, 700, 4 << 20]),

@@ -22,6 +22,7 @@ mod scrub;
 mod spool;
 mod storage;
 mod types;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,6 +44,7 @@ pub(crate) use self::spool::Attachment;
 pub use self::spool::{Spool, UploadEncoder};
 use self::storage::Storage;
 pub use self::types::*;
+pub use self::usage::UsageCursor;
 use crate::Result;
 use crate::replay::flush_index;
 

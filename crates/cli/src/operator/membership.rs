@@ -1,4 +1,4 @@
-//! `deltastore node add|remove` and `deltastore site add|mark-lost|rejoin`.
+//! `deltastore node add|remove` and `deltastore site add|mark-lost|rejoin|rebalance`.
 
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
@@ -53,6 +53,8 @@ pub enum SiteCommand {
     },
     /// Let a site that was marked lost join again, with or without its old disks
     Rejoin { name: String },
+    /// Move content and catalog replicas from the most loaded nodes of a site to the least loaded
+    Rebalance { name: String },
 }
 
 /// A node accepts a change that its layout already includes, so a command can be run again.
@@ -137,6 +139,9 @@ pub fn run_site_command(command: SiteCommand, context: &Context) -> anyhow::Resu
             MembershipChange::MarkLost { site: Name::from(&*name), force },
             context,
         ),
+        SiteCommand::Rebalance { name } => {
+            change_membership(MembershipChange::Rebalance { site: Name::from(&*name) }, context)
+        }
         SiteCommand::Rejoin { name } => {
             change_membership(MembershipChange::Rejoin { site: Name::from(&*name) }, context)
         }

@@ -74,7 +74,7 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
             SiteState::Leaving => problems.push(format!("site {} is being marked lost", site.name)),
             SiteState::Active => {}
         }
-        if site.next_replicas.is_some() {
+        if !site.is_placed() {
             problems.push(format!("site {} is moving catalog replicas", site.name));
         }
         problems.extend(site.nodes.iter().flat_map(|node| list_node_problems(reply, node)));

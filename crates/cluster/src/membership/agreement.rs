@@ -18,12 +18,12 @@ use crate::view::View;
 const ACCEPTOR_PARTITION: Partition = 0;
 
 /// A counter, and a random number that makes the ballot unique.
-type Ballot = (u64, u64);
+pub(super) type Ballot = (u64, u64);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Acceptor {
-    promised: Ballot,
-    accepted: Option<(Ballot, Arc<Layout>)>,
+    pub(super) promised: Ballot,
+    pub(super) accepted: Option<(Ballot, Arc<Layout>)>,
 }
 
 impl Acceptor {

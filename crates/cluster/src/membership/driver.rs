@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use super::plan::{
     list_retiring_nodes, plan_completion, plan_epoch, plan_removal, plan_replica_moves,
 };
+use super::rebalance::SiteLoad;
 use crate::audit::PassKind;
 use crate::node::Node;
 use crate::rpc::{Failure, Health, Outcome, Peer, Ping, REQUEST_TIMEOUT, Replies, Request};
@@ -53,11 +54,17 @@ impl Node {
         self: &Arc<Self>,
         change: MembershipChange,
     ) -> Result<Arc<Layout>> {
+        let mut load = SiteLoad::default();
+        if let (MembershipChange::Rebalance { site }, view) = (&change, self.get_view())
+            && let Some(site) = view.layout.find_site(site)
+        {
+            load = self.measure_site(&view, site).await?;
+        }
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut last_failure = Failure::from_timeout();
         while Instant::now() < deadline {
             let view = self.get_view();
-            let proposal = plan_epoch(&change, &view.layout)?;
+            let proposal = plan_epoch(&change, &view.layout, &load)?;
             let agreement = async {
                 match &proposal {
                     Some(proposal) => self.agree_on_epoch(&view, proposal.clone()).await,
@@ -91,10 +98,11 @@ impl Node {
             changes.mark_unchanged();
             let view = self.get_view();
             tokio::select! {
-                           biased;
-                           _ = changes.changed() => {}
-                           () = self.drive_epoch(&view) => {}
-            () = self.finish_agreement(&view) => {} }
+                biased;
+                _ = changes.changed() => {}
+                () = self.drive_epoch(&view) => {}
+                () = self.finish_agreement(&view) => {}
+            }
         }
     }
 

@@ -2,7 +2,9 @@
 
 mod agreement;
 mod driver;
+mod format_1;
 mod plan;
+mod rebalance;
 
 use std::sync::Arc;
 
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use agreement::{Acceptor, CastVote};
 pub(crate) use driver::IsDrained;
+pub(crate) use rebalance::MeasureLoad;
 
 use crate::catalog::ReplicaState;
 use crate::node::Node;
@@ -19,7 +22,7 @@ use crate::rpc::{Outcome, Request, decode_value, encode_value};
 use crate::view::View;
 
 /// The name includes the format version of the value.
-const METADATA_NAME: &str = "membership.1";
+const METADATA_NAME: &str = "membership.2";
 
 /// The epoch and the votes on the next one, stored in the catalog's log.
 #[derive(Serialize, Deserialize)]
@@ -31,8 +34,12 @@ pub(crate) struct StoredMembership {
 impl StoredMembership {
     /// Returns the later of the stored epoch and `initial_layout`. Catch-up replaces what is lost.
     pub fn load(catalog: &Catalog, initial_layout: Layout) -> Self {
-        let bytes = catalog.get_metadata(METADATA_NAME).ok().flatten();
-        let stored = bytes.and_then(|bytes| decode_value::<Self>(&bytes).ok());
+        let read_value = |name| catalog.get_metadata(name).ok().flatten();
+        let stored = match read_value(METADATA_NAME) {
+            Some(bytes) => decode_value::<Self>(&bytes).ok(),
+            None => read_value(format_1::METADATA_NAME)
+                .and_then(|bytes| format_1::decode_membership(&bytes)),
+        };
         stored
             .filter(|stored| {
                 stored.layout.epoch >= initial_layout.epoch && stored.layout.validate().is_ok()

@@ -5,6 +5,8 @@ use deltastore_model::{
     Error, ErrorCode, Layout, Name, NodeEntry, NodeState, Result, Site, SiteState,
 };
 
+use super::rebalance::SiteLoad;
+
 fn create_error(message: String) -> Error {
     ErrorCode::InvalidRequest.with_message(message)
 }
@@ -31,8 +33,13 @@ fn lacks_live_majority(site: &Site) -> bool {
         && site.replicas.iter().any(|set| 2 * set.iter().filter(is_live).count() <= set.len())
 }
 
-/// Returns the first epoch of `change`, or `None` if `layout` includes the change.
-pub(super) fn plan_epoch(change: &MembershipChange, layout: &Layout) -> Result<Option<Layout>> {
+/// Returns the first epoch of `change`, or `None` if `layout` includes the change. Only a
+/// rebalancing uses `load`.
+pub(super) fn plan_epoch(
+    change: &MembershipChange,
+    layout: &Layout,
+    load: &SiteLoad,
+) -> Result<Option<Layout>> {
     let mut next = layout.clone();
     match change {
         MembershipChange::AddNode { site, node } => {
@@ -80,6 +87,7 @@ pub(super) fn plan_epoch(change: &MembershipChange, layout: &Layout) -> Result<O
                 )));
             }
         }
+        MembershipChange::Rebalance { site } => load.balance_site(find_site(&mut next, site)?),
         MembershipChange::Rejoin { site } => match &mut find_site(&mut next, site)?.state {
             state @ SiteState::Lost => *state = SiteState::Joining,
             SiteState::Leaving => {
@@ -175,6 +183,7 @@ pub(super) fn plan_removal(layout: &Layout, name: &Name) -> Layout {
     for site in &mut next.sites {
         if let Some(removed) = site.nodes.iter().position(|node| node.name == *name) {
             site.nodes.remove(removed);
+            site.overrides.remove_node(name);
             let later =
                 site.replicas.iter_mut().flatten().filter(|index| usize::from(**index) > removed);
             later.for_each(|index| *index -= 1);
@@ -184,10 +193,14 @@ pub(super) fn plan_removal(layout: &Layout, name: &Name) -> Layout {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn create_node(name: &str) -> NodeEntry {
+    fn plan_epoch(change: &MembershipChange, layout: &Layout) -> Result<Option<Layout>> {
+        super::plan_epoch(change, layout, &SiteLoad::default())
+    }
+
+    pub fn create_node(name: &str) -> NodeEntry {
         NodeEntry {
             name: name.into(),
             peer_address: name.into(),
@@ -235,6 +248,23 @@ mod tests {
             apply_change(&grown, MembershipChange::RemoveNode { name: "a1".into(), is_dead: true });
         assert_eq!(shrunk.sites[0].nodes.len(), 2);
         assert_eq!(shrunk.sites[0].replicas, shrunk.sites[0].plan_replicas());
+    }
+
+    #[test]
+    fn overridden_replicas_move_one_at_a_time_and_a_removed_node_leaves_the_overrides() {
+        let mut layout = create_layout(7);
+        let site = &mut layout.sites[0];
+        let others = site.nodes.iter().filter(|node| !site.is_replica(0, &node.name));
+        let names: Vec<_> = others.map(|node| node.name.clone()).collect();
+        site.overrides.replicas.insert(0, names[..3].to_vec());
+        site.overrides.owners.insert(9, names[0].clone());
+        let remove = MembershipChange::RemoveNode { name: names[0].clone(), is_dead: false };
+        let site = &apply_change(&layout, remove).sites[0];
+        assert!(names[1..3].iter().all(|name| site.is_replica(0, name)));
+        assert_eq!(
+            (site.overrides.owners.len(), &site.overrides.replicas[&0][..]),
+            (0, &names[1..3])
+        );
     }
 
     #[test]

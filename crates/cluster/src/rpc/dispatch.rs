@@ -88,6 +88,7 @@ define_request_kinds! {
     47 => content::CompareInventory,
     50 => inspect::ListContents,
     51 => inspect::VerifyContent,
+    52 => membership::MeasureLoad,
     60 => content::StartEncoding,
     61 => content::CancelEncoding,
     62 => content::PushChunk,

@@ -112,6 +112,10 @@ pub enum MembershipChange {
     Rejoin {
         site: Name,
     },
+    /// Measures the site's nodes, and moves content and catalog replicas off the most loaded.
+    Rebalance {
+        site: Name,
+    },
 }
 
 /// The body of `POST /v1/tokens`, which needs the admin right. The reply is 201 and a `TokenReply`.

@@ -127,3 +127,30 @@ fn the_inventory_lists_a_range_of_the_selected_slots_without_damaged_contents() 
     assert_eq!(list(expected[150], None, 100), expected[150..250]);
     assert_eq!(list(expected[150], Some(expected[390]), 1000), expected[150..390]);
 }
+
+#[test]
+fn slot_sums_are_the_stored_bytes_at_any_page_size_and_omit_dropped_keys() {
+    let (store, other_key) = (Fixture::new(), StorageKey::create_slot_start(u16::MAX));
+    store.insert_history(KEY, &create_history(1, 5_000, 10));
+    store.insert_history(other_key, &create_history(2, 5_000, 3));
+    let sum_pages = |entry_count| {
+        let (mut totals, mut cursor) = (std::collections::BTreeMap::<u16, u64>::new(), None);
+        loop {
+            let page;
+            (page, cursor) = store.sum_slot_bytes(cursor, entry_count).unwrap();
+            page.into_iter().for_each(|(slot, bytes)| *totals.entry(slot).or_default() += bytes);
+            if cursor.is_none() {
+                return Vec::from_iter(totals);
+            }
+        }
+    };
+    let expected = [KEY, other_key].map(|key| {
+        let contents = store.list_contents(key).unwrap();
+        (key.get_slot(), contents.iter().map(|info| info.stored_bytes).sum())
+    });
+    for entry_count in [1, 4, 1000] {
+        assert_eq!(sum_pages(entry_count), expected);
+    }
+    assert!(store.finish_drop(store.begin_drop(KEY)).unwrap());
+    assert_eq!(sum_pages(4), expected[1..]);
+}

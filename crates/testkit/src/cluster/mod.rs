@@ -85,6 +85,9 @@ pub struct ClusterOptions {
     /// The parent of all temporary directories, the nodes' data included
     #[arg(long, global = true, default_value_os_t = std::env::temp_dir())]
     pub scratch: PathBuf,
+    /// The directory of a started cluster that outlives the command, instead of a temporary one
+    #[arg(skip)]
+    pub kept_directory: Option<PathBuf>,
 }
 
 impl ClusterOptions {

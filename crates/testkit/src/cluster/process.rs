@@ -63,13 +63,21 @@ pub struct Processes {
     nodes: Mutex<BTreeMap<Name, Process>>,
     /// `deltastore dev` and the restarted nodes, each the leader of its own process group.
     children: Mutex<Vec<Child>>,
+    cluster_directory: PathBuf,
     directory: TempDir,
 }
 
 impl Processes {
     pub(super) async fn start(options: &ClusterOptions) -> Result<(Self, Manifest)> {
         let directory = options.create_directory()?;
-        let processes = Self { nodes: Mutex::default(), children: Mutex::default(), directory };
+        let cluster_directory =
+            options.kept_directory.clone().unwrap_or_else(|| directory.path().join("cluster"));
+        let manifest_path = cluster_directory.join("cluster.json");
+        if manifest_path.exists() {
+            fs::remove_file(&manifest_path)?;
+        }
+        let (nodes, children) = Default::default();
+        let processes = Self { nodes, children, cluster_directory, directory };
         let mut command = Command::new(options.get_binary()?);
         command.arg("dev").arg("--dir").arg(processes.get_cluster_directory());
         command.args(["--sites", &options.sites.to_string()]);
@@ -77,7 +85,7 @@ impl Processes {
         command.args(["--wan-rtt-ms", &options.wan_rtt_ms.to_string()]);
         command.args(options.settings.iter().flat_map(|setting| ["--set", setting]));
         let dev = processes.spawn_process(command)?;
-        let manifest_path = processes.get_cluster_directory().join("cluster.json");
+
         let load_manifest = async || match dev.is_running() {
             true => Manifest::load(&manifest_path).map(Some),
             false => Ok(None),
@@ -93,7 +101,7 @@ impl Processes {
     }
 
     pub fn get_cluster_directory(&self) -> PathBuf {
-        self.directory.path().join("cluster")
+        self.cluster_directory.clone()
     }
 
     fn get_log_path(&self) -> PathBuf {
@@ -170,13 +178,13 @@ impl Processes {
     /// Returns the node's data directory, which must be one that this cluster created.
     fn get_data_directory(&self, node: &Node) -> Result<PathBuf> {
         let path = node.data_directory.canonicalize()?;
-        let is_inside = path.starts_with(self.directory.path().canonicalize()?);
-        ensure!(is_inside, "data_directory={path:?} is outside {:?}", self.directory.path());
+        let is_inside = path.starts_with(self.cluster_directory.canonicalize()?);
+        ensure!(is_inside, "data_directory={path:?} is outside {:?}", self.cluster_directory);
         Ok(path)
     }
 
     fn get_backup_directory(&self, node: &Node) -> PathBuf {
-        self.directory.path().join(format!("backup-{}", node.name))
+        self.cluster_directory.join(format!("backup-{}", node.name))
     }
 
     /// Kills the nodes and empties their data directories.

@@ -3,6 +3,7 @@
 mod disturbance;
 mod end_to_end;
 mod large_version;
+mod many_files;
 mod peers;
 mod scale;
 mod workload_run;
@@ -99,16 +100,24 @@ pub enum Scenario {
         #[arg(long, default_value_t = 100_000)]
         versions: usize,
     },
-    /// Very many files in one depot, beside fewer; and the restart of a node
-    ManyFiles {
-        #[arg(long, default_value_t = 20_000_000)]
-        files: usize,
-        #[arg(long, default_value_t = 200_000)]
-        reference_files: usize,
+    /// Very many files in one depot, beside fewer; and the restart and catch-up of a node
+    ManyFiles(many_files::Arguments),
+    /// The content moved and the WAN bytes of removing and adding a node, without a load
+    MembershipTraffic {
+        #[arg(long, default_value_t = 100_000)]
+        versions: usize,
     },
-    /// The spread of content over the nodes of each site
+    /// A node is killed and removed as dead under load from the client library
+    DeadNode {
+        #[arg(long, default_value_t = 100_000)]
+        versions: usize,
+        /// Saves and reads per second
+        #[arg(long, value_name = "SAVES:READS", value_parser = workload_run::parse_rates, default_value = "500:5000")]
+        rates: (f64, f64),
+    },
+    /// The spread of content over the nodes of each site, before and after `site rebalance`
     Balance {
-        #[arg(long, default_value_t = 292_000)]
+        #[arg(long, default_value_t = 1_000_000)]
         versions: usize,
     },
     /// CPU time and traffic of idle nodes
@@ -165,8 +174,12 @@ impl Bench {
             Scenario::Scrub(studio) => disturbance::run_scrub(self, studio).await,
             Scenario::Membership(studio) => disturbance::run_membership(self, studio).await,
             Scenario::LongHistory { versions } => scale::run_long_history(self, versions).await,
-            Scenario::ManyFiles { files, reference_files } => {
-                scale::run_many_files(self, files, reference_files).await
+            Scenario::ManyFiles(arguments) => many_files::run_many_files(self, arguments).await,
+            Scenario::MembershipTraffic { versions } => {
+                scale::run_membership_traffic(self, versions).await
+            }
+            Scenario::DeadNode { versions, rates } => {
+                scale::run_dead_node(self, versions, rates).await
             }
             Scenario::Balance { versions } => scale::run_balance(self, versions).await,
             Scenario::Idle { versions, settle_s } => {

@@ -1,25 +1,44 @@
-//! Scenarios about size: long histories, many files, many nodes, and the rebuild of a site.
+//! Scenarios about size: long histories, many nodes, and moving or rebuilding their content.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
-use deltastore_model::api::{
-    BATCH_ENTRY_COUNT_MAX, ChangeEntry, ChangeReply, ChangeRequest, ChangeSource, StageHeader,
-    StageReply, StageResult, write_frame,
-};
-use deltastore_model::{ContentHash, VersionId};
+use anyhow::Result;
+use deltastore_model::api::{MembershipChange, StatusReply};
+use deltastore_model::{Layout, Name};
 
 use super::{Bench, REPLICATION_TIMEOUT, create_files, preload_workload};
-use crate::cluster::{Cluster, Node, SavedVersion, Target, is_ready, wait_until};
-use crate::load::{Driver, DriverOptions, LoadPlan, LoadReport, run_tasks};
-use crate::workload::{ContentKind, UniformFile, Workload, create_name};
+use crate::cluster::{Cluster, ClusterOptions, Routing, is_ready, is_replicated, wait_until};
+use crate::faults::{change_layout, remove_node};
+use crate::load::{Driver, DriverOptions, LoadPlan, LoadReport};
+use crate::workload::{ContentKind, UniformFile, Workload};
 
-const MEASUREMENT_DURATION: Duration = Duration::from_secs(20);
-/// The files of a large depot that the load uses, evenly spread over it.
-const SAMPLED_FILE_COUNT: usize = 100_000;
-const BATCH_CONCURRENCY: usize = 12;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+pub const MEASUREMENT_DURATION: Duration = Duration::from_secs(20);
+const ROUND_COUNT: u64 = 3;
+
+/// Runs `plan` on the reference and the subject in turn, and compares each round and their sums.
+pub async fn compare_alternately(
+    bench: &mut Bench,
+    [reference, subject]: [(&str, &Arc<Driver>); 2],
+    plan: LoadPlan,
+) -> Result<()> {
+    let mut totals = [LoadReport::default(), LoadReport::default()];
+    let mut add_comparison = |suffix: &str, [first, second]: &[LoadReport; 2]| {
+        bench.results.add_load(&format!("{}, {suffix}", reference.0), first)?;
+        bench.results.compare_loads(&format!("{}, {suffix}", subject.0), second, first, "<= 1.5")
+    };
+    for round in 1..=ROUND_COUNT {
+        let plan = LoadPlan { seed: plan.seed.wrapping_add(round), ..plan };
+        let reports = [reference.1.run_load(plan).await?, subject.1.run_load(plan).await?];
+        add_comparison(&format!("round {round}"), &reports)?;
+        for (total, report) in totals.iter_mut().zip(&reports) {
+            let duration_s = total.duration_s + report.duration_s;
+            total.merge_from(report);
+            total.duration_s = duration_s;
+        }
+    }
+    add_comparison("all rounds", &totals)
+}
 
 pub async fn run_long_history(bench: &mut Bench, version_count: usize) -> Result<()> {
     let cluster = Cluster::open(&bench.options).await?;
@@ -32,151 +51,16 @@ pub async fn run_long_history(bench: &mut Bench, version_count: usize) -> Result
     // With many short files, the measured saves do not turn them into long ones.
     let short =
         create_files(&cluster, 200, UniformFile { version_count: 20, ..file }, seed).await?;
-    let reference = short.run_load(plan).await?;
-    bench.results.add_load("20 versions", &reference)?;
     let name = format!("{version_count} versions");
-    bench.results.compare_loads(&name, &long.run_load(plan).await?, &reference, "<= 1.5")
+    compare_alternately(bench, [("20 versions", &short), (&name, &long)], plan).await
 }
 
-pub async fn run_many_files(
-    bench: &mut Bench,
-    file_count: usize,
-    reference_count: usize,
-) -> Result<()> {
-    let reference = measure_depot(bench, reference_count).await?;
-    bench.results.add_load(&format!("{reference_count} files"), &reference)?;
-    let report = measure_depot(bench, file_count).await?;
-    bench.results.compare_loads(&format!("{file_count} files"), &report, &reference, "<= 1.5")
-}
-
-/// Fills one depot with two tiny versions of each file, runs a load on it and restarts a node.
-async fn measure_depot(bench: &mut Bench, file_count: usize) -> Result<LoadReport> {
-    let cluster = Cluster::open(&bench.options).await?;
-    let (target, name) = (&cluster.target, format!("{file_count} files"));
-    let stride = file_count.div_ceil(SAMPLED_FILE_COUNT).max(1);
-    let file =
-        UniformFile { kind: ContentKind::Scene, size: 32, version_count: 0, edit_fraction: 0.1 };
-    let mut workload = Workload::create_uniform(file_count.div_ceil(stride), &file, bench.seed);
-    for (index, spec) in workload.files.iter_mut().enumerate() {
-        spec.name = create_name(index * stride, file.kind);
-    }
-    let driver = Driver::new(target, workload, DriverOptions::new(target))?;
-    let start = Instant::now();
-    let fill_batch = |first: usize| {
-        save_tiny_files(
-            driver.clone(),
-            first..file_count.min(first + BATCH_ENTRY_COUNT_MAX),
-            stride,
-        )
-    };
-    run_tasks((0..file_count).step_by(BATCH_ENTRY_COUNT_MAX).map(fill_batch), BATCH_CONCURRENCY)
-        .await?;
-    cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
-    let version_count = 2.0 * file_count as f64;
-    bench.results.add_figure(
-        format!("{name}: filled versions /s"),
-        version_count / start.elapsed().as_secs_f64(),
-    );
-    let metadata_bytes = cluster.get_site_mean(|status| status.metadata_bytes).await?;
-    bench.results.add_goal(
-        format!("{name}: metadata per version per site B"),
-        metadata_bytes / version_count,
-        "<= 800",
-    );
-    let (saves_per_s, reads_per_s, heads_per_s, lists_per_s) = (200.0, 1000.0, 1000.0, 20.0);
-    let (duration, seed) = (MEASUREMENT_DURATION, bench.seed);
-    let report = driver
-        .run_load(LoadPlan { saves_per_s, reads_per_s, heads_per_s, lists_per_s, duration, seed })
-        .await?;
-    bench.add_peak_memory(&name, &cluster, "<= 2048");
-    if let Ok(processes) = cluster.get_processes() {
-        let nodes = &target.nodes[..1];
-        processes.kill_nodes(nodes).await?;
-        let start = Instant::now();
-        processes.start_nodes(nodes)?;
-        cluster.wait_for_status(nodes, REPLICATION_TIMEOUT, is_ready).await?;
-        bench.results.add_goal(
-            format!("{name}: killed node ready after s"),
-            start.elapsed().as_secs_f64(),
-            "<= 10",
-        );
-    }
-    Ok(report)
-}
-
-/// Saves two versions of each file of `indexes`; every `stride`-th file is one of the driver's.
-async fn save_tiny_files(
-    driver: Arc<Driver>,
-    indexes: std::ops::Range<usize>,
-    stride: usize,
-) -> Result<()> {
-    let (target, namespace) = (&driver.target, &driver.options.namespace);
-    let node = &target.nodes[indexes.start / BATCH_ENTRY_COUNT_MAX % target.nodes.len()];
-    let mut parents = vec![None; indexes.len()];
-    for version_index in 0..2 {
-        let create_file = |(index, parent): (usize, &Option<VersionId>)| {
-            let path = format!("depot0/{namespace}/{}", create_name(index, ContentKind::Scene));
-            let header = StageHeader { path, parent: *parent, ..StageHeader::default() };
-            (header, format!("file {index} version {version_index}"))
-        };
-        let files: Vec<_> = indexes.clone().zip(&parents).map(create_file).collect();
-        let ids = save_change(target, node, &files).await?;
-        for ((index, (_, content)), id) in indexes.clone().zip(&files).zip(&ids) {
-            if index % stride == 0 {
-                let (hash, size) = (ContentHash::compute(content.as_bytes()), content.len() as u64);
-                driver.add_linear_version(index / stride, SavedVersion { id: *id, hash, size });
-            }
-        }
-        parents = ids.into_iter().map(Some).collect();
-    }
-    Ok(())
-}
-
-/// Stages `files`, and returns the request that commits them.
-async fn stage_files(
-    target: &Target,
-    node: &Node,
-    files: &[(StageHeader, String)],
-) -> Result<ChangeRequest> {
-    let mut body = Vec::new();
-    files.iter().for_each(|(header, content)| write_frame(&mut body, header, content.as_bytes()));
-    let staged: StageReply =
-        target.post_bytes(node, "/v1/stage", "application/octet-stream", body).await?;
-    let mut request = ChangeRequest::default();
-    for ((header, _), result) in files.iter().zip(staged.results) {
-        let StageResult::Receipt(receipt) = result else {
-            bail!("path={}: {result:?}", header.path)
-        };
-        let (path, parents) = (header.path.clone(), header.parent.into_iter().collect());
-        let (attributes, source) = (Default::default(), ChangeSource::Receipt(receipt));
-        request.entries.push(ChangeEntry { path, parents, attributes, source });
-    }
-    Ok(request)
-}
-
-/// Saves `files` as one change, with retries, and returns their ids in the same order.
-async fn save_change(
-    target: &Target,
-    node: &Node,
-    files: &[(StageHeader, String)],
-) -> Result<Vec<VersionId>> {
-    let request = wait_until(RETRY_TIMEOUT, || stage_files(target, node, files)).await?;
-    let commit = || async { Ok(target.post_json(node, "/v1/changes", &request).await?) };
-    let reply: ChangeReply = wait_until(RETRY_TIMEOUT, commit).await?;
-    let versions =
-        reply.versions.iter().map(|saved| (saved.version.path.as_str(), saved.version.id));
-    let ids: std::collections::HashMap<_, _> = versions.collect();
-    ensure!(
-        ids.len() == files.len(),
-        "a change of {} files gave {} versions",
-        files.len(),
-        ids.len()
-    );
-    Ok(files.iter().map(|(header, _)| ids[header.path.as_str()]).collect())
-}
-
-async fn open_studio(bench: &Bench, version_count: usize) -> Result<(Cluster, Arc<Driver>)> {
-    let cluster = Cluster::open(&bench.options).await?;
+async fn open_studio(
+    bench: &Bench,
+    options: &ClusterOptions,
+    version_count: usize,
+) -> Result<(Cluster, Arc<Driver>)> {
+    let cluster = Cluster::open(options).await?;
     let options = DriverOptions { depot_count: 16, ..DriverOptions::new(&cluster.target) };
     let driver =
         preload_workload(&cluster, Workload::create_studio(version_count, bench.seed), options)
@@ -184,23 +68,133 @@ async fn open_studio(bench: &Bench, version_count: usize) -> Result<(Cluster, Ar
     Ok((cluster, driver))
 }
 
+fn list_content_bytes(statuses: &[StatusReply], site: &Name) -> Vec<f64> {
+    let statuses = statuses.iter().filter(|status| status.site == *site);
+    statuses.map(|status| status.content_bytes as f64).collect()
+}
+
+fn compute_imbalance(sizes: &[f64]) -> f64 {
+    sizes.iter().copied().fold(0.0, f64::max) * sizes.len() as f64 / sizes.iter().sum::<f64>()
+}
+
+/// Returns the bytes that the nodes of `site` gained, as a fraction of what they held.
+fn compute_moved_fraction(before: &[StatusReply], after: &[StatusReply], site: &Name) -> f64 {
+    let (before, after) = (list_content_bytes(before, site), list_content_bytes(after, site));
+    let gains = before.iter().zip(after).map(|(old, new)| (new - old).max(0.0));
+    gains.sum::<f64>() / before.iter().sum::<f64>()
+}
+
 pub async fn run_balance(bench: &mut Bench, version_count: usize) -> Result<()> {
-    let (cluster, _) = open_studio(bench, version_count).await?;
-    let statuses = cluster.get_statuses().await?;
-    for nodes in &cluster.target.sites {
-        let site = &nodes[0].site;
-        let sizes = || {
-            statuses.iter().filter(|status| status.site == *site).map(|status| status.content_bytes)
-        };
-        let ratio =
-            (sizes().max().unwrap_or(0) * nodes.len() as u64) as f64 / sizes().sum::<u64>() as f64;
-        bench.results.add_goal(format!("site {site}: fullest node / mean"), ratio, "<= 1.15");
+    let (cluster, driver) = open_studio(bench, &bench.options, version_count).await?;
+    let (target, before) = (&cluster.target, cluster.get_statuses().await?);
+    for nodes in &target.sites {
+        let change = MembershipChange::Rebalance { site: nodes[0].site.clone() };
+        let is_placed = |layout: &Layout| layout.sites.iter().all(|site| site.is_placed());
+        change_layout(target, &nodes[0], &change, REPLICATION_TIMEOUT, is_placed).await?;
     }
-    Ok(())
+    cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
+    let (after, results) = (cluster.get_statuses().await?, &mut bench.results);
+    for site in target.sites.iter().map(|nodes| &nodes[0].site) {
+        let [hashed, rebalanced] = [&before, &after]
+            .map(|statuses| compute_imbalance(&list_content_bytes(statuses, site)));
+        results.add_figure(format!("site {site}: fullest node / mean, by hashing alone"), hashed);
+        results.add_goal(
+            format!("site {site}: fullest node / mean, rebalanced"),
+            rebalanced,
+            "<= 1.15",
+        );
+        results.add_figure(
+            format!("site {site}: moved fraction of the content"),
+            compute_moved_fraction(&before, &after, site),
+        );
+    }
+    driver.check_all_versions(0, 16).await
+}
+
+/// Without a load, so that every WAN byte is the change's or the idle cluster's.
+pub async fn run_membership_traffic(bench: &mut Bench, version_count: usize) -> Result<()> {
+    let (cluster, driver) = open_studio(bench, &bench.options, version_count).await?;
+    let (processes, target) = (cluster.get_processes()?, &cluster.target);
+    let (operator, node) = (&target.sites[0][0], &target.sites[0][target.sites[0].len() - 1]);
+    let nodes = std::slice::from_ref(node);
+    let idle = async {
+        tokio::time::sleep(MEASUREMENT_DURATION).await;
+        Ok(())
+    };
+    measure_traffic(bench, &cluster, "idle", idle).await?;
+    let removal = remove_node(target, operator, node, false, REPLICATION_TIMEOUT);
+    let request = measure_traffic(bench, &cluster, "remove", removal).await?;
+    processes.erase_nodes(nodes).await?;
+    processes.start_nodes(nodes)?;
+    wait_until(REPLICATION_TIMEOUT, || cluster.get_statuses()).await?;
+    let addition = async {
+        let is_added = |layout: &Layout| layout.find_node(&node.name).is_some();
+        change_layout(target, operator, &request, REPLICATION_TIMEOUT, is_added).await?;
+        cluster.wait_until_replicated(REPLICATION_TIMEOUT).await
+    };
+    measure_traffic(bench, &cluster, "add", addition).await?;
+    driver.check_all_versions(0, 16).await
+}
+
+async fn measure_traffic<T>(
+    bench: &mut Bench,
+    cluster: &Cluster,
+    name: &str,
+    event: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let (before, start) = (cluster.get_statuses().await?, Instant::now());
+    let output = event.await?;
+    let (after, results) = (cluster.get_statuses().await?, &mut bench.results);
+    let sum_wan_bytes = |statuses: &[StatusReply]| {
+        statuses.iter().map(|status| status.wan_bytes_sent as f64).sum::<f64>()
+    };
+    let (site, wan_bytes) =
+        (&cluster.target.sites[0][0].site, sum_wan_bytes(&after) - sum_wan_bytes(&before));
+    let sizes = list_content_bytes(&before, site);
+    let fraction = compute_moved_fraction(&before, &after, site);
+    results.add_figure(format!("{name}: duration s"), start.elapsed().as_secs_f64());
+    results.add_goal(
+        format!("{name}: moved content / (site content / N)"),
+        fraction * sizes.len() as f64,
+        "<= 1.2",
+    );
+    results.add_figure(
+        format!("{name}: moved content MB"),
+        fraction * sizes.iter().sum::<f64>() / 1e6,
+    );
+    results.add_figure(format!("{name}: WAN MB"), wan_bytes / 1e6);
+    Ok(output)
+}
+
+/// Kills a node, and removes it as dead under load from the client library.
+pub async fn run_dead_node(
+    bench: &mut Bench,
+    version_count: usize,
+    (saves_per_s, reads_per_s): (f64, f64),
+) -> Result<()> {
+    let options = ClusterOptions { routing: Routing::Client, ..bench.options.clone() };
+    let (cluster, driver) = open_studio(bench, &options, version_count).await?;
+    let (duration, seed) = (MEASUREMENT_DURATION, bench.seed);
+    let plan = LoadPlan { saves_per_s, reads_per_s, duration, seed, ..LoadPlan::default() };
+    let reference = driver.run_load(plan).await?;
+    bench.results.add_load("reference", &reference)?;
+    let (target, site) = (&cluster.target, &cluster.target.sites[0]);
+    let (survivors, dead) = site.split_at(site.len() - 1);
+    let lost_bytes = target.get_status(&dead[0]).await?.content_bytes as f64;
+    let removal = async {
+        cluster.get_processes()?.kill_nodes(dead).await?;
+        remove_node(target, &site[0], &dead[0], true, REPLICATION_TIMEOUT).await?;
+        cluster.wait_for_status(survivors, REPLICATION_TIMEOUT, is_replicated).await
+    };
+    let (report, ()) = driver.run_load_during(LoadPlan { seed: !seed, ..plan }, removal).await?;
+    bench.results.compare_loads("removal", &report, &reference, "<= 1.5")?;
+    bench.results.add_figure("removal: duration s", report.duration_s);
+    bench.results.add_figure("removal: content of the dead node MB", lost_bytes / 1e6);
+    driver.check_all_versions(0, 16).await
 }
 
 pub async fn run_idle(bench: &mut Bench, version_count: usize, settle_s: u64) -> Result<()> {
-    let (cluster, _) = open_studio(bench, version_count).await?;
+    let (cluster, _) = open_studio(bench, &bench.options, version_count).await?;
     tokio::time::sleep(Duration::from_secs(settle_s)).await;
     let sum_wan_bytes = || cluster.sum_status(|status| status.wan_bytes_sent);
     let (initial_bytes, initial_cpu_s) = (sum_wan_bytes().await?, cluster.read_cpu_seconds());
@@ -215,7 +209,7 @@ pub async fn run_idle(bench: &mut Bench, version_count: usize, settle_s: u64) ->
 }
 
 pub async fn run_site_rebuild(bench: &mut Bench, version_count: usize) -> Result<()> {
-    let (cluster, driver) = open_studio(bench, version_count).await?;
+    let (cluster, driver) = open_studio(bench, &bench.options, version_count).await?;
     let (processes, site) = (cluster.get_processes()?, &cluster.target.sites[0]);
     let content_bytes = cluster.get_site_mean(|status| status.content_bytes).await?;
     let metadata_bytes = cluster.get_site_mean(|status| status.metadata_bytes).await?;
