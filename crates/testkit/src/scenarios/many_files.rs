@@ -60,8 +60,8 @@ pub async fn run_many_files(bench: &mut Bench, arguments: Arguments) -> Result<(
     let (saves_per_s, reads_per_s, heads_per_s, lists_per_s) = (200.0, 1000.0, 1000.0, 20.0);
     let (duration, seed) = (MEASUREMENT_DURATION, bench.seed);
     let plan = LoadPlan { saves_per_s, reads_per_s, heads_per_s, lists_per_s, duration, seed };
-    compare_alternately(bench, depots.each_ref().map(|depot| (&*depot.name, &depot.driver)), plan)
-        .await?;
+    let sides = depots.each_ref().map(|depot| (&*depot.name, std::slice::from_ref(&depot.driver)));
+    compare_alternately(bench, sides, plan, MEASUREMENT_DURATION.as_secs() as usize / 2).await?;
     for depot in &depots {
         bench.add_peak_memory(&format!("{}, load", depot.name), &depot.cluster, "<= 2048");
         for &file_count in &arguments.missed_files {

@@ -7,52 +7,70 @@ use anyhow::Result;
 use deltastore_model::api::{MembershipChange, StatusReply};
 use deltastore_model::{Layout, Name};
 
-use super::{Bench, REPLICATION_TIMEOUT, create_files, preload_workload};
+use super::{Bench, NO_CONTENT_CACHE, REPLICATION_TIMEOUT, create_files, preload_workload};
 use crate::cluster::{Cluster, ClusterOptions, Routing, is_ready, is_replicated, wait_until};
 use crate::faults::{change_layout, remove_node};
 use crate::load::{Driver, DriverOptions, LoadPlan, LoadReport};
 use crate::workload::{ContentKind, UniformFile, Workload};
 
 pub const MEASUREMENT_DURATION: Duration = Duration::from_secs(20);
-const ROUND_COUNT: u64 = 3;
+const ROUND_COUNT: usize = 3;
 
 /// Runs `plan` on the reference and the subject in turn, and compares each round and their sums.
+/// A round has `slice_count` slices, each of which uses the next of a side's drivers.
 pub async fn compare_alternately(
     bench: &mut Bench,
-    [reference, subject]: [(&str, &Arc<Driver>); 2],
+    sides: [(&str, &[Arc<Driver>]); 2],
     plan: LoadPlan,
+    slice_count: usize,
 ) -> Result<()> {
-    let mut totals = [LoadReport::default(), LoadReport::default()];
-    let mut add_comparison = |suffix: &str, [first, second]: &[LoadReport; 2]| {
-        bench.results.add_load(&format!("{}, {suffix}", reference.0), first)?;
-        bench.results.compare_loads(&format!("{}, {suffix}", subject.0), second, first, "<= 1.5")
+    let mut add_comparison = |suffix: &str, [reference, subject]: &[LoadReport; 2]| {
+        let [reference_name, name] = sides.map(|(name, _)| format!("{name}, {suffix}"));
+        bench.results.add_load(&reference_name, reference)?;
+        bench.results.compare_loads(&name, subject, reference, "<= 1.5")
     };
-    for round in 1..=ROUND_COUNT {
-        let plan = LoadPlan { seed: plan.seed.wrapping_add(round), ..plan };
-        let reports = [reference.1.run_load(plan).await?, subject.1.run_load(plan).await?];
-        add_comparison(&format!("round {round}"), &reports)?;
-        for (total, report) in totals.iter_mut().zip(&reports) {
-            let duration_s = total.duration_s + report.duration_s;
-            total.merge_from(report);
-            total.duration_s = duration_s;
+    let mut totals: [LoadReport; 2] = Default::default();
+    for round in 0..ROUND_COUNT {
+        let mut reports: [LoadReport; 2] = Default::default();
+        for slice in round * slice_count..(round + 1) * slice_count {
+            let (seed, duration) =
+                (plan.seed.wrapping_add(slice as u64), plan.duration / slice_count as u32);
+            for (side, (_, drivers)) in sides.iter().enumerate() {
+                let driver = &drivers[slice % drivers.len()];
+                let report = driver.run_load(LoadPlan { seed, duration, ..plan }).await?;
+                append_report(&mut reports[side], &report);
+                append_report(&mut totals[side], &report);
+            }
         }
+        add_comparison(&format!("round {}", round + 1), &reports)?;
     }
     add_comparison("all rounds", &totals)
 }
 
+fn append_report(total: &mut LoadReport, report: &LoadReport) {
+    let duration_s = total.duration_s + report.duration_s;
+    total.merge_from(report);
+    total.duration_s = duration_s;
+}
+
+/// Both sides send all their load to one file, so that saves contend equally. The content cache is
+/// off by default, because it would hold all of a short history and little of a long one.
 pub async fn run_long_history(bench: &mut Bench, version_count: usize) -> Result<()> {
-    let cluster = Cluster::open(&bench.options).await?;
+    let cluster = Cluster::open(&bench.options.add_default_setting(NO_CONTENT_CACHE)).await?;
     let (saves_per_s, reads_per_s, heads_per_s) = (20.0, 500.0, 200.0);
     let (duration, seed) = (MEASUREMENT_DURATION, bench.seed);
     let plan = LoadPlan { saves_per_s, reads_per_s, heads_per_s, lists_per_s: 0.0, duration, seed };
     let file =
         UniformFile { kind: ContentKind::Level, size: 30_000, version_count, edit_fraction: 0.005 };
-    let long = create_files(&cluster, 1, file, seed).await?;
-    // With many short files, the measured saves do not turn them into long ones.
-    let short =
-        create_files(&cluster, 200, UniformFile { version_count: 20, ..file }, seed).await?;
+    let long = [create_files(&cluster, 1, file, seed).await?];
+    // Each short file is used for one second, in which it grows from 10 versions to about 30.
+    let (slice_count, mut short) = (duration.as_secs() as usize, Vec::new());
+    for index in 1..=(ROUND_COUNT * slice_count) as u64 {
+        let file = UniformFile { version_count: 10, ..file };
+        short.push(create_files(&cluster, 1, file, seed.wrapping_add(index)).await?);
+    }
     let name = format!("{version_count} versions");
-    compare_alternately(bench, [("20 versions", &short), (&name, &long)], plan).await
+    compare_alternately(bench, [("20 versions", &short), (&name, &long)], plan, slice_count).await
 }
 
 async fn open_studio(
