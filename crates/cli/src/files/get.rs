@@ -1,6 +1,6 @@
 //! `deltastore get`.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use deltastore_client::{Client, Download, LocalBase, VersionReference, create_idempotency_key};
 use deltastore_model::{ContentHash, ErrorCode, FilePath};
+use same_file::Handle;
 
 use super::parse_path;
 use crate::context::Context;
@@ -34,29 +35,40 @@ pub struct GetArguments {
 struct PartialOutput {
     path: PathBuf,
     /// Locked against another `get` of the same version to the same output.
-    file: File,
+    _lock: Handle,
 }
 
 impl PartialOutput {
-    fn open(output: &Path, version: &VersionReference) -> io::Result<Self> {
-        let identity = format!("{:?} {}", output.file_name(), version.content.hash);
+    fn open(output: &Path, hash: ContentHash) -> io::Result<Self> {
+        let identity = format!("{:?} {hash}", output.file_name());
         let stable_name = format!("{:.16}", ContentHash::compute(identity.as_bytes()));
-        let partial = Self::open_named(output, &stable_name)?;
-        match partial.file.try_lock() {
-            Ok(()) => Ok(partial),
-            Err(_) => Self::open_named(output, &create_idempotency_key()),
+        match Self::try_open(output, &stable_name)? {
+            Some(partial) => Ok(partial),
+            None => Self::try_open(output, &create_idempotency_key())?
+                .ok_or_else(|| io::Error::other("another program took the temporary file")),
         }
     }
 
-    fn open_named(output: &Path, name: &str) -> io::Result<Self> {
+    /// Returns `None` if another `get` uses `name`, or did during this call.
+    fn try_open(output: &Path, name: &str) -> io::Result<Option<Self>> {
         let path = output.with_file_name(format!(".deltastore-{name}.partial"));
-        let file = match File::create_new(path.with_added_extension("lock")) {
+        let lock_path = path.with_added_extension("lock");
+        let file = match File::create_new(&lock_path) {
+            // On a file system without locks, creating the file is what excludes the others.
+            Ok(file) if !matches!(file.try_lock(), Err(TryLockError::WouldBlock)) => file,
+            Ok(_) => return Ok(None),
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                File::open(path.with_added_extension("lock"))?
+                match File::open(&lock_path) {
+                    Ok(file) if file.try_lock().is_ok() => file,
+                    _ => return Ok(None),
+                }
             }
-            result => result?,
+            Err(error) => return Err(error),
         };
-        Ok(Self { path, file })
+        // The previous holder removes the file before it releases the lock.
+        let lock = Handle::from_file(file)?;
+        let is_current = Handle::from_path(&lock_path).is_ok_and(|current| current == lock);
+        Ok(is_current.then(|| Self { path, _lock: lock }))
     }
 }
 
@@ -84,7 +96,8 @@ async fn replace_file(
 ) -> anyhow::Result<()> {
     let describe_failure = || format!("cannot write file={output:?}");
     let target = output.canonicalize().unwrap_or_else(|_| output.to_owned());
-    let partial = PartialOutput::open(&target, &version).with_context(describe_failure)?;
+    let partial =
+        PartialOutput::open(&target, version.content.hash).with_context(describe_failure)?;
     let base = base.map(|version| LocalBase { file: target.clone(), version });
     download_file(client, Download { version, output: partial.path.clone(), base }).await?;
     let rename_file = || {
@@ -173,4 +186,23 @@ pub async fn get_file(arguments: GetArguments, context: &Context) -> anyhow::Res
     }
     context.print(&version, |_| {})?;
     Ok(ExitStatus::Done)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second download used to remove the lock file of the first, so the third shared its file.
+    #[test]
+    fn concurrent_downloads_have_distinct_files_and_a_later_one_resumes() {
+        let directory = tempfile::tempdir().unwrap();
+        let output = directory.path().join("output");
+        let open = || PartialOutput::open(&output, ContentHash::compute(b"content")).unwrap();
+        let partials = [open(), open(), open()];
+        let paths = partials.each_ref().map(|partial| partial.path.clone());
+        assert_eq!(std::collections::BTreeSet::from_iter(&paths).len(), 3);
+        drop(partials);
+        assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
+        assert_eq!(open().path, paths[0]);
+    }
 }
