@@ -41,7 +41,6 @@ struct DiskState {
     capacity_bytes: Option<u64>,
     failing_sync_count: u32,
     operations_until_crash: Option<u64>,
-    operation_count: u64,
 }
 
 impl DiskState {
@@ -62,7 +61,6 @@ impl DiskState {
 
     /// Counts one mutating call, and crashes instead of it if a crash is scheduled for it.
     fn begin_operation(&mut self) -> io::Result<()> {
-        self.operation_count += 1;
         match &mut self.operations_until_crash {
             Some(0) => {
                 self.crash();
@@ -120,7 +118,6 @@ impl MemoryDisk {
             capacity_bytes: None,
             failing_sync_count: 0,
             operations_until_crash: None,
-            operation_count: 0,
         };
         Self { state: Arc::new(Mutex::new(state)) }
     }
@@ -151,11 +148,6 @@ impl MemoryDisk {
     /// Returns how often handles were invalidated.
     pub fn get_crash_count(&self) -> u64 {
         self.state.lock().boot_number
-    }
-
-    /// Returns the number of mutating calls so far.
-    pub fn get_operation_count(&self) -> u64 {
-        self.state.lock().operation_count
     }
 
     /// Returns what a crash that drops everything unsynced would leave.
@@ -225,11 +217,6 @@ impl MemoryDisk {
     /// `evict_cache` or a crash, and no later sync makes them durable.
     pub fn fail_syncs(&self, sync_count: u32) {
         self.state.lock().failing_sync_count = sync_count;
-    }
-
-    /// Returns how many of the failures requested by `fail_syncs` have yet to happen.
-    pub fn get_failing_sync_count(&self) -> u32 {
-        self.state.lock().failing_sync_count
     }
 
     /// Makes the writes that failed syncs lost unreadable.

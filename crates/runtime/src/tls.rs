@@ -85,8 +85,8 @@ impl CertificateAuthority {
     }
 }
 
-/// Prefers X25519 and AES-128-GCM, the fastest choices on processors with AES instructions.
-/// A server takes the first group that the client offers, so the slow P-384 is not accepted.
+/// Offers X25519 and AES-128-GCM first, the fastest choices on processors with AES instructions.
+/// A server follows the client's order of suites and groups, so the slow P-384 is not accepted.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/transport.md")]
 fn create_provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
@@ -115,12 +115,16 @@ fn parse_certificates(pem: &str, subject: &str) -> io::Result<Vec<CertificateDer
 impl TlsIdentity {
     /// Returns a server configuration that asks clients for no certificate.
     pub fn create_https_config(&self) -> io::Result<ServerConfig> {
-        ServerConfig::builder_with_provider(create_provider())
+        let mut config = ServerConfig::builder_with_provider(create_provider())
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?
             .with_no_client_auth()
             .with_single_cert(self.parse_chain()?, self.parse_key()?)
-            .map_err(describe_invalid("node certificate or key"))
+            .map_err(describe_invalid("node certificate or key"))?;
+        // With an empty list, rustls would also complete the handshake of a node that has this
+        // port as a peer's address.
+        config.alpn_protocols = vec![b"http/1.1".to_vec(), b"http/1.0".to_vec()];
+        Ok(config)
     }
 
     pub(crate) fn create_peer_server_config(&self) -> io::Result<ServerConfig> {

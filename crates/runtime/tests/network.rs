@@ -149,6 +149,21 @@ async fn plaintext_connection_does_not_stop_the_listener() {
     assert_eq!(fixture.send_text("request").await.unwrap(), "request");
 }
 
+#[tokio::test]
+async fn https_port_as_a_peer_address_is_refused_in_the_handshake() {
+    let identity = create_identity();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let acceptor =
+        tokio_rustls::TlsAcceptor::from(Arc::new(identity.create_https_config().unwrap()));
+    tokio::spawn(async move { drop(acceptor.accept(listener.accept().await.unwrap().0).await) });
+    let network = TcpNetwork::new(&identity, TransportOptions::default()).unwrap();
+    let peer = PeerAddress { address: &address, is_remote: false };
+    let result = network.call_peer(peer, Priority::Interactive, "request".into()).await;
+    let Err(NetworkError::NotSent(cause)) = result else { panic!("{result:?}") };
+    assert!(cause.contains("NoApplicationProtocol"), "{cause}");
+}
+
 #[test]
 fn pem_with_windows_line_ends_works_and_invalid_pem_is_named() {
     let mut identity = create_identity();
