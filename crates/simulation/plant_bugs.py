@@ -120,6 +120,17 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
     ),
 }
 
+ANNOUNCE_ONCE = (
+    "cluster/src/content/term.rs",
+    "self.call_until_answered(&view, peer, AnnounceTerm(self.name.clone()))",
+    (
+        "futures::FutureExt::map("
+        "self.call_peer(&view, peer, AnnounceTerm(self.name.clone())),"
+        "|_| Outcome::Ok(()))"
+    ),
+)
+SKIP_INVENTORY = ("cluster/src/content/inventory.rs", "in [false, true] {", "in [false; 0] {")
+
 # Each reverted fix has the scenarios of `tests/scenarios/repair.rs` that must fail, and its edits.
 REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     "keep-failing-fetches": (
@@ -170,17 +181,7 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     ),
     "announce-to-reachable-nodes": (
         ["delayed_commit_is_refused_by_a_replica_that_was_cut_off"],
-        [
-            (
-                "cluster/src/content/term.rs",
-                "self.call_until_answered(&view, peer, AnnounceTerm(self.name.clone()))",
-                (
-                    "futures::FutureExt::map("
-                    "self.call_peer(&view, peer, AnnounceTerm(self.name.clone())),"
-                    "|_| Outcome::Ok(()))"
-                ),
-            )
-        ],
+        [ANNOUNCE_ONCE],
     ),
     "keep-term-after-handoff": (
         ["delayed_commit_is_refused_after_a_handoff_to_an_erased_owner"],
@@ -188,11 +189,14 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     ),
     "skip-inventory": (
         [
-            "record_on_a_stopped_replica_keeps_its_content",
             "record_in_a_backup_keeps_its_content",
             "record_at_a_lost_site_keeps_its_content",
         ],
-        [("cluster/src/content/inventory.rs", "in [false, true] {", "in [false; 0] {")],
+        [SKIP_INVENTORY],
+    ),
+    "audit-without-stopped-nodes": (
+        ["record_on_a_stopped_replica_keeps_its_content"],
+        [ANNOUNCE_ONCE, SKIP_INVENTORY],
     ),
     "no-audit-after-a-lost-site": (
         ["record_at_a_lost_site_keeps_its_content"],

@@ -31,6 +31,7 @@ pub struct NetworkFaults {
 /// Request kinds, from the table in the cluster's `rpc::dispatch`.
 pub mod request_kind {
     pub const COMMIT: u8 = 11;
+    pub const GET_ROOTS: u8 = 19;
     pub const FETCH_CHANGES: u8 = 21;
     pub const REPLICATE: u8 = 40;
     pub const ANNOUNCE_TERM: u8 = 45;

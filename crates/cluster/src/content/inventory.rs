@@ -154,11 +154,12 @@ impl Node {
         let (view, incarnation) = (view.clone(), self.content.get_incarnation());
         let read = move |node: &Node| {
             let Selection { owner, source, is_owned_by_source, start, end } = selection;
-            let find_site = |name| view.layout.find_node(name).ok_or(Failure::Absent);
-            let (owner_site, source_site) = (find_site(&owner)?.0, find_site(&source)?.0);
+            let find_node = |name| view.layout.find_node(name).ok_or(Failure::Absent);
+            let ((owner_site, owner), (source_site, source)) =
+                (find_node(&owner)?, find_node(&source)?);
             let is_selected = |key| {
-                owner_site.get_owner(key).name == owner
-                    && (source_site.get_owner(key).name == source) == is_owned_by_source
+                owner_site.is_owner(key, owner)
+                    && source_site.is_owner(key, source) == is_owned_by_source
             };
             let length = length.clamp(1, usize::MAX - 1);
             let listed = node.store.list_inventory(start, end, length + 1, &is_selected);

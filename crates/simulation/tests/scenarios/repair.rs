@@ -6,9 +6,9 @@ use std::time::Duration;
 use deltastore_model::{ErrorCode, Version};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
-    ANNOUNCE_TERM, COMMIT, FETCH_CHANGES, GET_TERM, REPLICATE,
+    ANNOUNCE_TERM, COMMIT, FETCH_CHANGES, GET_ROOTS, GET_TERM, REPLICATE,
 };
-use deltastore_simulation::{Block, Envelope, Machine, World};
+use deltastore_simulation::{Block, Envelope, Machine, World, get_elapsed_time};
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -198,7 +198,14 @@ fn delayed_commit_is_refused_after_a_handoff_to_an_erased_owner() {
 #[test]
 fn repaired_site_has_the_record_of_a_minority() {
     check_scenario(&[1, 9], async |world| {
-        let (_, fetches) = hide_record(world, "b").await;
+        let (replica, fetches) = hide_record(world, "b").await;
+        // The other replicas answer first, and so make up the quorums.
+        let _slow_replies = world.delay_messages(move |message| {
+            message.request_kind == GET_ROOTS
+                && message.sender.name == replica.name
+                && message.is_reply
+                && get_elapsed_time().subsec_millis() < 750
+        });
         let _local_fetches = world.block_messages(|message| {
             message.request_kind == FETCH_CHANGES
                 && !message.is_reply
