@@ -47,13 +47,11 @@ took their own 8 s) and seven of `Convergence`. None of the seven involved an ac
 | 13 | 2 | The record was on a minority, which the audit's majority missed. | The audit also reads every reachable replica. |
 | 14 | 1 | Hole 7 again; probably the receipts were checked before a slow fetch of the parents. | They are checked just before the record is applied. |
 
-A fix changes the course of every seed, so these seeds cannot confirm their own fixes; only another long run can.
+A fix changes the course of every seed, so these seeds cannot confirm their own fixes. Scripted scenarios do:
+`tests/scenarios/repair.rs` has one for each, and `plant_bugs.py` shows that it fails with the fix reverted.
 
-**What remains.** Anti-entropy copies only content that a version names. So a version that was never acknowledged can
-still end up without content, after disk faults at both of its sites in turn, if its record is hidden during the first
-repair: on an unreachable minority replica, or in a backup that is restored later. It reads as 503 and stays in
-`pending_replication` until its client retries or the same bytes are saved again. Closing that needs a reconciliation of
-unnamed content between sites. Also, the record of hole 9 is skipped on a full disk, because the removal is what frees space.
+Two windows stayed open after that run: a version without content, and hole 9 on a full disk. [disk-fault-end.md](disk-fault-end.md)
+describes how both were closed.
 
 ## Wrong guesses
 
@@ -97,4 +95,4 @@ No bug was planted for `Heads`, `Deadline` or `Agreement`; `Agreement` caught ho
 
 The two late failures were batches whose lookups and uploads each had a timeout of their own. The last run took five minutes
 on 40 cores. A change of the code changes what a seed does, so these runs show that the rate fell from about one in 12,000 to
-none in 166,000, not that the remaining window is closed.
+none in 166,000, not that a window is closed.
