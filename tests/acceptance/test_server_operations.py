@@ -246,6 +246,33 @@ async def test_nodes_are_added_and_removed_without_losing_a_version() -> None:
         await gather_results(map(added.client.check_version, versions))
 
 
+async def test_rebalancing_evens_out_content_and_survives_a_restart() -> None:
+    async with open_dev(nodes=4) as cluster:
+        nodes, rng = cluster.sites[0], Random(1)
+        admin = nodes[0].client
+        versions = await save_change(admin, {"assets/large": rng.randbytes(100_000)})
+        files = {f"assets/{index}": rng.randbytes(2000) for index in range(200)}
+        versions += await save_change(admin, files)
+
+        async def measure_imbalance() -> float:
+            await wait_until_settled(admin)
+            sizes: list[int] = [(await node.client.get_status())["content_bytes"] for node in nodes]
+            return max(sizes) * len(sizes) / sum(sizes)
+
+        assert await measure_imbalance() > 1.3
+        await run_cli(admin, "site", "rebalance", "a")
+        assert await measure_imbalance() < 1.1
+        layout = await wait_until_settled(admin)
+        assert (await run_cli(admin, "site", "rebalance", "a"))["epoch"] == layout["epoch"]
+        refusal = await run_cli(admin, "site", "rebalance", "z", expected_status=1)
+        assert "site=z" in refusal["message"]
+        cluster.kill_nodes(cluster.nodes)
+        cluster.restart_nodes(cluster.nodes)
+        assert await wait_until_settled(admin) == layout
+        cluster.kill_nodes(cluster.sites[1])
+        await gather_results(map(admin.check_version, versions))
+
+
 async def test_site_is_added_marked_lost_and_rejoins() -> None:
     async with open_dev() as cluster:
         (first, second), writer = cluster.nodes, TopologyWriter()
