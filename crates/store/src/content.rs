@@ -19,10 +19,10 @@ mod recompress;
 mod record;
 mod replay;
 mod scrub;
+mod slots;
 mod spool;
 mod storage;
 mod types;
-mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,11 +40,11 @@ pub use self::drop_registry::DropTicket;
 pub use self::policy::BasePolicy;
 use self::record::{ContentId, LogRecord};
 pub use self::scrub::ScrubCursor;
+pub use self::slots::SlotSummary;
 pub(crate) use self::spool::Attachment;
 pub use self::spool::{Spool, UploadEncoder};
 use self::storage::Storage;
 pub use self::types::*;
-pub use self::usage::UsageCursor;
 use crate::Result;
 use crate::replay::flush_index;
 

@@ -15,6 +15,6 @@ pub use catalog::{
 };
 pub use content::{
     BasePolicy, ContentInfo, ContentInput, ContentOptions, ContentStatistics, ContentStore,
-    DropTicket, Encoded, InsertRequest, Inserted, ScrubCursor, Spool, UploadEncoder, UsageCursor,
+    DropTicket, Encoded, InsertRequest, Inserted, ScrubCursor, SlotSummary, Spool, UploadEncoder,
 };
 pub use error::{Result, StoreError};

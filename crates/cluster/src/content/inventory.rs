@@ -2,9 +2,10 @@
 //!
 //! The record of an unacknowledged save may be hidden during a repair: on a replica that is switched
 //! off, or in a backup that is restored later. Its content must have two copies all the same. So
-//! each owner compares a digest of each of its slots with the nodes of the other sites.
+//! each owner compares a digest of each of its slots with the nodes of the other sites, and
+//! lists the contents of only those slots that differ.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,19 +25,58 @@ const PEER_CONCURRENCY: usize = 16;
 /// A comparison waits while the fetch queue is longer, since it would list those contents again.
 const QUEUE_LENGTH_MAX: usize = 64;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The slots that one sequence of pages compares.
+const SELECTION_SLOT_COUNT_MAX: usize = 1024;
 const PAGE_WORK_BYTES: u64 = 4 << 20;
 
 type Contents = Vec<(StorageKey, Content)>;
 
-/// The contents that one request compares.
+/// The slots that a node compares with one node of another site.
 #[derive(Clone, Serialize, Deserialize)]
-struct Selection {
-    /// The owner of the contents at the asking site.
+struct Scope {
+    /// The owner of the slots at the asking site.
     owner: Name,
     /// The node that is asked.
     source: Name,
     /// Whether it selects the slots that `source` owns at its site, or all others.
     is_owned_by_source: bool,
+}
+
+/// Returns the slots in `scope` that have contents and whose stored digest is not the caller's.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CompareSlots {
+    scope: Scope,
+    digests: BTreeMap<u16, u64>,
+}
+
+impl Request for CompareSlots {
+    type Reply = Vec<u16>;
+    const IS_EPOCH_BOUND: bool = true;
+
+    /// The digests of a large site are few, and would not be worth a connection of their own.
+    fn get_priority(&self) -> Priority {
+        if self.digests.len() > SELECTION_SLOT_COUNT_MAX {
+            Priority::Background
+        } else {
+            Priority::Interactive
+        }
+    }
+
+    fn get_work_bytes(&self) -> u64 {
+        PAGE_WORK_BYTES
+    }
+
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<Vec<u16>> {
+        let mut digests = node.read_slot_digests(view, self.scope).await?;
+        digests.retain(|slot, digest| self.digests.get(slot) != Some(digest));
+        Ok(digests.into_keys().collect())
+    }
+}
+
+/// The contents that one request compares.
+#[derive(Clone, Serialize, Deserialize)]
+struct Selection {
+    slots: BTreeSet<u16>,
     start: ContentId,
     /// Exclusive; `None` is the end of all contents.
     end: Option<ContentId>,
@@ -69,10 +109,10 @@ impl Request for CompareInventory {
         PAGE_WORK_BYTES
     }
 
-    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<InventoryPage> {
+    async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<InventoryPage> {
         // A longer page than the caller's usually reaches its end, so that no slot is cut.
         let length = node.settings.inventory_page_length.saturating_mul(2);
-        let mut page = node.read_inventory(view, self.selection, length).await?;
+        let mut page = node.read_inventory(self.selection, length).await?;
         let digests = compute_digests(&page.contents);
         page.contents
             .retain(|(key, _)| digests.get(&key.get_slot()) != self.digests.get(&key.get_slot()));
@@ -114,22 +154,44 @@ impl Node {
         peer: Arc<Peer>,
         is_owned_by_source: bool,
     ) -> Outcome<()> {
+        self.wait_for_short_queue().await;
+        let scope =
+            Scope { owner: self.name.clone(), source: peer.name.clone(), is_owned_by_source };
+        // Other nodes hold few slots, so naming them costs less than digests would.
+        let digests = match is_owned_by_source {
+            true => self.read_slot_digests(view, scope.clone()).await?,
+            false => BTreeMap::new(),
+        };
+        let slots = self.call_until_answered(view, &peer, CompareSlots { scope, digests }).await?;
+        for slots in slots.chunks(SELECTION_SLOT_COUNT_MAX) {
+            self.compare_contents(view, &peer, slots).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_short_queue(&self) {
+        while self.content.missing.get_length() > QUEUE_LENGTH_MAX {
+            self.sleep_with_jitter(QUEUE_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn compare_contents(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        slots: &[u16],
+    ) -> Outcome<()> {
         let mut next = Some((StorageKey::default(), ContentHash([0; _])));
         while let Some(start) = next {
-            while self.content.missing.get_length() > QUEUE_LENGTH_MAX {
-                self.sleep_with_jitter(QUEUE_POLL_INTERVAL).await;
-            }
-            let (owner, source) = (self.name.clone(), peer.name.clone());
-            let mut selection = Selection { owner, source, is_owned_by_source, start, end: None };
-            let mut digests = BTreeMap::new();
-            // Other nodes hold few contents, so listing them costs less than digests would.
-            if is_owned_by_source {
-                let length = self.settings.inventory_page_length;
-                let own_page = self.read_inventory(view, selection.clone(), length).await?;
-                (selection.end, digests) = (own_page.end, compute_digests(&own_page.contents));
-            }
-            let request = CompareInventory { selection, digests };
-            let page = self.call_until_answered(view, &peer, request).await?;
+            self.wait_for_short_queue().await;
+            let mut selection =
+                Selection { slots: slots.iter().copied().collect(), start, end: None };
+            let own_page =
+                self.read_inventory(selection.clone(), self.settings.inventory_page_length).await?;
+            selection.end = own_page.end;
+            let request =
+                CompareInventory { selection, digests: compute_digests(&own_page.contents) };
+            let page = self.call_until_answered(view, peer, request).await?;
             next = page.end;
             self.run_job(page.contents.is_empty(), |node| node.queue_absent(page.contents)).await;
         }
@@ -144,23 +206,40 @@ impl Node {
         }
     }
 
+    /// Returns the stored digests of the slots in `scope`.
+    async fn read_slot_digests(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        scope: Scope,
+    ) -> Outcome<BTreeMap<u16, u64>> {
+        let view = view.clone();
+        let read = move |node: &Node| {
+            let find_node = |name| view.layout.find_node(name).ok_or(Failure::Absent);
+            let ((owner_site, owner), (source_site, source)) =
+                (find_node(&scope.owner)?, find_node(&scope.source)?);
+            // The other node rarely owns a slot that this one holds, so it is tested first.
+            let mut tests =
+                [(owner_site, owner, true), (source_site, source, scope.is_owned_by_source)];
+            tests.sort_by_key(|(_, entry, _)| entry.name == node.name);
+            let mut summaries = node.check_store(node.store.summarize_slots())?;
+            summaries.retain(|&slot, _| {
+                let key = StorageKey::create_slot_start(slot);
+                tests.iter().all(|&(site, entry, expected)| site.is_owner(key, entry) == expected)
+            });
+            Ok(summaries.into_iter().map(|(slot, summary)| (slot, summary.digest)).collect())
+        };
+        self.read_intact_store(read).await
+    }
+
     /// Returns the first `length` contents of `selection` that this node holds.
     async fn read_inventory(
         self: &Arc<Self>,
-        view: &Arc<View>,
         selection: Selection,
         length: usize,
     ) -> Outcome<InventoryPage> {
-        let (view, incarnation) = (view.clone(), self.content.get_incarnation());
         let read = move |node: &Node| {
-            let Selection { owner, source, is_owned_by_source, start, end } = selection;
-            let find_node = |name| view.layout.find_node(name).ok_or(Failure::Absent);
-            let ((owner_site, owner), (source_site, source)) =
-                (find_node(&owner)?, find_node(&source)?);
-            let is_selected = |key| {
-                owner_site.is_owner(key, owner)
-                    && source_site.is_owner(key, source) == is_owned_by_source
-            };
+            let Selection { slots, start, end } = selection;
+            let is_selected = |key: StorageKey| slots.contains(&key.get_slot());
             let length = length.clamp(1, usize::MAX - 1);
             let listed = node.store.list_inventory(start, end, length + 1, &is_selected);
             let mut contents = node.check_store(listed)?;
@@ -168,10 +247,18 @@ impl Node {
             let end = excess.map(|(key, content)| (key, content.hash)).or(end);
             Ok(InventoryPage { contents, end })
         };
-        let page: Outcome<_> = self.run_job(false, read).await;
-        // An index that is being rebuilt lists only a part of the contents.
+        self.read_intact_store(read).await
+    }
+
+    /// Fails if the index was being rebuilt during `read`, and so held only some of the contents.
+    async fn read_intact_store<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Node) -> Outcome<T> + Send + 'static,
+    ) -> Outcome<T> {
+        let incarnation = self.content.get_incarnation();
+        let outcome = self.run_job(false, read).await;
         let is_intact = !self.durability.needs_recovery(StoreKind::Content)
             && self.content.get_incarnation() == incarnation;
-        if is_intact { page } else { Err(Failure::Restarted) }
+        if is_intact { outcome } else { Err(Failure::Restarted) }
     }
 }

@@ -28,7 +28,7 @@ pub(crate) use export::{ExportContents, ExportForSignature, ExportItem, GetSigna
 pub(crate) use follower::ScanContents;
 pub(crate) use handoff::AcceptHandoff;
 pub(crate) use holder::{ConfirmContents, Receipt, StoreContent, StoredContent};
-pub(crate) use inventory::CompareInventory;
+pub(crate) use inventory::{CompareInventory, CompareSlots};
 pub(crate) use payload::{PayloadLease, ReadPayload, ReleasePayload};
 pub(crate) use push::{CancelPush, PushChunk};
 pub(crate) use read::ReadPart;

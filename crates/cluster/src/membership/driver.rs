@@ -54,13 +54,13 @@ impl Node {
         self: &Arc<Self>,
         change: MembershipChange,
     ) -> Result<Arc<Layout>> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut load = SiteLoad::default();
         if let (MembershipChange::Rebalance { site }, view) = (&change, self.get_view())
             && let Some(site) = view.layout.find_site(site)
         {
             load = self.measure_site(&view, site).await?;
         }
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut last_failure = Failure::from_timeout();
         while Instant::now() < deadline {
             let view = self.get_view();

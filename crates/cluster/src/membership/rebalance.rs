@@ -8,17 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{Name, NodeEntry, NodeState, Partition, Site, StorageKey};
-use deltastore_runtime::Priority;
-use deltastore_store::UsageCursor;
+
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
-use crate::rpc::{Outcome, Peer, Request};
+use crate::rpc::{Outcome, Request};
 use crate::view::View;
 
-/// The index entries that one request reads.
-const PAGE_ENTRY_COUNT: usize = 65_536;
 /// The period whose saves are the load of a partition.
 const LOAD_WINDOW: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A node within this fraction of its share of the content gives up nothing.
@@ -33,46 +30,44 @@ pub(crate) struct SiteLoad {
     change_counts: BTreeMap<Partition, u64>,
 }
 
-/// Returns a page of a node's slots and the next cursor. The last page has its partitions.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct MeasureLoad(Option<UsageCursor>);
+pub(crate) struct MeasureLoad;
 
 impl Request for MeasureLoad {
-    type Reply = (SiteLoad, Option<UsageCursor>);
+    type Reply = SiteLoad;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Background
-    }
-
-    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<Self::Reply> {
+    async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<SiteLoad> {
         let partitions = view.get_own_partitions();
         let start_us = node.host.get_time_us().saturating_sub(LOAD_WINDOW.as_micros() as u64);
         let measure = move |node: &Node| {
-            let (slot_bytes, cursor) =
-                node.check_store(node.store.sum_slot_bytes(self.0, PAGE_ENTRY_COUNT))?;
-            let mut load = SiteLoad { slot_bytes, ..SiteLoad::default() };
-            for partition in partitions.into_iter().filter(|_| cursor.is_none()) {
+            let mut load = SiteLoad::default();
+            for (slot, summary) in node.check_store(node.store.summarize_slots())? {
+                load.slot_bytes.insert(slot, summary.stored_bytes);
+            }
+            for partition in partitions {
                 let summary = node.catalog.summarize(partition, start_us..u64::MAX);
                 load.change_counts.insert(partition, node.check_catalog(summary)?.count);
             }
-            Ok((load, cursor))
+            Ok(load)
         };
         node.run_job(false, measure).await
     }
 }
 
 impl SiteLoad {
-    fn merge_load(&mut self, other: Self, combine: fn(u64, u64) -> u64) {
+    /// Several nodes may hold one slot or partition, so the largest value counts.
+    fn merge_load(mut self, other: Self) -> Self {
         let pairs = [
             (&mut self.slot_bytes, other.slot_bytes),
             (&mut self.change_counts, other.change_counts),
         ];
-        for (totals, values) in pairs {
+        for (maxima, values) in pairs {
             for (index, value) in values {
-                let total = totals.entry(index).or_default();
-                *total = combine(*total, value);
+                let maximum = maxima.entry(index).or_default();
+                *maximum = value.max(*maximum);
             }
         }
+        self
     }
 
     /// Adds to the overrides of `site`. On a site that is even, it changes nothing.
@@ -213,33 +208,15 @@ fn plan_slot_moves(holders: &mut [Holder]) -> BTreeMap<u16, usize> {
 }
 
 impl Node {
-    /// Asks every node of `site`. Several may hold one slot or partition, so the largest counts.
+    /// Fails unless every node of `site` answers.
     pub(super) async fn measure_site(
         self: &Arc<Self>,
         view: &Arc<View>,
         site: &Site,
     ) -> Outcome<SiteLoad> {
         let peers = view.get_site_peers(site);
-        let loads = try_join_all(peers.iter().map(|peer| self.measure_node(view, peer))).await?;
-        let mut total = SiteLoad::default();
-        loads.into_iter().for_each(|load| total.merge_load(load, u64::max));
-        Ok(total)
-    }
-
-    async fn measure_node(
-        self: &Arc<Self>,
-        view: &Arc<View>,
-        peer: &Arc<Peer>,
-    ) -> Outcome<SiteLoad> {
-        let (mut total, mut cursor) = (SiteLoad::default(), None);
-        loop {
-            let page;
-            (page, cursor) = self.call_peer(view, peer, MeasureLoad(cursor)).await?;
-            total.merge_load(page, u64::saturating_add);
-            if cursor.is_none() {
-                return Ok(total);
-            }
-        }
+        let loads = try_join_all(peers.iter().map(|peer| self.call_peer(view, peer, MeasureLoad)));
+        Ok(loads.await?.into_iter().fold(SiteLoad::default(), SiteLoad::merge_load))
     }
 }
 

@@ -86,6 +86,7 @@ define_request_kinds! {
     45 => content::AnnounceTerm,
     46 => content::GetTerm,
     47 => content::CompareInventory,
+    48 => content::CompareSlots,
     50 => inspect::ListContents,
     51 => inspect::VerifyContent,
     52 => membership::MeasureLoad,

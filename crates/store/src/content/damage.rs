@@ -39,6 +39,10 @@ impl DamageSet {
         self.0.read().get(&id).is_some_and(|damage| damage.cause == id)
     }
 
+    pub fn list_ids(&self) -> Vec<ContentId> {
+        self.0.read().keys().copied().collect()
+    }
+
     pub fn get_count(&self) -> u64 {
         self.0.read().values().filter(|damage| !damage.is_dismissed).count() as u64
     }

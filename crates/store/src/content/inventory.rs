@@ -1,12 +1,14 @@
 //! Lists the stored contents in order of key and hash, for a comparison with another node.
 
+use std::iter::successors;
+
 use deltastore_model::{Content, ContentHash, StorageKey};
 
 use super::ContentStore;
 use super::record::{CONTENT_TAG, ContentId, IndexValue, decode_value, encode_state_key};
 use crate::Result;
 
-/// The index rows of one read. After them, the rest of a slot that is not selected is skipped.
+/// The index rows of one read. After them, the slots that are not selected are skipped.
 const CHUNK_ROW_COUNT: usize = 128;
 
 impl ContentStore {
@@ -39,7 +41,9 @@ impl ContentStore {
             }
             start = [&last_index_key[..], &[0]].concat();
             if let Some((key, false)) = slot {
-                let Some(next_key) = key.get_next_slot_start() else { break };
+                let mut later_keys =
+                    successors(key.get_next_slot_start(), |key| key.get_next_slot_start());
+                let Some(next_key) = later_keys.find(|&key| is_selected(key)) else { break };
                 start = start.max(encode_state_key(next_key).to_vec());
             }
         }

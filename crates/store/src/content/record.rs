@@ -11,6 +11,7 @@
 //! | `M` name                    | `Metadata`                                        |
 //! | `O` attachment id           | empty: the attachment is obsolete                 |
 //! | `R`                         | the address up to which recompression has run     |
+//! | `S` slot                    | `SlotSummary`                                     |
 //! | `T`                         | `Totals`                                          |
 
 use deltastore_model::{Content, ContentHash, StorageKey};
@@ -27,6 +28,7 @@ pub const LOSS_KEY: &[u8] = b"L";
 pub const METADATA_TAG: u8 = b'M';
 pub const OBSOLETE_TAG: u8 = b'O';
 pub const RECOMPRESSION_KEY: &[u8] = b"R";
+pub const SLOT_TAG: u8 = b'S';
 pub const TOTALS_KEY: &[u8] = b"T";
 
 const PREFIX_BYTES: usize = 12;

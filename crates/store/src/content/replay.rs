@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use deltastore_model::StorageKey;
 
 use super::record::*;
+use super::slots::{SlotSummary, encode_slot_key};
 use super::storage::{Storage, read_key_values, read_next_entry, read_value};
 use crate::index::IndexBatch;
 use crate::log::{Appended, Record, ScanItem};
@@ -19,6 +20,8 @@ pub struct Update<'a> {
     storage: &'a Storage,
     batch: IndexBatch,
     totals: Totals,
+    /// The slot of the record, if it changes contents.
+    slot: Option<(u16, SlotSummary)>,
     /// New garbage totals by segment start.
     garbage_bytes: BTreeMap<u64, u64>,
     /// The attachment of a record that is being replaced.
@@ -27,10 +30,18 @@ pub struct Update<'a> {
 
 impl<'a> Update<'a> {
     pub fn prepare(storage: &'a Storage, record: &LogRecord) -> Result<Self> {
+        let slot = match *record {
+            LogRecord::Content { id: ContentId { key, .. }, .. } | LogRecord::Drop { key, .. } => {
+                let summary = read_value(&storage.index, &encode_slot_key(key.get_slot()))?;
+                Some((key.get_slot(), summary.unwrap_or_default()))
+            }
+            LogRecord::Metadata { .. } | LogRecord::Damage => None,
+        };
         let mut update = Self {
             storage,
             batch: IndexBatch::default(),
             totals: storage.get_totals(),
+            slot,
             garbage_bytes: BTreeMap::new(),
             replaced_attachment: None,
         };
@@ -49,7 +60,7 @@ impl<'a> Update<'a> {
             LogRecord::Content { id, header } => {
                 let value = Entry::new(id, header, at).get_index_value();
                 self.batch.put(&id.encode_index_key(), &encode_value(&value));
-                self.totals.count_content(&header, 1);
+                self.count_content(id, &header, 1);
                 // A record that compaction has moved keeps its attachment.
                 let replaced = self.replaced_attachment;
                 self.discard_attachment(replaced.filter(|_| replaced != header.attachment));
@@ -68,6 +79,9 @@ impl<'a> Update<'a> {
         for (segment_start, garbage_bytes) in &self.garbage_bytes {
             let index_key = encode_number_key(GARBAGE_TAG, *segment_start);
             self.batch.put(&index_key, &encode_value(garbage_bytes));
+        }
+        if let Some((slot, summary)) = self.slot {
+            summary.write_row(slot, &mut self.batch);
         }
         self.batch.put(TOTALS_KEY, &encode_value(&self.totals));
         let storage = self.storage;
@@ -128,8 +142,15 @@ impl<'a> Update<'a> {
         Ok(())
     }
 
+    fn count_content(&mut self, id: ContentId, header: &Header, sign: i64) {
+        self.totals.count_content(header, sign);
+        if let Some((_, summary)) = &mut self.slot {
+            summary.count_content(id, header.stored_bytes, sign);
+        }
+    }
+
     fn discard_entry(&mut self, entry: &Entry) -> Result<()> {
-        self.totals.count_content(&entry.header, -1);
+        self.count_content(entry.id, &entry.header, -1);
         self.add_garbage(entry.address, entry.get_record_bytes())
     }
 
@@ -187,6 +208,7 @@ impl Storage {
         let mut totals = read_value::<Totals>(&self.index, TOTALS_KEY)?.unwrap_or_default();
         totals.loss_count = totals.loss_count.max(loss_count_min);
         *self.totals.lock() = totals;
+        self.add_absent_slot_summaries()?;
         replay_log(&self.log, &self.index, &mut |item| {
             match item {
                 ScanItem::Record(record) => self.replay_record(&record)?,

@@ -129,28 +129,28 @@ fn the_inventory_lists_a_range_of_the_selected_slots_without_damaged_contents() 
 }
 
 #[test]
-fn slot_sums_are_the_stored_bytes_at_any_page_size_and_omit_dropped_keys() {
-    let (store, other_key) = (Fixture::new(), StorageKey::create_slot_start(u16::MAX));
-    store.insert_history(KEY, &create_history(1, 5_000, 10));
-    store.insert_history(other_key, &create_history(2, 5_000, 3));
-    let sum_pages = |entry_count| {
-        let (mut totals, mut cursor) = (std::collections::BTreeMap::<u16, u64>::new(), None);
-        loop {
-            let page;
-            (page, cursor) = store.sum_slot_bytes(cursor, entry_count).unwrap();
-            page.into_iter().for_each(|(slot, bytes)| *totals.entry(slot).or_default() += bytes);
-            if cursor.is_none() {
-                return Vec::from_iter(totals);
-            }
-        }
-    };
-    let expected = [KEY, other_key].map(|key| {
-        let contents = store.list_contents(key).unwrap();
-        (key.get_slot(), contents.iter().map(|info| info.stored_bytes).sum())
-    });
-    for entry_count in [1, 4, 1000] {
-        assert_eq!(sum_pages(entry_count), expected);
-    }
+fn slot_summaries_follow_inserts_damage_repairs_drops_and_a_replay() {
+    let (store, other) = (Fixture::new(), Fixture::new());
+    let (versions, last) = (create_history(1, 5_000, 10), create_history(9, 5_000, 1));
+    let get_summary = |store: &Fixture| store.summarize_slots().unwrap()[&KEY.get_slot()];
+    store.insert_history(KEY, &versions);
+    other.insert_history(KEY, &Vec::from_iter(versions.iter().rev().cloned()));
+    let initial = get_summary(&store);
+    assert_eq!(initial.digest, get_summary(&other).digest);
+    assert_eq!(initial.stored_bytes, store.get_statistics().content_bytes);
+
+    store.insert_history(KEY, &last);
+    let complete = get_summary(&store);
+    assert_ne!(complete.digest, initial.digest);
+    store.flip_stored_byte(&last[0][100..132]);
+    store.run_scrub().unwrap();
+    assert_eq!(get_summary(&store).digest, initial.digest);
+    store.insert_history(KEY, &last);
+    assert_eq!(get_summary(&store), complete);
+    store.sync().unwrap();
+    store.recover().unwrap();
+    assert_eq!(get_summary(&store), complete);
+
     assert!(store.finish_drop(store.begin_drop(KEY)).unwrap());
-    assert_eq!(sum_pages(4), expected[1..]);
+    assert!(store.summarize_slots().unwrap().is_empty());
 }
