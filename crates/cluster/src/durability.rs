@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::node::Node;
+use crate::polling::PollTimer;
 use crate::rpc::{Failure, Outcome};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
@@ -162,12 +163,18 @@ impl Node {
         for kind in [StoreKind::Catalog, StoreKind::Content] {
             let node = self.clone();
             self.spawn_task(async move {
+                let mut timer = PollTimer::new();
                 loop {
                     if !matches!(
                         node.run_job(false, move |node| node.maintain_store(kind)).await,
                         Ok(true)
                     ) {
-                        sleep(MAINTENANCE_INTERVAL).await;
+                        timer.observe_value(match kind {
+                            StoreKind::Catalog => node.catalog.get_position().sequence,
+                            StoreKind::Content => node.store.get_statistics().content_bytes,
+                        });
+                        let node_count = node.get_view().get_site().nodes.len();
+                        sleep(timer.compute_interval(MAINTENANCE_INTERVAL, node_count)).await;
                     }
                 }
             });

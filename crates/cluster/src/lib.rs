@@ -11,6 +11,7 @@ mod durability;
 mod inspect;
 mod membership;
 mod node;
+mod polling;
 mod rpc;
 mod save;
 mod settings;

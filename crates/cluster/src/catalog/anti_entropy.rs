@@ -7,6 +7,7 @@ use deltastore_model::Partition;
 
 use crate::durability::StoreKind;
 use crate::node::Node;
+use crate::polling::PollTimer;
 use crate::rpc::{Health, Outcome, Peer};
 use crate::view::View;
 
@@ -16,6 +17,7 @@ const IN_FLIGHT_MARGIN_US: u64 = 1 << 20;
 
 impl Node {
     pub(super) async fn run_anti_entropy(self: Arc<Self>) {
+        let mut timer = PollTimer::new();
         loop {
             let view = self.get_view();
             let groups = view.group_by_replica(view.get_source_sites(), &view.get_own_partitions());
@@ -23,7 +25,7 @@ impl Node {
             peers.retain(|peer| !peer.is_self);
             peers.sort_by_cached_key(|_| self.host.generate_random());
             self.sleep_with_jitter(ROUND_INTERVAL).await;
-            for peer in peers {
+            for peer in &peers {
                 if self.get_view().get_epoch() != view.get_epoch() {
                     break;
                 }
@@ -31,10 +33,11 @@ impl Node {
                     continue;
                 }
                 let partitions = groups[&peer.name].clone();
-                if let Err(failure) = self.reconcile_settled(&view, &peer, partitions).await {
+                if let Err(failure) = self.reconcile_settled(&view, peer, partitions).await {
                     tracing::debug!(peer = %peer.name, %failure, "anti-entropy failed");
                 }
-                self.sleep_with_jitter(ROUND_INTERVAL).await;
+                timer.observe_value(self.catalog.get_position().sequence);
+                self.sleep_with_jitter(timer.compute_interval(ROUND_INTERVAL, peers.len())).await;
             }
         }
     }

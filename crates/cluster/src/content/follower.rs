@@ -19,6 +19,7 @@ use super::missing::QUEUE_LENGTH_MAX;
 use crate::audit::PassKind;
 use crate::durability::StoreKind;
 use crate::node::Node;
+use crate::polling::PollTimer;
 use crate::rpc::{Failure, Health, Outcome, Peer, Request, decode_value, encode_value};
 use crate::view::{Peers, View};
 
@@ -87,6 +88,7 @@ struct Progress {
     incarnation: u64,
     is_stored: bool,
     store_time: tokio::time::Instant,
+    timer: PollTimer,
 }
 
 #[derive(Default)]
@@ -147,7 +149,13 @@ impl Node {
         let cursors: Cursors =
             stored.and_then(|bytes| decode_value(&bytes).ok()).unwrap_or_default();
         *self.content.follower.stored_digest.lock() = None;
-        Progress { cursors, incarnation, is_stored: false, store_time: tokio::time::Instant::now() }
+        Progress {
+            cursors,
+            incarnation,
+            is_stored: false,
+            store_time: tokio::time::Instant::now(),
+            timer: PollTimer::new(),
+        }
     }
 
     /// Reads each log once to its end. Unless `is_urgent`, the polls are spread over time.
@@ -175,6 +183,7 @@ impl Node {
         for peer in &peers {
             let pass = self.audit.get_pass(PassKind::Content);
             if !is_urgent && !follower.is_behind(view) {
+                let interval = progress.timer.compute_interval(interval, peers.len());
                 tokio::select! {
                     biased;
                     () = pass.wait_until_requested() => return Ok(()),
@@ -228,8 +237,10 @@ impl Node {
                 let parent = reference.first_parent.map(|id| (reference.partition, id));
                 self.content.missing.add_content(name, parent);
             }
-            progress.is_stored &=
-                after.is_some_and(|after| after.sequence == scanned.position.sequence);
+            if after.is_none_or(|after| after.sequence != scanned.position.sequence) {
+                progress.is_stored = false;
+                progress.timer.record_change();
+            }
             progress.cursors.positions.insert(peer.name.clone(), scanned.position);
             if scanned.is_complete {
                 return Ok(());
