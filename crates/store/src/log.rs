@@ -9,6 +9,7 @@ mod recovery;
 mod scan;
 mod segments;
 mod watermark;
+mod writer;
 
 use std::io;
 use std::ops::Range;
@@ -25,6 +26,7 @@ pub use scan::{LogScan, ScanItem};
 use segments::Segments;
 pub(crate) use segments::{format_file_name, parse_file_name};
 
+use self::writer::Writer;
 use crate::encoding::strip_checksum;
 use crate::{Result, StoreError};
 
@@ -32,6 +34,9 @@ pub const RECORD_BYTES_MAX: usize = 64 << 20;
 const FORMAT_VERSION: u64 = 1;
 /// Covers a typical catalog record, so that it takes one read.
 const RECORD_BYTES_HINT: usize = 320;
+pub const PADDING_BYTES_MAX: usize = 128 << 10;
+/// The padding is at most the size of a segment divided by this.
+const PADDING_DIVISOR: u64 = 16;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Record {
@@ -61,42 +66,11 @@ pub struct SegmentRange {
     pub offset: u64,
 }
 
-struct Writer {
-    file: Arc<dyn DiskFile>,
-    segment_start: u64,
-    end: u64,
-    /// The largest watermark in an appended frame.
-    announced_watermark: u64,
-    /// Earlier segments with writes that are not yet synced.
-    unsynced_files: Vec<Arc<dyn DiskFile>>,
-    is_directory_unsynced: bool,
-    /// Why the bytes after the synced end cannot be trusted.
-    failure: Option<String>,
-}
-
-impl Writer {
-    fn check_health(&self) -> Result<()> {
-        self.failure.clone().map_or(Ok(()), |cause| Err(StoreError::NeedsRecovery(cause)))
-    }
-
-    /// Appends `bytes`, or leaves the segment as it was.
-    fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        let offset = self.end - self.segment_start;
-        if let Err(error) = self.file.write_all_at(bytes, offset) {
-            if let Err(error) = self.file.set_length(offset) {
-                self.failure = Some(format!("a partial append could not be removed: {error}"));
-            }
-            return Err(error.into());
-        }
-        self.end += bytes.len() as u64;
-        Ok(())
-    }
-}
-
 pub struct Log {
     disk: Arc<dyn Disk>,
     prefix: String,
     segment_bytes: u64,
+    padding_bytes: usize,
     segments: Segments,
     /// Held during an fsync, and taken before `writer`.
     sync_lock: Mutex<()>,
@@ -130,6 +104,7 @@ impl Log {
             disk,
             prefix: prefix.into(),
             segment_bytes,
+            padding_bytes: PADDING_BYTES_MAX.min((segment_bytes / PADDING_DIVISOR) as usize),
             segments,
             sync_lock: Mutex::new(()),
             writer: Mutex::new(writer),
@@ -142,6 +117,11 @@ impl Log {
         log.resolve_parts(&file_names, &tail.attachments)?;
         log.sync()?;
         Ok(log)
+    }
+
+    /// Lowers the number of zeros that are written ahead of short appends.
+    pub fn with_padding_limit(self, padding_bytes_max: usize) -> Self {
+        Self { padding_bytes: self.padding_bytes.min(padding_bytes_max), ..self }
     }
 
     /// After a failed fsync, discards everything after the synced end, whose addresses are then
@@ -217,7 +197,7 @@ impl Log {
         }
         let bytes = batch.into_bytes();
         if !bytes.is_empty() {
-            writer.write_bytes(&bytes)?;
+            writer.write_with_padding(&bytes, self.padding_bytes)?;
             writer.announced_watermark = self.get_synced_end();
         }
         self.end.store(writer.end, Ordering::Release);
@@ -229,6 +209,10 @@ impl Log {
     fn start_segment(&self, writer: &mut Writer) -> Result<()> {
         if self.get_synced_end() <= writer.segment_start {
             return Ok(());
+        }
+        // Zeros after the seal would look like damage once the successor is removed.
+        if writer.padding_end > writer.end {
+            writer.truncate_file()?;
         }
         let seal = Control::Seal.encode_frame(writer.end, Some(self.get_synced_end()));
         let start = writer.end + seal.len() as u64;

@@ -299,3 +299,25 @@ fn address_between_two_damaged_records_is_a_boundary() {
     assert!(log.is_boundary(second.address).unwrap());
     assert!(!log.is_boundary(third.address + 1).unwrap());
 }
+
+#[test]
+fn short_appends_overwrite_padding_that_no_scan_or_sealed_segment_shows() {
+    let disk = MemoryDisk::new(1);
+    let get_length = || disk.mount().open_file(FIRST_SEGMENT).unwrap().get_length().unwrap();
+    let log = open_log(&disk);
+    let first = log.append(&[b"first"]).unwrap();
+    let padded_length = get_length();
+    assert!(padded_length > first.end + 100);
+    log.sync().unwrap();
+    let second = log.append(&[b"second"]).unwrap();
+    log.sync().unwrap();
+    assert_eq!(get_length(), padded_length);
+
+    disk.crash();
+    let log = open_log(&disk);
+    let records = vec![(first.address, b"first".to_vec()), (second.address, b"second".to_vec())];
+    assert_eq!(scan_log(&log), (records, 0));
+    log.append(&[b"third"]).unwrap();
+    log.seal_segment().unwrap();
+    assert_eq!(log.list_sealed_segments()[0].end, get_length());
+}

@@ -41,7 +41,8 @@ impl Storage {
             needs_filter: |_| true,
         };
         let index = Index::open(disk.clone(), FILE_PREFIX, index_options)?;
-        let log = Log::open(disk, FILE_PREFIX, options.segment_bytes, index.get_log_end())?;
+        let log = Log::open(disk, FILE_PREFIX, options.segment_bytes, index.get_log_end())?
+            .with_padding_limit(options.padding_bytes_max);
         let storage = Self {
             log,
             index,

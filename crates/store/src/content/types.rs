@@ -17,6 +17,8 @@ pub struct ContentOptions {
     pub index_cache_bytes: usize,
     pub memtable_bytes: usize,
     pub segment_bytes: u64,
+    /// Limits the zeros that are written ahead of short records to make their syncs faster.
+    pub padding_bytes_max: usize,
     /// A longer encoding is stored in a file of its own, so that it never holds the log's mutex
     /// or delays the sync of small inserts.
     pub inline_bytes_max: usize,
@@ -39,6 +41,7 @@ impl Default for ContentOptions {
             index_cache_bytes: 32 << 20,
             memtable_bytes: 8 << 20,
             segment_bytes: 256 << 20,
+            padding_bytes_max: crate::log::PADDING_BYTES_MAX,
             inline_bytes_max: 4 << 20,
             reserved_free_bytes: 64 << 20,
             base_policy: BasePolicy::default(),

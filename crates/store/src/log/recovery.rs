@@ -120,6 +120,7 @@ pub(super) fn truncate_log(segments: &Segments, end: u64) -> Result<Writer> {
         file,
         segment_start: start,
         end,
+        padding_end: end,
         announced_watermark: 0,
         unsynced_files: Vec::new(),
         is_directory_unsynced: true,

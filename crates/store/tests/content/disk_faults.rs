@@ -141,7 +141,7 @@ fn damage_to_a_moved_record_is_noticed_although_the_disk_was_full() {
     let (live, dropped) = (create_history(7, 1_000, 1), create_history(8, 40_000, 1));
     let mut compaction_count = 0;
     for free_bytes in 1_050..1_250 {
-        let mut store = Fixture::with_options(free_bytes, create_options());
+        let mut store = Fixture::with_options(free_bytes, create_unpadded_options());
         store.insert_history(KEY, &live);
         store.insert_history(OTHER_KEY, &dropped);
         store.sync().unwrap();

@@ -28,6 +28,11 @@ pub fn create_options() -> ContentOptions {
     }
 }
 
+/// For tests that count the bytes on the disk.
+pub fn create_unpadded_options() -> ContentOptions {
+    ContentOptions { padding_bytes_max: 0, ..create_options() }
+}
+
 pub fn create_cached_options() -> ContentOptions {
     ContentOptions { cache_bytes: 64 * MIB, ..create_options() }
 }
