@@ -4,6 +4,7 @@
 //! builds on `chain`, which loads the links from a content down to its snapshot.
 
 mod cache;
+mod cached_base;
 mod chain;
 mod compaction;
 mod damage;

@@ -26,7 +26,10 @@ const CHAIN_CACHE_BYTES: usize = 4 * Chain::MAX_CACHED_BYTES + (12 << 20);
 /// Covers a link that is loaded whole. It also bounds the open files, up to one for each link.
 const LINK_WEIGHT_BYTES: u64 = 128 << 10;
 
-/// An aligned part of `PART_BYTES` of a content. If it is the only one, its hash was checked.
+/// A cache of at least one full shard keeps contents up to this size whole.
+const WHOLE_BYTES_MAX: u64 = 4 << 20;
+
+/// A whole content whose hash was checked, or an aligned part of `PART_BYTES` of a larger one.
 #[derive(Clone)]
 pub struct Part {
     pub content: Content,
@@ -83,6 +86,7 @@ where
 pub struct Caches {
     parts: Option<WeightedCache<(ContentId, u64), Part>>,
     chains: WeightedCache<ContentId, Arc<OpenChain>>,
+    whole_bytes_max: u64,
 }
 
 impl Caches {
@@ -90,7 +94,14 @@ impl Caches {
         let shard_count =
             1 << (part_cache_bytes / SHARD_BYTES_MIN).clamp(1, SHARD_COUNT_MAX).ilog2();
         let parts = (part_cache_bytes > 0).then(|| create_cache(part_cache_bytes, shard_count));
-        Self { parts, chains: create_cache(CHAIN_CACHE_BYTES, 1) }
+        let whole_bytes_max =
+            if part_cache_bytes >= SHARD_BYTES_MIN { WHOLE_BYTES_MAX } else { PART_BYTES };
+        Self { parts, chains: create_cache(CHAIN_CACHE_BYTES, 1), whole_bytes_max }
+    }
+
+    /// Returns whether a content of `size` is rebuilt, checked and cached as one item.
+    pub fn is_whole(&self, size: u64) -> bool {
+        size <= self.whole_bytes_max
     }
 
     pub fn has_part_cache(&self) -> bool {
@@ -101,9 +112,9 @@ impl Caches {
         self.parts.as_ref()?.get(&(id, part_index)).filter(|part| part.content.hash == hash)
     }
 
-    /// Returns the bytes of a content of one part.
+    /// Returns the bytes of a content that is cached whole.
     pub fn get_whole(&self, entry: &Entry) -> Option<Bytes> {
-        let content = Some(entry.get_content()).filter(|content| content.size <= PART_BYTES)?;
+        let content = Some(entry.get_content()).filter(|content| self.is_whole(content.size))?;
         Some(self.get_part(entry.id, content.hash, 0)?.bytes)
     }
 

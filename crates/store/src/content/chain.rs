@@ -6,19 +6,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use deltastore_delta::{Chain, DeltaError, Encoding, PART_BYTES, ReadAt, compute_hash};
+use deltastore_delta::{Chain, DeltaError, Encoding, ReadAt, compute_hash};
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{Content, ContentHash, StorageKey};
 
 use super::damage::is_damage;
 use super::record::{ContentId, Entry};
 use super::{ContentInfo, ContentStore};
-use crate::{Result, StoreError};
+use crate::{Blob, Result, StoreError};
 
-/// In the chain of a content of several parts, a longer link is read by range.
+/// In the chain of a content that is not rebuilt whole, a longer link is read by range.
 const LOADED_LINK_BYTES_MAX: u64 = 32 << 10;
-/// The same in the chain of a content of one part, whose own snapshot is always shorter.
-const LOADED_LINK_BYTES_MAX_FOR_ONE_PART: u64 = PART_BYTES + (16 << 10);
+/// What a snapshot of a whole content can exceed its size by.
+const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 10;
 /// An attempt is repeated only if the store changed during it, so this is not reached in practice.
 pub const ATTEMPT_COUNT_MAX: usize = 64;
 
@@ -183,16 +183,14 @@ impl ContentStore {
             let depth = chain.get_depth();
             return Err(StoreError::Corrupt(format!("the chain has no snapshot at depth={depth}")));
         }
-        let loaded_bytes_max = if chain.entries[0].header.size <= PART_BYTES {
-            LOADED_LINK_BYTES_MAX_FOR_ONE_PART
-        } else {
-            LOADED_LINK_BYTES_MAX
-        };
+        let is_whole = self.caches.is_whole(chain.entries[0].header.size);
         chain.encodings.reserve(chain.entries.len());
         chain.rebuilt.resize(chain.entries.len(), OnceCell::new());
         for (link_index, entry) in chain.entries.iter().enumerate() {
             let header = &entry.header;
-            let blob = if header.attachment.is_none() && header.stored_bytes <= loaded_bytes_max {
+            let blob = if is_whole && self.fits_in_memory(entry) {
+                self.load_whole_link(entry)?
+            } else if header.attachment.is_none() && header.stored_bytes <= LOADED_LINK_BYTES_MAX {
                 self.storage.read_body(entry)?.into()
             } else {
                 chain.checked_start = link_index + 1;
@@ -206,6 +204,19 @@ impl ContentStore {
             chain.encodings.push(Arc::new(encoding));
         }
         Ok(())
+    }
+
+    /// Returns whether a link is no longer than the snapshot of a whole content can be.
+    fn fits_in_memory(&self, entry: &Entry) -> bool {
+        self.caches.is_whole(entry.header.stored_bytes.saturating_sub(SNAPSHOT_OVERHEAD_BYTES))
+    }
+
+    /// Reads and checks every stored byte of a link.
+    pub(super) fn load_whole_link(&self, entry: &Entry) -> Result<Blob> {
+        if !self.fits_in_memory(entry) {
+            return Err(StoreError::NotFound);
+        }
+        self.read_checked_encoding(entry)
     }
 
     fn find_link_bytes(&self, chain: &StoredChain, link_index: usize) -> Option<Bytes> {
@@ -232,7 +243,7 @@ impl ContentStore {
         chain.fold_links(Some(top), link_index)
     }
 
-    /// Returns the content of a link as a source: its bytes if it has one part, else a view.
+    /// Returns the content of a link as a source: its bytes if it is small, else a view.
     pub(super) fn open_link_content(
         &self,
         chain: &StoredChain,
@@ -241,7 +252,7 @@ impl ContentStore {
         if let Some(bytes) = self.find_link_bytes(chain, link_index) {
             return Ok(Arc::new(bytes));
         }
-        if chain.get_content(link_index).size <= PART_BYTES {
+        if self.caches.is_whole(chain.get_content(link_index).size) {
             let bytes = self.rebuild_whole(chain, link_index)?;
             return Ok(Arc::new(chain.rebuilt[link_index].get_or_init(|| bytes).clone()));
         }

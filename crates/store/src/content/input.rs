@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_delta::{Chain, Encoding, PART_BYTES, ReadAt, compute_hash};
+use deltastore_delta::{Chain, Encoding, ReadAt, compute_hash};
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{Content, ContentHash};
 
+use super::cache::Caches;
 use super::chain::{StoredChain, convert_input_error, read_whole};
 use super::draft::{Base, Draft, Target};
 use super::record::ContentId;
@@ -80,12 +81,16 @@ fn check_size(size: u64) -> Result<()> {
     Ok(())
 }
 
-fn create_target(request: &InsertRequest, source: Arc<dyn ReadAt>) -> Result<Target> {
+fn create_target(
+    request: &InsertRequest,
+    source: Arc<dyn ReadAt>,
+    caches: &Caches,
+) -> Result<Target> {
     let size = source.get_length();
     check_size(size)?;
     // The copy keeps the cache from holding on to a larger buffer that the input is a slice of.
     let bytes = match source.as_slice() {
-        _ if size > PART_BYTES => None,
+        _ if !caches.is_whole(size) => None,
         Some(slice) => Some(Bytes::copy_from_slice(slice)),
         None => Some(read_whole(&source)?),
     };
@@ -122,7 +127,9 @@ impl ContentStore {
         parent: Option<&'a StoredChain>,
     ) -> Result<(Target, Option<Draft<'a>>)> {
         let received = match *input {
-            Input::Raw(blob) => return Ok((create_target(request, Arc::new(blob.clone()))?, None)),
+            Input::Raw(blob) => {
+                return Ok((create_target(request, Arc::new(blob.clone()), &self.caches)?, None));
+            }
             Input::Received(ref received) => received,
         };
         let encoding = received.encoding.clone();
@@ -135,7 +142,7 @@ impl ContentStore {
             let work_bytes = WORK_FACTOR * encoding.get_target_size() + WORK_ALLOWANCE_BYTES;
             view = view.with_work_limit(work_bytes);
         }
-        let target = create_target(request, Arc::new(view))?;
+        let target = create_target(request, Arc::new(view), &self.caches)?;
         let is_kept = origin == Origin::Node || self.is_efficient(received)?;
         let blob = received.blob.clone();
         let draft = Draft { base, blob, encoding, is_verified: true };

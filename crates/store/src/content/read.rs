@@ -10,14 +10,14 @@ use deltastore_model::{Content, ContentHash, StorageKey};
 use super::cache::{OpenChain, Part};
 use super::chain::{StoredChain, check_rebuilt_hash};
 use super::damage::is_damage;
-use super::record::ContentId;
+use super::record::{ContentId, Entry};
 use super::{ContentInfo, ContentStore};
 use crate::{Result, StoreError};
 
 impl ContentStore {
     /// Returns up to `length` bytes from `offset`, and the depth of the stored form.
     ///
-    /// Every stored byte that is used is covered by a checksum. A content of one part, and a range
+    /// Every stored byte that is used is covered by a checksum. A small content, and a range
     /// that covers a whole content, are also checked against the hash.
     pub fn read_range(
         &self,
@@ -28,9 +28,12 @@ impl ContentStore {
     ) -> Result<(Bytes, u8)> {
         let id = ContentId::new(key, hash);
         let first_part = self.caches.get_part(id, hash, offset / PART_BYTES);
-        let content = match &first_part {
-            Some(part) => part.content,
-            None => self.storage.get_entry(id)?.ok_or(StoreError::NotFound)?.get_content(),
+        let (content, entry) = match &first_part {
+            Some(part) => (part.content, None),
+            None => {
+                let entry = self.storage.get_entry(id)?.ok_or(StoreError::NotFound)?;
+                (entry.get_content(), Some(entry))
+            }
         };
         if content.hash != hash {
             return Err(StoreError::NotFound);
@@ -39,9 +42,14 @@ impl ContentStore {
         let length = (length as u64).min(content.size - start) as usize;
         let is_in_one_part = start % PART_BYTES + length as u64 <= PART_BYTES;
         let uses_parts = is_in_one_part && length > 0 && self.caches.has_part_cache();
-        if content.size <= PART_BYTES || uses_parts {
-            let part_index = if content.size <= PART_BYTES { 0 } else { start / PART_BYTES };
-            let part = first_part.map_or_else(|| self.read_part(key, content, part_index), Ok)?;
+        let is_whole = self.caches.is_whole(content.size);
+        if is_whole || uses_parts {
+            let part_index = if is_whole { 0 } else { start / PART_BYTES };
+            let part = match (first_part, entry) {
+                (Some(part), _) => part,
+                (None, Some(entry)) if is_whole => self.read_whole_content(&entry)?,
+                (None, _) => self.read_part(key, content, part_index)?,
+            };
             let part_offset = (start - part_index * PART_BYTES) as usize;
             return Ok((part.bytes.slice(part_offset..part_offset + length), part.depth));
         }
@@ -73,21 +81,38 @@ impl ContentStore {
         Ok((bytes.into(), depth))
     }
 
+    fn read_whole_content(&self, entry: &Entry) -> Result<Part> {
+        let (key, content) = (entry.id.key, entry.get_content());
+        self.read_through_cache(key, content, 0, || {
+            if self.caches.has_part_cache()
+                && let Ok(part) = self.rebuild_from_cached_link(entry, true)
+            {
+                return Ok(part);
+            }
+            self.use_chain(key, content.hash, |chain| {
+                Ok(Part { content, depth: chain.get_depth(), bytes: self.rebuild_whole(chain, 0)? })
+            })
+        })
+    }
+
     fn read_part(&self, key: StorageKey, content: Content, part_index: u64) -> Result<Part> {
-        let rebuild = || {
-            let (bytes, depth) = if content.size <= PART_BYTES {
-                self.use_chain(key, content.hash, |chain| {
-                    Ok((self.rebuild_whole(chain, 0)?, chain.get_depth()))
-                })?
-            } else {
-                let offset = part_index * PART_BYTES;
-                let length = PART_BYTES.min(content.size - offset) as usize;
-                self.rebuild_range(key, content.hash, offset, length)?
-            };
+        self.read_through_cache(key, content, part_index, || {
+            let offset = part_index * PART_BYTES;
+            let length = PART_BYTES.min(content.size - offset) as usize;
+            let (bytes, depth) = self.rebuild_range(key, content.hash, offset, length)?;
             Ok(Part { content, depth, bytes })
-        };
+        })
+    }
+
+    fn read_through_cache(
+        &self,
+        key: StorageKey,
+        content: Content,
+        part_index: u64,
+        rebuild: impl Fn() -> Result<Part>,
+    ) -> Result<Part> {
         let id = ContentId::new(key, content.hash);
-        let part = self.caches.get_or_rebuild_part(id, part_index, rebuild)?;
+        let part = self.caches.get_or_rebuild_part(id, part_index, &rebuild)?;
         if part.content == content { Ok(part) } else { rebuild() }
     }
 

@@ -159,7 +159,7 @@ fn a_damaged_index_is_rebuilt_from_the_log_without_loss() {
 
 #[test]
 fn compaction_of_a_damaged_record_does_not_hide_its_loss() {
-    let mut store = Fixture::new();
+    let mut store = Fixture::with_options(0, create_unpadded_options());
     let (kept, dropped) = (create_history(5, 2_000, 1), create_history(6, 20_000, 1));
     store.insert_history(KEY, &kept);
     store.insert_history(OTHER_KEY, &dropped);
@@ -203,4 +203,24 @@ fn damage_to_a_record_that_was_just_moved_counts_as_a_loss() {
     store.flip_stored_byte(&kept[100..120]);
     store.reopen().unwrap();
     assert_eq!((store.get_loss_count(), store.get_metadata("cursor").unwrap()), (1, None));
+}
+
+#[test]
+fn reads_start_from_a_shared_link_and_report_damage_below_it_when_it_is_not_cached() {
+    let mut store = Fixture::with_options(0, create_cached_options());
+    let versions = create_history(9, 20_000, 100);
+    store.insert_history(KEY, &versions);
+    store.sync().unwrap();
+    store.crash_and_reopen();
+    store.read_content(KEY, &versions[99]).unwrap();
+    let initial_read_bytes = store.get_statistics().disk_read_bytes;
+    store.read_content(KEY, &versions[98]).unwrap();
+    let read_bytes = store.get_statistics().disk_read_bytes - initial_read_bytes;
+    assert!(read_bytes < 20_000, "read_bytes={read_bytes} includes the snapshot");
+    store.assert_readable(KEY, &versions);
+
+    store.crash_and_reopen();
+    store.flip_stored_byte(&versions[0][..16]);
+    assert!(matches!(store.read_content(KEY, &versions[99]), Err(StoreError::Corrupt(_))));
+    assert!(store.get_statistics().damaged_count > 0);
 }
