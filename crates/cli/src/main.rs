@@ -1,5 +1,7 @@
 //! The `deltastore` command.
 
+#[cfg(target_os = "linux")]
+mod allocator;
 mod context;
 mod exit_status;
 mod files;

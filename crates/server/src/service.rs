@@ -38,7 +38,7 @@ pub struct Service {
 /// One authenticated request.
 pub struct Call {
     pub service: Arc<Service>,
-    pub principal: Principal,
+    pub principal: Arc<Principal>,
     pub parts: Parts,
     pub body: RequestBody,
     pub permit: Permit,

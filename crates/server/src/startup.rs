@@ -42,17 +42,6 @@ pub fn raise_open_file_limit() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// glibc creates up to eight arenas for each core, and each keeps the buffers that its threads have
-/// freed. With large transfers that doubles a node's memory; see `journal/server-cpu.md`.
-fn limit_allocator_arenas() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    {
-        const ARENA_COUNT_MAX: libc::c_int = 8;
-        // SAFETY: `mallopt` takes no pointer, and the node has started no thread yet.
-        unsafe { libc::mallopt(libc::M_ARENA_MAX, ARENA_COUNT_MAX) };
-    }
-}
-
 /// Linux doubles the table of file descriptors on demand. In a process with several threads each
 /// doubling blocks for an RCU grace period, just when a burst of connections arrives.
 fn reserve_file_descriptors() {
@@ -138,7 +127,6 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     }));
     raise_open_file_limit()?;
     reserve_file_descriptors();
-    limit_allocator_arenas();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if let Some(thread_count) = config.worker_thread_count {
         builder.worker_threads(thread_count);

@@ -11,6 +11,9 @@ use deltastore_testkit::scenarios::{Bench, Scenario};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Benchmarks and fault tests of a deltastore cluster, through its public interface
 #[derive(Parser)]
 #[command(name = "deltastore-bench", version)]

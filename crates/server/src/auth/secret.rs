@@ -9,6 +9,7 @@
 //! A MAC is keyed BLAKE3, and each use has its own derived key.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Context;
 use base64::Engine;
@@ -16,6 +17,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use deltastore_cluster::StagedContent;
 use deltastore_model::api::{Grant, Identity, TokenReply};
 use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
+use quick_cache::sync::Cache;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
 use super::Principal;
@@ -24,6 +26,7 @@ use crate::config::read_text_file;
 
 pub type TokenId = [u8; 16];
 
+const CACHED_TOKEN_COUNT: usize = 2048;
 const TOKEN_PREFIX: &str = "ds1.";
 const RECEIPT_PREFIX: &str = "dr1.";
 const TOKEN_BYTES_MAX: usize = 16 << 10;
@@ -90,6 +93,8 @@ pub struct ClusterSecret {
     receipts: Signer,
     cursor_cipher: LessSafeKey,
     cursor_nonce_key: [u8; 32],
+    /// The tokens with a valid signature that were used recently, by their hash.
+    principals: Cache<blake3::Hash, Arc<Principal>>,
 }
 
 impl ClusterSecret {
@@ -102,6 +107,7 @@ impl ClusterSecret {
             receipts: Signer { prefix: RECEIPT_PREFIX, key: derive_key("deltastore 1 receipt") },
             cursor_cipher: LessSafeKey::new(cursor_key.expect("the key has 32 bytes")),
             cursor_nonce_key: derive_key("deltastore 1 cursor nonce"),
+            principals: Cache::new(CACHED_TOKEN_COUNT),
         }
     }
 
@@ -140,20 +146,25 @@ impl ClusterSecret {
     }
 
     /// Checks the signature and the expiry, but not the revocation.
-    pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Principal> {
+    pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Arc<Principal>> {
         let refuse = |cause: &str| {
             let message =
                 format!("the token {cause}; ask an operator for `deltastore token create`");
             ErrorCode::Unauthenticated.with_message(message)
         };
-        let identity: Identity = (self.tokens.verify_payload(&[], token))
-            .and_then(|payload| serde_json::from_slice(&payload).ok())
-            .ok_or_else(|| refuse("was not issued by this cluster"))?;
-        match identity.grant.expires {
+        let parse_token = || {
+            let identity = (self.tokens.verify_payload(&[], token))
+                .and_then(|payload| serde_json::from_slice(&payload).ok())
+                .ok_or_else(|| refuse("was not issued by this cluster"))?;
+            Principal::new(identity).map(Arc::new)
+        };
+        // The key is a hash, so that the time of a lookup says nothing about a cached token.
+        let principal = self.principals.get_or_insert_with(&blake3::hash(token), parse_token)?;
+        match principal.identity.grant.expires {
             Some(time) if time <= jiff::Timestamp::now() => {
                 Err(refuse(&format!("expired at {time}")))
             }
-            _ => Principal::new(identity),
+            _ => Ok(principal),
         }
     }
 

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Upload};
@@ -264,14 +265,14 @@ pub async fn create_tag(call: &mut Call) -> HandlerResult {
 /// Turns the parts of a manifest into the elements of a JSON array.
 struct EntrySelector {
     /// `None` selects every entry without parsing it.
-    filter: Option<(Principal, PathPrefix)>,
+    filter: Option<(Arc<Principal>, PathPrefix)>,
     incomplete_line: Vec<u8>,
     has_skipped_header: bool,
     has_output: bool,
 }
 
 impl EntrySelector {
-    fn new(filter: Option<(Principal, PathPrefix)>) -> Self {
+    fn new(filter: Option<(Arc<Principal>, PathPrefix)>) -> Self {
         Self { filter, incomplete_line: Vec::new(), has_skipped_header: false, has_output: false }
     }
 
