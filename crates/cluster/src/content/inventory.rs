@@ -239,7 +239,7 @@ impl Node {
     ) -> Outcome<InventoryPage> {
         let read = move |node: &Node| {
             let Selection { slots, start, end } = selection;
-            let is_selected = |key: StorageKey| slots.contains(&key.get_slot());
+            let is_selected = |slot| slots.contains(&slot);
             let length = length.clamp(1, usize::MAX - 1);
             let listed = node.store.list_inventory(start, end, length + 1, &is_selected);
             let mut contents = node.check_store(listed)?;

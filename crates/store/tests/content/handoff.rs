@@ -116,8 +116,8 @@ fn the_inventory_lists_a_range_of_the_selected_slots_without_damaged_contents() 
     store.insert_history(KEY, &damaged);
     store.flip_stored_byte(&damaged[0][100..132]);
     store.run_scrub().unwrap();
-    let is_selected = |key| key == KEY || key == OTHER_KEY;
-    expected.retain(|&(key, _)| is_selected(key));
+    let is_selected = |slot| slot == KEY.get_slot() || slot == OTHER_KEY.get_slot();
+    expected.retain(|&(key, _)| is_selected(key.get_slot()));
     expected.sort();
     let list = |start, end, limit| {
         let contents = store.list_inventory(start, end, limit, &is_selected).unwrap();
