@@ -174,7 +174,11 @@ impl<'a> Failover<'a> {
     }
 
     fn get_backoff(&self) -> Option<Duration> {
-        let exponent = self.failure_count.checked_sub(IMMEDIATE_RETRY_COUNT + 1)?;
+        // Another node would mostly forward the request to the overloaded one.
+        let code = self.last_error.as_ref().and_then(Error::get_code);
+        let immediate_count =
+            if code == Some(ErrorCode::Overloaded) { 0 } else { IMMEDIATE_RETRY_COUNT };
+        let exponent = self.failure_count.checked_sub(immediate_count + 1)?;
         let backoff = (BACKOFF_MIN * (1 << exponent.min(8))).min(BACKOFF_MAX);
         Some(backoff.mul_f64(rand::random_range(0.5..=1.0)))
     }

@@ -110,7 +110,7 @@ impl Response {
                 Ok(Some(Err(error))) => return Err(self.create_connection_error(&error)),
                 Err(error) => return Err(self.create_connection_error(&error)),
             };
-            self.endpoint.record_reply();
+            self.endpoint.record_reply(self.status.is_success());
             if let Ok(bytes) = frame.into_data() {
                 return Ok(Some(bytes));
             }
@@ -215,6 +215,12 @@ impl Transport {
 
     /// Sends `request` once. A status other than 2xx is an error.
     pub async fn send(&self, endpoint: &Arc<Endpoint>, request: &Request) -> Result<Response> {
+        let _permit = endpoint.acquire_permit(&request.method).await;
+        self.send_now(endpoint, request).await
+    }
+
+    /// Like `send`, but does not wait for other requests to `endpoint`.
+    pub async fn send_now(&self, endpoint: &Arc<Endpoint>, request: &Request) -> Result<Response> {
         let body = Full::new(request.body.clone()).map_err(|never| match never {});
         self.send_stream(endpoint, request, body.boxed_unsync()).await
     }
@@ -251,7 +257,7 @@ impl Transport {
                 Error::Connection(format!("the connection to url={url} broke: {cause}"))
             }
         })?;
-        endpoint.record_reply();
+        endpoint.record_reply(reply.status().is_success());
         let elapsed_us = start_time.elapsed().as_micros() as u64;
         self.shortest_round_trip_us.fetch_min(elapsed_us, Ordering::Relaxed);
         let (head, body) = reply.into_parts();
