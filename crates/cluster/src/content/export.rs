@@ -1,6 +1,7 @@
 //! Encoding contents for a node or a client that holds some of their relatives.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::{ContentHash, ErrorCode, Result, Version};
 use deltastore_runtime::Priority;
@@ -9,12 +10,16 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::payload::{INLINE_BYTES_MAX, Payload};
+use super::throttle::compute_step_length;
 use super::{BULK_BYTES_MIN, ContentName};
 use crate::node::Node;
 use crate::rpc::{
     Failure, Outcome, Peer, REQUEST_TIMEOUT, Request, compute_allowance, retry_until,
 };
 use crate::view::View;
+
+/// A reply ends after this time, so that a throttled export stays within the call's timeout.
+const EXPORT_DURATION_MAX: Duration = Duration::from_secs(1);
 
 /// An encoding on its way between nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,21 +64,23 @@ impl Request for ExportContents {
     }
 
     async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        let is_short =
-            !self.is_background && matches!(&self.items[..], [item] if item.name.is_short());
-        let export = move |node: &Node| {
-            let (mut transfers, mut byte_count) = (Vec::new(), 0);
-            for item in &self.items {
-                let transfer = node.export_item(item);
+        let (mut transfers, mut byte_count) = (Vec::new(), 0);
+        let (mut items, start_time) = (&self.items[..], Instant::now());
+        while let Some(first) = items.first()
+            && byte_count < INLINE_BYTES_MAX
+            && start_time.elapsed() < EXPORT_DURATION_MAX
+        {
+            let length = compute_step_length(items.iter().map(|item| item.name.content.size));
+            let step_items = items.split_off(..length).unwrap_or_default().to_vec();
+            let export = move |node: &Node| {
+                Vec::from_iter(step_items.iter().map(|item| node.export_item(item)))
+            };
+            for transfer in node.run_content_job(first.name, self.is_background, export).await {
                 byte_count += transfer.as_ref().map_or(0, |transfer| transfer.payload.get_length());
                 transfers.push(transfer);
-                if byte_count >= INLINE_BYTES_MAX {
-                    break;
-                }
             }
-            transfers
-        };
-        Ok(node.run_job(is_short, export).await)
+        }
+        Ok(transfers)
     }
 }
 

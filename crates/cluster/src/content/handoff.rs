@@ -125,8 +125,10 @@ impl Node {
                     }
                 }
             };
-            if view.get_site().state != SiteState::Lost {
+            if view.get_site().state != SiteState::Lost && !slots.is_empty() {
                 stream::iter(slots).for_each_concurrent(SLOT_CONCURRENCY, hand_off).await;
+                // A lost drop only repeats a handoff, and a sync for each would delay those of saves.
+                let _ = self.sync_store(StoreKind::Content).await;
             }
             self.sleep_with_jitter(ROUND_INTERVAL).await;
         }
@@ -190,6 +192,10 @@ impl Node {
             };
             self.call_peer(view, &owner, request).await?;
         }
+        // The key also has second copies, and their eviction hands it off again.
+        if self.content.handoff.cached_slots.lock().contains_key(&key.get_slot()) {
+            return Ok(());
+        }
         let view = view.clone();
         let drop_key = move |node: &Node| {
             // The lock keeps the epoch, so this node does not become the owner meanwhile.
@@ -202,6 +208,6 @@ impl Node {
             return Err(Failure::Restarted);
         }
         self.content.handoff.completed_count.fetch_add(contents.len() as u64, Ordering::Relaxed);
-        self.sync_store(StoreKind::Content).await
+        Ok(())
     }
 }

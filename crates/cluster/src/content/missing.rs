@@ -19,7 +19,8 @@ use crate::node::Node;
 pub(super) const LANE_COUNT: usize = 8;
 /// The length at which the follower stops adding to the queue.
 pub(super) const QUEUE_LENGTH_MAX: usize = 100_000;
-const BATCH_LENGTH_MAX: usize = 1024;
+/// The index lookups for a batch occupy a worker thread for about a millisecond.
+const BATCH_LENGTH_MAX: usize = 256;
 const BATCH_BYTES_TARGET: u64 = 64 << 20;
 /// Gives a save that is still delivering a content the time to finish.
 const INITIAL_DELAY: Duration = Duration::from_millis(200);
@@ -181,7 +182,7 @@ impl Node {
                 results.push((number, true));
             } else if let Some(arrival) = self.content.arrivals.try_begin(id) {
                 // A save would wait for this whole batch; fetching a small content twice costs less.
-                arrivals.extend((!item.name.is_short()).then_some(arrival));
+                arrivals.extend((!item.name.is_throttled()).then_some(arrival));
                 needed.push((number, item));
             } else {
                 results.push((number, false));

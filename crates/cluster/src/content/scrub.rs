@@ -9,12 +9,16 @@ use deltastore_store::ScrubCursor;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::throttle::{DutyCycle, STEP_BYTES};
 use super::{ContentId, ContentName};
 use crate::node::Node;
 use crate::rpc::{Outcome, decode_value, encode_value};
 
 const METADATA_NAME: &str = "scrub";
-const STEP_BYTES: u64 = 4 << 20;
+/// While requests arrive, the scrubber works a quarter of the time.
+const PAUSE_FACTOR: u32 = 3;
+/// Timers have a resolution of a millisecond, so the rate limit sleeps at least this long.
+const RATE_SLEEP_MIN: Duration = Duration::from_millis(4);
 /// Keeps the scrubber out of the way of catch-up after a start.
 const START_DELAY_MAX: Duration = Duration::from_secs(600);
 const STORE_INTERVAL: Duration = Duration::from_secs(60);
@@ -26,6 +30,8 @@ const REVIEW_FAILURE_COUNT: u32 = 7;
 const DAMAGE_BATCH_LENGTH: usize = 1024;
 /// The time without a save after which recompression starts.
 const QUIET_INTERVAL: Duration = Duration::from_secs(10);
+/// The most requests in `QUIET_INTERVAL` that leave a node quiet.
+const QUIET_REQUEST_COUNT_MAX: u64 = 100;
 
 #[derive(Default, Serialize, Deserialize)]
 struct ScrubProgress {
@@ -53,16 +59,19 @@ impl Node {
     }
 
     async fn scrub_stores(self: &Arc<Self>, progress: &mut ScrubProgress) -> Outcome<()> {
-        let throttle = |byte_count: u64| {
-            sleep(Duration::from_secs_f64(
-                byte_count as f64 / self.settings.scrub_bytes_per_s.max(1) as f64,
-            ))
+        let (mut cycle, mut delay) = (DutyCycle::new(PAUSE_FACTOR), Duration::ZERO);
+        let mut throttle = async |byte_count: u64| {
+            let bytes_per_s = self.settings.scrub_bytes_per_s.max(1);
+            delay += Duration::from_secs_f64(byte_count as f64 / bytes_per_s as f64);
+            if delay >= RATE_SLEEP_MIN {
+                sleep(std::mem::take(&mut delay)).await;
+            }
         };
         let mut catalog_cursor = Some(0);
         while let Some(cursor) = catalog_cursor {
             let scrub =
                 move |node: &Node| node.check_catalog(node.catalog.scrub(cursor, STEP_BYTES));
-            catalog_cursor = self.run_job(false, scrub).await?;
+            catalog_cursor = cycle.run_step(self, scrub).await?;
             throttle(STEP_BYTES).await;
         }
         let mut store_time = Instant::now();
@@ -70,7 +79,7 @@ impl Node {
             let cursor = progress.cursor.take();
             let scrub = move |node: &Node| node.check_store(node.store.scrub(cursor, STEP_BYTES));
             let byte_count;
-            (progress.cursor, byte_count) = self.run_job(false, scrub).await?;
+            (progress.cursor, byte_count) = cycle.run_step(self, scrub).await?;
             let is_complete = progress.cursor.is_none();
             if is_complete {
                 progress.last_cycle_time_us = self.host.get_time_us();
@@ -149,17 +158,27 @@ impl Node {
         }
     }
 
+    /// Recompression takes a whole core, so it runs only without saves and with few other requests.
     pub(super) async fn run_recompression(self: Arc<Self>) {
-        let get_activity = || {
+        let get_insert_count = || {
             self.content.acknowledged_count.load(Ordering::Relaxed)
                 + self.content.missing.fetched_count.load(Ordering::Relaxed)
         };
+        let mut has_work = false;
         loop {
-            let activity = get_activity();
-            self.sleep_with_jitter(QUIET_INTERVAL).await;
+            let (insert_count, request_count) = (get_insert_count(), self.get_request_count());
+            let is_quiet = || {
+                get_insert_count() == insert_count
+                    && self.get_request_count() - request_count <= QUIET_REQUEST_COUNT_MAX
+            };
+            if !std::mem::take(&mut has_work) {
+                self.sleep_with_jitter(QUIET_INTERVAL).await;
+            }
+            let start_time = Instant::now();
             let step = |node: &Node| node.check_store(node.store.recompress(STEP_BYTES));
-            while get_activity() == activity && matches!(self.run_job(false, step).await, Ok(true))
-            {
+            while !has_work && is_quiet() && matches!(self.run_job(false, step).await, Ok(true)) {
+                // After a quiet interval, the requests are counted anew.
+                has_work = start_time.elapsed() >= QUIET_INTERVAL && is_quiet();
             }
         }
     }
