@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
+use crate::admission::Permit;
 use crate::service::Service;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,7 +48,7 @@ async fn serve_requests(
 
 async fn serve_connection(
     stream: TcpStream,
-    acceptor: Option<TlsAcceptor>,
+    handshake: Option<(TlsAcceptor, Permit)>,
     service: Arc<Service>,
     watcher: Watcher,
 ) -> anyhow::Result<()> {
@@ -55,9 +56,9 @@ async fn serve_connection(
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
     let stream = Box::pin(stream);
-    let Some(acceptor) = acceptor else { return serve_requests(stream, service, watcher).await };
-    let mut permit = service.admission.create_permit();
-    permit.admit_handshake()?;
+    let Some((acceptor, permit)) = handshake else {
+        return serve_requests(stream, service, watcher).await;
+    };
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     drop(permit);
     serve_requests(stream, service, watcher).await
@@ -81,9 +82,14 @@ async fn accept_forever(
         };
         // Closing at once sends the client to another node sooner than a full backlog would.
         let Ok(permit) = connection_limit.clone().try_acquire_owned() else { continue };
-        let (acceptor, service, watcher) = (acceptor.clone(), service.clone(), shutdown.watcher());
+        let mut handshake =
+            acceptor.clone().map(|acceptor| (acceptor, service.admission.create_permit()));
+        if handshake.as_mut().is_some_and(|(_, permit)| permit.admit_handshake().is_err()) {
+            continue;
+        }
+        let (service, watcher) = (service.clone(), shutdown.watcher());
         tokio::spawn(async move {
-            if let Err(error) = serve_connection(stream, acceptor, service, watcher).await {
+            if let Err(error) = serve_connection(stream, handshake, service, watcher).await {
                 tracing::debug!(%client, %error, "a connection failed");
             }
             drop(permit);

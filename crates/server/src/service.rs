@@ -162,8 +162,8 @@ impl Service {
             Access::Monitor => drop(self.revocations.load_without_quorum(&self.node).await),
             Access::Recovery => self.revocations.load_without_quorum(&self.node).await?,
             Access::Read | Access::Save | Access::Admin => {
-                permit.admit_request()?;
-                self.admission.yield_if_saturated().await;
+                permit.admit_request(access == Access::Save)?;
+                self.node.record_request();
                 self.revocations.wait_until_loaded().await?;
             }
         }
