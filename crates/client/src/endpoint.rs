@@ -118,3 +118,43 @@ impl Endpoint {
         (!has_replied).then(|| *liveness.silence_time.get_or_insert_with(Instant::now))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn only_a_success_ends_a_suspicion() {
+        let endpoint = Endpoint::new(String::new());
+        endpoint.record_reply(false);
+        assert!(!endpoint.is_suspect());
+        endpoint.record_failure();
+        for is_success in [false, true] {
+            endpoint.record_reply(is_success);
+            assert_eq!(endpoint.is_suspect(), !is_success);
+        }
+    }
+
+    #[test]
+    fn requests_share_the_start_of_a_silence_until_a_reply() {
+        let endpoint = Endpoint::new(String::new());
+        let silence_time = endpoint.record_silence();
+        assert!(silence_time.is_some() && endpoint.record_silence() == silence_time);
+        endpoint.record_reply(false);
+        assert_eq!(endpoint.liveness.lock().silence_time, None);
+    }
+
+    #[tokio::test]
+    async fn saves_at_their_limit_do_not_hold_up_reads() {
+        let endpoint = Endpoint::new(String::new());
+        let acquire_permit =
+            |method| tokio::task::unconstrained(endpoint.acquire_permit(method)).now_or_never();
+        let mut permits = Vec::from_iter(std::iter::from_fn(|| acquire_permit(&Method::PUT)));
+        assert_eq!(permits.len(), REQUEST_COUNT_MAX);
+        assert!(acquire_permit(&Method::GET).is_some());
+        permits.pop();
+        assert!(acquire_permit(&Method::POST).is_some());
+    }
+}

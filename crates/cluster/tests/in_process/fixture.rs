@@ -51,6 +51,14 @@ impl Fixture {
         self.nodes.lock()[name].clone()
     }
 
+    /// Refuses all requests to node `name` during `action`.
+    pub async fn run_without_node<T>(&self, name: &str, action: impl Future<Output = T>) -> T {
+        let node = self.nodes.lock().remove(name).unwrap();
+        let output = action.await;
+        self.nodes.lock().insert(name.into(), node);
+        output
+    }
+
     pub fn count_panics(&self) -> usize {
         let mut tasks = self.tasks.lock();
         std::iter::from_fn(|| tasks.try_join_next()).filter(|result| result.is_err()).count()
@@ -118,6 +126,10 @@ pub fn create_node_entry(name: String) -> NodeEntry {
 }
 
 pub async fn start_cluster(site_names: &[&str]) -> Arc<Fixture> {
+    start_configured_cluster(site_names, Settings::default()).await
+}
+
+pub async fn start_configured_cluster(site_names: &[&str], settings: Settings) -> Arc<Fixture> {
     let fixture = Arc::new(Fixture {
         rng: StdRng::seed_from_u64(1).into(),
         nodes: Default::default(),
@@ -137,7 +149,7 @@ pub async fn start_cluster(site_names: &[&str]) -> Arc<Fixture> {
             name: entry.name.clone(),
             initial_layout: layout.clone(),
             secret: [0; 32],
-            settings: Settings { content_cache_bytes: 0, ..Settings::default() },
+            settings: Settings { content_cache_bytes: 0, ..settings.clone() },
         };
         let disk = MemoryDisk::new(0).mount();
         let node = Node::start(options, fixture.clone(), disk, fixture.clone()).unwrap();
