@@ -131,7 +131,7 @@ ANNOUNCE_ONCE = (
 )
 SKIP_INVENTORY = ("cluster/src/content/inventory.rs", "in [false, true] {", "in [false; 0] {")
 
-# Each reverted fix has the scenarios of `tests/scenarios/repair.rs` that must fail, and its edits.
+# Each reverted fix has the scenarios that must fail, and its edits.
 REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     "keep-failing-fetches": (
         [
@@ -202,6 +202,16 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         ["record_at_a_lost_site_keeps_its_content"],
         [("cluster/src/audit.rs", "summarize(previous) != summarize(next)", "false")],
     ),
+    "unbounded-prefetch": (
+        ["save_whose_steps_stall_in_turn_fails_in_time"],
+        [
+            (
+                "cluster/src/save/rounds.rs",
+                "tokio::time::timeout(PREFETCH_TIMEOUT, prefetch)",
+                "prefetch",
+            )
+        ],
+    ),
     "keep-blocked-on": (
         ["blocked_on_is_empty_during_the_transfer"],
         [
@@ -259,7 +269,7 @@ def check_reverted_fix(name: str) -> bool:
     test_names, edits = REVERTED_FIXES[name]
     copy_sources(edits)
     arguments = ["--test", "scenarios", "--", *test_names]
-    failures = count_matches("test", arguments, r"^test repair::(\w+) \.\.\. FAILED")
+    failures = count_matches("test", arguments, r"^test (?:\w+::)?(\w+) \.\.\. FAILED")
     for test_name in test_names:
         verdict = "caught" if test_name in failures else "MISSED"
         print(f"{name}: {verdict} by {test_name}", flush=True)

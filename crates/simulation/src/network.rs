@@ -30,9 +30,12 @@ pub struct NetworkFaults {
 
 /// Request kinds, from the table in the cluster's `rpc::dispatch`.
 pub mod request_kind {
+    pub const GET_GENERATION: u8 = 10;
     pub const COMMIT: u8 = 11;
+    pub const FIND_VERSIONS: u8 = 12;
     pub const GET_ROOTS: u8 = 19;
     pub const FETCH_CHANGES: u8 = 21;
+    pub const SCAN_CONTENTS: u8 = 38;
     pub const REPLICATE: u8 = 40;
     pub const ANNOUNCE_TERM: u8 = 45;
     pub const GET_TERM: u8 = 46;

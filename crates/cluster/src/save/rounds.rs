@@ -21,6 +21,8 @@ use crate::rpc::{Failure, Health, Outcome, REQUEST_TIMEOUT, compute_allowance, r
 use crate::view::View;
 
 const HOLD_CONCURRENCY: usize = 256;
+/// The lookup of the parents may already have taken all of `REQUEST_TIMEOUT`.
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an acknowledged save may wait to settle a difference between its voters' heads.
 const HEADS_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -54,7 +56,8 @@ impl Node {
     pub(super) async fn prefetch_generations(self: &Arc<Self>, path: &FilePath) {
         let view = self.get_view();
         let partition = view.layout.get_partition(path.get_depot());
-        let _ = self.fix_generations(&view, partition, GENERATION_AGE_MAX * 3 / 4).await;
+        let prefetch = self.fix_generations(&view, partition, GENERATION_AGE_MAX * 3 / 4);
+        let _ = tokio::time::timeout(PREFETCH_TIMEOUT, prefetch).await;
     }
 
     pub(super) async fn commit_change(

@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deltastore_model::{ErrorCode, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in, draw_ms};
-use deltastore_simulation::request_kind::{COMMIT, FETCH_CHANGES, REPLICATE};
+use deltastore_simulation::request_kind::{
+    COMMIT, FETCH_CHANGES, FIND_VERSIONS, GET_GENERATION, REPLICATE, SCAN_CONTENTS,
+};
 use deltastore_simulation::{Envelope, IntentEntry, NetworkFaults, World};
 use tokio::time::sleep;
 
@@ -337,6 +339,31 @@ fn version_that_cannot_be_replicated_blocks_no_other() {
             [2, 3]
         );
         disk.set_capacity(None);
+    });
+}
+
+/// The lookup of the parent is slow, and then the replicas do not report their generations.
+#[test]
+fn save_whose_steps_stall_in_turn_fails_in_time() {
+    check_scenario(&[5, 1], async |world| {
+        let (replicas, mut origins) = (list_replicas(world, "a"), world.list_site_machines("a"));
+        origins.retain(|machine| replicas.iter().all(|replica| replica.name != machine.name));
+        let (versions, _) = save_history(world, "b1", 1).await;
+        // Without its caches, the origin must ask for both.
+        let _scans = world.block_messages(|message| {
+            matches!(message.request_kind, GET_GENERATION | SCAN_CONTENTS)
+        });
+        origins[0].disk.crash();
+        sleep_ms(2000).await;
+        let intent = create_intent(world, versions.last(), draw_bytes(100));
+        let stall = intercept_messages(
+            world,
+            |message| message.request_kind == FIND_VERSIONS,
+            sleep_ms(7000),
+        );
+        let (result, ()) =
+            tokio::join!(biased; attempt_save(world, &origins[0].name, &intent), stall);
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
     });
 }
 
