@@ -20,13 +20,14 @@ None of the rejected options was built.
 
 ## What else was needed
 
-Writing out the argument (every record's content is at two sites, or its site still reports a fault) showed five more gaps.
+Writing out the argument (every record's content is at two sites, or its site still reports a fault) showed six more gaps.
 The random seeds had found none of them.
 
 | gap | fix | scenario |
 |---|---|---|
 | A start was announced to a quorum, but one replica is enough to store a delayed commit. | Every node must answer. | yes |
 | A fallback holder gave a receipt and handed the content off; the owner was erased; the receipt stayed valid. | An audit after a handoff ends the holder's term. | yes |
+| A holder gave up the repair of a damaged content that no version named yet; its receipt stayed valid. | That ends its term too. | yes |
 | Marking a site lost or removing a dead node started no audit. | Both do, as does a change of owners. | for the site |
 | An old announcement that arrived late made its receipts valid again. | An announcement carries no value; it makes the receiver ask. | no |
 | A receipt of a node that had left the layout was accepted unchecked. | It is refused, and the round is repeated. | no |

@@ -185,7 +185,11 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     ),
     "keep-term-after-handoff": (
         ["delayed_commit_is_refused_after_a_handoff_to_an_erased_owner"],
-        [("cluster/src/content/handoff.rs", "self.content.term.record_handoff();", "")],
+        [("cluster/src/content/handoff.rs", "self.content.term.record_possible_loss();", "")],
+    ),
+    "keep-term-after-damage": (
+        ["delayed_commit_is_refused_after_damage_to_its_content"],
+        [("cluster/src/content/scrub.rs", "self.content.term.record_possible_loss();", "")],
     ),
     "skip-inventory": (
         [

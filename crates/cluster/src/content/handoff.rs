@@ -174,7 +174,7 @@ impl Node {
         }
         // Any acknowledgement of this key from here on cancels the drop.
         let ticket = self.store.begin_drop(key);
-        self.content.term.record_handoff();
+        self.content.term.record_possible_loss();
         let mut contents = self
             .run_job(false, move |node| node.check_store(node.store.list_contents(key)))
             .await?;

@@ -130,6 +130,7 @@ impl Node {
     /// catalog is read again instead, which queues the content if a version needs it.
     fn dismiss_damage(&self, (key, hash): ContentId) {
         tracing::warn!(%key, %hash, "no copy of a damaged content was found; checking the catalog");
+        self.content.term.record_possible_loss();
         self.requeue_from_catalog(&[(key, hash)].into());
         self.store.dismiss_damage(key, hash);
     }

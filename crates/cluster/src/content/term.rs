@@ -1,10 +1,10 @@
 //! Keeps a delayed commit from relying on a copy that another site has since lost.
 //!
 //! A commit names the receipts of its contents at the other site, and a receipt names its holder's
-//! *term*. A term ends at a start, and at an audit that follows a handoff, since the lost disk may
-//! have been the new owner's. The audit announces that to the other sites, which then refuse the
-//! earlier receipts. Otherwise a record could arrive after the disk fault has ended, with one copy
-//! of its content, and the next disk fault would leave a head that cannot be read.
+//! *term*. A term ends at a start, and at an audit that follows unrepaired damage or a handoff,
+//! since the lost disk may have been the new owner's. The audit announces that to the other sites,
+//! which then refuse the earlier receipts. Otherwise a record could arrive after the disk fault has
+//! ended, with one copy of its content, and the next disk fault would leave an unreadable head.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -23,7 +23,7 @@ use crate::view::View;
 /// This node's current term.
 pub(super) struct Term {
     id: AtomicU64,
-    has_handed_off: AtomicBool,
+    may_lack_contents: AtomicBool,
     /// The id and the epoch of the last announcement that reached every node.
     announced: Mutex<Option<(u64, u64)>>,
 }
@@ -32,7 +32,7 @@ impl Term {
     pub fn new(host: &dyn Host) -> Self {
         Self {
             id: host.generate_random().into(),
-            has_handed_off: false.into(),
+            may_lack_contents: false.into(),
             announced: None.into(),
         }
     }
@@ -45,9 +45,10 @@ impl Term {
         self.id.store(host.generate_random(), Ordering::SeqCst);
     }
 
-    /// Must be called after `begin_drop` and before the owner is asked to accept the key.
-    pub fn record_handoff(&self) {
-        self.has_handed_off.store(true, Ordering::SeqCst);
+    /// Makes the next audit end this term. A handoff calls it after `begin_drop`, and before the
+    /// owner is asked to accept the key.
+    pub fn record_possible_loss(&self) {
+        self.may_lack_contents.store(true, Ordering::SeqCst);
     }
 }
 
@@ -96,7 +97,7 @@ impl Node {
     /// that it has lost or handed off. One replica is enough to store a record, so all must answer.
     pub(crate) async fn announce_term(self: Arc<Self>) -> Outcome<()> {
         let (term, view) = (&self.content.term, self.get_view());
-        if term.has_handed_off.swap(false, Ordering::SeqCst) {
+        if term.may_lack_contents.swap(false, Ordering::SeqCst) {
             term.replace_id(&*self.host);
         }
         let announcement = Some((term.get_id(), view.get_epoch()));

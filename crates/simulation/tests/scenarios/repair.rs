@@ -90,6 +90,10 @@ async fn damage_content_of_a_failed_save(world: &World, node: &str) {
     let _deliveries = world.block_messages(is_replicate);
     check_unknown_save(world, node, None, content.clone()).await;
     sleep_ms(MESSAGE_LOSS_MS).await;
+    flip_content_byte(&machine, &content).await;
+}
+
+async fn flip_content_byte(machine: &Machine, content: &[u8]) {
     machine.flush_stores().await;
     let find_content = |(name, bytes): (String, Vec<u8>)| {
         Some((name, bytes.windows(content.len()).position(|window| window == content)?))
@@ -190,6 +194,24 @@ fn delayed_commit_is_refused_after_a_handoff_to_an_erased_owner() {
             world.wait_until_repaired("a").await;
         };
         delay_commit(world, &origin.name, fault).await;
+        check_heads_at_b(world, &[]).await;
+    });
+}
+
+/// The same, but A's copy is damaged, and A gives up its repair because no version names it.
+#[test]
+fn delayed_commit_is_refused_after_damage_to_its_content() {
+    check_scenario(&[1, 1], async |world| {
+        let (machine, content) = (world.get_machine("a1"), draw_bytes(60));
+        let save = check_unknown_save(world, "a1", None, content.clone());
+        let fault = async {
+            // Until the save has failed, its next round would repair the content.
+            sleep_ms(10_000).await;
+            flip_content_byte(&machine, &content).await;
+            world.wait_until_scrubbed(&machine).await;
+            world.wait_until_repaired("a").await;
+        };
+        tokio::join!(biased; save, intercept_messages(world, is_replicate, fault));
         check_heads_at_b(world, &[]).await;
     });
 }
