@@ -268,11 +268,7 @@ fn saving_the_same_bytes_repairs_damaged_content() {
     check_scenario(&[1, 1], async |world| {
         let (versions, content) = save_history(world, "a1", 1).await;
         for machine in ["a1", "b1"].map(|name| world.get_machine(name)) {
-            let mut files = machine.disk.take_snapshot().into_iter();
-            let (name, bytes) = files
-                .find(|(name, bytes)| name.starts_with("content") && bytes.len() > 30_000)
-                .unwrap();
-            machine.disk.flip_byte(&name, bytes.len() as u64 / 2);
+            flip_content_byte(&machine, &content[15_000..15_032]).await;
         }
         assert!(world.find_durable_sites(&versions).is_empty());
         retry_save(world, "a1", &create_intent(world, versions.last(), content)).await;

@@ -93,15 +93,6 @@ async fn damage_content_of_a_failed_save(world: &World, node: &str) {
     flip_content_byte(&machine, &content).await;
 }
 
-async fn flip_content_byte(machine: &Machine, content: &[u8]) {
-    machine.flush_stores().await;
-    let find_content = |(name, bytes): (String, Vec<u8>)| {
-        Some((name, bytes.windows(content.len()).position(|window| window == content)?))
-    };
-    let (name, offset) = machine.disk.take_snapshot().into_iter().find_map(find_content).unwrap();
-    machine.disk.flip_byte(&name, offset as u64);
-}
-
 /// A's commit is delayed until A has been erased and repaired. B must not store the record, since
 /// it would hold the only copy of the content after the disk fault has ended.
 #[test]

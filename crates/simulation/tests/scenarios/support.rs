@@ -123,3 +123,13 @@ pub async fn check_head(world: &World, node: &str, expected: &Version) {
     }
     panic!("node={node} returns no heads");
 }
+
+/// Damages the stored copy of `content`, which must be incompressible and within one frame.
+pub async fn flip_content_byte(machine: &Machine, content: &[u8]) {
+    machine.flush_stores().await;
+    let find_content = |(name, bytes): (String, Vec<u8>)| {
+        Some((name, bytes.windows(content.len()).position(|window| window == content)?))
+    };
+    let (name, offset) = machine.disk.take_snapshot().into_iter().find_map(find_content).unwrap();
+    machine.disk.flip_byte(&name, offset as u64);
+}
