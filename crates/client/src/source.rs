@@ -100,6 +100,25 @@ impl Source {
         }
     }
 
+    /// Returns the concatenation of `length` bytes at each of `offsets`, unchecked for changes.
+    pub fn read_samples(
+        &self,
+        offsets: impl Iterator<Item = u64>,
+        length: usize,
+    ) -> io::Result<Vec<u8>> {
+        let input: &dyn ReadAt = match &self.origin {
+            Origin::File(path, _) => &FileSource::new(File::open(&**path)?)?,
+            Origin::Memory(bytes) => bytes,
+        };
+        let mut samples = Vec::new();
+        for offset in offsets {
+            let start = samples.len();
+            samples.resize(start + length, 0);
+            input.read_exact_at(&mut samples[start..], offset)?;
+        }
+        Ok(samples)
+    }
+
     /// Runs `consume`, which returns the hash of what it read, and checks that those bytes are one
     /// state of the input.
     pub fn read_guarded(

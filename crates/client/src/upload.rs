@@ -33,6 +33,12 @@ const RESUME_DELAY: Duration = Duration::from_millis(20);
 /// A base that is this many times smaller than the input cannot repay the search for its blocks.
 const BASE_SIZE_RATIO_MAX: u64 = 64;
 
+/// A node encodes a larger raw input while it arrives, and a delta only after its last byte.
+const SAMPLED_BYTES_MIN: u64 = 4 << 20;
+const SAMPLE_COUNT: u64 = 16;
+/// The length of a sample in square roots of the base's size, each about two of its blocks.
+const SAMPLE_LENGTH_FACTOR: u64 = 8;
+
 /// One input on its way to the holder of `storage_key`.
 #[derive(Clone)]
 pub(crate) struct Transfer {
@@ -145,6 +151,18 @@ impl UploadStream {
     }
 }
 
+/// Returns whether a delta of evenly spaced samples of `source` has at most half their length. An
+/// error is left to the upload, which reads the source again.
+fn is_delta_useful(source: &Source, signature: &Signature) -> bool {
+    let stride = source.get_size() / SAMPLE_COUNT;
+    let length = stride.min(SAMPLE_LENGTH_FACTOR * signature.get_base_size().isqrt()) as usize;
+    let offsets = (0..SAMPLE_COUNT).map(|index| index * stride + (stride - length as u64) / 2);
+    let Ok(samples) = source.read_samples(offsets, length) else { return true };
+    let encoding =
+        encode_from_signature(signature, &samples, &EncodeOptions::default(), &mut io::sink());
+    encoding.is_ok_and(|(summary, _)| 2 * summary.encoded_bytes <= samples.len() as u64)
+}
+
 fn copy_raw(input: &dyn ReadAt, output: &mut dyn Write) -> io::Result<blake3::Hash> {
     let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; CHUNK_BYTES]);
     for offset in (0..input.get_length()).step_by(CHUNK_BYTES) {
@@ -183,7 +201,12 @@ impl Client {
                 }
             })
         };
-        let base = self.fetch_signature(transfer).await?;
+        let mut base = self.fetch_signature(transfer).await?;
+        if transfer.source.get_size() > SAMPLED_BYTES_MIN {
+            let source = transfer.source.clone();
+            let is_useful = move |(_, signature): &(_, _)| is_delta_useful(&source, signature);
+            base = run_blocking(move || base.filter(is_useful)).await;
+        }
         let id = derive_upload_id(transfer, base.as_ref().map(|(hash, _)| *hash));
         match run_upload(id, base).await {
             // Block hashes collided, the node lost the base, or the resumed bytes were not ours.

@@ -9,7 +9,7 @@ use deltastore_store::{ContentInput, Encoded, InsertRequest, Inserted};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::payload::Payload;
+use super::payload::{INLINE_BYTES_MAX, Payload, PayloadLease};
 use super::upload::StreamedUpload;
 use super::{BULK_BYTES_MIN, ContentId, ContentName, SHORT_CONTENT_BYTES, Transfer, UploadShape};
 use crate::durability::StoreKind;
@@ -102,15 +102,20 @@ impl Request for StoreContent {
             }
             (outcome, _) => outcome?,
         };
+        let name = ContentName { key, content, parent: parent.map(|parent| parent.hash) };
         // Without the parent here, the transfer is a snapshot although other sites may hold a base.
         let lacks_parent = transfer.base.is_none()
             && size >= BULK_BYTES_MIN
             && parent.is_some_and(|parent| !node.has_content((key, parent.hash)));
+        // A receiver would spend a round trip to start pulling a long encoding.
+        if self.returns_transfer && !lacks_parent && transfer.blob.get_length() > INLINE_BYTES_MAX {
+            let pushed = node.finish_push(node.start_push(view, key, size), content, transfer);
+            return node.acknowledge_pushed(view, start, name, pushed).await;
+        }
         let receipt = node.acknowledge_contents(start, [key]).await?;
         let transfer =
             (self.returns_transfer && !lacks_parent).then(|| node.publish_encoding(transfer));
         let transfer = transfer.transpose()?;
-        let name = ContentName { key, content, parent: parent.map(|parent| parent.hash) };
         node.send_second_copy(view, name, transfer.as_ref());
         Ok(StoredContent { content, receipt, transfer })
     }
@@ -137,10 +142,7 @@ impl StoreContent {
             tracing::debug!(%failure, "a streamed encoding was not stored");
             return Ok(None);
         }
-        let receipt = node.acknowledge_contents(start, [key]).await?;
-        node.send_second_copy(view, name, None);
-        lease.hand_over();
-        Ok(Some(StoredContent { content: name.content, receipt, transfer: Some(transfer) }))
+        node.acknowledge_pushed(view, start, name, (transfer, lease)).await.map(Some)
     }
 }
 
@@ -200,6 +202,19 @@ impl Node {
         self.sync_store(StoreKind::Content).await?;
         self.check_incarnation(start.incarnation)?;
         Ok(Receipt { node: self.name.clone(), term: start.term })
+    }
+
+    async fn acknowledge_pushed(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        start: AcknowledgementStart,
+        name: ContentName,
+        (transfer, lease): (Transfer, PayloadLease),
+    ) -> Outcome<StoredContent> {
+        let receipt = self.acknowledge_contents(start, [name.key]).await?;
+        self.send_second_copy(view, name, None);
+        lease.hand_over();
+        Ok(StoredContent { content: name.content, receipt, transfer: Some(transfer) })
     }
 
     /// Returns the receipts, of this site's nodes, that are no longer valid for their contents.

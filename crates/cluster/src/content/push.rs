@@ -7,17 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltastore_model::Name;
+use deltastore_model::{Content, Name, StorageKey};
 use deltastore_runtime::{Priority, watch};
-use deltastore_store::{Blob, Spool};
+use deltastore_store::{Blob, Encoded, Spool};
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::payload::{Payload, Prefix};
-use super::upload::UploadShape;
-use super::{BULK_BYTES_MIN, ContentId, ContentName};
+use super::payload::{Payload, PayloadLease, Prefix};
+
+use super::{BULK_BYTES_MIN, ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX, Transfer};
 use crate::node::{GaugeTerm, Node};
 use crate::rpc::{Failure, Health, Outcome, Peer, Request, compute_allowance};
 use crate::view::View;
@@ -34,7 +34,16 @@ const SPOOL_COUNT_MAX: u64 = 1024;
 
 /// Ends a push. The encoding is a delta against the content's `parent`, or a snapshot without one.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct PushEnd(pub ContentName);
+pub(super) struct PushEnd(ContentName);
+
+/// The sender's side of the pushes of one encoding. Dropping it cancels them.
+pub(super) struct OutgoingPush {
+    key: StorageKey,
+    /// The growing payload.
+    pub handle: u64,
+    receivers: Vec<Name>,
+    lease: PayloadLease,
+}
 
 #[derive(Clone)]
 enum PushState {
@@ -79,7 +88,11 @@ impl Request for PushChunk {
     type Reply = u64;
 
     fn get_priority(&self) -> Priority {
-        if self.offset == 0 && self.end.is_some() { Priority::Interactive } else { Priority::Bulk }
+        if self.offset < INTERACTIVE_SAVE_BYTES_MAX {
+            Priority::Interactive
+        } else {
+            Priority::Bulk
+        }
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -145,23 +158,43 @@ async fn wait_for_chunk(
 }
 
 impl Node {
-    /// Starts to push the growing payload `handle` to the holder at each other site, and returns
-    /// those holders.
-    pub(super) fn start_pushes(
+    /// Starts to push an empty payload, which will grow into an encoding of `size` bytes of content,
+    /// to the holder of `key` at each other site.
+    pub(super) fn start_push(
         self: &Arc<Self>,
-        view: &Arc<View>,
-        shape: UploadShape,
-        handle: u64,
-    ) -> Vec<Name> {
-        let chunk_bytes = shape.size.div_ceil(4).clamp(1, CHUNK_BYTES_MAX);
-        let start_push = |site| {
-            let mut holders = view.get_holders(site, shape.key).into_iter();
+        view: &View,
+        key: StorageKey,
+        size: u64,
+    ) -> OutgoingPush {
+        let (handle, lease) = self.publish_growing_blob();
+        let chunk_bytes = size.div_ceil(4).clamp(1, CHUNK_BYTES_MAX);
+        let push_to_site = |site| {
+            let mut holders = view.get_holders(site, key).into_iter();
             let peer = holders.find(|peer| peer.get_health() != Health::Down)?;
             let name = peer.name.clone();
             self.spawn_task(self.clone().push_payload(peer, handle, chunk_bytes));
             Some(name)
         };
-        view.get_other_active_sites().filter_map(start_push).collect()
+        let receivers = view.get_other_active_sites().filter_map(push_to_site).collect();
+        OutgoingPush { key, handle, receivers, lease }
+    }
+
+    /// Completes `push` with `encoded`, so that its receivers insert `content`.
+    pub(super) fn finish_push(
+        &self,
+        push: OutgoingPush,
+        content: Content,
+        encoded: Encoded,
+    ) -> (Transfer, PayloadLease) {
+        let OutgoingPush { key, handle, receivers, lease } = push;
+        let Encoded { base, blob } = encoded;
+        let (node, length) = (self.name.clone(), blob.get_length());
+        self.extend_payload(
+            handle,
+            blob,
+            Some(PushEnd(ContentName { key, content, parent: base })),
+        );
+        (Transfer { base, payload: Payload::Published { node, handle, length, receivers } }, lease)
     }
 
     /// Pushes until `peer` has everything or takes no more, or the payload is released. After a

@@ -12,9 +12,9 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::payload::{CHUNK_WINDOW, Payload, PayloadLease};
-use super::push::PushEnd;
-use super::{ContentName, Transfer};
+use super::Transfer;
+use super::payload::{CHUNK_WINDOW, PayloadLease};
+use super::push::OutgoingPush;
 use crate::node::Node;
 use crate::rpc::{Failure, Health, Outcome, Request};
 use crate::view::View;
@@ -54,10 +54,7 @@ pub(crate) struct UploadShape {
 
 pub(super) struct PendingEncoding {
     shape: UploadShape,
-    /// Names the encoding while it grows.
-    handle: u64,
-    receivers: Vec<Name>,
-    lease: PayloadLease,
+    push: OutgoingPush,
     result: oneshot::Receiver<(Encoded, ContentHash)>,
 }
 
@@ -91,9 +88,8 @@ impl Request for StartEncoding {
         }
         let create_encoding = || {
             let (sender, result) = oneshot::channel();
-            let (handle, lease) = node.publish_growing_blob();
-            let receivers = node.start_pushes(view, shape, handle);
-            let node = node.clone();
+            let push = node.start_push(view, shape.key, shape.size);
+            let (node, handle) = (node.clone(), push.handle);
             node.clone().spawn_task(async move {
                 match node.encode_upload(origin, upload_handle, shape, handle).await {
                     Ok(result) => drop(sender.send(result)),
@@ -103,7 +99,7 @@ impl Request for StartEncoding {
                     }
                 }
             });
-            PendingEncoding { shape, handle, receivers, lease, result }
+            PendingEncoding { shape, push, result }
         };
         node.content.encodings.open_entry(upload_handle, create_encoding, |_| ());
         Ok(())
@@ -188,18 +184,14 @@ impl Node {
         expected_hash: Option<ContentHash>,
     ) -> Option<StreamedUpload> {
         let pending = self.content.encodings.remove_entry(upload_handle);
-        let PendingEncoding { handle, receivers, lease, result, .. } =
+        let PendingEncoding { push, result, .. } =
             pending.filter(|pending| pending.shape == shape)?;
         let (encoded, hash) = result.await.ok()?;
         if expected_hash.is_some_and(|expected| expected != hash) {
             return None;
         }
         let content = Content { hash, size: shape.size };
-        let name = ContentName { key: shape.key, content, parent: shape.parent };
-        self.extend_payload(handle, encoded.blob.clone(), Some(PushEnd(name)))?;
-        let (node, length) = (self.name.clone(), encoded.blob.get_length());
-        let payload = Payload::Published { node, handle, length, receivers };
-        let transfer = Transfer { base: encoded.base, payload };
+        let (transfer, lease) = self.finish_push(push, content, encoded.clone());
         Some(StreamedUpload { encoded, hash, transfer, lease })
     }
 }

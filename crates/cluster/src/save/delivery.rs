@@ -14,7 +14,10 @@ use tokio::time::Instant;
 
 use super::HeldContent;
 use crate::catalog::ENTRY_WORK_BYTES;
-use crate::content::{BULK_BYTES_MIN, ContentId, ContentName, ExportItem, Receipt, Transfer};
+use crate::content::{
+    BULK_BYTES_MIN, ContentId, ContentName, ExportItem, INTERACTIVE_SAVE_BYTES_MAX, Receipt,
+    Transfer,
+};
 use crate::node::{Gauge, Node};
 use crate::rpc::{Failure, Outcome, Peer, Request, compute_allowance, retry_until};
 use crate::view::View;
@@ -82,7 +85,7 @@ impl Request for Replicate {
     fn get_priority(&self) -> Priority {
         let byte_count =
             self.transfer.as_ref().map_or(0, |transfer| transfer.payload.get_inline_bytes());
-        if self.record.is_some() && byte_count < BULK_BYTES_MIN {
+        if self.record.is_some() && byte_count <= INTERACTIVE_SAVE_BYTES_MAX {
             Priority::Interactive
         } else {
             Priority::Bulk

@@ -22,7 +22,7 @@ use crate::{NetworkError, PeerAddress, Priority};
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// While a call waits, a heartbeat gives TCP unacknowledged bytes to time out on.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// Does not apply to `Priority::Interactive`.
+/// Does not apply where a save would wait for the handshake and slow start; see `is_permanent`.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const SMALL_QUEUE_BYTES: usize = 16 << 20;
 const LARGE_QUEUE_BYTES: usize = 32 << 20;
@@ -185,6 +185,11 @@ impl CallerTask {
         }
     }
 
+    fn is_permanent(&self) -> bool {
+        self.priority == Priority::Interactive
+            || (self.priority == Priority::Bulk && self.is_remote)
+    }
+
     /// Sends heartbeats while calls wait, sets no timer while none does, and returns when the
     /// connection has been idle for too long.
     async fn monitor_activity(&self) {
@@ -197,7 +202,7 @@ impl CallerTask {
             };
             if !is_idle {
                 self.send_padding(0);
-            } else if self.priority == Priority::Interactive {
+            } else if self.is_permanent() {
                 self.calls.activity.notified().await;
             } else if timeout(IDLE_TIMEOUT, self.calls.activity.notified()).await.is_err() {
                 let mut table = self.calls.table.lock();

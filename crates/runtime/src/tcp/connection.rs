@@ -33,6 +33,8 @@ pub fn buffer_socket(socket: TcpStream) -> BufReader<TcpStream> {
 }
 
 const RATE_UPDATE_INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// A connection that had nothing to send for this long starts a new transfer.
+const TRANSFER_GAP_MIN: Duration = Duration::from_millis(80);
 
 /// What a connection carries, and how far.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,8 +100,14 @@ impl Connection {
         loop {
             if encoder.is_empty() && queue.is_empty() {
                 batch.shrink_to(IDLE_BUFFER_BYTES);
+                let idle_start = is_paced.then(Instant::now);
                 let Some(message) = queue.recv().await else { return Ok(()) };
                 encoder.push_message(message);
+                if idle_start.is_some_and(|time| time.elapsed() >= TRANSFER_GAP_MIN)
+                    && controller.restart_transfer()
+                {
+                    socket::set_rate_limit(self.stream.lock().get_ref().0.get_ref(), None);
+                }
             }
             while let Ok(message) = queue.try_recv() {
                 encoder.push_message(message);

@@ -1,12 +1,17 @@
 //! Limits the rate of a bulk transfer so that the queue at the WAN bottleneck stays short.
 //!
 //! Small saves share that queue, and BBR alone lets it grow to half a round trip or more.
+//!
+//! Only a sustained transfer is limited. BBR takes a limit for the capacity of the link, so one that
+//! is set before it has found that capacity would slow down all later transfers.
 
 use std::time::Duration;
 
 const QUEUE_DELAY_MIN: Duration = Duration::from_millis(5);
 /// The tolerated queueing delay is the minimum round trip divided by this.
 const QUEUE_DELAY_DIVISOR: u32 = 6;
+/// The round trips for which a transfer is not limited. Slow start ends within them.
+const UNLIMITED_SAMPLE_COUNT: u32 = 12;
 
 /// The kernel's measurements of one connection.
 #[derive(Clone, Copy)]
@@ -20,13 +25,24 @@ pub struct LinkSample {
 pub struct RateController {
     limit_bytes_per_s: Option<f64>,
     peak_bytes_per_s: f64,
+    sample_count: u32,
 }
 
 impl RateController {
+    /// Starts a new transfer after the connection was idle, and returns whether a limit was set.
+    pub fn restart_transfer(&mut self) -> bool {
+        self.sample_count = 0;
+        self.limit_bytes_per_s.take().is_some()
+    }
+
     /// Takes one sample per round trip, and returns the rate limit in bytes per second.
     pub fn update_limit(&mut self, sample: LinkSample) -> Option<u64> {
         let delivered = sample.delivered_bytes_per_s as f64;
         self.peak_bytes_per_s = delivered.max(self.peak_bytes_per_s * 0.999);
+        if self.sample_count < UNLIMITED_SAMPLE_COUNT {
+            self.sample_count += 1;
+            return None;
+        }
         let target = sample.round_trip_min
             + QUEUE_DELAY_MIN.max(sample.round_trip_min / QUEUE_DELAY_DIVISOR);
         let gain = target.div_duration_f64(sample.round_trip).min(2.0).sqrt();
@@ -43,16 +59,28 @@ impl RateController {
 mod tests {
     use super::*;
 
+    fn create_sample(round_trip_ms: u64, delivered_bytes_per_s: u64) -> LinkSample {
+        let [round_trip, round_trip_min] = [round_trip_ms, 80].map(Duration::from_millis);
+        LinkSample { round_trip, round_trip_min, delivered_bytes_per_s }
+    }
+
+    #[test]
+    fn only_a_sustained_transfer_is_limited() {
+        let (mut controller, sample) = (RateController::default(), create_sample(130, 1000));
+        for _ in 0..2 {
+            assert!((0..UNLIMITED_SAMPLE_COUNT).all(|_| controller.update_limit(sample).is_none()));
+            assert!(controller.update_limit(sample).is_some());
+            assert!(controller.restart_transfer());
+        }
+        assert!(!controller.restart_transfer());
+    }
+
     #[test]
     fn limit_follows_the_queueing_delay_within_bounds() {
-        let mut controller = RateController::default();
+        let mut controller =
+            RateController { sample_count: UNLIMITED_SAMPLE_COUNT, ..Default::default() };
         let mut update = |round_trip_ms, delivered_bytes_per_s| {
-            let [round_trip, round_trip_min] = [round_trip_ms, 80].map(Duration::from_millis);
-            controller.update_limit(LinkSample {
-                round_trip,
-                round_trip_min,
-                delivered_bytes_per_s,
-            })
+            controller.update_limit(create_sample(round_trip_ms, delivered_bytes_per_s))
         };
         assert_eq!(update(80, 1000), None);
         assert!((800..1000).contains(&update(130, 1000).unwrap()));
