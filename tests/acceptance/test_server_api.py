@@ -355,3 +355,26 @@ async def test_monitoring_endpoints(admin: Client, depot: str) -> None:
     await admin.get_heads(f"{depot}/a")
     assert await read_metric(admin, name) == error_count + 1
     assert await read_metric(admin, "ready") == 1
+
+
+async def test_upload_crosses_the_wan_before_its_save(
+    cluster: Cluster, admin: Client, depot: str
+) -> None:
+    async def sum_wan_bytes() -> int:
+        replies = [await node.client.send_request("GET", "/v1/status") for node in cluster.sites[0]]
+        return sum(reply.get_json()["wan_bytes_sent"] for reply in replies)
+
+    path, content, upload = f"{depot}/a", Random(5).randbytes(20 * MIB), f"/v1/uploads/{depot}"
+    initial_bytes = await sum_wan_bytes()
+    await admin.send_request("PUT", f"{upload}?path={path}&size={len(content)}")
+    await admin.send_request("PATCH", f"{upload}?offset=0", content[: 12 * MIB])
+
+    async def find_problem() -> str | None:
+        sent_bytes = await sum_wan_bytes() - initial_bytes
+        return None if sent_bytes > 2 * 10 * MIB else f"sent_bytes={sent_bytes}"
+
+    await wait_until(find_problem)
+    await admin.send_request("PATCH", f"{upload}?offset={12 * MIB}", content[12 * MIB :])
+    version = (await admin.send_save("PUT", path, upload=depot)).get_json(201)
+    assert version["hash"] == compute_hash(content)
+    await cluster.sites[2][0].client.check_version(version)

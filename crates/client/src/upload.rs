@@ -355,3 +355,29 @@ fn derive_upload_id(transfer: &Transfer, base_hash: Option<ContentHash>) -> Stri
     let text = format!("{} {:?} {base_hash:?} {state}", env!("CARGO_PKG_VERSION"), transfer.path);
     blake3::hash(text.as_bytes()).to_hex()[..32].to_owned()
 }
+
+#[cfg(test)]
+mod tests {
+    use deltastore_delta::write_signature;
+
+    use super::*;
+    use crate::UploadInput;
+
+    #[test]
+    fn delta_is_useful_only_if_it_halves_the_input() {
+        let size = 2 * SAMPLED_BYTES_MIN as usize;
+        let mut random = vec![0; 2 * size];
+        blake3::Hasher::new().finalize_xof().fill(&mut random);
+        let ((base, other), mut signature) = (random.split_at(size), Vec::new());
+        write_signature(&base, &mut signature).unwrap();
+        let signature = Signature::parse(&signature).unwrap();
+        let is_useful = |content: Vec<u8>| {
+            let source = Source::new(&UploadInput::Bytes(content.into()), None).unwrap();
+            is_delta_useful(&source, &signature)
+        };
+        assert!(is_useful([&other[..size / 5 + 1], base].concat()));
+        assert!(is_useful(vec![0; size]));
+        assert!(!is_useful([&base[..size / 4], other].concat()));
+        assert!(!is_useful(other.to_vec()));
+    }
+}

@@ -201,7 +201,7 @@ impl Node {
     /// failure it continues from the receiver's length, which is 0 after a restart.
     async fn push_payload(self: Arc<Self>, peer: Arc<Peer>, handle: u64, chunk_bytes: u64) {
         let Ok(prefixes) = self.subscribe_to_payload(handle) else { return };
-        let mut offset = Ok(0);
+        let (mut offset, mut needs_cancellation) = (Ok(0), true);
         while prefixes.get_open_value().is_some() {
             let outcome = match offset {
                 Ok(offset) => {
@@ -210,7 +210,10 @@ impl Node {
                 Err(failure) => Err(failure),
             };
             match outcome {
-                Ok(true) | Err(Failure::Absent) => return,
+                Ok(true) | Err(Failure::Absent) => {
+                    needs_cancellation = false;
+                    break;
+                }
                 Ok(false) => break,
                 Err(failure) => tracing::debug!(peer = %peer.name, %failure, "a push was cut"),
             }
@@ -218,7 +221,11 @@ impl Node {
             let probe = PushChunk { handle, offset: 0, bytes: Bytes::new(), end: None };
             offset = self.call_peer(&self.get_view(), &peer, probe).await;
         }
-        let _ = self.call_peer(&self.get_view(), &peer, CancelPush(handle)).await;
+        // The last close of a large file that was removed blocks.
+        self.run_job(false, move |_| drop(prefixes)).await;
+        if needs_cancellation {
+            let _ = self.call_peer(&self.get_view(), &peer, CancelPush(handle)).await;
+        }
     }
 
     /// Returns whether the end was sent, which it is not if the payload was released.

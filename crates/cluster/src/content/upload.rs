@@ -5,8 +5,10 @@
 //! save starts from the complete upload instead.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::{Content, ContentHash, Name, StorageKey};
+use deltastore_runtime::watch;
 use deltastore_store::{Blob, Encoded};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,9 @@ use crate::node::Node;
 use crate::rpc::{Failure, Health, Outcome, Request};
 use crate::view::View;
 
+/// How long a save waits for `StartEncoding`, which it would otherwise overtake.
+const START_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// The origin's side of an upload in progress. Dropping the last clone discards the work that no
 /// save has used.
 #[derive(Clone)]
@@ -29,6 +34,8 @@ struct StreamState {
     /// The handle of the received bytes at the origin, and of the `PendingEncoding` at the holder.
     handle: u64,
     _lease: PayloadLease,
+    /// Closes when the holder has started to encode, or will not.
+    start: watch::Receiver<()>,
     /// Its drop ends the task that cancels the encoding.
     _cancellation: oneshot::Sender<()>,
 }
@@ -39,7 +46,10 @@ impl UploadStream {
         self.0.node.extend_payload(self.0.handle, prefix, None);
     }
 
-    pub(crate) fn get_handle(&self) -> u64 {
+    /// Offers the complete upload, and returns the handle for `StoreContent`.
+    pub(crate) async fn finish_upload(&self, blob: Blob) -> u64 {
+        self.extend_to(blob);
+        let _ = tokio::time::timeout(START_TIMEOUT, self.0.start.clone().changed()).await;
         self.0.handle
     }
 }
@@ -89,16 +99,13 @@ impl Request for StartEncoding {
         let create_encoding = || {
             let (sender, result) = oneshot::channel();
             let push = node.start_push(view, shape.key, shape.size);
-            let (node, handle) = (node.clone(), push.handle);
-            node.clone().spawn_task(async move {
-                match node.encode_upload(origin, upload_handle, shape, handle).await {
-                    Ok(result) => drop(sender.send(result)),
-                    Err(failure) => {
-                        tracing::debug!(%failure, "an upload was not encoded while it arrived");
-                        node.cancel_encoding(upload_handle).await;
-                    }
-                }
-            });
+            let encode = node.clone().encode_upload(origin, upload_handle, shape, push.handle);
+            node.spawn_task(node.clone().supervise_encoding(
+                encode,
+                upload_handle,
+                push.handle,
+                sender,
+            ));
             PendingEncoding { shape, push, result }
         };
         node.content.encodings.open_entry(upload_handle, create_encoding, |_| ());
@@ -127,7 +134,8 @@ impl Node {
     ) -> UploadStream {
         let (handle, _lease) = self.publish_growing_blob();
         let (_cancellation, cancellation) = oneshot::channel();
-        let node = self.clone();
+        let (node, start_sender) = (self.clone(), watch::Sender::new(()));
+        let start = start_sender.subscribe();
         self.spawn_task(async move {
             let Some(shape) = find_shape.await else { return };
             let view = node.get_view();
@@ -137,10 +145,17 @@ impl Node {
             };
             let request = StartEncoding { origin: node.name.clone(), handle, shape, expected_hash };
             let _ = node.call_peer(&view, &holder, request).await;
+            drop(start_sender);
             let _ = cancellation.await;
             let _ = node.call_peer(&view, &holder, CancelEncoding(handle)).await;
         });
-        UploadStream(Arc::new(StreamState { node: self.clone(), handle, _lease, _cancellation }))
+        UploadStream(Arc::new(StreamState {
+            node: self.clone(),
+            handle,
+            _lease,
+            start,
+            _cancellation,
+        }))
     }
 
     async fn cancel_encoding(self: &Arc<Self>, upload_handle: u64) {
@@ -149,8 +164,33 @@ impl Node {
         }
     }
 
+    /// Runs `encode` until it ends or its `PendingEncoding` is dropped.
+    async fn supervise_encoding(
+        self: Arc<Self>,
+        encode: impl Future<Output = Outcome<(Encoded, ContentHash)>>,
+        upload_handle: u64,
+        encoding_handle: u64,
+        mut sender: oneshot::Sender<(Encoded, ContentHash)>,
+    ) {
+        // Keeps the spool's file open, because its last close blocks.
+        let prefixes = self.subscribe_to_payload(encoding_handle);
+        let outcome = tokio::select! {
+            biased;
+            () = sender.closed() => Err(Failure::Absent),
+            outcome = encode => outcome,
+        };
+        match outcome {
+            Ok(result) => drop(sender.send(result)),
+            Err(failure) => {
+                tracing::debug!(%failure, "an upload was not encoded while it arrived");
+                self.cancel_encoding(upload_handle).await;
+            }
+        }
+        self.run_job(false, move |_| drop(prefixes)).await;
+    }
+
     async fn encode_upload(
-        self: &Arc<Self>,
+        self: Arc<Self>,
         origin: Name,
         upload_handle: u64,
         UploadShape { key, parent, size }: UploadShape,

@@ -289,8 +289,12 @@ impl Node {
         }
         let allowance =
             compute_allowance(size + blob.get_length() + parent.map_or(0, |parent| parent.size));
-        let stream = upload.stream.filter(|_| encoding_base.is_none());
-        stream.iter().for_each(|stream| stream.extend_to(blob.clone()));
+        let stream_handle = match &upload.stream {
+            Some(stream) if encoding_base.is_none() => {
+                Some(Box::pin(stream.finish_upload(blob.clone())).await)
+            }
+            _ => None,
+        };
         let payload = self.publish_blob(blob)?;
         let _lease = self.lease_payload(&payload);
         let expected_hash = upload.expected_hash;
@@ -302,7 +306,7 @@ impl Node {
             payload,
             encoding_base,
             returns_transfer,
-            stream_handle: stream.as_ref().map(UploadStream::get_handle),
+            stream_handle,
         };
         let store = |_| {
             let (view, request) = (self.get_view(), &request);

@@ -26,15 +26,56 @@ pub struct RequestFault {
 pub struct Fixture {
     rng: Mutex<StdRng>,
     nodes: Mutex<BTreeMap<String, Arc<Node>>>,
+    processes: Mutex<BTreeMap<String, Arc<Process>>>,
+    /// The total length of the served requests, by kind and receiver.
+    request_bytes: Mutex<BTreeMap<(u8, String), usize>>,
     /// The latest request of each kind, with its receiver.
     pub requests: Mutex<BTreeMap<u8, (String, Bytes)>>,
     pub mutates_replies: Mutex<bool>,
     pub request_faults: Mutex<Vec<RequestFault>>,
+    settings: Settings,
     start_time: tokio::time::Instant,
     tasks: Mutex<tokio::task::JoinSet<()>>,
 }
 
+/// One start of a node.
+struct Process {
+    fixture: Arc<Fixture>,
+    disk: Arc<MemoryDisk>,
+    is_stopped: watch::Sender<bool>,
+}
+
 impl Fixture {
+    fn start_node(self: &Arc<Self>, name: &str, initial_layout: Layout, disk: Arc<MemoryDisk>) {
+        let settings = Settings { content_cache_bytes: 0, ..self.settings.clone() };
+        let options = NodeOptions { name: name.into(), initial_layout, secret: [0; 32], settings };
+        let process =
+            Arc::new(Process { fixture: self.clone(), disk, is_stopped: Default::default() });
+        let node = Node::start(options, process.clone(), process.disk.mount(), self.clone());
+        self.nodes.lock().insert(name.into(), node.unwrap());
+        self.processes.lock().insert(name.into(), process);
+    }
+
+    /// Cuts the power of a node, and starts it again.
+    pub fn restart_node(self: &Arc<Self>, name: &str) {
+        let process = self.processes.lock()[name].clone();
+        process.is_stopped.send_replace(true);
+        process.disk.crash();
+        self.start_node(name, (*self.get_node(name).get_layout()).clone(), process.disk.clone());
+    }
+
+    pub fn list_files(&self, name: &str) -> Vec<String> {
+        self.processes.lock()[name].disk.mount().list_files().unwrap()
+    }
+
+    pub fn get_request_bytes(&self, kind: u8, receiver: &str) -> usize {
+        self.request_bytes.lock().get(&(kind, receiver.into())).copied().unwrap_or(0)
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.rng.lock().next_u64()
+    }
+
     pub fn mutate_message(&self, message: &[u8]) -> Bytes {
         let (mut rng, mut bytes) = (self.rng.lock(), message.to_vec());
         let index = rng.random_range(0..bytes.len().min(200));
@@ -65,21 +106,28 @@ impl Fixture {
     }
 }
 
-impl Host for Fixture {
+impl Host for Process {
     fn get_time_us(&self) -> u64 {
-        1_800_000_000_000_000 + self.start_time.elapsed().as_micros() as u64
+        1_800_000_000_000_000 + self.fixture.start_time.elapsed().as_micros() as u64
     }
 
     fn generate_random(&self) -> u64 {
-        self.rng.lock().next_u64()
+        self.fixture.generate_random()
     }
 
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {
-        self.tasks.lock().spawn(task);
+        let mut is_stopped = self.is_stopped.subscribe();
+        self.fixture.tasks.lock().spawn(async move {
+            tokio::select! {
+                biased;
+                _ = is_stopped.wait_for(|is_stopped| *is_stopped) => {}
+                () = task => {}
+            }
+        });
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        self.tasks.lock().spawn(async { job() });
+        self.spawn_task(Box::pin(async { job() }));
     }
 }
 
@@ -102,6 +150,8 @@ impl Network for Fixture {
             let node = self.nodes.lock().get(peer.address).cloned();
             let node = node.ok_or(NetworkError::NotSent("no such node".into()))?;
             self.requests.lock().insert(request[1], (peer.address.into(), request.clone()));
+            *self.request_bytes.lock().entry((request[1], peer.address.into())).or_default() +=
+                request.len();
             let reply = node.handle_request(request).await;
             let is_mutated =
                 *self.mutates_replies.lock() && self.generate_random().is_multiple_of(4);
@@ -133,9 +183,12 @@ pub async fn start_configured_cluster(site_names: &[&str], settings: Settings) -
     let fixture = Arc::new(Fixture {
         rng: StdRng::seed_from_u64(1).into(),
         nodes: Default::default(),
+        processes: Default::default(),
+        request_bytes: Default::default(),
         requests: Default::default(),
         mutates_replies: false.into(),
         request_faults: Default::default(),
+        settings,
         start_time: tokio::time::Instant::now(),
         tasks: Default::default(),
     });
@@ -145,15 +198,7 @@ pub async fn start_configured_cluster(site_names: &[&str], settings: Settings) -
     };
     let layout = Layout::new(site_names.iter().map(create_site).collect()).unwrap();
     for entry in layout.sites.iter().flat_map(|site| &site.nodes) {
-        let options = NodeOptions {
-            name: entry.name.clone(),
-            initial_layout: layout.clone(),
-            secret: [0; 32],
-            settings: Settings { content_cache_bytes: 0, ..settings.clone() },
-        };
-        let disk = MemoryDisk::new(0).mount();
-        let node = Node::start(options, fixture.clone(), disk, fixture.clone()).unwrap();
-        fixture.nodes.lock().insert(entry.peer_address.clone(), node);
+        fixture.start_node(&entry.name, layout.clone(), Arc::new(MemoryDisk::new(0)));
     }
     tokio::time::sleep(Duration::from_secs(3)).await;
     fixture
@@ -166,9 +211,26 @@ pub async fn save_content(
     parents: &[Version],
     content: Vec<u8>,
 ) -> Result<Version> {
-    let input = ContentInput::Raw(content.into());
-    let source =
-        EntrySource::Upload(Upload { input, expected_hash: None, copied_from: None, stream: None });
+    let (size, input) = (content.len() as u64, ContentInput::Raw(content.into()));
+    let first_parent = parents.first().map(|parent| parent.id);
+    let plan = UploadPlan {
+        path: path.clone(),
+        first_parent,
+        copied_from: None,
+        size,
+        expected_hash: None,
+    };
+    let stream = node.begin_upload(plan);
+    let upload = Upload { input, expected_hash: None, copied_from: None, stream };
+    save_source(node, path, parents, EntrySource::Upload(upload)).await
+}
+
+pub async fn save_source(
+    node: &Arc<Node>,
+    path: &FilePath,
+    parents: &[Version],
+    source: EntrySource,
+) -> Result<Version> {
     let header = ChangeHeader {
         idempotency_key: IdempotencyKey::default(),
         author: "artist".into(),

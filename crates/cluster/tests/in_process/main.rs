@@ -3,5 +3,6 @@
 mod background;
 mod fixture;
 mod placement;
+mod streaming;
 mod version_cache;
 mod wire_fuzz;

@@ -64,7 +64,7 @@ async fn mutated_requests_cause_no_panic() {
     assert!(layout.find_node("a5").is_none(), "{layout:?}");
 
     let requests = std::mem::take(&mut *fixture.requests.lock());
-    assert!(requests.len() >= 22, "kinds: {:?}", requests.keys());
+    assert!(requests.len() >= 25, "kinds: {:?}", requests.keys());
     for (address, request) in requests.values().chain(requests_of_first_epoch.values()) {
         let mut request = request.to_vec();
         request[2] = layout.epoch as u8;

@@ -1,0 +1,223 @@
+//! Large uploads that are encoded and pushed to the other site while they arrive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltastore_cluster::*;
+use deltastore_delta::{EncodeOptions, encode_delta};
+use deltastore_model::*;
+use deltastore_store::{ContentInput, Encoded};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+use tokio::time::sleep;
+
+use crate::fixture::{Fixture, RequestFault, save_content, save_source, start_cluster};
+
+const SIZE: usize = 12 << 20;
+const READ_PAYLOAD_KIND: u8 = 36;
+const PUSH_CHUNK_KIND: u8 = 62;
+/// Long enough for every message in flight, and for a cut push to resume.
+const SETTLE_DURATION: Duration = Duration::from_secs(1);
+
+fn generate_content(seed: u64) -> Bytes {
+    let mut content = vec![0; SIZE];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut content);
+    content.into()
+}
+
+fn create_upload(input: ContentInput) -> Upload {
+    Upload { input, expected_hash: None, copied_from: None, stream: None }
+}
+
+/// An upload at site `a`, through a node that is not its holder.
+struct Setup {
+    fixture: Arc<Fixture>,
+    path: FilePath,
+    origin: Arc<Node>,
+    local_holder: String,
+    remote_holder: String,
+}
+
+impl Setup {
+    async fn start() -> Self {
+        let fixture = start_cluster(&["a", "b"]).await;
+        let (path, layout) =
+            (FilePath::parse("depot/a").unwrap(), fixture.get_node("a1").get_layout());
+        let [local_holder, remote_holder] = [0, 1].map(|index| {
+            layout.sites[index].get_owner(path.compute_storage_key()).name.to_string()
+        });
+        let origin = fixture.get_node(if local_holder == "a1" { "a2" } else { "a1" });
+        Self { fixture, path, origin, local_holder, remote_holder }
+    }
+
+    /// Returns an upload of `content` whose first half has arrived.
+    async fn send_first_half(&self, content: &Bytes, parent: Option<&Version>) -> Upload {
+        let plan = UploadPlan {
+            path: self.path.clone(),
+            first_parent: parent.map(|parent| parent.id),
+            copied_from: None,
+            size: SIZE as u64,
+            expected_hash: None,
+        };
+        let stream = self.origin.begin_upload(plan).unwrap();
+        stream.extend_to(content.slice(..SIZE / 2).into());
+        sleep(SETTLE_DURATION).await;
+        Upload { stream: Some(stream), ..create_upload(ContentInput::Raw(content.clone().into())) }
+    }
+
+    async fn save_upload(&self, upload: Upload, parents: &[Version]) -> Result<Version> {
+        save_source(&self.origin, &self.path, parents, EntrySource::Upload(upload)).await
+    }
+
+    fn get_pushed_bytes(&self) -> usize {
+        self.fixture.get_request_bytes(PUSH_CHUNK_KIND, &self.remote_holder)
+    }
+
+    fn was_pulled(&self) -> bool {
+        self.fixture.get_request_bytes(READ_PAYLOAD_KIND, &self.local_holder) > 0
+    }
+
+    fn count_spools(&self) -> usize {
+        let names = [&self.local_holder, &self.remote_holder];
+        let files = names.into_iter().flat_map(|name| self.fixture.list_files(name));
+        files.filter(|name| name.ends_with(".part")).count()
+    }
+
+    fn set_push_fault(&self, is_cut: bool) {
+        let fault = RequestFault { kind: PUSH_CHUNK_KIND, sites: &['b'], delay: Duration::ZERO };
+        *self.fixture.request_faults.lock() = Vec::from_iter(is_cut.then_some(fault));
+    }
+
+    /// Checks that both sites rebuild `version` from their disks, and that no spool is left.
+    async fn check_version(&self, version: &Version, content: &[u8]) {
+        assert_eq!(version.entry.content.unwrap().hash, ContentHash::compute(content));
+        let checks = self.origin.verify_version(version).await;
+        assert_eq!(checks.iter().filter(|check| check.result.is_ok()).count(), 2, "{checks:?}");
+        sleep(SETTLE_DURATION).await;
+        assert_eq!(self.count_spools(), 0);
+    }
+
+    async fn check_nothing_is_stored(&self) {
+        sleep(SETTLE_DURATION).await;
+        assert_eq!(self.count_spools(), 0);
+        for name in [&self.local_holder, &self.remote_holder] {
+            assert_eq!(self.fixture.get_node(name).get_status().content_bytes, 0, "node={name}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bytes_cross_the_wan_once_and_before_the_upload_ends() {
+    let (setup, content) = (Setup::start().await, generate_content(1));
+    let upload = setup.send_first_half(&content, None).await;
+    assert!(setup.get_pushed_bytes() > SIZE * 45 / 100, "{}", setup.get_pushed_bytes());
+    let first = setup.save_upload(upload, &[]).await.unwrap();
+    setup.check_version(&first, &content).await;
+    let first_bytes = setup.get_pushed_bytes();
+    assert!((SIZE..SIZE * 101 / 100).contains(&first_bytes), "first_bytes={first_bytes}");
+
+    let edited = Bytes::from([&content[1000..], &generate_content(2)[..1000]].concat());
+    let upload = setup.send_first_half(&edited, Some(&first)).await;
+    let second = setup.save_upload(upload, &[first]).await.unwrap();
+    setup.check_version(&second, &edited).await;
+    assert!((1000..2000).contains(&(setup.get_pushed_bytes() - first_bytes)));
+    assert!(!setup.was_pulled());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_push_resumes_at_the_length_of_the_receiver() {
+    let (setup, content) = (Setup::start().await, generate_content(1));
+    let upload = setup.send_first_half(&content, None).await;
+    setup.set_push_fault(true);
+    upload.stream.as_ref().unwrap().extend_to(content.clone().into());
+    sleep(SETTLE_DURATION).await;
+    assert!(setup.get_pushed_bytes() < SIZE * 55 / 100);
+    setup.set_push_fault(false);
+    setup.check_version(&setup.save_upload(upload, &[]).await.unwrap(), &content).await;
+    assert!(setup.get_pushed_bytes() < SIZE * 101 / 100 && !setup.was_pulled());
+}
+
+#[tokio::test(start_paused = true)]
+async fn receiver_pulls_if_the_push_never_resumes() {
+    let (setup, content) = (Setup::start().await, generate_content(1));
+    let upload = setup.send_first_half(&content, None).await;
+    setup.set_push_fault(true);
+    setup.check_version(&setup.save_upload(upload, &[]).await.unwrap(), &content).await;
+    assert!(setup.was_pulled());
+}
+
+#[tokio::test(start_paused = true)]
+async fn save_succeeds_after_a_holder_restarts_midway() {
+    for is_remote in [true, false] {
+        let (setup, content) = (Setup::start().await, generate_content(1));
+        let upload = setup.send_first_half(&content, None).await;
+        setup.fixture.restart_node(if is_remote {
+            &setup.remote_holder
+        } else {
+            &setup.local_holder
+        });
+        sleep(3 * SETTLE_DURATION).await;
+        let version = setup.save_upload(upload, &[]).await.unwrap();
+        // A spool whose sender has vanished expires.
+        sleep(Duration::from_secs(if is_remote { 0 } else { 800 })).await;
+        setup.check_version(&version, &content).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn aborted_upload_leaves_nothing_at_any_site() {
+    for received_bytes in [SIZE / 2, SIZE] {
+        let (setup, content) = (Setup::start().await, generate_content(1));
+        let upload = setup.send_first_half(&content, None).await;
+        upload.stream.as_ref().unwrap().extend_to(content.slice(..received_bytes).into());
+        sleep(SETTLE_DURATION).await;
+        assert_eq!(setup.count_spools(), 2);
+        drop(upload);
+        setup.check_nothing_is_stored().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_with_another_hash_leaves_nothing_at_any_site() {
+    let setup = Setup::start().await;
+    let mut upload = setup.send_first_half(&generate_content(1), None).await;
+    upload.expected_hash = Some(ContentHash::compute(b"other"));
+    assert_eq!(setup.save_upload(upload, &[]).await.unwrap_err().code, ErrorCode::HashMismatch);
+    setup.check_nothing_is_stored().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stream_of_another_size_is_discarded() {
+    let (setup, content) = (Setup::start().await, generate_content(1));
+    for size in [SIZE - 1, SIZE + 1] {
+        let actual = Bytes::from([&content[..], &[7]].concat()).slice(..size);
+        let upload = setup.send_first_half(&actual, None).await;
+        setup.check_version(&setup.save_upload(upload, &[]).await.unwrap(), &actual).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn staged_upload_is_not_sent_again_by_its_change() {
+    let (setup, content) = (Setup::start().await, generate_content(1));
+    let upload = setup.send_first_half(&content, None).await;
+    let request = StageRequest { path: setup.path.clone(), first_parent: None, upload };
+    let staged = setup.origin.stage_contents(vec![request]).await.remove(0).unwrap();
+    let node = setup.fixture.get_node("a3");
+    let version = save_source(&node, &setup.path, &[], EntrySource::Staged(staged)).await.unwrap();
+    setup.check_version(&version, &content).await;
+    assert!(setup.get_pushed_bytes() < SIZE * 101 / 100 && !setup.was_pulled());
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_delta_of_a_client_is_pushed() {
+    let (setup, base) = (Setup::start().await, generate_content(1));
+    let first = save_content(&setup.origin, &setup.path, &[], base.to_vec()).await.unwrap();
+    let content = [&base[..SIZE / 2], &generate_content(2)[..SIZE / 2]].concat();
+    let mut delta = Vec::new();
+    encode_delta(&base, &content, &EncodeOptions::default(), &mut delta).unwrap();
+    let encoded = Encoded { base: Some(ContentHash::compute(&base)), blob: delta.into() };
+    let second = setup.save_upload(create_upload(ContentInput::Encoded(encoded)), &[first]).await;
+    setup.check_version(&second.unwrap(), &content).await;
+    assert!(setup.get_pushed_bytes() < SIZE * 152 / 100 && !setup.was_pulled());
+}
