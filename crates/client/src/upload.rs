@@ -12,7 +12,9 @@ use bytes::Bytes;
 use deltastore_delta::{
     EncodeOptions, MAX_SIGNATURE_BYTES, ReadAt, Signature, encode_from_signature,
 };
-use deltastore_model::api::{AppendUploadQuery, BodyFormat, CreateUploadQuery, UploadReply};
+use deltastore_model::api::{
+    AppendUploadQuery, BodyFormat, CreateUploadQuery, MISSING_UPLOAD_MESSAGE, UploadReply,
+};
 use deltastore_model::{ContentHash, CopySource, ErrorCode, FilePath, StorageKey, VersionId};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::Method;
@@ -341,7 +343,8 @@ impl Client {
 fn retry_if_upload_is_lost(error: Error) -> Error {
     match error {
         Error::Api(error)
-            if error.code == ErrorCode::NotFound && error.message.contains("upload") =>
+            if error.code == ErrorCode::NotFound
+                && error.message.starts_with(MISSING_UPLOAD_MESSAGE) =>
         {
             ErrorCode::Unavailable.with_message(error.message).into()
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use deltastore_cluster::UploadStream;
-use deltastore_model::api::UploadReply;
+use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UploadReply};
 use deltastore_model::{Error, ErrorCode, Result};
 use deltastore_store::{Blob, BlobWriter};
 use parking_lot::Mutex;
@@ -49,9 +49,7 @@ pub struct Upload {
 }
 
 fn create_missing_error() -> Error {
-    ErrorCode::NotFound.with_message(
-        "this node has no such upload; it expired or the node restarted, so create it again",
-    )
+    ErrorCode::NotFound.with_message(MISSING_UPLOAD_MESSAGE)
 }
 
 impl Upload {

@@ -48,7 +48,7 @@ pub(crate) const BULK_BYTES_MIN: u64 = 256 << 10;
 
 /// The bytes of a save that cross the WAN as interactive messages. That connection is always open
 /// and has measured the link, and a message of one frame overtakes them.
-pub(crate) const INTERACTIVE_SAVE_BYTES_MAX: u64 = 2 << 20;
+pub(crate) const INTERACTIVE_SAVE_BYTES_MAX: u64 = 1 << 20;
 
 /// A content's key in the store.
 pub(crate) type ContentId = (StorageKey, ContentHash);

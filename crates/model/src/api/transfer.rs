@@ -134,6 +134,10 @@ pub struct ChangeReply {
     pub change: ChangeId,
 }
 
+/// The message of the `not_found` for an upload, which tells it from that for a version.
+pub const MISSING_UPLOAD_MESSAGE: &str =
+    "this node has no such upload; it expired or the node restarted, so create it again";
+
 /// The query of `PUT /v1/uploads/{id}`, which creates a resumable upload at this node, or returns
 /// the one that exists. The client chooses the id: 1 to 128 of `A-Z a-z 0-9 _ -`, private to the
 /// user. `GET` returns the upload, and `DELETE` discards it. An idle upload expires, and a restart

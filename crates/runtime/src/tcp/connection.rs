@@ -103,10 +103,9 @@ impl Connection {
                 let idle_start = is_paced.then(Instant::now);
                 let Some(message) = queue.recv().await else { return Ok(()) };
                 encoder.push_message(message);
-                if idle_start.is_some_and(|time| time.elapsed() >= TRANSFER_GAP_MIN)
-                    && controller.restart_transfer()
-                {
-                    socket::set_rate_limit(self.stream.lock().get_ref().0.get_ref(), None);
+                if idle_start.is_some_and(|time| time.elapsed() >= TRANSFER_GAP_MIN) {
+                    controller.restart_transfer();
+                    next_rate_update = self.update_rate_limit(&mut controller);
                 }
             }
             while let Ok(message) = queue.try_recv() {

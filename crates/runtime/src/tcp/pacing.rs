@@ -2,16 +2,19 @@
 //!
 //! Small saves share that queue, and BBR alone lets it grow to half a round trip or more.
 //!
-//! Only a sustained transfer is limited. BBR takes a limit for the capacity of the link, so one that
-//! is set before it has found that capacity would slow down all later transfers.
+//! Only a sustained transfer follows the delay. BBR takes a limit for the capacity of the link, so
+//! one that is set before it has found that capacity would slow down all later transfers. But while
+//! it sees only short transfers, it sends each at 2.9 times that capacity, which overflows a short
+//! queue. So after the first loss, a short transfer is limited to a little above the peak rate.
 
 use std::time::Duration;
 
 const QUEUE_DELAY_MIN: Duration = Duration::from_millis(5);
 /// The tolerated queueing delay is the minimum round trip divided by this.
 const QUEUE_DELAY_DIVISOR: u32 = 6;
-/// The round trips for which a transfer is not limited. Slow start ends within them.
-const UNLIMITED_SAMPLE_COUNT: u32 = 12;
+/// The round trips for which a transfer counts as short. Slow start ends within them.
+const SHORT_SAMPLE_COUNT: u32 = 12;
+const SHORT_TRANSFER_GAIN: f64 = 1.25;
 
 /// The kernel's measurements of one connection.
 #[derive(Clone, Copy)]
@@ -19,6 +22,7 @@ pub struct LinkSample {
     pub round_trip: Duration,
     pub round_trip_min: Duration,
     pub delivered_bytes_per_s: u64,
+    pub has_retransmitted: bool,
 }
 
 #[derive(Default)]
@@ -29,19 +33,19 @@ pub struct RateController {
 }
 
 impl RateController {
-    /// Starts a new transfer after the connection was idle, and returns whether a limit was set.
-    pub fn restart_transfer(&mut self) -> bool {
-        self.sample_count = 0;
-        self.limit_bytes_per_s.take().is_some()
+    /// Starts a new transfer after the connection was idle.
+    pub fn restart_transfer(&mut self) {
+        (self.sample_count, self.limit_bytes_per_s) = (0, None);
     }
 
     /// Takes one sample per round trip, and returns the rate limit in bytes per second.
     pub fn update_limit(&mut self, sample: LinkSample) -> Option<u64> {
         let delivered = sample.delivered_bytes_per_s as f64;
         self.peak_bytes_per_s = delivered.max(self.peak_bytes_per_s * 0.999);
-        if self.sample_count < UNLIMITED_SAMPLE_COUNT {
+        if self.sample_count < SHORT_SAMPLE_COUNT {
             self.sample_count += 1;
-            return None;
+            let limit = (SHORT_TRANSFER_GAIN * self.peak_bytes_per_s) as u64;
+            return (sample.has_retransmitted && limit > 0).then_some(limit);
         }
         let target = sample.round_trip_min
             + QUEUE_DELAY_MIN.max(sample.round_trip_min / QUEUE_DELAY_DIVISOR);
@@ -61,24 +65,36 @@ mod tests {
 
     fn create_sample(round_trip_ms: u64, delivered_bytes_per_s: u64) -> LinkSample {
         let [round_trip, round_trip_min] = [round_trip_ms, 80].map(Duration::from_millis);
-        LinkSample { round_trip, round_trip_min, delivered_bytes_per_s }
+        LinkSample { round_trip, round_trip_min, delivered_bytes_per_s, has_retransmitted: false }
     }
 
     #[test]
-    fn only_a_sustained_transfer_is_limited() {
+    fn only_a_sustained_transfer_follows_the_delay() {
         let (mut controller, sample) = (RateController::default(), create_sample(130, 1000));
         for _ in 0..2 {
-            assert!((0..UNLIMITED_SAMPLE_COUNT).all(|_| controller.update_limit(sample).is_none()));
+            assert!((0..SHORT_SAMPLE_COUNT).all(|_| controller.update_limit(sample).is_none()));
             assert!(controller.update_limit(sample).is_some());
-            assert!(controller.restart_transfer());
+            controller.restart_transfer();
         }
-        assert!(!controller.restart_transfer());
+    }
+
+    #[test]
+    fn short_transfer_stays_near_the_peak_rate_after_a_loss() {
+        let mut controller = RateController::default();
+        let mut update = |delivered_bytes_per_s| {
+            let sample = create_sample(80, delivered_bytes_per_s);
+            controller.update_limit(LinkSample { has_retransmitted: true, ..sample })
+        };
+        assert_eq!(
+            [0, 1000, 10, 2000].map(&mut update),
+            [None, Some(1250), Some(1248), Some(2500)]
+        );
     }
 
     #[test]
     fn limit_follows_the_queueing_delay_within_bounds() {
         let mut controller =
-            RateController { sample_count: UNLIMITED_SAMPLE_COUNT, ..Default::default() };
+            RateController { sample_count: SHORT_SAMPLE_COUNT, ..Default::default() };
         let mut update = |round_trip_ms, delivered_bytes_per_s| {
             controller.update_limit(create_sample(round_trip_ms, delivered_bytes_per_s))
         };

@@ -70,6 +70,7 @@ mod platform {
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
             round_trip_min: Duration::from_micros(info.tcpi_min_rtt.into()),
             delivered_bytes_per_s: info.tcpi_delivery_rate,
+            has_retransmitted: info.tcpi_total_retrans > 0,
         })
     }
 
