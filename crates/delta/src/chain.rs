@@ -6,7 +6,7 @@ use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::Reader;
 use crate::frame::{Unit, decode_units};
 use crate::source::ReadAt;
-use crate::window::{WINDOW_BYTES, Window, count_windows};
+use crate::window::{MAX_SINGLE_FRAME_TARGET_BYTES, WINDOW_BYTES, Window, count_windows};
 use rayon::prelude::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,6 +15,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 const MAX_LINK_COUNT: usize = 64;
 const WINDOW_CACHE_BYTES: usize = 12 << 20;
 const FRAME_CACHE_BYTES: usize = 12 << 20;
+/// For a target with frames of a whole window. Scattered copies make each of its windows need every
+/// frame of the snapshot, so all of them must fit.
+const WHOLE_FRAME_CACHE_BYTES: usize = MAX_SINGLE_FRAME_TARGET_BYTES as usize + (4 << 20);
 /// A read of most of a small content is parallel if the chain's deltas have at least this many bytes,
 const MIN_PARALLEL_DELTA_BYTES: u64 = 192 << 10;
 /// and if every link is this small, so that the decoded links usually fit in the caches.
@@ -40,7 +43,7 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub const MAX_CACHED_BYTES: usize = WINDOW_CACHE_BYTES + FRAME_CACHE_BYTES;
+    pub const MAX_CACHED_BYTES: usize = WINDOW_CACHE_BYTES + WHOLE_FRAME_CACHE_BYTES;
 
     /// `links` starts with the encoding of the target. `base` is the base of the last link, and is
     /// not needed if that link is a snapshot.
@@ -54,12 +57,16 @@ impl Chain {
             let error = DeltaError::corrupt("the last link is a delta, but the chain has no base");
             return Err(error.attribute_to_link(link_count - 1));
         }
+        let has_whole_frames =
+            links[link_count - 1].get_target_size() <= MAX_SINGLE_FRAME_TARGET_BYTES;
+        let frame_cache_bytes =
+            if has_whole_frames { WHOLE_FRAME_CACHE_BYTES } else { FRAME_CACHE_BYTES };
         Ok(Self {
             links,
             base,
             switch_threshold_bytes: DEFAULT_SWITCH_THRESHOLD_BYTES,
             windows: Cache::new(WINDOW_CACHE_BYTES),
-            frames: Cache::new(FRAME_CACHE_BYTES),
+            frames: Cache::new(frame_cache_bytes),
             decoded_bytes: AtomicU64::new(0),
             max_decoded_bytes: u64::MAX,
         })
@@ -202,7 +209,7 @@ impl Chain {
             Ok((plain, unit.plain.len()))
         };
         if uses_cache && unit.is_compressed() {
-            self.frames.get_or_load((link_index, unit.stored.start), load)
+            self.frames.get_or_load_once((link_index, unit.stored.start), load)
         } else {
             load().map(|(plain, _)| Arc::new(plain))
         }

@@ -22,7 +22,7 @@ const MAX_HEAD_BYTES: usize = 8 << 20;
 const PREFETCH_BYTES: u64 = 1024;
 const CHECKSUM_BYTES: usize = 4;
 /// Targets above this size use `SMALL_FRAME_BYTES`, because they are read in ranges.
-const MAX_SINGLE_FRAME_TARGET_BYTES: u64 = 16 << 20;
+pub(crate) const MAX_SINGLE_FRAME_TARGET_BYTES: u64 = 16 << 20;
 const SMALL_FRAME_BYTES: usize = 128 << 10;
 
 /// An empty content has one empty window.
