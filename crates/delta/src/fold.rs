@@ -94,7 +94,11 @@ fn push_fragment(fragments: &mut Vec<Fragment>, mut fragment: Fragment) {
 /// Returns the groups of `fragments` that share a window.
 pub(crate) fn group_by_window(fragments: &mut [Fragment]) -> impl Iterator<Item = &[Fragment]> {
     fragments.sort_by_key(Fragment::get_window_index);
-    fragments.chunk_by(|left, right| left.get_window_index() == right.get_window_index())
+    fragments.chunk_by(shares_window)
+}
+
+fn shares_window(left: &Fragment, right: &Fragment) -> bool {
+    left.get_window_index() == right.get_window_index()
 }
 
 /// Maps `fragments` of `window` through its instructions. Fragments of the base are appended
@@ -174,7 +178,13 @@ impl<'a> Reader<'a> {
         let mut fragments = create_fragments(offset, output.len());
         for link_index in first_link_index..self.chain.links.len() {
             let mut base_fragments = Vec::new();
-            for group in group_by_window(&mut fragments) {
+            // Parallel reads start at different windows, so they decode different frames of those that
+            // they all need, instead of waiting for the same one.
+            let first_window_index = (offset / WINDOW_BYTES as u64) as usize;
+            fragments.sort_by_key(|fragment| {
+                fragment.get_window_index().wrapping_sub(first_window_index)
+            });
+            for group in fragments.chunk_by(shares_window) {
                 if self.is_fragmented(link_index, group) {
                     self.read_through_buffer(link_index, group, output)?;
                 } else {

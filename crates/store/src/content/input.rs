@@ -142,7 +142,12 @@ impl ContentStore {
             let work_bytes = WORK_FACTOR * encoding.get_target_size() + WORK_ALLOWANCE_BYTES;
             view = view.with_work_limit(work_bytes);
         }
-        let target = create_target(request, Arc::new(view), &self.caches)?;
+        // A content that may be encoded again is rebuilt once, not for each pass over it.
+        let size = view.get_target_size();
+        let is_loaded = !self.caches.is_whole(size) && size <= self.options.reencode_size_max;
+        let source: Arc<dyn ReadAt> =
+            if is_loaded { Arc::new(read_whole(&view)?) } else { Arc::new(view) };
+        let target = create_target(request, source, &self.caches)?;
         let is_kept = origin == Origin::Node || self.is_efficient(received)?;
         let blob = received.blob.clone();
         let draft = Draft { base, blob, encoding, is_verified: true };
