@@ -72,5 +72,4 @@ without a CA file. Caching the layout on disk would save one local round trip, s
 ## Not done
 
 The holder hashes each part of a range request although nothing uses that hash: 9% of its samples in
-one profile of a `get`. A first `put` is one raw stream, which the holder stores only after its last
-byte.
+one profile of a `get`.

@@ -9,11 +9,10 @@ its holders anyway. The client library sends to the holder, so there the hop cos
 
 **Messages, not streams.** A payload up to 4 MiB travels in the request. A larger one stays where it is and
 is pulled in 1 MiB chunks, 16 in flight. That gives flow control, bounded memory and resumption with a
-network interface of one method, which is what made the simulation small. The price is that upload,
-encoding and WAN transfer of a large file run one after another. A 2 GB incompressible first version took
-173 s over a 200 Mbit/s link whose floor is 80 s, and 200 MB took 13.3 s against 8 s, on machines whose LAN
-moved 55 to 200 MB/s. Streaming while the upload runs is not built, and is the largest gap left for first
-versions.
+network interface of one method, which is what made the simulation small. The price was that upload,
+encoding and WAN transfer of a large file ran one after another: a 2 GB incompressible first version took
+173 s over a 200 Mbit/s link whose floor is 80 s. [streaming-saves.md](streaming-saves.md) overlaps them, still
+with messages.
 
 **One generation for each node**, not for each partition. It is replaced whenever any partition's would be,
 so it is at least as strict, and a vote's reply refreshes it for all partitions. A vote reports its
