@@ -24,6 +24,8 @@ use tokio::time::{sleep, timeout};
 /// The size and number of the chunks that a node has in flight during a large save.
 const CHUNK_BYTES: usize = 256 << 10;
 const CHUNK_WINDOW: usize = 32;
+/// A longer delta of a save is sent as bulk.
+const INTERACTIVE_BYTES_MAX: usize = 1 << 20;
 /// A call that takes longer is reported with this latency.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -152,8 +154,11 @@ impl Link {
         call_count: usize,
         interval_ms: u64,
     ) -> Result<String> {
-        let priority =
-            if byte_count < CHUNK_BYTES { Priority::Interactive } else { Priority::Bulk };
+        let priority = if byte_count <= INTERACTIVE_BYTES_MAX {
+            Priority::Interactive
+        } else {
+            Priority::Bulk
+        };
         let mut calls = JoinSet::new();
         for _ in 0..call_count {
             let call = self.clone().time_call(priority, vec![1; byte_count].into());
@@ -189,7 +194,9 @@ async fn measure_wan(link: &Link) -> Result<()> {
     sleep(Duration::from_secs(12)).await;
     println!("after idle, {}", link.measure_latency(100_000, 50, 200).await?);
     sleep(Duration::from_secs(3)).await;
-    println!("after idle, {}", link.measure_latency(1_000_000, 6, 3000).await?);
+    for byte_count in [1_000_000, 3_000_000] {
+        println!("after idle, {}", link.measure_latency(byte_count, 7, 2000).await?);
+    }
     let (cpu_start, duration_s) = (cpu_time::ProcessTime::now(), 20);
     let (rate, latency) = tokio::try_join!(
         link.measure_rate(Priority::Bulk, CHUNK_BYTES, CHUNK_WINDOW, duration_s),

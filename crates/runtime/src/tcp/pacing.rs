@@ -5,7 +5,8 @@
 //! Only a sustained transfer follows the delay. BBR takes a limit for the capacity of the link, so
 //! one that is set before it has found that capacity would slow down all later transfers. But while
 //! it sees only short transfers, it sends each at 2.9 times that capacity, which overflows a short
-//! queue. So after the first loss, a short transfer is limited to a little above the peak rate.
+//! queue. So once a connection has seen both a queue and a loss, a short transfer is limited to a
+//! little above the peak rate. Loss alone may be random, and says nothing about the capacity.
 
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ pub struct RateController {
     limit_bytes_per_s: Option<f64>,
     peak_bytes_per_s: f64,
     sample_count: u32,
+    has_seen_queue: bool,
 }
 
 impl RateController {
@@ -42,10 +44,11 @@ impl RateController {
     pub fn update_limit(&mut self, sample: LinkSample) -> Option<u64> {
         let delivered = sample.delivered_bytes_per_s as f64;
         self.peak_bytes_per_s = delivered.max(self.peak_bytes_per_s * 0.999);
+        self.has_seen_queue |= sample.round_trip > sample.round_trip_min + QUEUE_DELAY_MIN;
         if self.sample_count < SHORT_SAMPLE_COUNT {
             self.sample_count += 1;
             let limit = (SHORT_TRANSFER_GAIN * self.peak_bytes_per_s) as u64;
-            return (sample.has_retransmitted && limit > 0).then_some(limit);
+            return (self.has_seen_queue && sample.has_retransmitted && limit > 0).then_some(limit);
         }
         let target = sample.round_trip_min
             + QUEUE_DELAY_MIN.max(sample.round_trip_min / QUEUE_DELAY_DIVISOR);
@@ -79,14 +82,14 @@ mod tests {
     }
 
     #[test]
-    fn short_transfer_stays_near_the_peak_rate_after_a_loss() {
+    fn short_transfer_stays_near_the_peak_rate_after_a_queue_and_a_loss() {
         let mut controller = RateController::default();
-        let mut update = |delivered_bytes_per_s| {
-            let sample = create_sample(80, delivered_bytes_per_s);
+        let mut update = |(round_trip_ms, delivered_bytes_per_s)| {
+            let sample = create_sample(round_trip_ms, delivered_bytes_per_s);
             controller.update_limit(LinkSample { has_retransmitted: true, ..sample })
         };
         assert_eq!(
-            [0, 1000, 10, 2000].map(&mut update),
+            [(80, 500), (100, 1000), (80, 10), (80, 2000)].map(&mut update),
             [None, Some(1250), Some(1248), Some(2500)]
         );
     }
