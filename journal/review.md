@@ -1,7 +1,7 @@
 # Independent review
 
-A reader who wrote none of the code checked it against the design's invariants, the style rules and the documentation of
-what it depends on.
+Two readers who wrote none of the code checked it in turn against the design's invariants, the style rules and the
+documentation of what it depends on. The [second review](#second-review) read what the first had left.
 
 Read in full: `cluster`; `server` except `openapi.rs` and the page's scripts; the workspace except `import` and `report`;
 the store's log, and its index's top level and manifest; the runtime's disk, TLS and receiving side; the client's HTTP
@@ -93,5 +93,50 @@ cursors follow their contents in the same log, so they roll back too.
 - `HEAD` honors `Range`, which HTTP defines only for `GET`.
 - hyper buffers up to about 400 KB of a request head, before authentication, on each of `connection_count_max` connections.
 - Node certificates have rcgen's default validity and in effect never expire.
-- `NodeStatus` and `StatusReply` repeat 20 fields. One is the wire format between nodes, and the other the public document.
 - Many methods are a bare verb on a typed receiver (`log.sync`, `index.scan`), as is usual in Rust. No Rust file exceeds 500 lines.
+
+# Second review
+
+Read: `delta` except its error type, comparison loops and rolling hash; `store` except the catalog's keys and the
+parsing of its records; `runtime`; the CLI except its argument definitions; the client's downloads, uploads and failover; the
+save, repair and catch-up code of `cluster`; and the product code of every later change, as a diff. Not read by either
+review: `testkit`, the simulation's workload and history checkers, the workspace's `import` and `report`, the client's
+routing and catalog calls, `openapi.rs`, the page's scripts and most of the Python client.
+
+## Findings that were fixed
+
+| finding | fix | test |
+|---|---|---|
+| An unacknowledged save could end as a version without content, in seven ways. | [disk-fault-end.md](disk-fault-end.md) | `scenarios/repair.rs` |
+| Compaction on a full disk could lose a content unnoticed. | The same entry. | `damage_to_a_moved_record_is_noticed_although_the_disk_was_full` |
+| A second `get -o` of one version to one output removed the first one's lock file. A third then wrote to the first one's temporary file, which that one renamed into place. | Only the holder removes the lock file, and a new holder checks that its file still has the name. | `concurrent_downloads_have_distinct_files_and_a_later_one_resumes` |
+| The HTTPS port offered no ALPN, and rustls then ignores the client's. A node that had this port as a peer's address passed the handshake and got no clear error. | It offers HTTP/1.1 and 1.0. | `https_port_as_a_peer_address_is_refused_in_the_handshake` |
+| The client took any 404 whose message contained "upload", as in a path, for a lost upload, and retried it. | It matches the start of the message. | none |
+| The new prefetch of generations had no timeout, so a save could fail after more than 10 s. 2 of 24,000 seeds showed it. | It ends after 1 s. | `save_whose_steps_stall_in_turn_fails_in_time` |
+| `site rebalance` measured the site before its timeout began; 8 of the same seeds. | The timeout includes it. | the seeds |
+| Two methods of the simulated disk had no caller. | Removed. | |
+
+## Checked without a finding
+
+| subject | against | result |
+|---|---|---|
+| Delta decoding | untrusted input | Every length is checked before its allocation. A window bounds the frames, instructions and buffers, and a work limit bounds a client's delta. |
+| Index | fsync(2), rename(2) | Run, new manifest, directory, rename, directory, in that order. A run whose sync failed is removed, not synced again. |
+| TLS | the sources of rustls 0.23 and tokio-rustls 0.26 | Each write is flushed. A key that does not match its certificate is refused at start. TLS 1.3 replaces its keys before the limit of AES-GCM. A server follows the client's order of suites, which a comment had wrong. |
+| Streamed saves | invariants 1, 3 and 7 | A pushed content is rebuilt and hashed by its insert. The acknowledgement follows a sync, in the same incarnation, and cancels a drop. `sync_file_range` without a wait flag is only a hint. |
+| Zeros ahead of the log | the crash model | They are a torn tail. If a crash undoes their truncation at a seal, the worst result is a needless rescan. |
+| Reads from cached links | "no wrong byte" | The result is hashed. Inserts and the scrubber still read every record of the chain. |
+| Slot digests, rebalancing, version cache | the audit, invariant 6 | Known damage changes a digest. Heads and listings do not use the cache. |
+
+**Changed tests.** Two store tests now turn the padding off, because they count the bytes on the disk; their assertions are
+the same. The scenario that damages both copies of a content flipped the middle byte of a segment, which became padding. It
+now flips a byte of the content itself. The test of a holder that dies before the commit now also covers a paused holder,
+and asserts the order of the requests.
+
+## Left as it is
+
+- An unreadable sector (`EIO`) in an index or in a log scan is an I/O error, not damage. The node fails those requests or
+  does not start. Treating it as damage would let a passing error truncate a log.
+- A `put` that is killed after its commit has stored no idempotency key, so running it again makes a second head.
+- A file's history stores all its heads at each version, so thousands of unmerged heads of one file take quadratic space.
+- `get_loss_count` and a few other methods of the store and the codec are used only by tests.
