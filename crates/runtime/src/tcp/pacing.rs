@@ -16,6 +16,9 @@ const QUEUE_DELAY_DIVISOR: u32 = 6;
 /// The round trips for which a transfer counts as short. Slow start ends within them.
 const SHORT_SAMPLE_COUNT: u32 = 12;
 const SHORT_TRANSFER_GAIN: f64 = 1.25;
+/// A short transfer may always send this much in a round trip. Otherwise an early loss would
+/// hold a new connection near its initial rate.
+const SHORT_TRANSFER_WINDOW_BYTES: f64 = 1e6;
 
 /// The kernel's measurements of one connection.
 #[derive(Clone, Copy)]
@@ -47,8 +50,9 @@ impl RateController {
         self.has_seen_queue |= sample.round_trip > sample.round_trip_min + QUEUE_DELAY_MIN;
         if self.sample_count < SHORT_SAMPLE_COUNT {
             self.sample_count += 1;
-            let limit = (SHORT_TRANSFER_GAIN * self.peak_bytes_per_s) as u64;
-            return (self.has_seen_queue && sample.has_retransmitted && limit > 0).then_some(limit);
+            let floor = SHORT_TRANSFER_WINDOW_BYTES / sample.round_trip_min.as_secs_f64();
+            let limit = floor.max(SHORT_TRANSFER_GAIN * self.peak_bytes_per_s) as u64;
+            return (self.has_seen_queue && sample.has_retransmitted).then_some(limit);
         }
         let target = sample.round_trip_min
             + QUEUE_DELAY_MIN.max(sample.round_trip_min / QUEUE_DELAY_DIVISOR);
@@ -88,10 +92,9 @@ mod tests {
             let sample = create_sample(round_trip_ms, delivered_bytes_per_s);
             controller.update_limit(LinkSample { has_retransmitted: true, ..sample })
         };
-        assert_eq!(
-            [(80, 500), (100, 1000), (80, 10), (80, 2000)].map(&mut update),
-            [None, Some(1250), Some(1248), Some(2500)]
-        );
+        let samples = [(80, 500), (100, 1000), (80, 20_000_000), (80, 10)];
+        let limits = samples.map(|sample| update(sample).map(|limit| (limit + 50_000) / 100_000));
+        assert_eq!(limits, [None, Some(125), Some(250), Some(250)]);
     }
 
     #[test]
