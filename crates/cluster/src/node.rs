@@ -173,7 +173,7 @@ fn open_stores(
         memtable_bytes: settings.memtable_bytes,
     };
     let content_options = ContentOptions {
-        cache_bytes: settings.content_cache_bytes / 2,
+        cache_bytes: settings.content_cache_bytes - settings.get_part_cache_bytes(),
         memtable_bytes: settings.memtable_bytes,
         index_cache_bytes: settings.content_index_cache_bytes,
         segment_bytes: settings.segment_bytes,

@@ -36,6 +36,14 @@ pub struct Settings {
     pub inventory_page_length: usize,
 }
 
+impl Settings {
+    /// Returns the share of `content_cache_bytes` for the parts of other nodes' and large contents.
+    /// The rest is for the store, whose misses cost a rebuild.
+    pub(crate) fn get_part_cache_bytes(&self) -> usize {
+        self.content_cache_bytes / 4
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

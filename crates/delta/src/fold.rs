@@ -111,6 +111,8 @@ pub(crate) fn map_fragments(
     mut visit: impl FnMut(ExtentKind, Fragment) -> Result<()>,
 ) -> Result<()> {
     let extents = &window.instructions.extents[..];
+    // About right for a whole window, and bounded for a small range of a dense one.
+    base_fragments.reserve(fragments.len() + extents.len().min(256));
     let mut index = 0;
     for &(mut fragment) in fragments {
         let mut position = (fragment.offset % WINDOW_BYTES as u64) as u32;
@@ -176,8 +178,8 @@ impl<'a> Reader<'a> {
     /// Fills `output` from `offset` of the target of link `first_link_index`.
     pub fn read_link(self, first_link_index: usize, offset: u64, output: &mut [u8]) -> Result<()> {
         let mut fragments = create_fragments(offset, output.len());
+        let mut base_fragments = Vec::new();
         for link_index in first_link_index..self.chain.links.len() {
-            let mut base_fragments = Vec::new();
             // Parallel reads start at different windows, so they decode different frames of those that
             // they all need, instead of waiting for the same one.
             let first_window_index = (offset / WINDOW_BYTES as u64) as usize;
@@ -191,7 +193,8 @@ impl<'a> Reader<'a> {
                     self.fold_window(link_index, group, &mut base_fragments, output)?;
                 }
             }
-            fragments = base_fragments;
+            std::mem::swap(&mut fragments, &mut base_fragments);
+            base_fragments.clear();
         }
         self.read_base(&mut fragments, output)
             .map_err(|error| error.attribute_to_base(self.chain.links.len()))

@@ -219,7 +219,7 @@ impl Index {
     pub fn freeze(&self) {
         let state = &mut *self.state.write();
         if state.get_unfrozen_bytes() > 0 || state.log_start < state.log_end {
-            state.replace_memtable(Memtable::default(), Some(state.log_end));
+            state.replace_memtable(state.memtable.create_successor(), Some(state.log_end));
             (state.log_start, state.displaced_bytes) = (state.log_end, 0);
         }
     }

@@ -109,7 +109,7 @@ impl ContentState {
             spool_count: Default::default(),
             arrivals: Default::default(),
             throttle: Default::default(),
-            part_cache: read::create_part_cache(settings.content_cache_bytes / 2),
+            part_cache: read::create_part_cache(settings.get_part_cache_bytes()),
             missing: Default::default(),
             follower: Default::default(),
             handoff: Default::default(),

@@ -71,6 +71,17 @@ fn widen_hash(hash: u32) -> u64 {
 }
 
 impl Memtable {
+    /// Returns an empty memtable with room for as many entries as this one has. Growing a table
+    /// of megabytes would block every reader for milliseconds.
+    pub fn create_successor(&self) -> Self {
+        let add_margin = |count: usize| count + count / 8;
+        Self {
+            slots: Vec::with_capacity(add_margin(self.slots.len())),
+            hashed: HashTable::with_capacity(self.hashed.len()),
+            ..Self::default()
+        }
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.memory_bytes
     }
