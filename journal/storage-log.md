@@ -36,3 +36,18 @@ start scans inside damage:
 
 The test now removes segments too, and passed 100,000 seeds. The catalog's crash test passed 4,000 seeds, the index's
 1,000, and 40,000 seeds of mutations behind valid checksums gave no panic.
+
+## Zeros ahead of the end
+
+An `fdatasync` after an append also writes the file's inode. For 1,000 writes of 1,000 bytes on ext4:
+
+| | time per sync, µs | CPU per sync, µs |
+|---|---|---|
+| appending | 585 | 159 |
+| overwriting zeros | 379 | 95 |
+
+A save waits for four syncs in series, and on the separate machines the two cases took 2.4 and 1.0 ms.
+`fallocate` was not used, because the first write to an unwritten extent changes metadata too. So a short
+append that extends the file is followed by 128 KiB of real zeros. The format is unchanged, since recovery already cut off
+whatever follows the last valid frame. The seal removes the zeros, or they would look like damage once the next
+segment is gone. The share of syncs in a save's CPU fell from 9.7% to 7.1%, at 2,000 and 2,500 saves/s.

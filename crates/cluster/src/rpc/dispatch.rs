@@ -15,7 +15,7 @@ use crate::node::Node;
 use crate::view::View;
 use crate::{audit, catalog, content, inspect, membership, save, status};
 
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header<'a> {
@@ -109,7 +109,10 @@ fn accept_request(node: Arc<Node>, message: &[u8]) -> Outcome<BoxFuture<'static,
         .map_err(|error| Failure::Malformed(error.to_string()))?;
     if header.version != PROTOCOL_VERSION {
         let version = header.version;
-        return Err(Failure::Malformed(format!("version={version}, expected {PROTOCOL_VERSION}")));
+        return Err(Failure::Malformed(format!(
+            "node={} has protocol_version={PROTOCOL_VERSION}, not {version}; upgrade all nodes",
+            node.name
+        )));
     }
     let view = node.get_view();
     if let Some(sender) = view.find_peer(header.sender) {
