@@ -6,6 +6,9 @@ the faults that change what is expected, in Unix seconds:
 
     {"kind": "isolation", "site": "a", "start": 100.0, "end": 120.0}
     {"kind": "unresponsive", "nodes": ["b1"], "start": 130.0, "end": 145.0}
+    {"kind": "blocked_audit", "nodes": ["a1"], "start": 135.0, "end": 145.0}
+
+`blocked_audit` lasts from the restart of `nodes` until a node that was then down answers again.
 """
 
 import argparse
@@ -17,9 +20,13 @@ from pathlib import Path
 
 from audit import audit_site
 from checks import CHECKS
+from commands import Commands
 from history import History
-from load import Load
+from large_saves import LargeSaves
+from load import Load, Loop
 from recorder import Json, Recorder
+
+LARGE_SAVE_PAUSE_S = 3
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--ca-file", type=Path)
         command.add_argument("--site", required=True)
         command.add_argument("--output", type=Path, required=True, help="a new record file")
+    load.add_argument("--binary", type=Path, help="also run `put` and `get` of this executable")
     load.add_argument("--duration-s", type=float, default=600)
     load.add_argument("--thread-count", type=int, default=24)
     load.add_argument("--pause-s", type=float, default=0.25, help="mean time between operations")
@@ -70,7 +78,11 @@ def main() -> int:
         return 1 if report_checks(History(read_events(arguments.records))) else 0
     recorder = Recorder(arguments.cluster, arguments.ca_file, arguments.site, arguments.output)
     if arguments.command == "load":
-        Load(recorder, arguments.duration_s).run_threads(arguments.thread_count, arguments.pause_s)
+        load = Load(recorder, arguments.duration_s)
+        loops: list[Loop] = [(LargeSaves(load).save_file, LARGE_SAVE_PAUSE_S)] * 2
+        if arguments.binary:
+            loops.append((Commands(load, arguments.binary, arguments.ca_file).edit_file, 1))
+        load.run_threads(arguments.thread_count, arguments.pause_s, loops)
     else:
         audit_site(recorder, read_events(arguments.records), arguments.timeout_s)
     return 0

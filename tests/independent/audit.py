@@ -9,6 +9,7 @@ import queries
 from recorder import Json, Node, Recorder
 
 BATCH_SIZE = 500
+BATCH_BYTES_MAX = 64 << 20
 VERIFY_CONCURRENCY = 9
 BATCH_CONTENT_BYTES_MAX = 1 << 20
 
@@ -25,11 +26,23 @@ def audit_site(recorder: Recorder, load_events: list[Json], timeout_s: float) ->
     verify_site(recorder, nodes, results[0])
 
 
+def split_batches(versions: list[Json]) -> list[list[Json]]:
+    batches: list[list[Json]] = []
+    byte_count = 0
+    for version in versions:
+        if not batches or len(batches[-1]) == BATCH_SIZE or byte_count >= BATCH_BYTES_MAX:
+            batches.append([])
+            byte_count = 0
+        batches[-1].append(version)
+        byte_count += version["size"]
+    return batches
+
+
 def verify_site(recorder: Recorder, nodes: list[Node], versions: list[Json]) -> None:
-    offsets = range(0, len(versions), BATCH_SIZE)
-    batches = [versions[offset : offset + BATCH_SIZE] for offset in offsets]
     with ThreadPoolExecutor(VERIFY_CONCURRENCY) as executor:
-        list(executor.map(partial(verify_versions, recorder), cycle(nodes), batches))
+        list(
+            executor.map(partial(verify_versions, recorder), cycle(nodes), split_batches(versions))
+        )
 
 
 def audit_node(recorder: Recorder, node: Node, load_events: list[Json]) -> list[Json]:
@@ -44,8 +57,8 @@ def audit_node(recorder: Recorder, node: Node, load_events: list[Json]) -> list[
             queries.read_content(recorder, node, version["path"], version["id"])
         else:
             small_versions.append(version)
-    for offset in range(0, len(small_versions), BATCH_SIZE):
-        queries.read_batch(recorder, node, small_versions[offset : offset + BATCH_SIZE])
+    for batch in split_batches(small_versions):
+        queries.read_batch(recorder, node, batch)
     for event in load_events:
         if event["kind"] == "create_tag" and event["status"] != 409:
             queries.read_tag(recorder, node, event["name"])

@@ -200,6 +200,9 @@ def check_isolation(history: History) -> Violations:
 def check_errors(history: History) -> Violations:
     """An error is documented, and arrives in time unless the node itself is unresponsive."""
     for event in history.replies:
+        # A command consists of many requests and retries, and has no timeout of its own.
+        if "exit_status" in event:
+            continue
         status = event["status"]
         if status >= 400 and event["error"] not in ERROR_CODES.get(status, ()):
             yield f"undocumented error: {describe_event(event)}"
@@ -245,6 +248,57 @@ def check_rights(history: History) -> Violations:
             yield f"a revoked token was not refused: {describe_event(probe)}"
 
 
+def check_invalid_requests(history: History) -> Violations:
+    """An incomplete body, a wrong hash and another file's version id are refused."""
+    for event in history.replies:
+        if "expected_status" in event and event["status"] not in (
+            event["expected_status"],
+            0,
+            503,
+            507,
+        ):
+            yield f"expected status {event['expected_status']}: {describe_event(event)}"
+
+
+def check_uploads(history: History) -> Violations:
+    """An upload keeps the bytes that it has confirmed, and has no more than were sent."""
+    for event in history.get_events("upload"):
+        offset, (offset_min, offset_max) = event["offset"], event["bounds"]
+        is_outside = offset is not None and not offset_min <= offset <= offset_max
+        if is_outside or event["status"] == 400:
+            yield f"offset {offset} is not within {event['bounds']}: {describe_event(event)}"
+
+
+def check_other_heads(history: History) -> Violations:
+    """A save's version and its `other_heads` cover every version that the site must see."""
+    for save in history.acknowledgements:
+        other_heads = save.get("other_heads")
+        # A head that was never acknowledged may vanish before its document is read.
+        if other_heads is None or any(head not in history.versions for head in other_heads):
+            continue
+        path = history.versions[save["ids"][0]]["path"]
+        closure = history.get_closure(save["ids"] + other_heads)
+        if missing := history.get_required(save, path) & ~closure:
+            yield f"other_heads omit {history.list_ids(path, missing)[:3]}: {describe_event(save)}"
+
+
+def check_pending(history: History) -> Violations:
+    """A restarted node reports pending work until every node of every active site has answered."""
+    for fault in history.get_events("blocked_audit"):
+        samples = [
+            event
+            for event in history.get_events("status")
+            if event["status"] == 200
+            and event["node"] in fault["nodes"]
+            and fault["start"] < event["start"] < event["end"] < fault["end"]
+        ]
+        if not samples:
+            yield f"no status was read during {fault}"
+        for sample in samples:
+            if sample["state"] == "ready" and sample["pending_count"] == 0:
+                yield f"nothing is pending before the audit: {describe_event(sample)}"
+
+
 CHECKS: list[Callable[[History], Violations]] = [
     check_durability,
     check_contents,
@@ -260,4 +314,8 @@ CHECKS: list[Callable[[History], Violations]] = [
     check_errors,
     check_tags,
     check_rights,
+    check_invalid_requests,
+    check_uploads,
+    check_other_heads,
+    check_pending,
 ]

@@ -13,6 +13,8 @@ from recorder import Json, Node, Recorder, Reply, build_target, encode_frame, ha
 DEPOTS = [f"depot{index}" for index in range(8)]
 FILES_PER_DEPOT = 12
 GROUP_SIZE = 4
+Loop = tuple[Callable[[], None], float]
+Sender = Callable[[Node, str], Reply | None]
 FRAMES_TYPE = {"Content-Type": "application/vnd.deltastore.frames.v1"}
 
 
@@ -49,7 +51,7 @@ class Load:
         self.deadline = time.time() + duration_s
         self.saved_versions: list[Json] = []
 
-    def run_threads(self, thread_count: int, pause_s: float) -> None:
+    def run_threads(self, thread_count: int, pause_s: float, other_loops: list[Loop]) -> None:
         weights: dict[Callable[[], object], float] = {
             self.edit_file: 25,
             self.save_new_file: 5,
@@ -58,6 +60,7 @@ class Load:
             self.read_old_version: 15,
             self.read_recent_batch: 3,
             self.create_tag: 1,
+            self.use_foreign_id: 1,
             self.exercise_token: 0.5,
             lambda: queries.read_content(self.recorder, self.choose_node(), choose_path(), None): 8,
             lambda: queries.read_log(self.recorder, self.choose_node(), choose_path(), 100): 2,
@@ -67,7 +70,8 @@ class Load:
         def run_operation() -> None:
             random.choices(list(weights), list(weights.values()))[0]()
 
-        loops = [(run_operation, pause_s)] * thread_count
+        loops = [(run_operation, pause_s)] * thread_count + other_loops
+        loops += [(self.edit_medium_file, 1)]
         loops += [(self.edit_large_file, 15), (self.follow_depot, 0.5), (self.sample_statuses, 0.5)]
         with ThreadPoolExecutor(len(loops)) as executor:
             for future in [executor.submit(self.repeat_operation, *loop) for loop in loops]:
@@ -87,42 +91,50 @@ class Load:
         ]
         return random.choices(nodes, weights)[0]
 
-    def save_entries(self, entries: list[Entry], token: str | None = None) -> None:
+    def save_entries(
+        self, entries: list[Entry], token: str | None = None, send: Sender | None = None
+    ) -> list[str]:
         """Saves under one key, which is also the message, so that a version names its request.
 
         A refused key is abandoned, so it must never appear. After an unknown outcome, and after
-        one in twenty acknowledgements, the request is repeated through any site.
+        one in twenty acknowledgements, the request is repeated through any site. Returns the ids of
+        the acknowledged versions.
         """
         key = uuid.uuid4().hex
         descriptions = [entry.describe() for entry in entries]
         self.recorder.write_event({"kind": "intent", "key": key, "entries": descriptions})
         node, is_unknown = self.choose_node(), False
+        ids: list[str] = []
         while True:
-            if len(entries) == 1:
-                reply: Reply | None = self.send_file(node, key, entries[0], token)
+            if send:
+                reply = send(node, key)
+            elif len(entries) == 1:
+                reply = self.send_file(node, key, entries[0], token)
             else:
                 reply = self.send_change(node, key, entries)
-            if reply and self.record_save(reply, key, token):
+            if reply and (saved_ids := self.record_save(reply, key, token)):
+                ids = saved_ids
                 for entry in random.sample(entries, min(2, len(entries))):
                     peers = [peer for peer in self.recorder.nodes if peer.site == node.site]
                     queries.read_heads(self.recorder, random.choice(peers), entry.path)
                 if random.random() > 0.05:
-                    return
+                    return ids
                 is_unknown = False
             else:
                 is_unknown |= reply is not None and reply.status in (0, 504)
                 if not is_unknown or token or time.time() > self.deadline:
-                    return
+                    return ids
                 time.sleep(0.2)
             node = self.choose_node(is_local=False)
 
-    def record_save(self, reply: Reply, key: str, token: str | None) -> bool:
+    def record_save(self, reply: Reply, key: str, token: str | None) -> list[str]:
         document = reply.parse_json() if reply.status == 201 else {"versions": []}
         versions = document.get("versions", [document])
         ids = self.recorder.record_versions(versions)
-        self.recorder.record_reply(reply, "save", key=key, ids=ids, is_forbidden=bool(token))
+        fields = {"key": key, "ids": ids, "other_heads": document.get("other_heads")}
+        self.recorder.record_reply(reply, "save", is_forbidden=bool(token), **fields)
         self.saved_versions += [v for v in versions if not v["deleted"] and v["size"] < 1 << 20]
-        return reply.status == 201
+        return ids
 
     def send_file(self, node: Node, key: str, entry: Entry, token: str | None) -> Reply:
         source = entry.source or {}
@@ -141,6 +153,12 @@ class Load:
             for e in entries
         )
         reply = self.recorder.send_request(node, "POST", "/v1/stage", frames, FRAMES_TYPE)
+        return self.commit_staged(node, key, entries, reply)
+
+    def commit_staged(
+        self, node: Node, key: str, entries: list[Entry], reply: Reply
+    ) -> Reply | None:
+        """Commits the receipts in `reply`. Returns None if it has a failure."""
         self.recorder.record_reply(reply, "stage")
         if reply.status != 200 or any("failure" in r for r in reply.parse_json()["results"]):
             return None
@@ -179,6 +197,24 @@ class Load:
                 entry.content = random.randbytes(size)
             self.read_range(entry.path, entry.parents[:1])
             self.save_entries([entry])
+
+    def edit_medium_file(self) -> None:
+        """Builds long chains of contents that a node caches whole and rebuilds from cached links."""
+        if entry := self.prepare_edit(f"medium/file{random.randrange(4)}", 200_000):
+            self.save_entries([entry])
+
+    def use_foreign_id(self) -> None:
+        """Names a recent version, which nodes have cached, under another path of its depot."""
+        if not self.saved_versions:
+            return
+        version, key = self.saved_versions[-1], uuid.uuid4().hex
+        node, path = self.choose_node(), version["path"] + "-other"
+        queries.read_content(self.recorder, node, version["path"], version["id"])
+        target = build_target("files", path, version=version["id"])
+        reply = self.recorder.send_request(node, "GET", target)
+        self.recorder.record_reply(reply, "foreign_read", expected_status=404)
+        reply = self.send_file(node, key, Entry(path, [version["id"]], b"foreign"), None)
+        self.recorder.record_reply(reply, "foreign_parent", key=key, expected_status=422)
 
     def save_new_file(self) -> None:
         path = f"new{random.randrange(16)}/{uuid.uuid4().hex[:3]} é"

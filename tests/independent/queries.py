@@ -4,13 +4,17 @@ An event with `files` is a view: the heads of each path, as of a moment after it
 `prefix`, a path under that prefix that is absent from `files` has no heads.
 """
 
+import random
+import unicodedata
 from typing import Any
 
 from recorder import Json, Node, Recorder, Reply, build_target, decode_frames, hash_content
 
 
 def read_heads(recorder: Recorder, node: Node, path: str) -> list[Json] | None:
-    reply = recorder.send_request(node, "GET", build_target("heads", path))
+    """Reads the heads of `path`, sometimes in upper case and decomposed."""
+    spelling = unicodedata.normalize("NFD", path.upper()) if random.random() < 0.1 else path
+    reply = recorder.send_request(node, "GET", build_target("heads", spelling))
     if reply.status not in (200, 404):
         recorder.record_reply(reply, "heads")
         return None

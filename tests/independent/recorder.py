@@ -7,6 +7,7 @@ import struct
 import threading
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -17,6 +18,7 @@ from blake3 import blake3
 Json = dict[str, Any]
 REQUEST_TIMEOUT_S = 15
 TRANSFER_BYTES_PER_S = 256 * 1024
+PART_BYTES = 128 * 1024
 VERSION_FIELDS = ("id", "path", "parents", "hash", "size", "deleted", "message", "change")
 
 
@@ -25,6 +27,33 @@ class Node:
     name: str
     site: str
     url: str
+
+
+@dataclass(frozen=True)
+class Transfer:
+    """Sends the first `length` bytes of a body. Without `awaits_reply`, then disconnects."""
+
+    length: int
+    bytes_per_s: float
+    awaits_reply: bool
+    is_chunked: bool
+
+    def send_body(self, connection: http.client.HTTPConnection, body: bytes) -> None:
+        # A node may reply with an error and close the connection before the body ends.
+        with suppress(ConnectionError, ssl.SSLEOFError):
+            for offset in range(0, self.length, PART_BYTES):
+                part = body[offset : min(offset + PART_BYTES, self.length)]
+                connection.send(b"%x\r\n%b\r\n" % (len(part), part) if self.is_chunked else part)
+                time.sleep(len(part) / self.bytes_per_s)
+            if self.is_chunked and self.length == len(body):
+                connection.send(b"0\r\n\r\n")
+        if not self.awaits_reply:
+            raise ConnectionAbortedError(f"the client disconnects after length={self.length}")
+
+    def build_headers(self, body: bytes) -> dict[str, str]:
+        if self.is_chunked:
+            return {"Transfer-Encoding": "chunked"}
+        return {"Content-Length": str(len(body))}
 
 
 @dataclass
@@ -45,7 +74,7 @@ def hash_content(content: bytes) -> str:
     return blake3(content).hexdigest()
 
 
-def build_target(endpoint: str, path: str = "", **query: Any) -> str:
+def build_target(endpoint: str, path: str = "", /, **query: Any) -> str:
     parameters = {name: value for name, value in query.items() if value is not None}
     target = f"/v1/{endpoint}/{quote(path)}" if path else f"/v1/{endpoint}"
     query_text = urlencode(parameters, doseq=True, quote_via=quote)
@@ -108,12 +137,13 @@ class Recorder:
         body: bytes | Json = b"",
         headers: dict[str, str] | None = None,
         token: str | None = None,
+        transfer: Transfer | None = None,
     ) -> Reply:
         """Sends one request, without retry. The caller records the reply."""
         payload = body if isinstance(body, bytes) else json.dumps(body).encode()
         headers = {"Authorization": f"Bearer {token or self.token}", **(headers or {})}
         event: Json = {"client": self.site, "node": node.name, "site": node.site}
-        event |= {"start": time.time(), "sent_bytes": len(payload)}
+        event |= {"start": time.time(), "sent_bytes": transfer.length if transfer else len(payload)}
         reply = Reply(event)
         connection = self._get_connection(node)
         connection.timeout = REQUEST_TIMEOUT_S + len(payload) / TRANSFER_BYTES_PER_S
@@ -121,7 +151,11 @@ class Recorder:
             connection.sock.settimeout(connection.timeout)
         self.silence_starts.setdefault(node, event["start"])
         try:
-            connection.request(method, target, payload or None, headers)
+            if transfer:
+                connection.request(method, target, None, headers | transfer.build_headers(payload))
+                transfer.send_body(connection, payload)
+            else:
+                connection.request(method, target, payload or None, headers)
             response = connection.getresponse()
             reply.body = response.read()
             reply.status = response.status
@@ -130,6 +164,8 @@ class Recorder:
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             event["error"] = type(error).__name__
+        if transfer:
+            connection.close()
         event |= {"end": time.time(), "status": reply.status}
         if reply.status >= 400:
             document = reply.parse_json()

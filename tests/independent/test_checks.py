@@ -58,6 +58,11 @@ def create_record() -> dict[str, Json]:
         "retag": create_reply("create_tag", "a", 52, 409, name="t", error="multiple_heads"),
         "read tag": create_reply("read_tag", "a", 54, 200, name="t", ids=["x1"]),
         "forbidden": create_reply("read", "a", 60, 403, error="forbidden", is_forbidden=True),
+        "abort": create_reply("aborted_save", "a", 70, 0, key="aborted", expected_status=503),
+        "upload": create_reply("upload", "a", 72, 200, offset=5, bounds=[4, 6]),
+        "retry": create_reply("save", "b", 74, 201, key="second", ids=["x2"], other_heads=["x3"]),
+        "blocked": {"kind": "blocked_audit", "nodes": ["a1"], "start": 80, "end": 90},
+        "status": create_reply("status", "a", 82, 200, state="ready", pending_count=1),
         "revoke": create_reply("revoke", "a", 62, 204, token="t"),
         "probe": create_reply("probe_token", "a", 64, 401, token="t", error="unauthenticated"),
     }
@@ -101,6 +106,15 @@ CORRUPTIONS: list[tuple[Callable[[History], checks.Violations], str, Json]] = [
     (checks.check_rights, "forbidden", {"status": 200}),
     (checks.check_rights, "remote list", {"leaked": ["d/y"]}),
     (checks.check_rights, "probe", {"status": 200}),
+    (checks.check_refusals, "new", create_record()["x2"] | {"id": "x4", "message": "aborted"}),
+    (checks.check_invalid_requests, "abort", {"status": 201}),
+    (checks.check_invalid_requests, "abort", {"status": 504}),
+    (checks.check_uploads, "upload", {"offset": 3}),
+    (checks.check_uploads, "upload", {"offset": 7}),
+    (checks.check_uploads, "upload", {"offset": None, "status": 400}),
+    (checks.check_other_heads, "retry", {"other_heads": []}),
+    (checks.check_pending, "status", {"pending_count": 0}),
+    (checks.check_pending, "blocked", {"nodes": ["b1"]}),
 ]
 
 
