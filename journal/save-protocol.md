@@ -29,6 +29,22 @@ median. So the goal of one round trip plus 20 ms is below the roofline of these 
 - Not tried: preallocated segments. The figures above suggest 5 ms. The log's recovery relies on the
   file's length.
 
+Measured again at 5 saves/s, the serial steps of a 1 KB save are:
+
+| step | cost | why it cannot overlap the next |
+|---|---|---|
+| client to holder and back | a LAN round trip | |
+| local insert and sync | a sync | the remote commits on receipt, and a record needs its content synced at two sites |
+| WAN | 80 to 83 ms | |
+| remote insert and sync | a sync | the same rule |
+| remote commit | a LAN round trip and a sync | the origin may commit only once it knows that the second copy exists |
+| local commit, beside the holder's confirmation | a LAN round trip and a sync | |
+
+The parent's lookup and the generations are cached or local. No step could be removed under the invariants, and none
+was. The median was 94 to 102 ms, depending on the hosts' other tenants, and the p99 of deltas under 100 KB 102 to 109 ms
+in a quiet period and 107 to 140 ms in a noisy one. A 100 KB incompressible save took 100 to 112 ms, of which 4 ms are
+the link's.
+
 **Failure detection without heartbeats.** With 100 nodes a site, heartbeats fast enough to notice a pause
 in 50 ms would be 2,000 messages a second for each idle node. A peer is instead probed only while a call to
 it is slow. The first version moved to the fallback holder after the same 40 ms for every size; on a starved

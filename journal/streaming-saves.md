@@ -46,7 +46,7 @@ interface of the one load generator: reads, which never cross the WAN, had a p99
 - Wrong guess: the WAN. Bulk connections did have bandwidth estimates of 15 to 45 Mbit/s, and
   [transport.md](transport.md) describes the changes. They left these ratios at 2.1 to 3.8. The same saves were slow in
   every run, and also on one machine with no WAN.
-- The cause was the rebuild of edited text. New text matches short pieces all over the base, so each 1 MiB window of a
+- The profile pointed to the rebuild of edited text. New text matches short pieces all over the base, so each 1 MiB window of a
   deep version needs most 1 MiB frames of the snapshot. Every thread decoded them for itself, and above 12 MB they did
   not fit the cache. A save makes up to seven such passes at the holder and four at the remote site.
 
@@ -57,7 +57,23 @@ interface of the one load generator: reads, which never cross the WAN, had a p99
 
 Two more changes followed: threads start at different frames instead of waiting for the same one, and an input of up
 to 16 MiB is rebuilt once instead of for each pass.
-MIDSIZE
+They were measured only together with everything above.
+
+On one idle 32-core machine with 3 sites of 3 nodes, `f097fc9` against `1592991` (which also has other changes, such as
+another allocator), alternately:
+
+| | before | after | limit |
+|---|---|---|---|
+| raw `PUT` of a half-compressible 2 GB first version, s | 18.8, 5.2, 5.3 | 2.6, 2.5, 2.5 | 8 |
+| raw `PUT` of its 2% edit, s | 4.5, 2.2, 2.3 | 1.9, 1.7, 1.8 | 8 |
+| `fullsize` at 5 saves/s, raw, 1 to 10 MB: p50, p99 ms | 32, 152 | 24, 105 | 67 |
+| the same, 10 to 100 MB | 97, 1,368 | 76, **2,056** | 165 |
+| through the client library, 1 to 10 MB | 41, 170 | 35, 178 | 67 |
+| the same, 10 to 100 MB | 65, 204 | 67, 205 | 165 |
+
+So decoding less did not move the tail of the client's saves, and `fullsize` still misses. The slowest raw save became
+slower. A likely cause, not confirmed: new text in a large file gives many false candidates, each of which decodes base
+frames, and a streamed batch of 16 windows waits for its slowest window more often than a batch of 64.
 
 ## Not done
 

@@ -3,9 +3,8 @@
 **Problem.** A save should take one WAN round trip, also on a connection that has been idle and beside a
 2 GB transfer, and a site makes over 100,000 small calls a second.
 
-QUIC was not built: in the project's baseline measurements quinn lost its connection with BBR and was as slow as
-TCP with Cubic at 1% loss. All figures below are from `crates/runtime/examples/measure_transport.rs` on a shared
-32-core machine (load average 3 to 8).
+The figures are from `experiments/wan-transports` and its predecessor, on a shared 32-core machine (load average
+3 to 8 unless stated).
 
 ## WAN
 
@@ -33,6 +32,69 @@ are always in flight. One run a row unless a range is given.
 - With 1% loss a 100 KB message (70 packets) loses a packet every second time and takes another round trip. Only
   forward error correction or duplicate sends would remove that; neither is built. The 999 ms outlier is unexplained:
   the delay limit does not act on interactive connections.
+
+## TCP against QUIC
+
+`experiments/wan-transports/run` at `1592991`, on the same emulated link with an MTU of 1,500, at a load average of 13
+to 25. QUIC is quinn 0.11 behind the same `Network` trait: one connection, a stream for each call, stream priorities,
+and the same 512 KiB of padding. Latencies are p50 / p90 / max in ms, of 50 calls of 100 KB, 7 of each larger size and
+100 beside bulk. A call was given up after 10 s.
+
+| no loss | TCP BBR (chosen) | TCP Cubic | QUIC BBR | QUIC Cubic |
+|---|---|---|---|---|
+| 100 KB after idle | 91 / 92 / 101 | 99 / 101 / 289 | 86 / 94 / 113 | 107 / 111 / 112 |
+| 1 MB after idle | 122 / 128 / 189 | 487 / 490 / 574 | 123 / 124 / 125 | 165 / 201 / 283 |
+| 3 MB after idle | 207 / 208 / 896 | 488 / 497 / 858 | 210 / 213 / 215 | 210 / 217 / 257 |
+| 30 KB beside bulk | **92 / 111 / 135** | 135 / 149 / 211 | 212 / 283 / 484 | 188 / 235 / 246 |
+| bulk Mbit/s; cores of both ends | 176; 0.18 | 181; 0.18 | 186; 0.56 | 187; 0.56 |
+
+| 1% loss | TCP BBR (chosen) | TCP Cubic | QUIC BBR | QUIC Cubic |
+|---|---|---|---|---|
+| 100 KB after idle | 191 / 239 / 267 | 4,943 / given up | **162 / 169 / 181** | given up |
+| 1 MB after idle | 630 / 801 / 950 | given up | **197 / 202 / 204** | given up |
+| 3 MB after idle | 287 / 348 / 1,133 | given up | 293 / 337 / 348 | given up |
+| 30 KB beside bulk | 172 / 258 / 688 | 202 / 289 / 763 | 201 / 368 / 408 | 227 / 277 / 333 |
+| bulk Mbit/s | 123 | under 1 | **187** | under 1 |
+
+| loopback, CPU of both ends | TCP | QUIC |
+|---|---|---|
+| 200 B, 256 in flight | 175,000 calls/s, 12 µs each | 61,000 calls/s, 32 µs each |
+| 256 KiB, 32 in flight | 965 MB/s, 2.5 CPU s per GB | 354 MB/s, 5.9 CPU s per GB |
+
+**TCP with BBR stays.** A small save beside a large one is the daily case, and there QUIC is at 2.3 times TCP's latency.
+Stream priorities do not help, probably because the queue is at the bottleneck, and quinn has no setting like the pacing
+limit that keeps it short. QUIC also takes 2.4 to 2.8 times the CPU, which the calls inside a site cannot afford, so it
+would be a second transport.
+
+- Wrong guess, from the project's baseline: that quinn's BBR closes its connection. With a stream window of 4 MiB it
+  never did in four runs, and on a lossy link it is the best of the four. For a WAN with steady loss it is worth building.
+- With 1% loss, a send buffer of 32 MiB instead of 4 raised TCP's bulk from 117 to 143 Mbit/s (delay limit off).
+- Three other runs agree, except in TCP's bulk rate without loss: 180, 168 at a load of 150, and 103 at 350, where the
+  starved emulator added jitter and the delay limit fell to its floor. QUIC kept 168 there.
+
+## Saves of 0.25 to 10 MB
+
+These change the connection's state faster than the tables above show. Figures are from separate machines whose
+emulated link has a short queue and an MTU of 60,000, for incompressible first versions, median of 6 to 12.
+
+| | first 500 KB save | 1 MB (limit 174) | 3 MB (limit 262) |
+|---|---|---|---|
+| bulk connection from 256 KiB; the delay limit always acts | 356 ms | 158 | 277 |
+| up to 2 MiB interactive; the delay limit only after 12 round trips | 167 | 159 | 415, later 720 |
+| up to 1 MiB interactive; after a loss, at most 1.25 times the peak rate | | 199 | 370 |
+
+The first row had one cap for the site and the others one for each node, and in the last the hosts were noisy: a 1 KB
+save took 103 ms instead of 94. So the rows compare only roughly.
+
+- The first save over 256 KiB paid for the bulk connection's handshake and slow start, and again after 300 s of idleness.
+  On the emulator, the first 1 MB took 764 ms there and takes 189 ms on the interactive connection. Bulk connections between
+  sites now stay open. The price: with 1% loss, later 1 MB messages take 630 ms instead of 235.
+- The delay limit held bulk connections at 15 to 45 Mbit/s between short transfers. Without it, most were at 60 or more,
+  but BBR then stays in start-up and sends each burst at 2.9 times the link's rate. A fifth of the bytes were
+  retransmitted, which is the 720 ms. With the peak-rate limit, 1.6% were.
+- Failure: that limit first followed any loss. With random loss it held a new connection near its initial rate, and one
+  1 MB message took 7.6 s. It now needs a queue as well, and allows 1 MB a round trip. That form was measured only on the
+  emulator above, whose queue does not overflow.
 
 ## Write coalescing
 
