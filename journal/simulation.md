@@ -63,22 +63,24 @@ describes how both were closed.
 
 ## Planted bugs
 
-`plant_bugs.py` runs 200 seeds and the 19 scenarios on each bug. A seed stops at its first violation.
+`plant_bugs.py` runs 200 seeds and the scenarios on each bug: 19 at first, and 33 on `5b805db`. A seed stops at its
+first violation. Fewer seeds find most of the bugs on the later commit; I did not find out why. That run also reverted 11
+fixes, and each failed its regression scenarios.
 
-| bug | expected checker | seeds that it fails | seeds that another fails | scenarios that fail |
-|---|---|---|---|---|
-| acknowledge content before the sync | `Durability` | 105 | 4 | 13 |
-| acknowledge a record before the sync | `Durability` | 109 | 1 | 15 |
-| acknowledge with one site | `TwoSites` | 24 | 8 | 2 |
-| skip catch-up | `OwnSaves` | 11 | 0 | 1 |
-| accept a delta without its base | `Durability` | 4 | 0 | 2 |
-| depth 17, with the parent as every base | `Depth` | 10 | 0 | 2 |
-| drop a head | `OwnSaves` | 75 | 7 | 0 |
-| ignore generations | `OwnSaves` | 0 | 0 | 1 |
-| refuse after a commit was sent | `Refusal` | 54 | 0 | 1 |
-| 404 on one site's word | `FalseError` | 11 | 0 | 0 |
-| list without a snapshot | `Atomicity` | 18 | 0 | 0 |
-| no anti-entropy | `Convergence` | 31 | 0 | 2 |
+| bug | expected checker | seeds that it fails | seeds that another fails | scenarios that fail | seeds on `5b805db` | scenarios on `5b805db` |
+|---|---|---|---|---|---|---|
+| acknowledge content before the sync | `Durability` | 105 | 4 | 13 | 32 | 18 |
+| acknowledge a record before the sync | `Durability` | 109 | 1 | 15 | 47 | 21 |
+| acknowledge with one site | `TwoSites` | 24 | 8 | 2 | 13 | 5 |
+| skip catch-up | `OwnSaves` | 11 | 0 | 1 | 4 | 2 |
+| accept a delta without its base | `Durability` | 4 | 0 | 2 | 4 | 2 |
+| depth 17, with the parent as every base | `Depth` | 10 | 0 | 2 | 10 | 2 |
+| drop a head | `OwnSaves` | 75 | 7 | 0 | 18 | 0 |
+| ignore generations | `OwnSaves` | 0 | 0 | 1 | 0 | 1 |
+| refuse after a commit was sent | `Refusal` | 54 | 0 | 1 | 56 | 8 |
+| 404 on one site's word | `FalseError` | 11 | 0 | 0 | 9 | 1 |
+| list without a snapshot | `Atomicity` | 18 | 0 | 0 | 8 | 0 |
+| no anti-entropy | `Convergence` | 31 | 0 | 2 | 25 | 3 |
 
 Two were missed at first. The delta without a base needed the disks inspected at more than 5% of acknowledgements, so a
 quarter of the seeds now inspect all. The listing needed clients that pause between pages. Only a scripted scenario catches
@@ -92,7 +94,9 @@ No bug was planted for `Heads`, `Deadline` or `Agreement`; `Agreement` caught ho
 | before holes 11 to 14 were fixed | 111,000 | 9: seven of convergence, and two requests that failed later than 10 s |
 | with the first of those fixes | 64,000 | 0 |
 | `2917547` | 102,000 (0 to 101,999) | 0 |
+| `8df75f9` | 24,000 | 10 requests that failed later than 10 s; see [review.md](review.md#second-review) |
+| `14591cc` | 24,000 | 0 |
 
-The two late failures were batches whose lookups and uploads each had a timeout of their own. The last run took five minutes
-on 40 cores. A change of the code changes what a seed does, so these runs show that the rate fell from about one in 12,000 to
+The two late failures were batches whose lookups and uploads each had a timeout of their own. The run of 102,000 took five
+minutes on 40 cores. A change of the code changes what a seed does, so these runs show that the rate fell from about one in 12,000 to
 none in 166,000, not that a window is closed.
