@@ -17,6 +17,8 @@ use crate::rpc::{Outcome, decode_value, encode_value};
 const METADATA_NAME: &str = "scrub";
 /// While requests arrive, the scrubber works a quarter of the time.
 const PAUSE_FACTOR: u32 = 3;
+/// A scrub reads every link of each chain from the disk, so it takes shorter steps than other work.
+const CONTENT_STEP_BYTES: u64 = STEP_BYTES / 4;
 /// Timers have a resolution of a millisecond, so the rate limit sleeps at least this long.
 const RATE_SLEEP_MIN: Duration = Duration::from_millis(4);
 /// Keeps the scrubber out of the way of catch-up after a start.
@@ -77,7 +79,8 @@ impl Node {
         let mut store_time = Instant::now();
         loop {
             let cursor = progress.cursor.take();
-            let scrub = move |node: &Node| node.check_store(node.store.scrub(cursor, STEP_BYTES));
+            let scrub =
+                move |node: &Node| node.check_store(node.store.scrub(cursor, CONTENT_STEP_BYTES));
             let byte_count;
             (progress.cursor, byte_count) = cycle.run_step(self, scrub).await?;
             let is_complete = progress.cursor.is_none();
