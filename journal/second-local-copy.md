@@ -20,9 +20,22 @@ an error.
 The goal, the limit plus two round trips, is 290 ms for a save and 210 ms for a read. Both settings meet it.
 
 - With the copy, a killed node's reads stay local, as expected.
-- With a paused node they still crossed the WAN, which I did not expect. The pause follows the restart of
-  the killed node, and a restart evicts that node's second copies and leaves gaps in them; that is the
-  likely cause, and I did not confirm it.
+- With a paused node they still crossed the WAN. I first blamed the restart of the killed node, which precedes
+  the pause. The cause was the handoff after it: the fallback holder returned the saves that it had taken
+  meanwhile, and dropped those keys whole, with their second copies. Those are the hottest keys. It now keeps
+  a key until its retention ends.
+
+At 2,500 : 25,000 on an idle 32-core machine, with the same WAN, one run each and no error:
+
+| save / read, ms | off | on | on, with that fix |
+|---|---|---|---|
+| no failure: p99 over the run | 103 / 3.5 | 128 / 8.6 | 107 / 4.4 |
+| killed node: worst second | 167 / 96 | 196 / 33 | 293 / 245 |
+| paused node: worst second | 185 / 87 | 205 / 98 | 144 / 23 |
+
+Both runs with the copy had a noisy host. The 293 / 245 ms come from a stall that began a second before the kill
+and delayed the generator too; the read p99 of the five seconds after it was 4 to 17 ms. The last run had a
+smaller history and cheaper saves. Without a WAN delay the copy has nothing to gain, and was not run.
 
 **Decision: off.** The goal is met without it. It doubles the inserts of every save, which are half of the
 server's CPU time, and stores a second snapshot of every recently edited file, against a storage budget in
