@@ -45,6 +45,10 @@ was. The median was 94 to 102 ms, depending on the hosts' other tenants, and the
 in a quiet period and 107 to 140 ms in a noisy one. A 100 KB incompressible save took 100 to 112 ms, of which 4 ms are
 the link's.
 
+With one node a site on one machine, behind `emulate_wan.py` (80 ms, MTU 1,500), there are no LAN hops. Three 30 s steps
+at `1592991` had medians of 88, 90 and 92 ms and p99s of 96, 104 and 100 ms. With 1% loss, p90 was 93, 96 and 97 ms and p99 98,
+168 and 101 ms. The load average rose from 9 to 39 meanwhile; whether that explains the drift was not checked.
+
 **Failure detection without heartbeats.** With 100 nodes a site, heartbeats fast enough to notice a pause
 in 50 ms would be 2,000 messages a second for each idle node. A peer is instead probed only while a call to
 it is slow. The first version moved to the fallback holder after the same 40 ms for every size; on a starved
