@@ -11,6 +11,7 @@ use super::record::{CONTENT_TAG, ContentId, IndexValue, SLOT_TAG, decode_value, 
 use super::storage::Storage;
 use crate::Result;
 use crate::index::IndexBatch;
+use crate::replay::flush_index;
 
 const CHUNK_ROW_COUNT: usize = 4096;
 
@@ -72,7 +73,9 @@ impl Storage {
         let mut batch = IndexBatch::default();
         summaries.iter().for_each(|(&slot, summary)| summary.write_row(slot, &mut batch));
         self.index.write(batch, self.index.get_log_end());
-        Ok(())
+        // Without a checkpoint, every start after a crash would repeat the scan.
+        self.index.freeze();
+        flush_index(&self.log, &self.index)
     }
 }
 
@@ -123,6 +126,9 @@ mod tests {
         store.write_checkpoint().unwrap();
         assert!(store.summarize_slots().unwrap().is_empty());
         drop(store);
-        assert_eq!(open_store().summarize_slots().unwrap(), expected);
+        let store = open_store();
+        assert_eq!(store.summarize_slots().unwrap(), expected);
+        store.storage.index.recover().unwrap();
+        assert_eq!(store.summarize_slots().unwrap(), expected);
     }
 }
