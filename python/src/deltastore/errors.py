@@ -66,6 +66,10 @@ class UnavailableError(DeltastoreError):
     code = "unavailable"
 
 
+class ReceiptExpiredError(DeltastoreError):
+    code = "receipt_expired"
+
+
 class OverloadedError(DeltastoreError):
     code = "overloaded"
 
