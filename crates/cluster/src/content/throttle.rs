@@ -23,6 +23,8 @@ const THROTTLED_BYTES_MAX: u64 = 4 << 20;
 /// The work after which a pause is due.
 const WORK_SLICE: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// The time without a request after which repair may use every core.
+const IDLE_DELAY: Duration = Duration::from_secs(2);
 
 /// Limits one sequence of steps to a share of the time while requests arrive.
 pub(super) struct DutyCycle {
@@ -58,9 +60,7 @@ impl DutyCycle {
     ) -> T {
         let start_time = Instant::now();
         let result = node.run_job(false, step).await;
-        let activity_count =
-            node.get_request_count() + node.content.acknowledged_count.load(Ordering::Relaxed);
-        let pause = self.record_step(start_time.elapsed(), activity_count);
+        let pause = self.record_step(start_time.elapsed(), node.get_activity_count());
         if !pause.is_zero() {
             sleep(pause).await;
         }
@@ -71,11 +71,27 @@ impl DutyCycle {
 pub(super) struct Throttle {
     repair: Mutex<DutyCycle>,
     request_count: AtomicU64,
+    /// The latest activity count, and when it was first seen.
+    last_activity: parking_lot::Mutex<(u64, Instant)>,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { repair: DutyCycle::new(1).into(), request_count: 0.into() }
+        Self {
+            repair: DutyCycle::new(1).into(),
+            request_count: 0.into(),
+            last_activity: (0, Instant::now()).into(),
+        }
+    }
+}
+
+impl Throttle {
+    fn is_idle(&self, activity_count: u64) -> bool {
+        let mut last_activity = self.last_activity.lock();
+        if last_activity.0 != activity_count {
+            *last_activity = (activity_count, Instant::now());
+        }
+        last_activity.1.elapsed() >= IDLE_DELAY
     }
 }
 
@@ -105,18 +121,25 @@ impl Node {
         self.content.throttle.request_count.load(Ordering::Relaxed)
     }
 
-    /// Runs a store operation on `name`. The steps of repair and handoff, as sender or receiver,
-    /// run one at a time, on at most half a core while requests arrive.
+    fn get_activity_count(&self) -> u64 {
+        self.get_request_count() + self.content.acknowledged_count.load(Ordering::Relaxed)
+    }
+
+    /// Runs a store operation on `name`. While requests arrive, the steps of repair and handoff, as
+    /// sender or receiver, run one at a time on at most half a core.
     pub(super) async fn run_content_job<T: Send + 'static>(
         self: &Arc<Self>,
         name: ContentName,
         is_background: bool,
         job: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> T {
-        if is_background && name.is_throttled() {
-            self.content.throttle.repair.lock().await.run_step(self, job).await
-        } else {
+        let throttle = &self.content.throttle;
+        if !is_background || !name.is_throttled() {
             self.run_job(name.is_short(), job).await
+        } else if throttle.is_idle(self.get_activity_count()) {
+            self.run_job(false, job).await
+        } else {
+            throttle.repair.lock().await.run_step(self, job).await
         }
     }
 }
@@ -136,6 +159,16 @@ mod tests {
         assert_eq!(record_step(10, 5), 0);
         assert_eq!(record_step(10, 6), 30);
         assert_eq!(record_step(60_000, 7), PAUSE_MAX.as_millis());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn node_is_idle_only_after_a_delay_without_activity() {
+        let throttle = Throttle::default();
+        assert!(!throttle.is_idle(0));
+        sleep(IDLE_DELAY).await;
+        assert_eq!([0, 1, 1].map(|count| throttle.is_idle(count)), [true, false, false]);
+        sleep(IDLE_DELAY).await;
+        assert!(throttle.is_idle(1));
     }
 
     #[test]
