@@ -24,6 +24,38 @@ It is still above the goal of 1.5. The sender's encoding, the catalog's catch-up
 throttle. A lower scheduling priority for all background threads would cover them, but they share the stores' locks with
 requests, and I did not try it.
 
+## Short steps for all background work
+
+On an idle 32-core machine there are spare cores, and yet scrub doubled the p99 of reads. The median rose
+by a quarter, the p90 went from 1.6 to 3.7 ms, and later runs showed the generator's own lag rising too, though it
+shares no lock with the nodes. So I concluded that a waking thread is often queued behind a computing one,
+and waits for its time slice. I did not trace the scheduler. The long computations were:
+
+- a scrub step of 4 MiB, which bypasses the caches;
+- the sender's export of up to 1,024 contents in one job, for up to 24 lanes at once;
+- recompression, which looked only at saves, and so took a core on every node during a load of reads.
+
+`SCHED_IDLE` would let requests preempt them. I rejected it on paper: these jobs take the stores' locks, and
+on a machine with other work a preempted holder might not run for seconds. Instead, a step is now 256 KiB of
+content, 64 KiB for the scrubber. Exports share the receiver's one-at-a-time lane, and reads count as activity.
+A handoff also synced the store after each key, in the same queue as saves; now it syncs once a round.
+
+All of this changed at once, and other changes made saves cheaper meanwhile. Idle machine, 500 : 5,000:
+
+| p99 over the undisturbed one, save / read | before, one run | after |
+|---|---|---|
+| `scrub --versions 30000`, steps of 256 KiB | 1.53 / 2.36 | 1.12 / 1.10, 1.03 / 1.28, 1.32 / 1.54, 1.16 / 1.27 |
+| the same, steps of 64 KiB | | 0.77 / 0.84, 1.09 / 1.06, 1.12 / 1.33 |
+| `catch-up`, 100,000 missed saves | 1.81 / 1.79, in 25 s | 1.23 / 1.31, in 34 s |
+| `catch-up`, 180,000 missed saves | | 1.29 / 1.40, 1.37 / 1.40, 1.22 / 1.38, in about 50 s |
+| `membership --versions 40000`, remove | 1.34 / 1.32 | 1.31 / 1.15, 1.32 / 1.23, 1.35 / 1.28 |
+| add | 1.16 / 1.08 | 1.09 / 0.95, 1.19 / 1.03, 1.26 / 1.11 |
+
+Membership met its goal before, and gained nothing measurable: its earlier figure of 2 came from a busy machine.
+Catch-up pays with a third more time. Its first seconds are still slow, with a save p99 of 37 to 130 ms, while
+three nodes start on the same machine and copy the catalog. That copy is not throttled, because the site
+serves nothing until it ends.
+
 ## Probes in a large site
 
 With 102 nodes a site, three to a core, the audit after a start never finished. Each of a node's hundred long polls made it

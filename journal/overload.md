@@ -40,6 +40,9 @@ by itself.
 | nine cores: 26,000 | 25,832 | none refused | 7.5 |
 | 60,000 | 22,029 | 412; generator lag 153 | 8.9 |
 
+At `13ba8e0`, `overload` kept 0.79, 0.92 and 0.76 of 2,800 : 28,000 on nine cores, with a refusal p99 of 530 to
+635 ms over 6 s that include the onset. So goodput is near its goal there, and refusals are still not fast.
+
 ## Why three cores keep 40%, not 80%
 
 An operation costs about 250 µs at the peak. To keep 80% at three times the load, a refusal may cost

@@ -35,7 +35,8 @@ At 2,500 : 25,000 on an idle 32-core machine, with the same WAN, one run each an
 
 Both runs with the copy had a noisy host. The 293 / 245 ms come from a stall that began a second before the kill
 and delayed the generator too; the read p99 of the five seconds after it was 4 to 17 ms. The last run had a
-smaller history and cheaper saves. Without a WAN delay the copy has nothing to gain, and was not run.
+smaller history and cheaper saves. Without a WAN delay the copy changes little: the worst second had 20 / 4 ms
+for a killed node and 35 / 14 ms for a paused one, against 22 to 30 / 4 to 5 and 32 to 36 / 6 to 7 in three runs without it.
 
 **Decision: off.** The goal is met without it. It doubles the inserts of every save, which are half of the
 server's CPU time, and stores a second snapshot of every recently edited file, against a storage budget in
