@@ -1,0 +1,98 @@
+# Throughput of large sites, idle nodes and a site's rebuild
+
+All runs are on virtual machines with 80 ms and 200 Mbit/s between sites, whose network is tunnelled through their own cores.
+Each figure is from one run. The commit is `e112bd0` unless another is named.
+
+## Throughput for each machine
+
+**Problem.** At 32 machines a site, each kept 52% of its rate in a site of 3. In a large site a holder is rarely a catalog
+replica, so each read and save called one. Generations older than 2 s were refreshed on the save's path, at both sites. And 16
+depots put their 48 replicas unevenly.
+
+**Changes.**
+
+1. A cache of versions at nodes that are no replica, filled by commits and lookups. Storing the record with the content
+   would also serve cold reads, but costs 166 B a version, and the metadata budget has 50 left.
+2. The origin refreshes generations during the upload. A remote site uses them at any age, since a stale one costs it only a
+   local repetition.
+3. A log scan stops ranking nodes at the first that beats the asker.
+4. `site rebalance` spreads the replicas of busy partitions.
+
+One-core machines, 16 depots, ten reads for each save, requests sent to the holder. Each cell is the p99 of saves / reads
+in ms over 18 generators; the limits are 130 and 50. A star marks a step with errors.
+
+| saves/s for each machine | 5 | 10 | 15 | 20 | 30 |
+|---|---|---|---|---|---|
+| 3 machines a site | 110 / 16 | 112 / 15 | 121 / 16 | 130 / 20 | 210 / 46 |
+| 12 | 119 / 16 | 125 / 17 | 180 / 32 | 222 / 46 * | 373 / 73 * |
+| 32, commit `f097fc9` | 134 / 23 | 239 / 75 | | | |
+| 32 | 122 / 17 | 165 / 28 | 204 / 41 * | 334 / 72 * | 782 / 134 * |
+| 32, rebalanced | 123 / 19 | 146 / 23 | 251 / 49 * | 356 / 70 * | 741 / 131 * |
+| 3, requests to any node | 112 / 19 | 123 / 18 | 125 / 20 | 175 / 38 | |
+| 12, requests to any node | 132 / 31 | 174 / 56 | 424 / 191 * | 782 / 348 * | |
+
+**The goal is still missed, by more**: inside the limits, 12 machines keep 50% and 32 keep 25%, because the small site gained most.
+Changes 1 to 3 were not measured apart from each other, or from the general work on CPU time. The effect of 4 is within the
+noise. The histories were small enough for the version cache, and the rebalanced run's files were saved after the rebalancing.
+
+**Profile.** The work now scales: at 15 saves/s a machine, the node's process takes 14 to 15% of a core in sites of 3, 14 to 15% in
+sites of 12, and 15% in sites of 32. What does not scale is the busiest machine.
+
+| at 15 saves/s a machine | 3 | 12 | 32 |
+|---|---|---|---|
+| bytes sent, busiest / mean machine | 1.2 to 1.6 | 1.8 to 2.3 | 3.2 |
+| machine busy, mean / busiest | 50 / 56% | 52 / 86% | 55 / 86% |
+
+Reads of one popular large file all go to its holder, and about 70% of a machine's busy time is outside the node's process, mostly
+the tunnel. A machine that serves 1/32 of the operations sets their p99. If bytes are the limit, the roofline with one holder for each
+file is the inverse of that skew: 1.4 / 3.2 = 44%. So catalog placement, the suspected cause, was the smaller one.
+
+**Tried against it.** Sending requests to any node spreads the replies and uses every node's cache, but most reads are of old
+versions that are then forwarded, which doubles their bytes. It was worse at every size; at 32 the p99 of saves was 153 ms at 4 saves/s a machine.
+**Not built:** a second holder for slots that are read much, or overrides planned from read bytes.
+
+**One depot** on 32 machines a site: p99 112 / 10 ms at 356 saves/s, 125 / 11 at 539, and 163 / 18 at 711. The ceiling rose from about
+400, where the p99 was already 135 to 148 ms.
+
+## 104 nodes a site, and 8 sites
+
+| 500 saves/s and 25,000 reads/s | save p99, ms | read p99, ms |
+|---|---|---|
+| 3 sites of 104 nodes, each on a core of an 8-core machine; the second of two steps | 125 | 19 |
+| 8 sites of three 8-core machines; two steps | 155, 131 | 40, 29 |
+
+In the 8 sites, six had a p99 of 121 to 123 ms, and two had 169 to 211; the cause is not known. In both clusters saves over 100 KB and
+reads over 1 MB are over their limits, by up to 2.6 and 6.7 times: a machine's tunnel moves 55 to 200 MB/s, and the limit assumes 500.
+
+Both clusters then had power losses, a paused machine, a partition and an erased machine under a recorded load. The audits of 11,378
+and 14,627 acknowledged saves found no violation. Three requests to the large cluster had no reply within 10 s; it had a paused machine.
+
+## Idle nodes
+
+An idle node woke about 40 times a second, for store maintenance, anti-entropy and the follower. After 20 s without a change, these loops
+now pause 15 ms for each peer, up to 1 s, which leaves small clusters as they were. At 104 nodes a site, a node takes 0.46% of a core (0.65%
+on the worst machine), down from 0.8% on other machines. The price is that an idle node finds a missed save about three to five times later.
+
+It sends 28 KB/s, of which 26 are the padding that warms one connection every 20 s and ends after about an hour.
+
+## Rebuilding a site over one link
+
+Two sites of three 8-core machines, 292,000 versions: 350 MB of content and 181 MB of metadata.
+
+| | complete after | WAN | Mbit/s |
+|---|---|---|---|
+| repair one step at a time | 51 s | 514 MB | 81 |
+| unthrottled on a node without requests for 2 s (`bdfe1de`) | 27, 27 s | 501, 506 MB | 148, 149 |
+
+With one step at a time, a node inserted 2,400 contents a second, of 1.2 KB each. The goal of 160 Mbit/s is missed: the first 2 s move
+little, and from 2 to 24 s the rate is 165. The catalog crosses the link once for each replica, and shares it with the content, so the
+site is ready only at the end. A site that serves requests meanwhile is throttled as before.
+
+## Membership traffic, and a dead node
+
+`membership-traffic --nodes-per-site 4 --versions 50000`, on a busy machine: removal and addition moved 1.07/N and 1.09/N of the site, 16.5 and
+16.8 MB. All nodes together sent 1.6 and 1.5 MB over the WAN, of which the idle rate explains 0.2 and 0.5. The rest should be layouts, votes and
+the audit's digests; it was not broken down.
+
+`dead-node --nodes-per-site 4 --versions 30000`, all 12 nodes on one idle 8-core machine: no operation failed, and the removal took 6 s. The p99
+rose 2.4 times, to 34 ms for saves and 11 ms for reads, inside the limits.
