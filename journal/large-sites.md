@@ -43,8 +43,8 @@ sites of 12, and 15% in sites of 32. What does not scale is the busiest machine.
 | bytes sent, busiest / mean machine | 1.2 to 1.6 | 1.8 to 2.3 | 3.2 |
 | machine busy, mean / busiest | 50 / 56% | 52 / 86% | 55 / 86% |
 
-Reads of one popular large file all go to its holder, and about 70% of a machine's busy time is outside the node's process, mostly
-the tunnel. A machine that serves 1/32 of the operations sets their p99. If bytes are the limit, the roofline with one holder for each
+Reads of one popular large file all go to its holder, and about 70% of a machine's busy time is outside the node's process, in the
+kernel and the tunnel. A machine that serves 1/32 of the operations sets their p99. If bytes are the limit, the roofline with one holder for each
 file is the inverse of that skew: 1.4 / 3.2 = 44%. So catalog placement, the suspected cause, was the smaller one.
 
 **Tried against it.** Sending requests to any node spreads the replies and uses every node's cache, but most reads are of old
@@ -61,8 +61,10 @@ versions that are then forwarded, which doubles their bytes. It was worse at eve
 | 3 sites of 104 nodes, each on a core of an 8-core machine; the second of two steps | 125 | 19 |
 | 8 sites of three 8-core machines; two steps | 155, 131 | 40, 29 |
 
-In the 8 sites, six had a p99 of 121 to 123 ms, and two had 169 to 211; the cause is not known. In both clusters saves over 100 KB and
-reads over 1 MB are over their limits, by up to 2.6 and 6.7 times: a machine's tunnel moves 55 to 200 MB/s, and the limit assumes 500.
+In the 8 sites, six together had a p99 of 123 and 121 ms, and the other two 211 and 169; the cause is not known. In both clusters saves over 100 KB and
+reads over 1 MB are over their limits, by up to 2.6 times in the first and 6.7 in the second: a machine's tunnel moves 55 to 200 MB/s, and the limit assumes 500.
+
+The large cluster's first step was kept only for each generator: 108 to 148 ms for saves, and 9 to 24 ms for reads.
 
 Both clusters then had power losses, a paused machine, a partition and an erased machine under a recorded load. The audits of 11,378
 and 14,627 acknowledged saves found no violation. Three requests to the large cluster had no reply within 10 s; it had a paused machine.

@@ -5,9 +5,9 @@
 `many-files` saved 40 M versions of 20 M files through the HTTP API, on two sites of one node. One node then holds the whole
 catalog and every content, which is the worst case for memory, and no quorum call hides a slower lookup.
 
-**The content index's cache.** The fill slowed from 13,000 to 7,500 versions/s by about 8 M versions. The profile had 21% in
+**The content index's cache.** The fill slowed from about 15,000 to 8,700 versions/s by 9 M versions. The profile had 21% in
 index lookups, much of it reading filters, which no longer fitted in the half of 32 MiB that may be pinned. The cache is now 256 MiB,
-like the catalog's. The remaining 30 M versions took 1,867 s, about 16,000 a second. That run also had another allocator,
+like the catalog's. The remaining 28 M versions took 1,867 s, 15,000 a second. That run also had another allocator,
 fewer threads and no scrubbing (17% of the profile), so the cache's own gain is not known.
 
 **The audit.** Its comparison of contents scanned the whole index of every node after each restart. The index now keeps a
