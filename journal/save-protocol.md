@@ -26,8 +26,7 @@ median. So the goal of one round trip plus 20 ms is below the roofline of these 
 - Wrong guess: that the two refreshes of generations, one at each site, cost two more LAN round trips at
   5 saves/s. Carrying generations on the follower's polls moved the median from 105.5 to 105.0 ms, within
   the noise. It stays because it removes two calls from each save on an idle node.
-- Not tried: preallocated segments. The figures above suggest 5 ms. The log's recovery relies on the
-  file's length.
+- Zeros ahead of the log's end came later (`storage-log.md`). They lower this roofline to 96 ms.
 
 Measured again at 5 saves/s, the serial steps of a 1 KB save are:
 
