@@ -96,6 +96,8 @@ No bug was planted for `Heads`, `Deadline` or `Agreement`; `Agreement` caught ho
 | `2917547` | 102,000 (0 to 101,999) | 0 |
 | `8df75f9` | 24,000 | 10 requests that failed later than 10 s; see [review.md](review.md#second-review) |
 | `14591cc` | 24,000 | 0 |
+| `7e9c25c` | 20,000 | 0 |
+| `b85e3a1` | 4,000 | 0 |
 
 The two late failures were batches whose lookups and uploads each had a timeout of their own. The run of 102,000 took five
 minutes on 40 cores. A change of the code changes what a seed does, so these runs show that the rate fell from about one in 12,000 to
