@@ -5,12 +5,12 @@ use std::sync::Arc;
 use deltastore_model::{ErrorCode, FileHeads, PathPrefix, Result};
 use deltastore_store::LogPosition;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::cursor::{Pin, create_expiry_error};
 use crate::api::FeedPage;
 use crate::node::Node;
-use crate::rpc::{Outcome, REQUEST_TIMEOUT, Request, retry_until};
+use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, retry_until};
 use crate::view::View;
 
 /// Keeps a page of the largest versions within one message.
@@ -75,12 +75,15 @@ impl Node {
             let pin = pins.into_values().find(|pin| pin.node == after.node);
             Ok(pin.ok_or_else(create_expiry_error)?.position)
         };
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
         let as_of = match as_of {
             Some(position) => position,
-            None => retry_until(Instant::now() + REQUEST_TIMEOUT, pin_replica).await?,
+            None => retry_until(deadline, pin_replica).await?,
         };
         let request = ListChanges { prefix: prefix.clone(), after: after.position, as_of, limit };
-        let outcome = self.call_pinned(&self.get_view(), &after.node, request).await;
+        let view = self.get_view();
+        let outcome = timeout_at(deadline, self.call_pinned(&view, &after.node, request)).await;
+        let outcome = outcome.map_err(|_| Failure::from_timeout())?;
         let (files, sequence) = outcome.map_err(|_| create_expiry_error())?;
         let has_more = sequence < as_of.sequence;
         let after = Pin { node: after.node, position: LogPosition { sequence, ..as_of } };
