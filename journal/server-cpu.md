@@ -215,3 +215,13 @@ zstd -3 alone needs about 10 on one core here. Rewrites are 1% of the saves, so 
 
 What is left is to abandon the delta of a rewrite early and to accept the origin's stored form at the
 other site. Both trade stored or sent bytes for the slowest 1% of 0.4% of the saves.
+
+### Where it ended
+
+Against `baseline` over 1 M versions, the rate at which the overall p99 holds rose from 2,500 : 25,000 to 4,000 : 40,000, and a save's CPU fell from
+4.3 to 3.1 ms. The goal's 5,000 : 50,000 holds over 150,000 versions, but not over 1 M, where a read costs 0.27 ms instead of 0.19 because more
+of them rebuild a chain. The nodes then use 22 cores and the generator about 5. Six worker threads a node instead of four gave a save p99 of 44, 35 and
+38 ms against 62, 31 and 34 over the short history, at 1 to 11% more CPU per save, so `dev` keeps four.
+
+The smaller part cache had a cost that I did not check for: with `dev`'s share of 228 MiB, 200 readers of a 2 GB version rebuild it 7.6 times, against 2.3
+with a node's default of 512 MiB. That the split is the cause is likely, but was not bisected.

@@ -102,3 +102,8 @@ No bug was planted for `Heads`, `Deadline` or `Agreement`; `Agreement` caught ho
 The two late failures were batches whose lookups and uploads each had a timeout of their own. The run of 102,000 took five
 minutes on 40 cores. A change of the code changes what a seed does, so these runs show that the rate fell from about one in 12,000 to
 none in 166,000, not that a window is closed.
+
+## The last long run
+
+100,000 seeds from 50,000,000 on `b85e3a1` had one violation. In seed 50038642 a feed request took over 10 s: pinning the replica had a deadline, and
+the call for the page that followed had none. Both now share one (`34318c2`), and the seed passes. It has no scripted scenario.
