@@ -2,7 +2,7 @@
 
 The product's own harnesses share its client, its types and its authors' assumptions. This check was
 written from the documents alone, by a model that had written none of the product: `tests/independent`
-has its own HTTP client and checker. Its tests corrupt a correct record in 37 ways, and each must be
+has its own HTTP client and checker. Its tests corrupt a correct record in 46 ways, and each must be
 reported.
 
 ## Promises and their checks
@@ -23,9 +23,94 @@ reported.
 | An error arrives within 10 s, with a documented code, and a 503 has `Retry-After` | guarantees, API | `errors` |
 | A tag is immutable and durable; a second manifest is refused | API | `tags` |
 | Rights hold for saves, reads and listings; a revocation holds at once at its node, and finally everywhere | security | `rights` |
-| Installation, `node add`, `node remove`, `--dead`, a full disk, `mark-lost` and `rejoin` work online | operations | done under load |
+| A streamed, chunked, resumed or staged upload above 4 MiB is the bytes that were sent, also with a wrong `size` or `parent` hint | API, protocol | `identity`, `contents`, `durability` |
+| An incomplete body or a wrong `Deltastore-Hash` stores no version, and the key stays usable through any site; a stalled body gets 503 | API, protocol | `invalid_requests`, `refusals`, `errors` |
+| After a cut, an upload keeps its confirmed bytes, and bytes below its offset are skipped | API | `uploads`, `contents` |
+| A version id is not found, and is no parent, under another path, also at a node that has cached it | API, protocol | `invalid_requests` |
+| `other_heads` names the other heads of the site | API | `other_heads` |
+| Upper-case and decomposed spellings name the same file | API | `heads` |
+| A restarted node has work pending while a node of an active site is down | guarantees | `pending` |
+| Every listed version has its content, acknowledged or not | guarantees | `durability` |
+| Damaged content is never served, and is repaired | guarantees | `contents`, `durability` |
+| `put` stores one version after exit status 0 or repeats of 4, and none after 1; `get --base` writes the right bytes or none | command line | `identity`, `refusals`, `contents` |
+| Installation, `node add`, `node remove`, `--dead`, a full disk, `site rebalance`, `site add`, `mark-lost` and `rejoin` work online | operations | done under load |
 
-## Method
+## The run on `b85e3a1`
+
+**17 of the 18 checks found no violation. `durability` reported 500, all from one request of the audit that got
+no reply.** The evidence points to the checker's client, and none to the product; see [the finding](#finding).
+
+### Method
+
+Sites of 5, 4 and 4 two-core virtual machines, 80 ms apart, with TLS, so that each depot had nodes that were
+no catalog replica. One node held no catalog, two had a content cache of 16 MiB, and one scrubbed every 15 s.
+One more machine at each site ran a closed-loop client of 31 threads. The load lasted 880 s, from empty disks.
+Then every version was read through each of the 14 remaining nodes, and verified at each of the four sites.
+A disk fault began only after the nodes of the previous one had reported `ready` with nothing pending.
+
+| fault | count |
+|---|---|
+| power loss, which drops unsynced writes | 9 of one node, 2 of all nodes |
+| pause of 7 to 12 s | 4 |
+| partition of 12 to 22 s | 3 isolated sites, 1 site that cannot send, 1 across all sites, 2 cut links |
+| lost, repeated and reordered packets | 1 link, for 25 s |
+| old disk | 1 node; 1 whole site, to a state before its rebalance |
+| empty disk | 1 node; 1 whole site while another was isolated |
+| full disk | 1 node, then its whole site |
+| corrupt content | 3 bytes in each of 5 files of 1 node |
+| destroyed site | 1, while it was the others' only second site; marked lost, new machines, rejoined |
+| membership | 2 nodes added, 1 drained, 1 removed as dead, 1 site of one node added |
+| `site rebalance` | 5, each followed within 4 s by a power loss, a pause or a partition |
+
+### Results
+
+| operation | count |
+|---|---|
+| requests and commands, with the audit | 559,740 |
+| saves acknowledged; 503; 504; 507; no reply | 60,324; 2,551; 299; 11; 1,306 |
+| acknowledged versions; those above 4 MiB | 88,119; 834 |
+| large bodies cut or stalled; with a wrong hash; appends cut | 329; 108; 197 |
+| answered reads of heads; contents; ranges | 143,589; 124,892; 18,417 |
+| listings; feed states; tags; revocations | 10,921; 10,093; 1,269; 644 |
+| ids under a foreign path, in reads; as parents | 1,350; 1,350 |
+| `put`; `get --base` | 1,782; 1,778 |
+
+The deepest chain that a node reported was 16. Every `put` ended with status 0, so the checks of statuses 1 and 4
+had no case. One `get` failed, and left its file unchanged.
+
+Before this run, two trials of 75 s on one machine and one of 60 s on these machines tested the checker and the
+fault scripts with earlier builds. They had no violation.
+
+### Finding
+
+One of the 968 `POST /v1/verify` requests, with 500 versions for site `b`, failed with `RemoteDisconnected`.
+The audit does not retry, so `durability` reported that the site had not rebuilt those versions.
+
+- The failure took 1.3 ms, less than a round trip, so the connection was already closed.
+- The client keys its connections by thread id, which Python reuses. The thread that had audited that node had
+  ended 179 s earlier, and a node closes an idle connection after 120 s, as documented.
+- All four nodes of the site had returned the 500 contents with the right hashes.
+- Sent once more by itself, about four minutes later, the request got 200, and the site rebuilt all 500 with the right
+  hashes. That reply is a diagnosis, and is not part of the checked record.
+
+So the checker's author thinks that its client is wrong: it should keep connections in thread-local storage. The
+client is unchanged and the run was not repeated, because a second reader has yet to judge this.
+
+Another author had added `receipt_expired` to the accepted 503 codes. That matches the API's documentation.
+## Not checked
+
+- The workspace commands, the Python client, the web page and the import. The Rust client only through `put` and `get`.
+- `at=`, conditional requests, racing tags, tags without entries, token expiry, the 5 s spread of a revocation,
+  the stated limits, and that an aborted upload leaves no file.
+- Failed `fsync`, unreadable sectors, a corrupt catalog or index, and wrong clocks.
+- Overload: the load rarely reached an admission limit. That `site rebalance` reaches its 1.05.
+- Two-site clusters, the systemd unit and the kernel settings; nodes were started directly, as the service's user.
+- Single replicas: heads and logs come from a quorum, so convergence is checked for each node's answers.
+- Performance and capacity figures.
+
+## Earlier runs, up to `2917547`
+
+These had the first 14 checks, and predate streamed uploads and `site rebalance`.
 
 Three sites of three one-core virtual machines, 80 ms apart, with TLS, were installed from one topology
 file as `docs/operations.md` says. One more machine at each site ran a closed-loop client of 27 threads,
@@ -33,7 +118,7 @@ and two of these also ran the nodes that joined. All clients edit the same files
 other's heads. Files are up to 8 KiB, and a few are 4 to 6 MB. After an unknown outcome a client repeats
 the save through any site. Afterwards every version is read through every remaining node.
 
-The faults of the final run, in 580 s:
+The faults of the last run, in 580 s:
 
 | fault | count |
 |---|---|
@@ -46,15 +131,15 @@ The faults of the final run, in 580 s:
 | destroyed site | 1, while it was the others' only second site; marked lost, new machines, rejoined |
 | membership | 2 nodes added, 1 drained, 1 removed as dead |
 
-## Results
+### Results
 
 | run | commit | requests | saves acknowledged; 503; 504; 507; no reply | versions | violations |
 |---|---|---|---|---|---|
 | 1: 520 s, stopped early to study finding 1 | before the fix | 338,578 | 38,364; 1,924; 259; 160; 787 | 57,337 | none, but see below |
 | 2: 300 s, one partition, power losses and membership; development build | the fix | 232,173 | 26,572; 1,604; 20; 0; 519 | 39,989 | none |
-| **final**: 580 s, from empty disks | `2917547` | 390,449 | 45,814; 1,672; 283; 184; 721 | 68,537 | **none** |
+| 3: 580 s, from empty disks | `2917547` | 390,449 | 45,814; 1,672; 283; 184; 721 | 68,537 | **none** |
 
-A paged log or listing counts as one request, and saves count attempts. The final run also had 110,754
+A paged log or listing counts as one request, and saves count attempts. Run 3 also had 110,754
 answered reads of heads, 88,816 of contents, 15,508 of ranges, 8,838 listings, 6,137 feed states, 1,027 tags
 and 502 revocations. The deepest chain that a node reported was 15. Status samples show that each site's
 disk fault had ended before the next began.
@@ -63,13 +148,13 @@ Not a violation, but slow: with a node draining and another just added, site `a`
 90 s and saved at little over half its usual rate. The new node shared one saturated core with the client;
 the cause was not isolated.
 
-## Findings
+### Findings
 
 1. **An empty site took about four minutes to catch up on 47,500 versions** (run 1; fixed in `05564ee`,
    whose message understates the count). Reconciliation fetched late time ranges before earlier ones
    that were still being split, so those changes lacked ancestors. The ancestors then came in breadth-
    first order, which is not topological across merges, and each misplaced one cost a WAN round trip.
-   Ranges are now listed in order, and ancestors are sorted. In the final run the same step took 34 s
+   Ranges are now listed in order, and ancestors are sorted. In run 3 the same step took 34 s
    for 44,000 versions, under load. The two parts were not timed separately. The scenario
    `gap_with_merges_takes_few_fetches` fails without the fix.
 2. **During that transfer, `cluster status` advised `site mark-lost` for healthy sites**, because
@@ -87,14 +172,3 @@ the cause was not isolated.
 A wrong guess of the checker's own: run 1 reported 19 requests without an answer in 10 s. All were in flight
 to a node at the moment that it lost power, which closes no connection. The fault record had omitted power
 losses, and now lists those moments.
-
-## Not checked
-
-- The CLI's file and workspace commands, the client libraries, the web page and the import.
-- Delta uploads and downloads, resumable uploads, `at=`, `other_heads`, conditional requests, racing tags,
-  tags without entries, token expiry, the 5 s spread of a revocation, path folding and the stated limits.
-- Corrupt bytes, failed `fsync`, wrong clocks, and lost or repeated packets.
-- `site add`, two-site clusters, the systemd unit and the kernel settings; nodes were started directly,
-  as the service's user.
-- Single replicas: heads and logs come from a quorum, so convergence is checked for each node's answers.
-- Performance and capacity figures.
