@@ -96,6 +96,13 @@ def decode_frames(body: bytes) -> Iterator[tuple[Json, bytes]]:
         yield header, body[payload_offset:offset]
 
 
+class ThreadConnections(threading.local):
+    """Ends with its thread. A later thread may get the same id after the node's idle timeout."""
+
+    def __init__(self) -> None:
+        self.by_node: dict[Node, http.client.HTTPConnection] = {}
+
+
 class Recorder:
     """Sends requests from any thread on behalf of one site's client."""
 
@@ -110,7 +117,7 @@ class Recorder:
         self._output = output.open("x", buffering=1)
         self._lock = threading.Lock()
         self._recorded_versions: set[str] = set()
-        self._connections: dict[tuple[int, Node], http.client.HTTPConnection] = {}
+        self._connections = ThreadConnections()
 
     def write_event(self, event: Json) -> None:
         line = json.dumps(event, separators=(",", ":")) + "\n"
@@ -174,12 +181,12 @@ class Recorder:
         return reply
 
     def _get_connection(self, node: Node) -> http.client.HTTPConnection:
-        key = (threading.get_ident(), node)
-        if key not in self._connections:
+        connections = self._connections.by_node
+        if node not in connections:
             url = urlsplit(node.url)
-            self._connections[key] = (
+            connections[node] = (
                 http.client.HTTPSConnection(url.netloc, context=self._tls_context)
                 if url.scheme == "https"
                 else http.client.HTTPConnection(url.netloc)
             )
-        return self._connections[key]
+        return connections[node]
