@@ -35,6 +35,53 @@ reported.
 | `put` stores one version after exit status 0 or repeats of 4, and none after 1; `get --base` writes the right bytes or none | command line | `identity`, `refusals`, `contents` |
 | Installation, `node add`, `node remove`, `--dead`, a full disk, `site rebalance`, `site add`, `mark-lost` and `rejoin` work online | operations | done under load |
 
+## The run on `34318c2`
+
+**17 of the 18 checks found no violation, `durability` among them. `errors` reported 56 requests without a reply,
+each sent across a partition that separated the client from the node.** That is a mistake in this run's faults and
+their record; see [the reports](#the-56-reports). A second model, which had written neither the product nor the
+checker, did this run once. It changed no check.
+
+The machines and settings were those of the run on `b85e3a1`, with the corrected client. The load lasted 440 s,
+from empty disks. Then every version was read through each of the 14 remaining nodes, and verified at each of the
+four sites. A disk fault began only after the nodes of the previous one had reported `ready` with nothing pending.
+
+| fault | count |
+|---|---|
+| power loss, which drops unsynced writes | 4 of one node, 2 of all nodes |
+| pause of 8 or 12 s | 2 |
+| partition of 13 to 19 s | 2 isolated sites, 1 site that cannot send, 1 cut link |
+| old disk; empty disk | 1 whole site each |
+| corrupt content | 3 bytes in each of 5 files of 1 node |
+| destroyed site | 1, while it was the others' only second site; marked lost, new machines, rejoined |
+| membership | 2 nodes added, 1 drained, 1 removed as dead, 1 site of one node added |
+| `site rebalance` | 1, followed within 2 s by a power loss |
+
+Full disks, packet faults and the old or empty disk of a single node were not repeated.
+
+| operation | count |
+|---|---|
+| requests and commands, with the audit | 256,711 |
+| saves acknowledged; 503; 504; no reply | 27,382; 1,070; 84; 714 |
+| acknowledged versions; those above 4 MiB | 40,160; 380 |
+| large bodies cut or stalled; with a wrong hash; appends cut | 116; 42; 94 |
+| answered reads of heads; contents; ranges | 64,651; 55,868; 7,843 |
+| listings; feed states; tags; revocations | 4,721; 4,852; 600; 305 |
+| `put`; `get --base`, all with exit status 0 | 842; 838 |
+| `POST /v1/verify`, all answered with 200 | 432 |
+
+The deepest chain that a node reported was 16.
+
+### The 56 reports
+
+The partitions included each site's client machine, but clients also send to nodes of other sites, and the fault
+record did not list those nodes as `unresponsive`. In each of the 56 requests, the client and the node were on
+opposite sides of a partition for at least 7.5 s. None has an HTTP status: 48 timed out, and 8 ended in a refused
+connection. No request within a site, or outside a partition, was reported.
+
+The fault record was written before the check, and was not amended. This explanation is by the model that ran the
+check, and has had no second reader. A later run should partition only the nodes.
+
 ## The run on `b85e3a1`
 
 **17 of the 18 checks found no violation. `durability` reported 500, all from one request of the audit that got
@@ -93,10 +140,16 @@ The audit does not retry, so `durability` reported that the site had not rebuilt
 - Sent once more by itself, about four minutes later, the request got 200, and the site rebuilt all 500 with the right
   hashes. That reply is a diagnosis, and is not part of the checked record.
 
-So the checker's author thinks that its client is wrong: it should keep connections in thread-local storage. The
-client is unchanged and the run was not repeated, because a second reader has yet to judge this.
+A second model read the record, and agrees that the client was wrong. It confirmed the times and the hashes, and
+found that the node answered two other `verify` requests that were in progress at that moment. The record has no
+thread ids, so the reuse of the connection is inferred. The client now keeps its connections in thread-local
+storage. It still does not retry, and no check changed.
 
-Another author had added `receipt_expired` to the accepted 503 codes. That matches the API's documentation.
+Another author had added `receipt_expired` to the accepted 503 codes. The second model found the check as strict as
+the API's table of errors: the reply still needs `Retry-After` and must arrive in time, and `refusals` still forbids
+a version. As for every code, the check does not test which endpoint returns it, or why. It occurred once in each
+of the two runs, for a save during a power loss at its site.
+
 ## Not checked
 
 - The workspace commands, the Python client, the web page and the import. The Rust client only through `put` and `get`.
