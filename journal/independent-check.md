@@ -79,8 +79,8 @@ record did not list those nodes as `unresponsive`. In each of the 56 requests, t
 opposite sides of a partition for at least 7.5 s. None has an HTTP status: 48 timed out, and 8 ended in a refused
 connection. No request within a site, or outside a partition, was reported.
 
-The fault record was written before the check, and was not amended. This explanation is by the model that ran the
-check, and has had no second reader. A later run should partition only the nodes.
+The fault record was written before the check, and was not amended. An author of the product, who is not independent,
+compared the 56 requests with the recorded partitions and agrees. A later run should partition only the nodes.
 
 ## The run on `b85e3a1`
 
