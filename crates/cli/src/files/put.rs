@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use tempfile::NamedTempFile;
 
 use super::parse_path;
+use super::pending_key::PendingKey;
 use crate::context::Context;
 use crate::exit_status::{ExitStatus, UsageError};
 use crate::output::{ProgressBar, SHORT_ID_DIGITS, describe_version, escape_text};
@@ -37,23 +38,15 @@ pub struct PutArguments {
     idempotency_key: Option<String>,
 }
 
-/// The file that keeps the key of a save with an unknown outcome for the next identical command.
-struct PendingKey(PathBuf);
-
-impl PendingKey {
-    fn new(arguments: &PutArguments, size: u64) -> Option<Self> {
-        let identity = format!("{:?} {arguments:?} {size}", std::env::current_dir().ok());
-        let name = format!("{:.32}", ContentHash::compute(identity.as_bytes()));
-        Some(Self(crate::login::get_config_directory().ok()?.join("pending").join(name)))
+impl PutArguments {
+    /// Returns an id that a repetition of this command with an input of `size` bytes has too.
+    fn compute_command_id(&self, size: u64) -> String {
+        let identity = format!("{:?} {self:?} {size}", std::env::current_dir().ok());
+        format!("{:.32}", ContentHash::compute(identity.as_bytes()))
     }
 
-    fn read_key(&self) -> Option<String> {
-        std::fs::read_to_string(&self.0).ok().filter(|key| !key.is_empty())
-    }
-
-    fn write_key(&self, key: &str) -> io::Result<()> {
-        std::fs::create_dir_all(self.0.parent().expect("the path ends in pending/NAME"))?;
-        std::fs::write(&self.0, key)
+    fn requires_new_file(&self) -> bool {
+        self.parents.is_empty() && !self.new_root
     }
 }
 
@@ -123,14 +116,17 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
     let spool = spool_stream(&arguments.file).with_context(describe_failure)?;
     let file = spool.as_ref().map_or(&*arguments.file, NamedTempFile::path);
     let size = file.metadata().with_context(describe_failure)?.len();
-    let pending = PendingKey::new(&arguments, size);
-    let pending_key = pending.as_ref().and_then(PendingKey::read_key);
-    let is_repeated = pending_key.is_some();
-    let key =
-        (arguments.idempotency_key.clone().or(pending_key)).unwrap_or_else(create_idempotency_key);
+    let directory = crate::login::get_config_directory().ok().map(|path| path.join("pending"));
+    let (directory, command_id) = (directory.as_deref(), arguments.compute_command_id(size));
+    let mut pending =
+        directory.and_then(|directory| PendingKey::find_abandoned(directory, &command_id));
+    let is_repeated = pending.is_some();
+    let key = (pending.as_ref().map(|pending| pending.key.clone()))
+        .or_else(|| arguments.idempotency_key.clone())
+        .unwrap_or_else(create_idempotency_key);
 
     let saving = async {
-        if arguments.parents.is_empty() && !arguments.new_root && !is_repeated {
+        if arguments.requires_new_file() && !is_repeated {
             check_file_is_new(&client, &path).await?;
         }
         let lookups = arguments.parents.iter().map(|id| client.resolve_version(&path, id));
@@ -142,39 +138,44 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
             time: None,
             entries: vec![entry],
         };
+        if let Some(directory) = directory.filter(|_| !is_repeated) {
+            // A user without a writable configuration directory can still save.
+            pending = PendingKey::create(directory, &command_id, &key).ok();
+        }
         let bar = ProgressBar::new("saving", size);
-        anyhow::Ok(client.save_change(request, &bar.get_progress()).await?.remove(0))
+        let saved = client.save_change(request, &bar.get_progress()).await?.remove(0);
+        drop(bar);
+        let printing = context.print(&saved, |text| *text = format!("{}\n", saved.version.id));
+        printing.map_err(|error| create_print_error(&saved, &error))?;
+        if !saved.other_heads.is_empty() {
+            report_other_heads(&client, &saved).await;
+        }
+        anyhow::Ok(ExitStatus::Done)
     };
-    let saved = match saving.await {
-        Ok(saved) => saved,
-        Err(error) => return Err(keep_outcome_unknown(error, pending.as_ref(), &key, is_repeated)),
-    };
-    context.print(&saved, |text| *text = format!("{}\n", saved.version.id))?;
-    if let Some(pending) = pending.filter(|_| is_repeated) {
-        std::fs::remove_file(&pending.0)
-            .with_context(|| format!("cannot remove {:?}", pending.0))?;
+    match saving.await {
+        // An unknown outcome stays unknown when a repetition fails too.
+        Err(error) if is_repeated || is_outcome_unknown(&error) => {
+            let remedy = match (pending, arguments.requires_new_file()) {
+                (Some(_), _) => "run the same command again".into(),
+                (None, true) => format!("run it again with --new-root --idempotency-key {key}"),
+                (None, false) => format!("run it again with --idempotency-key {key}"),
+            };
+            let message = format!("the outcome of the save is unknown; {remedy}\ncause: {error:#}");
+            Err(ErrorCode::OutcomeUnknown.with_message(message).into())
+        }
+        result => {
+            pending.into_iter().for_each(PendingKey::remove);
+            result
+        }
     }
-    if !saved.other_heads.is_empty() {
-        report_other_heads(&client, &saved).await;
-    }
-    Ok(ExitStatus::Done)
 }
 
-/// Stores `key` after an unknown outcome. That outcome stays unknown when a repetition fails too.
-fn keep_outcome_unknown(
-    error: anyhow::Error,
-    pending: Option<&PendingKey>,
-    key: &str,
-    is_repeated: bool,
-) -> anyhow::Error {
-    let code = error.downcast_ref::<Error>().and_then(Error::get_code);
-    if code != Some(ErrorCode::OutcomeUnknown) && !is_repeated {
-        return error;
-    }
-    let remedy = match pending.map(|pending| pending.write_key(key)) {
-        Some(Ok(())) => "run the same command again".into(),
-        _ => format!("run it again with --idempotency-key {key}"),
-    };
-    let message = format!("the outcome of the save is unknown; {remedy}\ncause: {error:#}");
+/// The version is stored, so this must not be the status of a failed save.
+fn create_print_error(saved: &SavedVersion, error: &anyhow::Error) -> Error {
+    let message = format!("cannot print version={}: {error:#}", saved.version.id);
     ErrorCode::OutcomeUnknown.with_message(message).into()
+}
+
+fn is_outcome_unknown(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Error>().and_then(Error::get_code) == Some(ErrorCode::OutcomeUnknown)
 }

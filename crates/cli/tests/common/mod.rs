@@ -123,7 +123,7 @@ impl DevCluster {
 pub fn create_command(urls: &str, token: &str, directory: &Path) -> Command {
     let mut command = Command::new(BINARY);
     command.current_dir(directory).env("DELTASTORE_URL", urls).env("DELTASTORE_TOKEN", token);
-    command.env("DELTASTORE_CONFIG_DIR", directory.join("absent")).stdin(Stdio::null());
+    command.env("DELTASTORE_CONFIG_DIR", directory.join("configuration")).stdin(Stdio::null());
     command
 }
 

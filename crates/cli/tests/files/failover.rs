@@ -9,8 +9,8 @@ use deltastore_client::{
 use deltastore_model::FilePath;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::common::DevCluster;
 use crate::common::proxy::{Proxy, Verdict};
+use crate::common::{DevCluster, wait_until};
 use crate::transfers::create_proxied_command;
 use crate::{create_content, run_command};
 
@@ -134,6 +134,58 @@ fn unknown_outcome_stays_unknown_until_the_same_version_is_acknowledged() {
     let log = run_command(cluster.create_command("a"), &["log", "art/a"], 0).stdout;
     assert!(log.lines().count() == 1 && log.contains(&id[..12]), "{log}");
     run_command(cluster.create_command("a"), &arguments, 2);
+}
+
+/// Starts a `put` of `input` as a root, and returns when it has committed. It gets no reply.
+fn start_unanswered_put(cluster: &DevCluster, arguments: &[&str]) -> std::process::Child {
+    let has_sent = Arc::new(AtomicBool::new(false));
+    let flag = has_sent.clone();
+    let hook = move |line: &str| {
+        flag.fetch_or(line.starts_with("PUT"), Ordering::SeqCst);
+        Verdict::Forward
+    };
+    let filter = move |_, chunk: &mut [u8]| {
+        while has_sent.load(Ordering::SeqCst) && chunk.starts_with(b"HTTP/1.1 201") {
+            std::thread::park();
+        }
+        true
+    };
+    fs::write(cluster.get_directory().join("input"), "content").unwrap();
+    let proxy = Proxy::start_with_filter(&cluster.get_node("a1").url, hook, filter);
+    let child = create_proxied_command(cluster, &proxy).args(arguments).spawn().unwrap();
+    wait_until("the save is committed", || count_heads(cluster) == 1);
+    child
+}
+
+fn count_heads(cluster: &DevCluster) -> usize {
+    let output = cluster.create_command("a").args(["heads", "art/a"]).output().unwrap();
+    String::from_utf8(output.stdout).unwrap().lines().count()
+}
+
+#[test]
+fn put_that_was_killed_after_its_commit_is_one_version_and_a_concurrent_put_is_another() {
+    let (cluster, arguments) = (DevCluster::start(2, 1), ["put", "input", "art/a", "--new-root"]);
+    let mut child = start_unanswered_put(&cluster, &arguments);
+    let concurrent_id = run_command(cluster.create_command("a"), &arguments, 0).stdout;
+    assert_eq!(count_heads(&cluster), 2);
+    child.kill().and_then(|()| child.wait()).unwrap();
+    let repeated_id = run_command(cluster.create_command("a"), &arguments, 0).stdout;
+    assert_eq!(count_heads(&cluster), 2);
+    assert_ne!(repeated_id, concurrent_id);
+    run_command(cluster.create_command("a"), &arguments, 0);
+    assert_eq!(count_heads(&cluster), 3);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn put_that_cannot_print_its_version_is_not_a_failed_save() {
+    let (cluster, arguments) = (DevCluster::start(2, 1), ["put", "input", "art/a"]);
+    fs::write(cluster.get_directory().join("input"), "content").unwrap();
+    let mut command = cluster.create_command("a");
+    command.stdout(fs::OpenOptions::new().write(true).open("/dev/full").unwrap());
+    run_command(command, &arguments, 4);
+    run_command(cluster.create_command("a"), &arguments, 0);
+    assert_eq!(count_heads(&cluster), 1);
 }
 
 #[test]
