@@ -3,6 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
+/// The error number of a failed read of the medium, on Linux and macOS.
+pub const EIO: i32 = 5;
+
 /// A node's data directory. File names contain no separator.
 pub trait Disk: Send + Sync + 'static {
     /// Opens `name`, creating it empty if it does not exist.

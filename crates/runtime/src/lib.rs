@@ -15,7 +15,7 @@ mod tcp;
 mod tls;
 pub mod watch;
 
-pub use disk::{Disk, DiskFile};
+pub use disk::{Disk, DiskFile, EIO};
 pub use host::{Host, run_blocking};
 #[cfg(feature = "simulation")]
 pub use memory_disk::{DiskSnapshot, MemoryDisk};

@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::memory_file::FileState;
-use crate::{Disk, DiskFile};
+use crate::{Disk, DiskFile, EIO};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 
@@ -186,6 +186,12 @@ impl MemoryDisk {
         }
     }
 
+    /// Makes reads that overlap `range` of `name` fail with `EIO`, until the file is truncated or
+    /// the next call replaces the range.
+    pub fn set_unreadable_range(&self, name: &str, range: std::ops::Range<u64>) {
+        self.state.lock().directory[name].lock().unreadable = range;
+    }
+
     /// Flips a random byte of a random nonempty file that `is_selected` accepts, and returns the
     /// name and the offset.
     pub fn flip_random_byte(&self, is_selected: impl Fn(&str) -> bool) -> Option<(String, u64)> {
@@ -297,6 +303,10 @@ impl DiskFile for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let _state = self.mount.lock_state()?;
         let file = self.inode.lock();
+        if offset.max(file.unreadable.start) < file.unreadable.end.min(offset + buffer.len() as u64)
+        {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let rest = file.cached.get(offset as usize..).unwrap_or_default();
         buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -1,5 +1,7 @@
 //! One file of a `MemoryDisk`: a page cache in front of durable bytes.
 
+use std::ops::Range;
+
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -16,6 +18,8 @@ pub struct FileState {
     pub cached: Vec<u8>,
     /// What survives any crash.
     pub durable: Vec<u8>,
+    /// The offsets at which a read fails, as at a bad sector.
+    pub unreadable: Range<u64>,
     unsynced: Vec<Update>,
 }
 
@@ -30,7 +34,7 @@ fn copy_bytes(target: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 
 impl FileState {
     pub fn from_bytes(bytes: Vec<u8>) -> Self {
-        Self { cached: bytes.clone(), durable: bytes, unsynced: Vec::new() }
+        Self { cached: bytes.clone(), durable: bytes, ..Self::default() }
     }
 
     pub fn write_bytes(&mut self, offset: usize, bytes: &[u8]) {
@@ -42,6 +46,7 @@ impl FileState {
 
     pub fn set_length(&mut self, length: usize) {
         self.cached.resize(length, 0);
+        self.unreadable.end = self.unreadable.end.min(length as u64);
         self.unsynced.push(Update::SetLength(length));
     }
 

@@ -38,6 +38,16 @@ impl From<io::Error> for StoreError {
     }
 }
 
+/// Returns whether a read failed because its bytes are gone: the file is too short, or the medium
+/// cannot deliver them. Other errors, such as a lack of memory, must not start a repair.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::UnexpectedEof || is_medium_error(error)
+}
+
+pub(crate) fn is_medium_error(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(deltastore_runtime::EIO)
+}
+
 impl StoreError {
     /// Returns an error if `file_name` has a format version that this release cannot read.
     pub(crate) fn check_format_version(file_name: &str, found: u64, supported: u64) -> Result<()> {

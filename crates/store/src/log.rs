@@ -8,6 +8,7 @@ mod frame;
 mod recovery;
 mod scan;
 mod segments;
+mod unreadable;
 mod watermark;
 mod writer;
 
@@ -28,6 +29,7 @@ pub(crate) use segments::{format_file_name, parse_file_name};
 
 use self::writer::Writer;
 use crate::encoding::strip_checksum;
+use crate::error::is_medium_error;
 use crate::{Result, StoreError};
 
 pub const RECORD_BYTES_MAX: usize = 64 << 20;
@@ -297,17 +299,29 @@ impl Log {
 
     /// Like `read_record`, with a single read if the framed record has at most `record_bytes`.
     pub fn read_record_with_hint(&self, address: u64, record_bytes: usize) -> Result<Record> {
+        match self.read_frame_at(address, record_bytes) {
+            // The unreadable page may be behind the record. A scan decides, as it would in a replay.
+            Err(StoreError::Io(error)) if is_medium_error(&error) => {
+                match self.scan(address..address + 1).next().transpose()? {
+                    Some(ScanItem::Record(record)) => Ok(record),
+                    _ => Err(self.create_record_error(address)),
+                }
+            }
+            result => result,
+        }
+    }
+
+    fn create_record_error(&self, address: u64) -> StoreError {
+        StoreError::Corrupt(format!("log={} has no valid record at address={address}", self.prefix))
+    }
+
+    fn read_frame_at(&self, address: u64, record_bytes: usize) -> Result<Record> {
         let segment = self.segments.find_segment(address)?;
         let available_bytes = segment.range.end.min(self.get_end()).saturating_sub(address);
         if available_bytes == 0 {
             return Err(StoreError::NotFound);
         }
-        let create_error = || {
-            StoreError::Corrupt(format!(
-                "log={} has no valid record at address={address}",
-                self.prefix
-            ))
-        };
+        let create_error = || self.create_record_error(address);
         let read_at = |buffer: &mut [u8], skipped_bytes: usize| {
             let offset = address - segment.range.start + skipped_bytes as u64;
             segment.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {

@@ -321,3 +321,57 @@ fn short_appends_overwrite_padding_that_no_scan_or_sealed_segment_shows() {
     log.seal_segment().unwrap();
     assert_eq!(log.list_sealed_segments()[0].end, get_length());
 }
+
+const PAGE_BYTES: u64 = 4096;
+
+/// Returns a disk with one synced segment of `record_count` records, some of them zeros.
+fn create_long_segment(record_count: usize) -> (MemoryDisk, Vec<(Appended, Vec<u8>)>) {
+    let (disk, mut random) = (MemoryDisk::new(0), SmallRng::seed_from_u64(0));
+    let log = Log::open(disk.mount(), "test", u64::MAX, 0).unwrap().with_padding_limit(0);
+    let append_record = |index| {
+        let payload = if index % 20 == 5 { vec![0; 9000] } else { create_payload(&mut random) };
+        (log.append(&[&payload]).unwrap(), payload)
+    };
+    let records = (0..record_count).map(append_record).collect();
+    log.sync().unwrap();
+    log.append(&[&[1; 2 * PAGE_BYTES as usize]]).unwrap();
+    log.sync().unwrap();
+    disk.close_handles();
+    (disk, records)
+}
+
+#[test]
+fn unreadable_page_loses_only_the_records_that_overlap_it() {
+    let (disk, records) = create_long_segment(100);
+    for start in (0..records[99].0.end).step_by(PAGE_BYTES as usize) {
+        disk.set_unreadable_range(FIRST_SEGMENT, start..start + PAGE_BYTES);
+        let (log, mut expected) = (open_log(&disk), Vec::new());
+        for (location, payload) in &records {
+            let result = log.read_record(location.address);
+            if location.address < start + PAGE_BYTES && location.end > start {
+                assert!(matches!(result, Err(StoreError::Corrupt(_))), "start={start}");
+            } else {
+                assert_eq!(result.unwrap().payload, *payload, "start={start}");
+                expected.push((location.address, payload.clone()));
+            }
+        }
+        let (mut actual, damage_count) = scan_log(&log);
+        actual.retain(|(address, _)| *address < records[99].0.end);
+        assert!((actual, damage_count) == (expected, 1), "start={start}");
+    }
+}
+
+#[test]
+fn unreadable_tail_or_device_is_an_error_and_discards_nothing() {
+    let (disk, records) = create_long_segment(600);
+    let length = disk.get_used_bytes();
+    for range in [length - 1..length, PAGE_BYTES..70 * PAGE_BYTES] {
+        disk.set_unreadable_range(FIRST_SEGMENT, range);
+        let result = Log::open(disk.mount(), "test", SEGMENT_BYTES, 0);
+        assert!(matches!(result, Err(StoreError::Io(_))));
+        assert_eq!(disk.get_used_bytes(), length);
+    }
+    disk.set_unreadable_range(FIRST_SEGMENT, 0..0);
+    let (actual, damage_count) = scan_log(&open_log(&disk));
+    assert_eq!((actual.len(), damage_count), (records.len() + 1, 0));
+}

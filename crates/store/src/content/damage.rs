@@ -10,12 +10,11 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::ContentStore;
 use super::record::{ContentId, Entry};
+use crate::error::is_unreadable;
 use crate::{Blob, Result, StoreError};
 
 /// Bounds the memory of the set. Later reads and scrubs find the rest again.
 const DAMAGE_COUNT_MAX: usize = 100_000;
-/// The error number of a failed read of the medium, on Linux and macOS.
-const EIO: i32 = 5;
 
 struct Damage {
     content: Content,
@@ -104,9 +103,7 @@ fn get_key_range(key: StorageKey) -> RangeInclusive<ContentId> {
 pub fn is_damage(error: &StoreError) -> bool {
     match error {
         StoreError::Corrupt(_) | StoreError::NotFound => true,
-        StoreError::Io(error) => {
-            error.kind() == io::ErrorKind::UnexpectedEof || error.raw_os_error() == Some(EIO)
-        }
+        StoreError::Io(error) => is_unreadable(error),
         _ => false,
     }
 }

@@ -7,6 +7,7 @@ use deltastore_runtime::Disk;
 use super::manifest::{MANIFEST_BYTES_MAX, Manifest};
 use super::run::{Run, RunContext};
 use super::run_writer::RunWriter;
+use crate::error::is_unreadable;
 use crate::log::{format_file_name, parse_file_name};
 use crate::{Result, StoreError};
 
@@ -40,8 +41,11 @@ impl IndexFiles {
         let name = self.get_manifest_name();
         let file = self.disk.open_file(&name)?;
         let mut bytes = vec![0; file.get_length()?.min(MANIFEST_BYTES_MAX) as usize];
-        file.read_exact_at(&mut bytes, 0)?;
-        Manifest::parse(&bytes, &name)
+        match file.read_exact_at(&mut bytes, 0) {
+            Ok(()) => Manifest::parse(&bytes, &name),
+            Err(error) if is_unreadable(&error) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Returns the checkpoint's log end and runs, or `None` if it is absent or damaged.

@@ -10,7 +10,6 @@
 //! size; further groups and all data blocks go through the block cache, which has the other half.
 
 use std::borrow::Cow;
-use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -24,6 +23,7 @@ use super::block::{Block, BlockCursor, Found};
 use super::filter::may_contain;
 use super::{EntryView, IndexBytes};
 use crate::encoding::{Reader, push_varint, strip_checksum};
+use crate::error::is_unreadable;
 use crate::{Result, StoreError};
 
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 96;
@@ -210,7 +210,7 @@ impl Run {
         )?;
         let mut buffer = vec![0; extent.length as usize];
         match self.file.read_exact_at(&mut buffer, extent.offset) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => self.require(None)?,
+            Err(error) if is_unreadable(&error) => self.require(None)?,
             result => result?,
         }
         let seed = compute_seed(self.info.id, extent.offset);

@@ -1,5 +1,6 @@
 //! Finds the end of a log after a crash, and cuts the log back to it.
 
+use std::io;
 use std::sync::Arc;
 
 use deltastore_runtime::DiskFile;
@@ -79,6 +80,15 @@ pub(super) fn find_tail(
         }
     }
     tail.watermark = tail.watermark.max(stored_watermark);
+    // The page may hold acknowledged records and become readable again, so it is never cut off.
+    if scan.unreadable_pages.overlaps(tail.watermark..u64::MAX) {
+        let file_name =
+            segments.list_ranges().pop().map(|range| segments.get_file_name(range.start));
+        return Err(StoreError::Io(io::Error::other(format!(
+            "the last records up to file={} cannot be read; replace the disk",
+            file_name.unwrap_or_default()
+        ))));
+    }
     tears.retain(|&(start, _)| start >= tail.watermark);
     tail.end = tears.first().map_or(tail.end, |&(_, boundary)| boundary).max(tail.watermark);
     tail.attachments.retain(|&(id, _)| id < tail.end);

@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::Record;
 use super::frame::{Control, FrameHeader, HEADER_BYTES_MAX};
 use super::segments::{Segment, Segments};
+use super::unreadable::UnreadablePages;
 use crate::encoding::strip_checksum;
 use crate::{Result, StoreError};
 
@@ -14,7 +15,7 @@ const READ_AHEAD_BYTES_MAX: usize = 256 << 10;
 #[derive(Debug, PartialEq, Eq)]
 pub enum ScanItem {
     Record(Record),
-    /// Bytes that are not valid frames, or that are missing from a segment.
+    /// Bytes that are not valid frames, cannot be read, or are missing from a segment.
     Damage(Range<u64>),
     /// The addresses of removed segments.
     Gap(Range<u64>),
@@ -37,6 +38,7 @@ pub struct LogScan<'a> {
     is_after_seal: bool,
     buffer: Vec<u8>,
     buffer_address: u64,
+    pub(super) unreadable_pages: UnreadablePages,
 }
 
 impl<'a> LogScan<'a> {
@@ -49,6 +51,7 @@ impl<'a> LogScan<'a> {
             is_after_seal: false,
             buffer: Vec::new(),
             buffer_address: 0,
+            unreadable_pages: UnreadablePages::default(),
         }
     }
 
@@ -86,7 +89,7 @@ impl<'a> LogScan<'a> {
                 (self.buffer.len() * 2).clamp(READ_AHEAD_BYTES_MIN, READ_AHEAD_BYTES_MAX);
             self.buffer.resize(length.max(read_ahead).min(available_bytes), 0);
             self.buffer_address = address;
-            segment.file.read_exact_at(&mut self.buffer, address - segment.range.start)?;
+            self.unreadable_pages.read_around(segment, &mut self.buffer, address)?;
         }
         Ok(&self.buffer[(address - self.buffer_address) as usize..][..length])
     }
@@ -96,8 +99,11 @@ impl<'a> LogScan<'a> {
         let Some(header) = header.filter(|header| header.get_end() <= segment_end) else {
             return Ok(None);
         };
-        Ok(strip_checksum(self.read_bytes(address, header.get_frame_bytes())?, address)
-            .map(|_| header))
+        let frame = self.read_bytes(address, header.get_frame_bytes())?;
+        // The zeros that stand for an unreadable page may equal its bytes.
+        let is_valid = strip_checksum(frame, address).is_some()
+            && !self.unreadable_pages.overlaps(address..header.get_end());
+        Ok(is_valid.then_some(header))
     }
 
     pub(super) fn read_frame(&mut self) -> Result<Option<FrameItem<'_>>> {
