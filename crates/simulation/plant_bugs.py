@@ -120,8 +120,9 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
     ),
 }
 
+TERM = "cluster/src/content/term.rs"
 ANNOUNCE_ONCE = (
-    "cluster/src/content/term.rs",
+    TERM,
     "self.call_until_answered(&view, peer, AnnounceTerm(self.name.clone()))",
     (
         "futures::FutureExt::map("
@@ -150,7 +151,7 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         ["delayed_commit_is_refused_by_replicas_that_have_restarted"],
         [
             (
-                "cluster/src/content/term.rs",
+                TERM,
                 "if peer.term.lock().id != Some(receipt.term) {",
                 (
                     "if {let known = peer.term.lock(); known.id != Some(receipt.term)"
@@ -215,6 +216,57 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
                 "prefetch",
             )
         ],
+    ),
+    "unbounded-feed-page": (
+        ["feed_request_whose_steps_stall_in_turn_fails_in_time"],
+        [
+            (
+                "cluster/src/catalog/feed.rs",
+                "timeout_at(deadline,",
+                "timeout_at(deadline + REQUEST_TIMEOUT,",
+            )
+        ],
+    ),
+    "announce-the-term-id": (
+        ["delayed_commit_is_refused_after_a_late_announcement"],
+        [
+            (TERM, "struct AnnounceTerm(Name);", "struct AnnounceTerm(Name, u64);"),
+            (
+                TERM,
+                "AnnounceTerm(self.name.clone())",
+                "AnnounceTerm(self.name.clone(), term.get_id())",
+            ),
+            (TERM, "KnownTerm { id: None,", "KnownTerm { id: Some(self.1),"),
+            (TERM, "drop(asker.learn_term(&view, &peer).await)", "drop((asker, view, peer))"),
+        ],
+    ),
+    "trust-late-terms": (
+        ["delayed_commit_is_refused_after_a_late_reply_with_the_old_term"],
+        [(TERM, "known.announcement_count == announcement_count", "true")],
+    ),
+    "trust-receipts-of-dead-nodes": (
+        ["commit_with_the_receipt_of_a_dead_node_is_refused"],
+        [
+            (
+                TERM,
+                "let peer = view.get_peer(entry",
+                "if entry.is_none() {continue} let peer = view.get_peer(entry",
+            )
+        ],
+    ),
+    "no-audit-after-a-dead-node": (
+        ["record_in_a_backup_keeps_its_content_after_its_holder_is_removed_as_dead"],
+        [
+            (
+                "cluster/src/audit.rs",
+                "view.compute_placement_digest(), view.get_site_peers(site).len()",
+                "0",
+            )
+        ],
+    ),
+    "fail-on-unreadable-sectors": (
+        ["unreadable_sector_is_repaired_like_a_flipped_byte"],
+        [("store/src/error.rs", "error.raw_os_error() == Some(deltastore_runtime::EIO)", "false")],
     ),
     "keep-blocked-on": (
         ["blocked_on_is_empty_during_the_transfer"],

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use deltastore_cluster::MembershipChange;
 use deltastore_model::{Name, SiteState};
 use deltastore_runtime::DiskSnapshot;
 use tokio::time::{Instant, sleep};
@@ -121,12 +120,10 @@ impl World {
         self.wait_until_settled().await;
         let machines = self.list_site_machines(site);
         if machines.len() >= 3 {
-            count_event("nodes lost");
             let machine = draw_item(&machines);
             machine.switch_off();
             sleep(draw_duration()).await;
-            let change = MembershipChange::RemoveNode { name: machine.name.clone(), is_dead: true };
-            self.change_membership(change, None).await;
+            self.remove_dead_node(&machine.name).await;
             self.wait_until_settled().await;
         }
     }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::process::{Process, sleep_unless_zero};
 use crate::random::{draw_bool, draw_in, draw_ms};
-use crate::verdict::{count_event, digest_event};
+use crate::verdict::{count_event, digest_event, get_elapsed_time};
 use crate::world::{Machine, World};
 
 /// As in the real transport, a message on a cut link is retransmitted for a few seconds.
@@ -33,8 +33,11 @@ pub mod request_kind {
     pub const GET_GENERATION: u8 = 10;
     pub const COMMIT: u8 = 11;
     pub const FIND_VERSIONS: u8 = 12;
+    pub const GET_SNAPSHOT: u8 = 15;
+    pub const LIST_CHANGES: u8 = 18;
     pub const GET_ROOTS: u8 = 19;
     pub const FETCH_CHANGES: u8 = 21;
+    pub const STORE_CONTENT: u8 = 30;
     pub const SCAN_CONTENTS: u8 = 38;
     pub const REPLICATE: u8 = 40;
     pub const ANNOUNCE_TERM: u8 = 45;
@@ -47,9 +50,10 @@ pub mod request_kind {
 pub struct Envelope<'a> {
     pub sender: &'a Machine,
     pub receiver: &'a Machine,
-
     pub request_kind: u8,
     pub is_reply: bool,
+    /// As `get_elapsed_time` returned it.
+    pub send_time: Duration,
 }
 
 type Rule = dyn Fn(&Envelope) -> bool + Send + Sync;
@@ -146,7 +150,8 @@ impl Call {
         if is_reply {
             std::mem::swap(&mut sender, &mut receiver);
         }
-        let envelope = Envelope { sender, receiver, request_kind: self.request[1], is_reply };
+        let (request_kind, send_time) = (self.request[1], get_elapsed_time());
+        let envelope = Envelope { sender, receiver, request_kind, is_reply, send_time };
         self.world.transmit_message(envelope).await
     }
 

@@ -48,6 +48,12 @@ impl World {
         self.change_membership(change, None).await;
     }
 
+    pub async fn remove_dead_node(&self, name: &str) {
+        count_event("nodes lost");
+        let change = MembershipChange::RemoveNode { name: name.into(), is_dead: true };
+        self.change_membership(change, None).await;
+    }
+
     /// Makes one attempt, which fails while a node of `site` is unreachable.
     pub async fn rebalance_site(&self, site: &Name) {
         let change = MembershipChange::Rebalance { site: site.clone() };

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use deltastore_model::{ErrorCode, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in, draw_ms};
 use deltastore_simulation::request_kind::{
-    COMMIT, FETCH_CHANGES, FIND_VERSIONS, GET_GENERATION, REPLICATE, SCAN_CONTENTS,
+    COMMIT, FETCH_CHANGES, FIND_VERSIONS, GET_GENERATION, GET_SNAPSHOT, LIST_CHANGES, REPLICATE,
+    SCAN_CONTENTS,
 };
 use deltastore_simulation::{Envelope, IntentEntry, NetworkFaults, World};
 use tokio::time::sleep;
@@ -23,10 +24,7 @@ use crate::support::*;
 fn vote_of_a_rolled_back_replica_is_not_counted() {
     check_scenario(&[5, 1], async |world| {
         let [first, second, third] = &list_replicas(world, "a")[..] else { panic!() };
-        let mut origins = world.list_site_machines("a");
-        origins.retain(|machine| {
-            [first, second, third].iter().all(|other| other.name != machine.name)
-        });
+        let origins = list_other_than_replicas(world, "a");
         let (backup, voter, absent) =
             (first.disk.take_snapshot(), first.name.clone(), third.name.clone());
         // Anti-entropy must not carry the record, but catch-up may run.
@@ -342,8 +340,7 @@ fn version_that_cannot_be_replicated_blocks_no_other() {
 #[test]
 fn save_whose_steps_stall_in_turn_fails_in_time() {
     check_scenario(&[5, 1], async |world| {
-        let (replicas, mut origins) = (list_replicas(world, "a"), world.list_site_machines("a"));
-        origins.retain(|machine| replicas.iter().all(|replica| replica.name != machine.name));
+        let origins = list_other_than_replicas(world, "a");
         let (versions, _) = save_history(world, "b1", 1).await;
         // Without its caches, the origin must ask for both.
         let _scans = world.block_messages(|message| {
@@ -360,6 +357,21 @@ fn save_whose_steps_stall_in_turn_fails_in_time() {
         let (result, ()) =
             tokio::join!(biased; attempt_save(world, &origins[0].name, &intent), stall);
         assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+    });
+}
+
+/// Pinning the replica is slow, and then it does not return the page.
+#[test]
+fn feed_request_whose_steps_stall_in_turn_fails_in_time() {
+    check_scenario(&[5, 1], async |world| {
+        let origin = list_other_than_replicas(world, "a").remove(0);
+        save_history(world, "a1", 1).await;
+        let checkout = world.list_files(&origin, "depot/").await.unwrap();
+        let _pages = world.delay_messages(|message| message.request_kind == LIST_CHANGES);
+        let is_pin = |message: &Envelope| message.request_kind == GET_SNAPSHOT;
+        let stall = intercept_messages(world, is_pin, sleep_ms(6500));
+        let (result, ()) = tokio::join!(biased; world.follow_feed(&origin, checkout), stall);
+        assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::Unavailable));
     });
 }
 

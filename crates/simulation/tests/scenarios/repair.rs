@@ -6,7 +6,7 @@ use std::time::Duration;
 use deltastore_model::{ErrorCode, Version};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
-    ANNOUNCE_TERM, COMMIT, FETCH_CHANGES, GET_ROOTS, GET_TERM, REPLICATE,
+    ANNOUNCE_TERM, COMMIT, FETCH_CHANGES, GET_ROOTS, GET_TERM, REPLICATE, STORE_CONTENT,
 };
 use deltastore_simulation::{Block, Envelope, Machine, World, get_elapsed_time};
 use tokio::time::timeout;
@@ -139,7 +139,87 @@ fn delayed_commit_is_refused_by_a_replica_that_was_cut_off() {
     });
 }
 
-/// The same, but the commit arrives in time and then waits for its parent's record.
+/// Delays the messages that `rule` matches and that are sent during `action`.
+async fn delay_messages_of(
+    world: &World,
+    rule: fn(&Envelope) -> bool,
+    action: impl Future<Output = ()>,
+) -> Block {
+    let _all = world.delay_messages(rule);
+    action.await;
+    let end_time = get_elapsed_time();
+    world.delay_messages(move |message| rule(message) && message.send_time < end_time)
+}
+
+/// The same, but an announcement of A's previous start arrives between the new one and the commit.
+#[test]
+fn delayed_commit_is_refused_after_a_late_announcement() {
+    check_scenario(&[1, 1], async |world| {
+        let is_announcement =
+            |message: &Envelope| message.request_kind == ANNOUNCE_TERM && !message.is_reply;
+        let start = async {
+            restart_site(world, "a").await;
+            sleep_ms(1000).await;
+        };
+        let announcements = delay_messages_of(world, is_announcement, start).await;
+        let fault = async {
+            erase_site(world, "a").await;
+            drop(announcements);
+            sleep_ms(1000).await;
+        };
+        delay_commit(world, "a1", fault).await;
+        check_heads_at_b(world, &[]).await;
+    });
+}
+
+/// The same, but B has asked for A's term before the erasure, and gets that reply after the
+/// announcement.
+#[test]
+fn delayed_commit_is_refused_after_a_late_reply_with_the_old_term() {
+    check_scenario(&[1, 1], async |world| {
+        let is_term_of_a = |message: &Envelope| {
+            message.request_kind == GET_TERM && message.is_reply && *message.sender.site == *"a"
+        };
+        let fault = async {
+            let question = intercept_messages(world, is_term_of_a, async {});
+            world.get_machine("b1").disk.crash();
+            let replies = delay_messages_of(world, is_term_of_a, question).await;
+            erase_site(world, "a").await;
+            drop(replies);
+            sleep_ms(1000).await;
+        };
+        delay_commit(world, "a1", fault).await;
+        check_heads_at_b(world, &[]).await;
+    });
+}
+
+/// The holder's receipt reaches the origin after the holder was removed as dead. The origin stops
+/// before it can renew the receipt, so B's would be the only copy.
+#[test]
+fn commit_with_the_receipt_of_a_dead_node_is_refused() {
+    check_scenario(&[5, 1], async |world| {
+        let holder = list_holders(world, "a").remove(0);
+        let mut origins = list_other_than_replicas(world, "a");
+        origins.retain(|machine| machine.name != holder.name);
+        let (origin, epoch) = (&origins[0], world.get_layout().epoch);
+        let is_receipt =
+            |message: &Envelope| message.request_kind == STORE_CONTENT && message.is_reply;
+        let fault = async {
+            let removal = async {
+                world.remove_dead_node(&holder.name).await;
+                let is_behind = || origin.get_status().is_none_or(|status| status.epoch == epoch);
+                world.wait_until_clear(|| is_behind().then(|| "the epoch is old".into())).await;
+            };
+            intercept_messages(world, is_receipt, removal).await;
+            let is_reply = |message: &Envelope| is_replicate(message) && message.is_reply;
+            intercept_messages(world, is_reply, async { origin.disk.crash() }).await;
+        };
+        tokio::join!(biased; check_unknown_save(world, &origin.name, None, draw_bytes(100)), fault);
+        check_heads_at_b(world, &[]).await;
+    });
+}
+
+/// A's commit arrives before A is erased, and then waits for its parent's record.
 #[test]
 fn commit_that_waited_for_its_parent_is_refused() {
     check_scenario(&[1, 3, 1], async |world| {
@@ -263,6 +343,25 @@ fn record_in_a_backup_keeps_its_content() {
     });
 }
 
+/// The same, but B's holder is removed as dead instead of being erased.
+#[test]
+fn record_in_a_backup_keeps_its_content_after_its_holder_is_removed_as_dead() {
+    check_scenario(&[1, 9], async |world| {
+        let (replica, fetches) = hide_record(world, "b").await;
+        let backup = replica.disk.take_snapshot();
+        erase_site(world, "b").await;
+        drop(fetches);
+        world.wait_until_settled().await;
+        let holder = list_holders(world, "b").remove(0);
+        holder.switch_off();
+        world.remove_dead_node(&holder.name).await;
+        world.wait_until_settled().await;
+        erase_site(world, "a").await;
+        replica.disk.restore_snapshot(&backup);
+        check_hidden_version(world).await;
+    });
+}
+
 /// The record exists only at C, which loses the content and is marked lost. Then A is erased, and C
 /// joins again.
 #[test]
@@ -325,5 +424,33 @@ fn blocked_on_is_empty_during_the_transfer() {
         drop(partition);
         wait_until_blocked_count(0).await;
         assert!(!machine.is_ready());
+    });
+}
+
+/// The first page of each of A's files becomes unreadable in turn, with and without a restart.
+#[test]
+fn unreadable_sector_is_repaired_like_a_flipped_byte() {
+    check_scenario(&[1, 1], async |world| {
+        let (machine, (versions, _)) =
+            (world.get_machine("a1"), save_history(world, "a1", 150).await);
+        for prefix in ["catalog", "content"] {
+            for (suffix, restarts) in [(".run", false), (".manifest", true), (".log", false)] {
+                machine.flush_stores().await;
+                let mut names = machine.disk.mount().list_files().unwrap().into_iter();
+                let name = names.find(|name| name.starts_with(prefix) && name.ends_with(suffix));
+                world.mark_disk_fault();
+                machine.disk.set_unreadable_range(&name.unwrap(), 0..4096);
+                if restarts {
+                    restart_site(world, "a").await;
+                }
+                world.wait_until_scrubbed(&machine).await;
+                world.wait_until_repaired("a").await;
+                world.mark_disk_fault();
+            }
+        }
+        let _partition = isolate_site(world, "a");
+        for version in &versions {
+            world.read_version(&machine, version.id).await.unwrap();
+        }
     });
 }

@@ -71,6 +71,13 @@ pub fn list_replicas(world: &World, site: &str) -> Vec<Arc<Machine>> {
     nodes.iter().map(|node| world.get_machine(&node.name)).collect()
 }
 
+/// Returns the nodes of `site` that hold no catalog replica of the file.
+pub fn list_other_than_replicas(world: &World, site: &str) -> Vec<Arc<Machine>> {
+    let (replicas, mut machines) = (list_replicas(world, site), world.list_site_machines(site));
+    machines.retain(|machine| replicas.iter().all(|replica| replica.name != machine.name));
+    machines
+}
+
 /// Returns the owner of the file's content at `site`, then its fallback holders.
 pub fn list_holders(world: &World, site: &str) -> Vec<Arc<Machine>> {
     let layout = world.get_layout();
