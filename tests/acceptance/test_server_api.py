@@ -342,6 +342,29 @@ async def test_download_is_never_rendered(admin: Client, depot: str) -> None:
     refusal.check_error(400, "invalid_request")
 
 
+@pytest.mark.parametrize(
+    ("query", "headers"),
+    [
+        ("", {"Content-Range": "bytes 100-106/107"}),
+        ("", {"Content-Encoding": "gzip"}),
+        ("", {"Content-Type": "multipart/form-data; boundary=x"}),
+        ("?attribute=a=1&attribute=a=2", {}),
+        ("?time=-000100-01-01T00:00:00Z", {}),
+    ],
+)
+async def test_save_that_would_be_misread_is_refused(
+    admin: Client, depot: str, query: str, headers: dict[str, str]
+) -> None:
+    reply = await admin.send_request("PUT", f"/v1/files/{depot}/a{query}", b"content", headers)
+    reply.check_error(400, "invalid_request")
+    (await admin.send_request("GET", f"/v1/heads/{depot}/a")).check_error(404, "not_found")
+
+
+async def test_request_without_parameters_refuses_one(admin: Client, depot: str) -> None:
+    reply = await admin.send_request("GET", f"/v1/heads/{depot}/a?at=2020-01-01T00:00:00Z")
+    reply.check_error(400, "invalid_request")
+
+
 async def test_monitoring_endpoints(admin: Client, depot: str) -> None:
     anonymous = Client(admin.session, admin.url, None)
     assert (await anonymous.send_request("GET", "/healthz")).status == 200

@@ -5,7 +5,7 @@ mod request;
 mod response;
 
 pub use range::{Selection, select_range};
-pub use request::{RequestBody, SPOOL_MEMORY_BYTES, convert_io_error};
+pub use request::{RequestBody, SPOOL_MEMORY_BYTES, check_body_headers, convert_io_error};
 pub use response::*;
 
 use deltastore_model::{Error, ErrorCode};

@@ -294,6 +294,7 @@ pub fn refuse_request(parts: &Parts) -> Response {
     let (method, path) = (&parts.method, parts.uri.path());
     let routes = ROUTES.iter().filter(|route| route.matches_path(path));
     let methods = routes.map(|route| route.method.as_str()).collect::<Vec<_>>().join(", ");
+    let methods = methods.replace("GET", "GET, HEAD");
     if methods.is_empty() {
         let message = format!("path={path:.200} is not an endpoint; see /v1/openapi.json");
         return create_error_response(&ErrorCode::NotFound.with_message(message).into());

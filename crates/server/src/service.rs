@@ -17,7 +17,7 @@ use crate::auth::{ClusterSecret, Principal, Revocations};
 use crate::config::Limits;
 use crate::http::*;
 use crate::metrics::Metrics;
-use crate::routes::{Access, Handler, Route, find_route, refuse_request};
+use crate::routes::{Access, Handler, Payload, Route, find_route, refuse_request};
 use crate::uploads::Uploads;
 
 /// The memory that a parsed JSON request and the work on it need, for each byte of its body.
@@ -145,6 +145,15 @@ impl Service {
             Handler::Authenticated(access, handler) => (access, handler),
         };
         let principal = self.secret.verify_token(find_bearer_token(&parts.headers)?)?;
+        if !matches!(route.request, Payload::Empty) {
+            check_body_headers(&parts.headers)?;
+        }
+        if let (None, Some(query)) =
+            (route.query, parts.uri.query().filter(|text| !text.is_empty()))
+        {
+            let message = format!("query={query:.200} is invalid: this request has no parameter");
+            return Err(create_request_error(message).into());
+        }
         let permit = self.admit_request(access, &principal).await?;
         let parameter_offset = route.get_fixed_path().len();
         let service = self.clone();

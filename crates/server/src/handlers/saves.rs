@@ -22,6 +22,8 @@ use crate::uploads::extend_stream;
 
 /// A content in memory is held as received, as its base and as encoded.
 pub const CONTENT_MEMORY_FACTOR: usize = 3;
+/// The start of the year 1. RFC 3339 has no negative year, and Python's `datetime` no year 0.
+const AUTHORED_TIME_MIN: Timestamp = Timestamp::constant(-62_135_596_800, 0);
 const INLINE_ENTRY_COUNT_MAX: usize = 256;
 
 pub fn create_input(format: BodyFormat, blob: Blob) -> ContentInput {
@@ -68,6 +70,9 @@ fn create_header(
     if author.is_some() || time.is_some() {
         call.principal.check_import()?;
     }
+    if let Some(time) = time.filter(|time| *time < AUTHORED_TIME_MIN) {
+        return Err(create_request_error(format!("time={time} is before {AUTHORED_TIME_MIN}")));
+    }
     let key = call.parts.headers.get(header::IDEMPOTENCY_KEY).filter(|key| !key.is_empty());
     let header = ChangeHeader {
         idempotency_key: key.map_or_else(
@@ -83,11 +88,16 @@ fn create_header(
 }
 
 fn parse_attributes(texts: &[String]) -> Result<BTreeMap<String, String>> {
-    let parse_attribute = |text: &String| match text.split_once('=') {
-        Some((name, value)) => Ok((name.to_owned(), value.to_owned())),
-        None => Err(create_request_error(format!("attribute={text:?} is not NAME=VALUE"))),
-    };
-    texts.iter().map(parse_attribute).collect()
+    let mut attributes = BTreeMap::new();
+    for text in texts {
+        let refuse = |problem| create_request_error(format!("attribute={text:?} {problem}"));
+        let (name, value) = text.split_once('=').ok_or_else(|| refuse("is not NAME=VALUE"))?;
+        if attributes.insert(name.to_owned(), value.to_owned()).is_some_and(|other| other != value)
+        {
+            return Err(refuse("gives its name a second value"));
+        }
+    }
+    Ok(attributes)
 }
 
 /// Returns the change of a single-file request, with a deletion as its source.

@@ -9,9 +9,12 @@ use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{Error, ErrorCode, Result};
 use deltastore_store::{BLOB_MEMORY_BYTES_MAX, BlobWriter};
 use hyper::body::{Body, Incoming};
+use hyper::header::{
+    CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, HeaderMap, HeaderValue, TRANSFER_ENCODING,
+};
 use tokio::time::timeout;
 
-use super::{check_limit, run_blocking};
+use super::{check_limit, create_request_error, run_blocking};
 use crate::admission::Permit;
 
 /// The bytes that `spool_into` receives while it writes the previous ones.
@@ -29,6 +32,28 @@ pub fn convert_io_error(error: io::Error) -> Error {
         _ => ErrorCode::Unavailable
             .with_message(format!("a temporary file failed ({error}); retry at another node")),
     }
+}
+
+/// Refuses a body that its headers declare to be a part, an encoding or a form. Ignoring them
+/// would store other bytes than the client means. hyper decodes only the `chunked` coding.
+pub fn check_body_headers(headers: &HeaderMap) -> Result<()> {
+    let list_values = |name| headers.get_all(name).into_iter().map(HeaderValue::as_bytes);
+    let is_coded =
+        |name, plain: &[u8]| list_values(name).any(|value| !value.eq_ignore_ascii_case(plain));
+    let is_form = |value: &[u8]| value.to_ascii_lowercase().starts_with(b"multipart/form-data");
+    let (name, remedy) = if headers.contains_key(CONTENT_RANGE) {
+        (CONTENT_RANGE, "send the whole body, or resume through /v1/uploads")
+    } else if is_coded(CONTENT_ENCODING, b"identity") {
+        (CONTENT_ENCODING, "send the body without a coding")
+    } else if is_coded(TRANSFER_ENCODING, b"chunked") {
+        (TRANSFER_ENCODING, "use no coding but `chunked`")
+    } else if list_values(CONTENT_TYPE).any(is_form) {
+        (CONTENT_TYPE, "send the content itself as the body, not a form")
+    } else {
+        return Ok(());
+    };
+    let value = String::from_utf8_lossy(headers[&name].as_bytes());
+    Err(create_request_error(format!("header {name}={value:.100} is not supported; {remedy}")))
 }
 
 async fn receive_chunk(body: &mut Incoming) -> hyper::Result<Option<Bytes>> {
@@ -162,6 +187,25 @@ impl Drop for RequestBody {
             tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
                 while let Ok(Some(_)) = receive_chunk(&mut incoming).await {}
             }));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_plain_codings_are_accepted() {
+        for (name, value, is_accepted) in [
+            (TRANSFER_ENCODING, "Chunked", true),
+            (TRANSFER_ENCODING, "gzip, chunked", false),
+            (CONTENT_ENCODING, "identity", true),
+            (CONTENT_ENCODING, "zstd", false),
+            (CONTENT_TYPE, "application/x-www-form-urlencoded", true),
+        ] {
+            let headers = HeaderMap::from_iter([(name, HeaderValue::from_static(value))]);
+            assert_eq!(check_body_headers(&headers).is_ok(), is_accepted, "{value}");
         }
     }
 }

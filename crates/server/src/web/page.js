@@ -32,7 +32,9 @@ function renderSignIn() {
 }
 
 function createFileRow({ path, heads }) {
-  const newest = heads.reduce((left, right) => (right.time > left.time ? right : left));
+  // The texts have fractions of differing lengths, so they do not sort like the times.
+  const getTime = (version) => Date.parse(version.time);
+  const newest = heads.reduce((left, right) => (getTime(right) > getTime(left) ? right : left));
   const badge = heads.length > 1 ? createBadge(`${heads.length} heads`) : null;
   const cells = [createPathLinks(path), badge, formatSize(newest), newest.author];
   return createRow([...cells, formatTime(newest.time)], 0);
