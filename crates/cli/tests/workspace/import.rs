@@ -161,3 +161,17 @@ fn lfs_objects_replace_pointers_and_nothing_is_skipped_silently() {
             .contains("cannot read the repository")
     );
 }
+
+#[test]
+fn only_the_named_repository_is_imported() {
+    let cluster = DevCluster::start(2, 1);
+    let [git, other] = [(); 2].map(|()| Repository::create(&cluster));
+    let (_, expected) = git.commit_files(&[("art/a", "1")]);
+    other.commit_files(&[("other", "2")]);
+    let message = git.files.run_text(&["import", "git", "art", "game"], 1);
+    assert!(message.contains("is inside repository"), "{message}");
+    let mut command = git.files.create_command(&git.get_arguments());
+    let output = command.env("GIT_DIR", other.files.root.join(".git")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(User::create_clone(&cluster, "b").take_snapshot(), expected);
+}

@@ -12,6 +12,17 @@ use crate::Error;
 const LFS_POINTER_PREFIX: &str = "version https://git-lfs.github.com/spec/v1\n";
 pub(super) const LFS_POINTER_BYTES_MAX: u64 = 1024;
 
+/// Git sets some of these for a hook, and they would select its repository in place of the named one.
+const REPOSITORY_VARIABLES: [&str; 7] = [
+    "GIT_DIR",
+    "GIT_COMMON_DIR",
+    "GIT_WORK_TREE",
+    "GIT_OBJECT_DIRECTORY",
+    "GIT_ALTERNATE_OBJECT_DIRECTORIES",
+    "GIT_GRAFT_FILE",
+    "GIT_SHALLOW_FILE",
+];
+
 pub(super) struct Commit {
     pub id: String,
     pub parents: Vec<String>,
@@ -65,6 +76,15 @@ fn create_format_error(command: &str) -> io::Error {
 impl Repository {
     pub fn open(path: &Path) -> io::Result<Self> {
         let mut repository = Self { path: path.into(), lfs_directory: PathBuf::new() };
+        // Git searches the parent directories, and what is imported can never be deleted.
+        let subdirectory = repository.run_command(&["rev-parse", "--show-prefix"])?;
+        if !subdirectory.trim_end().is_empty() {
+            let root = repository.run_command(&["rev-parse", "--show-toplevel"])?;
+            return Err(io::Error::other(format!(
+                "directory={path:?} is inside repository={:?}; name that to import all of it",
+                root.trim_end()
+            )));
+        }
         let git_directory = repository.run_command(&["rev-parse", "--git-common-dir"])?;
         repository.lfs_directory = path.join(git_directory.trim_end()).join("lfs").join("objects");
         Ok(repository)
@@ -73,6 +93,9 @@ impl Repository {
     fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("git");
         command.arg("-C").arg(&self.path).args(arguments);
+        for name in REPOSITORY_VARIABLES {
+            command.env_remove(name);
+        }
         command
     }
 
