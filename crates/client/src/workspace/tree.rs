@@ -164,15 +164,28 @@ pub(super) fn check_name(name: &str) -> Result<()> {
     }
 }
 
+/// The syncs of one file system. syncfs(2) reports a failed write once, to whichever call comes next,
+/// although the file may belong to a later batch. So after one failure, all later syncs fail too.
+#[derive(Default)]
+struct SyncSeries(parking_lot::Mutex<Option<Error>>);
+
+impl SyncSeries {
+    fn run_sync<T>(&self, sync: impl FnOnce() -> Result<T>) -> Result<T> {
+        let mut failure = self.0.lock();
+        failure.clone().map_or_else(sync, Err).inspect_err(|error| *failure = Some(error.clone()))
+    }
+}
+
 pub(super) struct Tree {
     root: PathBuf,
     directory: Directory,
+    file_system_syncs: SyncSeries,
 }
 
 impl Tree {
     pub fn open(root: &Path) -> Result<Self> {
         let directory = Directory::open(root).map_err(|error| Error::from_io(root, error))?;
-        Ok(Self { root: root.into(), directory })
+        Ok(Self { root: root.into(), directory, file_system_syncs: SyncSeries::default() })
     }
 
     pub fn get_root(&self) -> &Path {
@@ -267,7 +280,9 @@ impl Tree {
         if sync_count <= SEPARATE_SYNC_COUNT_MAX {
             return Ok(false);
         }
-        self.directory.try_sync_file_system().map_err(|error| Error::from_io(&self.root, error))
+        let convert_error = |error| Error::from_io(&self.root, error);
+        self.file_system_syncs
+            .run_sync(|| self.directory.try_sync_file_system().map_err(convert_error))
     }
 
     /// Makes the bytes of the temporary files `paths` durable.
@@ -347,6 +362,13 @@ mod tests {
         fs::create_dir(directory.path().join("root")).unwrap();
         let tree = Tree::open(&directory.path().join("root")).unwrap();
         (directory, tree)
+    }
+
+    #[test]
+    fn failed_sync_of_the_file_system_fails_the_later_ones() {
+        let (syncs, error) = (SyncSeries::default(), Error::Workspace("write error".into()));
+        let results = [Ok(()), Err(error), Ok(())].map(|result| syncs.run_sync(|| result).is_ok());
+        assert_eq!(results, [true, false, false]);
     }
 
     #[test]
