@@ -1,11 +1,12 @@
 //! Connection settings, from the environment or from the file that `login` writes.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context as _;
 use deltastore_client::{Client, ClientOptions};
+use deltastore_server::provision::write_private_file;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -79,17 +80,6 @@ fn read_login() -> anyhow::Result<Option<SavedLogin>> {
     Ok(Some(login))
 }
 
-/// Replaces the login file atomically. A temporary file is readable only by its owner.
-fn write_login(path: &Path, login: &SavedLogin) -> anyhow::Result<()> {
-    let directory = path.parent().context("the path has no directory")?;
-    std::fs::create_dir_all(directory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(toml::to_string(login)?.as_bytes())?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    Ok(())
-}
-
 fn apply_tuning_variables(mut options: ClientOptions) -> anyhow::Result<ClientOptions> {
     if let Some(text) = get_variable("DELTASTORE_RETRY_TIMEOUT_S") {
         let timeout = text.parse().ok().and_then(|value| Duration::try_from_secs_f64(value).ok());
@@ -154,7 +144,7 @@ pub fn run_login(arguments: LoginArguments, context: &Context) -> anyhow::Result
     // With the site's other nodes, a later command can start while the named ones are down.
     login.urls = context.block_on(client.list_node_urls())?;
     let path = get_login_path()?;
-    write_login(&path, &login).with_context(|| format!("cannot write {path:?}"))?;
+    write_private_file(&path, &toml::to_string(&login)?)?;
     let document = serde_json::json!({"site": site, "urls": login.urls, "file": path});
     context.print(&document, |text| {
         *text = format!("Logged in at site {site}; the token is in {}\n", path.display());

@@ -61,7 +61,11 @@ fn draw_log(path: &FilePath, versions: &[Version], text: &mut String) {
         *text += &graph.draw_row(version.id, &list_predecessors(version), marker);
         *text += &describe_version(version);
         if let Some(source) = &version.copied_from {
-            *text += &format!("  (from {})", escape_text(&source.path));
+            // `resolve` and `restore` copy from a version of the same file.
+            *text += &match source.path == version.path.as_str() {
+                true => format!("  (content of {:.SHORT_ID_DIGITS$})", source.id),
+                false => format!("  (from {})", escape_text(&source.path)),
+            };
         }
         text.push('\n');
     }

@@ -67,7 +67,7 @@ fn login_stores_a_checked_token_and_the_cluster_authority() {
     assert!(run_bare(&["ls"], 2).stderr.contains("deltastore login"));
     run_login(&["--ca-file", "cluster/ca.pem"], 0);
 
-    let login_path = directory.join("absent/login.toml");
+    let login_path = directory.join("configuration/login.toml");
     assert_eq!(login_path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     let edited_login = fs::read_to_string(&login_path).unwrap().replace('\n', "\r\n");
     fs::write(&login_path, format!("\u{feff}\r\n{edited_login}")).unwrap();
