@@ -127,8 +127,8 @@ pub(crate) fn write_encoding_with<T: Send>(
 ) -> Result<EncodeSummary> {
     let mut writer = EncodingWriter::new(header, output)?;
     let window_count = count_windows(header.target_size);
-    let get_batch_size = |previous: &[_]| choose_batch_size(previous, options);
-    map_in_order(window_count, get_batch_size, encode_window, |(window, extra)| {
+    let get_pending_count_max = |latest: Option<&_>| choose_pending_count_max(latest, options);
+    map_in_order(window_count, get_pending_count_max, encode_window, |(window, extra)| {
         consume_extra(extra);
         writer.write_window(&window)
     })?;
@@ -145,14 +145,16 @@ pub(crate) fn write_encoding(
 }
 
 /// Limits the memory of the windows in flight: outputs, and contexts of high compression levels.
-fn choose_batch_size<T>(previous: &[(EncodedWindow, T)], options: &EncodeOptions) -> usize {
-    let previous_bytes: usize = previous.iter().map(|(window, _)| window.body.len()).sum();
+fn choose_pending_count_max<T>(
+    latest: Option<&(EncodedWindow, T)>,
+    options: &EncodeOptions,
+) -> usize {
     if options.compression_level > MAX_FAST_LEVEL {
         2
-    } else if previous_bytes < previous.len() * (WINDOW_BYTES / 8) {
+    } else if latest.is_some_and(|(window, _)| window.body.len() < WINDOW_BYTES / 8) {
         64
     } else {
-        16
+        32
     }
 }
 

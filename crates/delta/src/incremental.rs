@@ -70,8 +70,7 @@ impl<W: Write> IncrementalEncoder<W> {
             let part_hash = ContentHasher::hash_part(size, index, bytes);
             Ok((contents.serialize(header, index, options), part_hash))
         };
-        let get_batch_size = |_: &[_]| parts.len();
-        map_in_order(parts.len(), get_batch_size, encode_part, |(window, part_hash)| {
+        map_in_order(parts.len(), |_| parts.len(), encode_part, |(window, part_hash)| {
             self.hasher.push(part_hash);
             self.part_count += 1;
             self.writer.write_window(&window)

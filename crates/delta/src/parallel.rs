@@ -1,36 +1,53 @@
 //! Parallel production of results that are consumed in order, in bounded memory.
 
 use crate::error::Result;
-use rayon::prelude::*;
+use std::collections::VecDeque;
+use std::sync::mpsc::{Receiver, sync_channel};
 
-/// Calls `produce` for `0..count` and passes the results to `consume` in order.
+/// Enough to keep the pool busy while the caller consumes a result. Every other caller's next task
+/// waits behind these, so more would let a large content delay small ones.
+const TASKS_PER_THREAD: usize = 3;
+
+/// Calls `produce` for `0..count` on the thread pool, and passes the results to `consume` in order.
 ///
-/// One batch is produced on the thread pool while the calling thread consumes the previous one.
-/// `get_batch_size` sees the previous batch. A `count` of 1 does not use the thread pool.
+/// At most `get_pending_count_max(latest result)` are being produced or await `consume`. A `count`
+/// of 1 does not use the pool.
 pub(crate) fn map_in_order<T: Send>(
     count: usize,
-    get_batch_size: impl Fn(&[T]) -> usize,
+    get_pending_count_max: impl Fn(Option<&T>) -> usize,
     produce: impl Fn(usize) -> Result<T> + Sync,
     mut consume: impl FnMut(T) -> Result<()>,
 ) -> Result<()> {
     if count <= 1 {
         return (0..count).try_for_each(|index| consume(produce(index)?));
     }
-    let mut previous_batch = Vec::new();
-    let mut start = 0;
-    while start < count {
-        let end = count.min(start + get_batch_size(&previous_batch));
-        let mut batch = Ok(Vec::new());
-        rayon::in_place_scope(|scope| {
-            scope.spawn(|_| {
-                batch = (start..end).into_par_iter().with_max_len(1).map(&produce).collect();
-            });
-            previous_batch.drain(..).try_for_each(&mut consume)
-        })?;
-        previous_batch = batch?;
-        start = end;
+    let (produce, task_count_max) = (&produce, TASKS_PER_THREAD * rayon::current_num_threads());
+    rayon::in_place_scope_fifo(|scope| {
+        let (mut indexes, mut pending, mut latest) = (0..count, VecDeque::new(), None);
+        loop {
+            let pending_count_max = get_pending_count_max(latest.as_ref()).min(task_count_max);
+            for index in indexes.by_ref().take(pending_count_max.saturating_sub(pending.len())) {
+                let (sender, receiver) = sync_channel(1);
+                scope.spawn_fifo(move |_| drop(sender.send(produce(index))));
+                pending.push_back(receiver);
+            }
+            latest.map(&mut consume).transpose()?;
+            let Some(receiver) = pending.pop_front() else { return Ok(()) };
+            latest = Some(wait_for_result(&receiver)?);
+        }
+    })
+}
+
+/// A thread of the pool runs other tasks first, since the awaited one may be in its own queue.
+fn wait_for_result<T>(receiver: &Receiver<T>) -> T {
+    loop {
+        if let Ok(result) = receiver.try_recv() {
+            return result;
+        }
+        if rayon::yield_now() != Some(rayon::Yield::Executed) {
+            return receiver.recv().expect("a task sends its result unless it panics");
+        }
     }
-    previous_batch.into_iter().try_for_each(consume)
 }
 
 /// [`map_in_order`] for results that are small compared with a window.
@@ -39,6 +56,5 @@ pub(crate) fn map_small_in_order<T: Send>(
     produce: impl Fn(usize) -> Result<T> + Sync,
     consume: impl FnMut(T) -> Result<()>,
 ) -> Result<()> {
-    const BATCH_SIZE: usize = 512;
-    map_in_order(count, |_| BATCH_SIZE, produce, consume)
+    map_in_order(count, |_| usize::MAX, produce, consume)
 }

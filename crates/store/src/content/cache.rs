@@ -13,8 +13,8 @@ use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 use super::record::{ContentId, Entry};
 use crate::Result;
 
-/// An item must fit into the cold part of its shard.
-const SHARD_BYTES_MIN: usize = 32 << 20;
+/// An item must fit into the cold part of its shard, so a shard holds this many of the largest.
+const SHARD_ITEM_COUNT_MIN: u64 = 4;
 const SHARD_COUNT_MAX: usize = 32;
 const ITEM_OVERHEAD_BYTES: u64 = 192;
 const TYPICAL_ITEM_BYTES: usize = 32 << 10;
@@ -26,8 +26,9 @@ const CHAIN_CACHE_BYTES: usize = 4 * Chain::MAX_CACHED_BYTES + (12 << 20);
 /// Covers a link that is loaded whole. It also bounds the open files, up to one for each link.
 const LINK_WEIGHT_BYTES: u64 = 128 << 10;
 
-/// A cache of at least one full shard keeps contents up to this size whole.
-const WHOLE_BYTES_MAX: u64 = 4 << 20;
+/// A large enough cache keeps contents up to this size whole. A save passes over its content and its
+/// base several times, and a part of such a content often needs most frames of the snapshot.
+const WHOLE_BYTES_MAX: u64 = 16 << 20;
 
 /// A whole content whose hash was checked, or an aligned part of `PART_BYTES` of a larger one.
 #[derive(Clone)]
@@ -91,11 +92,12 @@ pub struct Caches {
 
 impl Caches {
     pub fn new(part_cache_bytes: usize) -> Self {
-        let shard_count =
-            1 << (part_cache_bytes / SHARD_BYTES_MIN).clamp(1, SHARD_COUNT_MAX).ilog2();
-        let parts = (part_cache_bytes > 0).then(|| create_cache(part_cache_bytes, shard_count));
         let whole_bytes_max =
-            if part_cache_bytes >= SHARD_BYTES_MIN { WHOLE_BYTES_MAX } else { PART_BYTES };
+            (part_cache_bytes as u64 / SHARD_ITEM_COUNT_MIN).clamp(PART_BYTES, WHOLE_BYTES_MAX);
+        let shard_bytes_min = (SHARD_ITEM_COUNT_MIN * whole_bytes_max) as usize;
+        let shard_count =
+            1 << (part_cache_bytes / shard_bytes_min).clamp(1, SHARD_COUNT_MAX).ilog2();
+        let parts = (part_cache_bytes > 0).then(|| create_cache(part_cache_bytes, shard_count));
         Self { parts, chains: create_cache(CHAIN_CACHE_BYTES, 1), whole_bytes_max }
     }
 

@@ -10,6 +10,7 @@ use deltastore_delta::{Chain, DeltaError, Encoding, ReadAt, compute_hash};
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{Content, ContentHash, StorageKey};
 
+use super::cache::Part;
 use super::damage::is_damage;
 use super::record::{ContentId, Entry};
 use super::{ContentInfo, ContentStore};
@@ -257,6 +258,15 @@ impl ContentStore {
             return Ok(Arc::new(chain.rebuilt[link_index].get_or_init(|| bytes).clone()));
         }
         Ok(Arc::new(chain.fold_links(None, link_index)?))
+    }
+
+    /// Caches the content of a link, if `open_link_content` has rebuilt it whole.
+    pub(super) fn cache_rebuilt_link(&self, chain: &StoredChain, link_index: usize) {
+        if let Some(bytes) = chain.rebuilt[link_index].get().cloned() {
+            let (content, depth) = (chain.get_content(link_index), chain.get_depth());
+            let part = Part { content, depth: depth - link_index as u8, bytes };
+            self.caches.insert_whole(chain.entries[link_index].id, part);
+        }
     }
 
     /// Rebuilds the content of a link into memory and checks its hash.

@@ -101,6 +101,8 @@ impl ContentStore {
     pub fn get_signature(&self, key: StorageKey, hash: ContentHash) -> Result<Blob> {
         self.use_chain(key, hash, |chain| {
             let base = self.open_link_content(chain, 0)?;
+            // The save that follows needs the same bytes.
+            self.cache_rebuilt_link(chain, 0);
             Ok(self.write_blob(|output| write_signature(&base, output))?.0)
         })
     }
