@@ -70,11 +70,16 @@ impl<W: Write> IncrementalEncoder<W> {
             let part_hash = ContentHasher::hash_part(size, index, bytes);
             Ok((contents.serialize(header, index, options), part_hash))
         };
-        map_in_order(parts.len(), |_| parts.len(), encode_part, |(window, part_hash)| {
-            self.hasher.push(part_hash);
-            self.part_count += 1;
-            self.writer.write_window(&window)
-        })
+        map_in_order(
+            parts.len(),
+            |_| parts.len(),
+            encode_part,
+            |(window, part_hash)| {
+                self.hasher.push(part_hash);
+                self.part_count += 1;
+                self.writer.write_window(&window)
+            },
+        )
     }
 
     /// Writes the window table, and returns the output and the BLAKE3 hash of the target.

@@ -6,6 +6,7 @@
 use super::compare::{MULTIPLIER, count_common_prefix, load_word};
 use crate::instruction::Match;
 use std::ops::Range;
+use std::rc::Rc;
 
 const LOOKAHEAD_BYTES: usize = 32;
 /// A new diagonal needs this many equal bytes in the lookahead,
@@ -101,10 +102,11 @@ fn list_unused_ranges(reference: Reference, copies: &[Match]) -> Vec<Range<usize
     unused_ranges
 }
 
+#[derive(Clone)]
 pub(super) struct Aligner<'a> {
-    reference: Reference<'a>,
-    target: &'a [u8],
-    index: DenseIndex,
+    pub reference: Reference<'a>,
+    pub target: &'a [u8],
+    index: Rc<DenseIndex>,
     /// The copies of the first stage that the scan has not passed. They are candidates too.
     hints: &'a [Match],
 }
@@ -119,7 +121,7 @@ impl<'a> Aligner<'a> {
         Self {
             reference,
             target,
-            index: DenseIndex::build(reference, copies, gap_bytes),
+            index: Rc::new(DenseIndex::build(reference, copies, gap_bytes)),
             hints: copies,
         }
     }

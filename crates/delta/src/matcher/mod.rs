@@ -13,6 +13,7 @@ mod classify;
 mod compare;
 mod owned;
 mod sparse;
+mod trial;
 
 pub(crate) use compare::{MULTIPLIER, load_word};
 pub(crate) use owned::OwnedMatcher;
@@ -28,6 +29,7 @@ use classify::{Classifier, CostModel};
 use sparse::SparseIndex;
 use std::ops::Range;
 use std::sync::Arc;
+use trial::is_alignment_useful;
 
 /// How far the reference extends on each side of the base range that corresponds to a window.
 const REFERENCE_MARGIN_BYTES: i64 = 512 << 10;
@@ -35,7 +37,7 @@ const REFERENCE_MARGIN_BYTES: i64 = 512 << 10;
 const MIN_ANCHOR_BYTES: usize = 128;
 /// A window has dense edits if its copies are shorter than this on average,
 const MAX_DENSE_COPY_BYTES: usize = 2 << 10;
-/// or if more than 1 / `DENSE_GAP_DIVISOR` of it is unmatched.
+/// and may have them if more than 1 / `DENSE_GAP_DIVISOR` of it is unmatched.
 const DENSE_GAP_DIVISOR: usize = 6;
 /// A window is new content, not edited content, if less than 1 / `RELATED_COPY_DIVISOR` is copied.
 const RELATED_COPY_DIVISOR: usize = 16;
@@ -57,7 +59,12 @@ impl<'a> Matcher<'a> {
     /// Matches `target`, the window at `offset`.
     pub fn match_window<'b>(&self, target: &'b [u8], offset: u64) -> Result<WindowContents<'b>> {
         let copies = self.index.find_matches(&mut self.base.create_cursor(), target, offset)?;
-        if !self.aligns_sparse_edits && !has_dense_edits(&copies, target.len()) {
+        let edits = if self.aligns_sparse_edits {
+            Edits::Dense
+        } else {
+            judge_edits(&copies, target.len())
+        };
+        if edits == Edits::SparseOrUnrelated {
             return Ok(WindowContents::new(target, copies, Vec::new()));
         }
         let range = self.choose_reference(&copies, offset, target.len());
@@ -69,19 +76,20 @@ impl<'a> Matcher<'a> {
         let bytes = self.base.read_range(range.clone())?;
         let reference = Reference { bytes: &bytes, offset: range.start };
         let mut aligner = Aligner::new(reference, target, &copies, gap_bytes);
-        let mut classifier = Classifier::new(reference, target, CostModel::estimate(target, &gaps));
+        let cost_model = CostModel::estimate(target, &gaps);
+        let gaps = attach_diagonals(gaps, &anchors, offset);
+        if edits == Edits::LongGaps && !is_alignment_useful(aligner.clone(), cost_model, &gaps) {
+            return Ok(WindowContents::new(target, copies, Vec::new()));
+        }
+        let mut classifier = Classifier::new(reference, target, cost_model);
         let mut matches = Vec::new();
-        let mut diagonal = offset as i64;
-        for (index, gap) in gaps.into_iter().enumerate() {
-            let anchor = anchors.get(index);
-            let next_diagonal = anchor.map_or(diagonal, Match::get_diagonal);
-            aligner.align_gap(gap, [diagonal, next_diagonal], &mut |segment| {
+        for (index, (gap, diagonals)) in gaps.into_iter().enumerate() {
+            aligner.align_gap(gap, diagonals, &mut |segment| {
                 classifier.classify_segment(segment, &mut matches);
             });
-            if let Some(&anchor) = anchor {
+            if let Some(&anchor) = anchors.get(index) {
                 push_match(&mut matches, anchor);
             }
-            diagonal = next_diagonal;
         }
         let differences = reference.compute_differences(target, &matches);
         Ok(WindowContents::new(target, matches, differences))
@@ -97,12 +105,38 @@ impl<'a> Matcher<'a> {
     }
 }
 
-fn has_dense_edits(copies: &[Match], length: usize) -> bool {
+/// What the copies of stage 1 say about the rest of a window.
+#[derive(PartialEq, Eq)]
+enum Edits {
+    SparseOrUnrelated,
+    Dense,
+    /// Either dense edits that left no copy, or new content.
+    LongGaps,
+}
+
+fn judge_edits(copies: &[Match], length: usize) -> Edits {
     let copied_bytes: usize = copies.iter().map(|copy| copy.length).sum();
-    let is_related = copied_bytes * RELATED_COPY_DIVISOR >= length;
-    is_related
-        && (copied_bytes < copies.len() * MAX_DENSE_COPY_BYTES
-            || (length - copied_bytes) * DENSE_GAP_DIVISOR > length)
+    if copied_bytes * RELATED_COPY_DIVISOR < length {
+        Edits::SparseOrUnrelated
+    } else if (length - copied_bytes) * DENSE_GAP_DIVISOR > length {
+        Edits::LongGaps
+    } else if copied_bytes < copies.len() * MAX_DENSE_COPY_BYTES {
+        Edits::Dense
+    } else {
+        Edits::SparseOrUnrelated
+    }
+}
+
+/// A range to align, with the diagonals of the anchors before and after it.
+type Gap = (Range<usize>, [i64; 2]);
+
+fn attach_diagonals(gaps: Vec<Range<usize>>, anchors: &[Match], offset: u64) -> Vec<Gap> {
+    let mut diagonal = offset as i64;
+    let attach = |(index, gap)| {
+        let next_diagonal = anchors.get(index).map_or(diagonal, Match::get_diagonal);
+        (gap, [std::mem::replace(&mut diagonal, next_diagonal), next_diagonal])
+    };
+    gaps.into_iter().enumerate().map(attach).collect()
 }
 
 /// Returns the copies that are final, and the range to align before each and after the last.

@@ -5,8 +5,9 @@ use super::compare::{MULTIPLIER, load_word};
 use crate::error::Result;
 use crate::instruction::{MIN_MATCH_BYTES, Match, push_match};
 use crate::parallel::map_small_in_order;
-use crate::window::{count_windows, get_window_range};
+use crate::window::{WINDOW_BYTES, count_windows, get_window_range};
 use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Shorter keys repeat so often in a large text that most candidates are wrong.
 const MAX_KEY_BYTES: usize = 64;
@@ -20,8 +21,10 @@ const MAX_MISSED_MATCH_BYTES: usize = 32 << 10;
 const STEP_GROWTH_STRIDES: usize = 2;
 const REJECTED_SLOT_COUNT: usize = 256;
 const MIN_DIAGONAL_MATCH_BYTES: usize = 16;
-/// In a large base, a short match on a new diagonal saves less than reading its frame costs.
-const MIN_LARGE_BASE_MATCH_BYTES: usize = 256;
+/// In a base of several windows, a shorter match on a distant diagonal saves less than it costs:
+/// every later read of the window decodes one more frame.
+const MIN_DISTANT_MATCH_BYTES: usize = 256;
+const MAX_NEAR_DIAGONAL_DISTANCE: u64 = 4 << 10;
 
 #[inline(always)]
 fn hash_key(bytes: &[u8], offset: usize, length: usize) -> u64 {
@@ -38,6 +41,11 @@ fn hash_key(bytes: &[u8], offset: usize, length: usize) -> u64 {
     hash.wrapping_add(mix(32, MULTIPLIER >> 1)).wrapping_add(mix(48, !MULTIPLIER >> 1))
 }
 
+/// Returns a hash of the first `MIN_DISTANT_MATCH_BYTES` of `bytes`.
+fn hash_long_key(bytes: &[u8]) -> u16 {
+    xxh3_64(&bytes[..bytes.len().min(MIN_DISTANT_MATCH_BYTES)]) as u16
+}
+
 fn choose_stride(base_size: u64) -> usize {
     let stride = (base_size >> 14).clamp(32, 1024).max(base_size.div_ceil(MAX_SAMPLE_COUNT));
     stride.next_power_of_two() as usize
@@ -49,7 +57,10 @@ pub(super) struct SparseIndex {
     /// A power of two, so that a scan with any odd step visits every residue.
     stride: usize,
     key_bytes: usize,
-    min_match_bytes: usize,
+    min_distant_match_bytes: usize,
+    /// `hash_long_key` of each sample of a base that is too large to load. It rejects a distant
+    /// candidate without decoding its frame.
+    long_key_hashes: Vec<u16>,
 }
 
 impl SparseIndex {
@@ -57,28 +68,36 @@ impl SparseIndex {
         let stride = choose_stride(base.size);
         let slot_count = (2 * base.size.div_ceil(stride as u64) as usize).next_power_of_two();
         let key_bytes = stride.min(MAX_KEY_BYTES);
-        let is_large = base.size > MAX_LOADED_BYTES;
-        let min_match_bytes = if is_large { MIN_LARGE_BASE_MATCH_BYTES } else { key_bytes };
-        let mut index = Self { slots: vec![0; slot_count], stride, key_bytes, min_match_bytes };
+        let min_distant_match_bytes =
+            if base.size > WINDOW_BYTES as u64 { MIN_DISTANT_MATCH_BYTES } else { key_bytes };
+        let (slots, long_key_hashes) = (vec![0; slot_count], Vec::new());
+        let mut index = Self { slots, stride, key_bytes, min_distant_match_bytes, long_key_hashes };
         let hash_part = |part_index| {
             let range = get_window_range(base.size, part_index);
             let first_sample = (range.start / stride as u64) as u32 + 1;
             let bytes = base.read_range(range)?;
             let offsets = (0..(bytes.len() + 1).saturating_sub(key_bytes)).step_by(stride);
-            Ok((
-                first_sample,
-                offsets.map(|offset| hash_key(&bytes, offset, key_bytes)).collect::<Vec<_>>(),
-            ))
-        };
-        map_small_in_order(count_windows(base.size), hash_part, |(first_sample, hashes)| {
-            // Of equal keys in a part the first remains, which starts the longest match in a run.
-            for (number, &hash) in hashes.iter().enumerate().rev() {
-                let slot_index = index.get_slot_index(hash);
-                index.slots[slot_index] =
-                    hash as u32 & !SAMPLE_MASK | (first_sample + number as u32);
+            let mut long_hashes = Vec::new();
+            if base.size > MAX_LOADED_BYTES {
+                long_hashes.extend(offsets.clone().map(|offset| hash_long_key(&bytes[offset..])));
             }
-            Ok(())
-        })?;
+            let hashes = Vec::from_iter(offsets.map(|offset| hash_key(&bytes, offset, key_bytes)));
+            Ok((first_sample, hashes, long_hashes))
+        };
+        map_small_in_order(
+            count_windows(base.size),
+            hash_part,
+            |(first_sample, hashes, long_hashes)| {
+                index.long_key_hashes.extend(long_hashes);
+                // Of equal keys in a part the first remains, which starts the longest match in a run.
+                for (number, &hash) in hashes.iter().enumerate().rev() {
+                    let slot_index = index.get_slot_index(hash);
+                    index.slots[slot_index] =
+                        hash as u32 & !SAMPLE_MASK | (first_sample + number as u32);
+                }
+                Ok(())
+            },
+        )?;
         Ok(index)
     }
 
@@ -182,8 +201,18 @@ impl Scanner<'_, '_> {
         if self.rejected[slot_index] == offset {
             return Ok(None);
         }
+        let index = self.index;
+        let is_near =
+            offset.abs_diff((diagonal + position as i64) as u64) <= MAX_NEAR_DIAGONAL_DISTANCE;
+        let is_too_short = |hash: &u16| *hash != hash_long_key(&self.target[position..]);
+        if !is_near
+            && index.long_key_hashes.get(offset as usize / index.stride).is_some_and(is_too_short)
+        {
+            return Ok(None);
+        }
+        let min_length = if is_near { index.key_bytes } else { index.min_distant_match_bytes };
         let found = match self.probe_diagonal(position, diagonal)? {
-            None => self.probe_offset(position, offset, self.index.min_match_bytes)?,
+            None => self.probe_offset(position, offset, min_length)?,
             found => found,
         };
         if found.is_none() {
