@@ -9,6 +9,7 @@ use deltastore_store::{Blob, Encoded};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::job_queue::SaveStep;
 use super::payload::{INLINE_BYTES_MAX, Payload};
 use super::throttle::compute_step_length;
 use super::{BULK_BYTES_MIN, ContentName};
@@ -113,7 +114,7 @@ impl Request for ExportForSignature {
                 node.check_store(node.store.export_for_signature(key, hash, &signature))?,
             )
         };
-        node.run_job(false, export).await
+        node.run_queued_job(self.name.content.size, export).await
     }
 }
 
@@ -128,11 +129,8 @@ impl Request for GetSignature {
     }
 
     async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<Payload> {
-        let (key, hash) = self.0.get_id();
-        let compute = move |node: &Node| {
-            node.publish_blob(node.check_store(node.store.get_signature(key, hash))?)
-        };
-        node.run_job(self.0.is_short(), compute).await
+        node.content.job_queues.admit_step(SaveStep::Signature, self.0.content.size)?;
+        node.publish_signature(self.0).await
     }
 }
 
@@ -146,6 +144,14 @@ pub(super) fn get_content_name(version: &Version) -> Result<ContentName> {
 impl Node {
     pub(super) fn publish_encoding(&self, encoded: Encoded) -> Outcome<Transfer> {
         Ok(Transfer { base: encoded.base, payload: self.publish_blob(encoded.blob)? })
+    }
+
+    pub(super) async fn publish_signature(self: &Arc<Self>, name: ContentName) -> Outcome<Payload> {
+        let (key, hash) = name.get_id();
+        let compute = move |node: &Node| {
+            node.publish_blob(node.check_store(node.store.get_signature(key, hash))?)
+        };
+        self.run_queued_job(name.content.size, compute).await
     }
 
     fn export_item(&self, item: &ExportItem) -> Outcome<Transfer> {

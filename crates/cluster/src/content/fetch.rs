@@ -10,11 +10,9 @@ use deltastore_store::{Blob, ContentInput, Encoded, InsertRequest};
 use parking_lot::Mutex;
 
 use super::push::Pushed;
-use super::{
-    ContentId, ContentName, ExportContents, ExportForSignature, ExportItem, GetSignature, Transfer,
-};
+use super::{ContentId, ContentName, ExportContents, ExportForSignature, ExportItem, Transfer};
 use crate::node::Node;
-use crate::rpc::{Failure, Health, Outcome, Peer, Request};
+use crate::rpc::{Failure, Health, Outcome, Peer};
 use crate::view::{Peers, View};
 
 /// The number of held contents that are offered as bases when the parent is absent.
@@ -287,7 +285,7 @@ impl Node {
     ) -> Outcome<()> {
         let (name, base) = (item.name, *item.bases.first().ok_or(Failure::MissingBase)?);
         let content = deltastore_model::Content { hash: base, ..name.content };
-        let signature = GetSignature(ContentName { content, ..name }).serve(self, view).await?;
+        let signature = self.publish_signature(ContentName { content, ..name }).await?;
         let _signature_lease = self.lease_payload(&signature);
         let request = ExportForSignature { name, signature, is_background };
         let payload = self.call_peer(view, peer, request).await?;

@@ -9,9 +9,10 @@ use deltastore_store::{ContentInput, Encoded, InsertRequest, Inserted};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use super::job_queue::SaveStep;
 use super::payload::{INLINE_BYTES_MAX, Payload, PayloadLease};
 use super::upload::StreamedUpload;
-use super::{BULK_BYTES_MIN, ContentId, ContentName, SHORT_CONTENT_BYTES, Transfer, UploadShape};
+use super::{BULK_BYTES_MIN, ContentId, ContentName, Transfer, UploadShape};
 use crate::durability::StoreKind;
 use crate::node::Node;
 use crate::rpc::{Failure, Outcome, Request};
@@ -79,16 +80,20 @@ impl Request for StoreContent {
         {
             return Ok(stored);
         }
+        let work_bytes = size.max(parent.map_or(0, |parent| parent.size));
+        node.content.job_queues.admit_step(SaveStep::Insert, work_bytes)?;
         let blob = node.pull_payload(self.payload, false).await?;
         let input = match self.encoding_base {
             None => ContentInput::Raw(blob),
             Some(base) => ContentInput::Encoded(Encoded { base, blob }),
         };
-        let is_short = size.max(parent.map_or(0, |parent| parent.size)) <= SHORT_CONTENT_BYTES;
+
         let insert = || {
             let (parent, input) = (parent.map(|parent| parent.hash), input.clone());
             let request = InsertRequest { key, parent, expected_hash, input };
-            node.run_job(is_short, move |node| node.check_store(node.store.insert(request)))
+            node.run_queued_job(work_bytes, move |node| {
+                node.check_store(node.store.insert(request))
+            })
         };
         let Inserted { content, transfer } = match (insert().await, parent) {
             (Err(Failure::MissingBase), Some(content)) => {

@@ -6,6 +6,7 @@ mod follower;
 mod handoff;
 mod holder;
 mod inventory;
+mod job_queue;
 mod missing;
 mod payload;
 mod push;
@@ -89,6 +90,7 @@ pub(crate) struct ContentState {
     spool_count: Gauge,
     arrivals: fetch::Arrivals,
     throttle: throttle::Throttle,
+    job_queues: job_queue::JobQueues,
     part_cache: Option<read::PartCache>,
     pub missing: missing::MissingContents,
     pub follower: follower::Follower,
@@ -109,6 +111,7 @@ impl ContentState {
             spool_count: Default::default(),
             arrivals: Default::default(),
             throttle: Default::default(),
+            job_queues: Default::default(),
             part_cache: read::create_part_cache(settings.get_part_cache_bytes()),
             missing: Default::default(),
             follower: Default::default(),

@@ -135,7 +135,7 @@ impl Node {
     ) -> T {
         let throttle = &self.content.throttle;
         if !is_background || !name.is_throttled() {
-            self.run_job(name.is_short(), job).await
+            self.run_queued_job(name.content.size, job).await
         } else if throttle.is_idle(self.get_activity_count()) {
             self.run_job(false, job).await
         } else {

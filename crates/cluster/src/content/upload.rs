@@ -199,7 +199,7 @@ impl Node {
         let create = move |node: &Node| {
             node.check_store(node.store.create_upload_encoder(key, parent, size))
         };
-        let mut encoder = self.run_job(false, create).await?;
+        let mut encoder = self.run_queued_job(size, create).await?;
         let chunks = self.stream_chunks(&origin, upload_handle, size, false)?;
         let mut batches = std::pin::pin!(chunks.ready_chunks(CHUNK_WINDOW));
         while let Some(parts) = batches.next().await {

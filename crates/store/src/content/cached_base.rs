@@ -19,6 +19,8 @@ use crate::{Result, StoreError};
 /// A link that was stored this many contents before the one being read is the base of many others,
 /// so it is cached too. See `journal/server-cpu.md`.
 const SHARED_ORDINAL_DISTANCE: u64 = 32;
+/// A larger link would add too much to the one read that rebuilds it.
+const SHARED_BYTES_MAX: u64 = 4 << 20;
 
 impl ContentStore {
     /// Rebuilds a content that the cache keeps whole. With `caches_shared_link`, the first link
@@ -43,6 +45,7 @@ impl ContentStore {
             let distance = target.header.ordinal.saturating_sub(entry.header.ordinal);
             if caches_shared_link
                 && distance >= SHARED_ORDINAL_DISTANCE
+                && entry.header.size <= SHARED_BYTES_MAX
                 && self.caches.is_whole(entry.header.size)
             {
                 break Some(self.cache_shared_link(&entry)?);

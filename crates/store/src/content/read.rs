@@ -51,7 +51,13 @@ impl ContentStore {
                 (None, _) => self.read_part(key, content, part_index)?,
             };
             let part_offset = (start - part_index * PART_BYTES) as usize;
-            return Ok((part.bytes.slice(part_offset..part_offset + length), part.depth));
+            let bytes = part.bytes.slice(part_offset..part_offset + length);
+            // A caller that keeps a slice would keep all of a large content in memory.
+            let is_copied = part.bytes.len() as u64 > PART_BYTES && length < part.bytes.len();
+            return Ok((
+                if is_copied { Bytes::copy_from_slice(&bytes) } else { bytes },
+                part.depth,
+            ));
         }
         if length as u64 == content.size {
             let read = |chain: &StoredChain| Ok((self.rebuild_whole(chain, 0)?, chain.get_depth()));
