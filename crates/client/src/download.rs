@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_delta::{Chain, Encoding, ReadAt};
+use deltastore_delta::{Chain, Encoding, ReadAt, compute_hash};
 use deltastore_model::api::{
     self, BATCH_CONTENT_BYTES_MAX, BodyFormat, ReadEntry, ReadHeader, ReadRequest, ReadResult,
 };
@@ -203,11 +203,13 @@ impl Client {
         let (request, size) = (&version.create_request("files"), version.content.size);
         let read = |endpoint| async move {
             let mut response = self.transport.send(&endpoint, request).await?;
-            let bytes = response.read_body(size as usize).await?;
-            let compute_hash = move || (ContentHash::compute(&bytes), bytes);
-            let (hash, bytes) = run_job(size <= SHORT_JOB_BYTES_MAX, compute_hash).await;
-            check_hash(hash, version.content).map_err(|text| response.create_reply_error(text))?;
-            Ok(bytes)
+            let mut bytes = Vec::with_capacity(size as usize);
+            response.read_body_into(&mut bytes, size as usize).await?;
+            let hash_bytes = move || (compute_hash(&bytes).expect("memory is readable"), bytes);
+            let (hash, bytes) = run_job(size <= SHORT_JOB_BYTES_MAX, hash_bytes).await;
+            check_hash(hash.into(), version.content)
+                .map_err(|text| response.create_reply_error(text))?;
+            Ok(bytes.into())
         };
         self.run_attempts(Route::Content(version.storage_key), Policy::for_transfer(size), read)
             .await

@@ -49,5 +49,7 @@ pub use encoding::Encoding;
 pub use error::{DeltaError, Result};
 pub use hash::{PART_BYTES, PartHasher, compute_hash, copy_and_hash, hash_part};
 pub use incremental::IncrementalEncoder;
-pub use signature::{MAX_SIGNATURE_BYTES, Signature, encode_from_signature, write_signature};
+pub use signature::{
+    MAX_SIGNATURE_BYTES, Signature, SignatureBuilder, encode_from_signature, write_signature,
+};
 pub use source::{FileSource, ReadAt};

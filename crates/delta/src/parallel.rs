@@ -10,7 +10,7 @@ const TASKS_PER_THREAD: usize = 3;
 
 /// Calls `produce` for `0..count` on the thread pool, and passes the results to `consume` in order.
 ///
-/// At most `get_pending_count_max(latest result)` are being produced or await `consume`. A `count`
+/// At most `get_pending_count_max(latest result)` are produced ahead of `consume`. A `count`
 /// of 1 does not use the pool.
 pub(crate) fn map_in_order<T: Send>(
     count: usize,
@@ -57,4 +57,36 @@ pub(crate) fn map_small_in_order<T: Send>(
     consume: impl FnMut(T) -> Result<()>,
 ) -> Result<()> {
     map_in_order(count, |_| usize::MAX, produce, consume)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::error::DeltaError;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    #[test]
+    fn results_are_ordered_and_bounded_also_inside_a_pool_of_one_thread() {
+        let run = || {
+            let (produced_count, mut consumed) = (AtomicUsize::new(0), Vec::new());
+            let produce = |index| {
+                produced_count.fetch_add(1, Ordering::SeqCst);
+                if index < 90 { Ok(index) } else { Err(DeltaError::corrupt("planned")) }
+            };
+            let result = map_in_order(
+                100,
+                |_| 2,
+                produce,
+                |index| {
+                    assert!(produced_count.load(Ordering::SeqCst) <= index + 3);
+                    consumed.push(index);
+                    Ok(())
+                },
+            );
+            assert!(result.is_err());
+            assert_eq!(consumed, Vec::from_iter(0..90));
+        };
+        run();
+        rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().install(run);
+    }
 }

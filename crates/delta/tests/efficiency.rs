@@ -91,6 +91,29 @@ fn reads_decode_only_the_frames_that_they_need() {
 }
 
 #[test]
+fn new_text_in_a_large_file_needs_no_distant_frames() {
+    let rng = &mut create_rng(8);
+    let base = generate_data(rng, DataKind::Text, 6 * MIB);
+    let mut target = base.clone();
+    target[300_000..700_000].copy_from_slice(&generate_data(rng, DataKind::Text, 400_000));
+    let chain = open_chain(&[create_delta(&base, &target), create_snapshot(&base)], None).unwrap();
+    let mut part = vec![0; MIB];
+    chain.read_range(0, &mut part).unwrap();
+    assert!(part == target[..MIB]);
+    assert!(chain.get_decoded_bytes() < 3 * MIB as u64 / 2, "{}", chain.get_decoded_bytes());
+}
+
+#[test]
+fn a_long_range_without_copies_is_aligned_if_it_was_edited() {
+    let base = generate_data(&mut create_rng(9), DataKind::Random, 3 * MIB);
+    let mut target = base.clone();
+    target[300_000..700_000].iter_mut().step_by(8).for_each(|byte| *byte = byte.wrapping_add(1));
+    let delta = create_delta(&base, &target);
+    assert!(apply_delta(&delta, &base) == target);
+    assert!(delta.len() < 4_000, "{}", delta.len());
+}
+
+#[test]
 fn composed_size_estimates_are_close() {
     let rng = &mut create_rng(6);
     let first = generate_data(rng, DataKind::HalfCompressible, 2 * MIB);

@@ -19,6 +19,7 @@ use crate::window::{WINDOW_BYTES, WindowContents, count_windows, get_window_rang
 use rolling::compute_weak_hash;
 use search::BlockIndex;
 use std::io::Write;
+use std::sync::OnceLock;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Format version 1, kind 2.
@@ -35,29 +36,57 @@ fn choose_block_bits(base_size: u64) -> u32 {
     (base_size.max(1).ilog2().div_ceil(2).saturating_sub(1)).clamp(MIN_BLOCK_BITS, MAX_BLOCK_BITS)
 }
 
+/// Returns the entries of `bytes`, an aligned part of a base of `base_size`.
+fn compute_entries(base_size: u64, bytes: &[u8]) -> Vec<u8> {
+    let block_bits = choose_block_bits(base_size);
+    let mut entries = Vec::with_capacity(((bytes.len() >> block_bits) + 1) * ENTRY_BYTES);
+    for block in bytes.chunks(1 << block_bits) {
+        entries.extend_from_slice(&compute_weak_hash(block).to_le_bytes());
+        entries.extend_from_slice(&xxh3_64(block).to_le_bytes());
+    }
+    entries
+}
+
+/// Makes a signature from the parts of a base, in any order, during another pass over them.
+pub struct SignatureBuilder {
+    base_size: u64,
+    part_entries: Vec<OnceLock<Vec<u8>>>,
+}
+
+impl SignatureBuilder {
+    pub fn new(base_size: u64) -> Self {
+        Self { base_size, part_entries: vec![OnceLock::new(); count_windows(base_size)] }
+    }
+
+    /// Takes the arguments that `copy_and_hash` passes. A repeated part is ignored.
+    pub fn add_part(&self, offset: u64, bytes: &[u8]) {
+        self.part_entries[(offset / WINDOW_BYTES as u64) as usize]
+            .get_or_init(|| compute_entries(self.base_size, bytes));
+    }
+
+    /// Returns `None` if a part is missing.
+    pub fn finish(&self) -> Option<Vec<u8>> {
+        let mut signature = vec![TAG, choose_block_bits(self.base_size) as u8];
+        write_varint(&mut signature, self.base_size);
+        for entries in &self.part_entries {
+            signature.extend_from_slice(entries.get()?);
+        }
+        signature.extend_from_slice(&crc32fast::hash(&signature).to_le_bytes());
+        Some(signature)
+    }
+}
+
 pub fn write_signature(base: &dyn ReadAt, output: &mut dyn Write) -> Result<()> {
     let base_size = base.get_length();
     check_content_size(base_size, "base")?;
-    let block_bits = choose_block_bits(base_size);
-    let mut checksum = crc32fast::Hasher::new();
-    let mut write_bytes = |bytes: Vec<u8>| {
-        checksum.update(&bytes);
-        Ok(output.write_all(&bytes)?)
+    let builder = SignatureBuilder::new(base_size);
+    let add_part = |part_index| {
+        let range = get_window_range(base_size, part_index);
+        builder.add_part(range.start, &read_range(base, range)?);
+        Ok(())
     };
-    let mut header = vec![TAG, block_bits as u8];
-    write_varint(&mut header, base_size);
-    write_bytes(header)?;
-    let hash_part = |part_index| {
-        let bytes = read_range(base, get_window_range(base_size, part_index))?;
-        let mut entries = Vec::with_capacity(((bytes.len() >> block_bits) + 1) * ENTRY_BYTES);
-        for block in bytes.chunks(1 << block_bits) {
-            entries.extend_from_slice(&compute_weak_hash(block).to_le_bytes());
-            entries.extend_from_slice(&xxh3_64(block).to_le_bytes());
-        }
-        Ok(entries)
-    };
-    map_small_in_order(count_windows(base_size), hash_part, write_bytes)?;
-    Ok(output.write_all(&checksum.finalize().to_le_bytes())?)
+    map_small_in_order(count_windows(base_size), add_part, Ok)?;
+    Ok(output.write_all(&builder.finish().expect("every part was added"))?)
 }
 
 /// A parsed and indexed signature.

@@ -1,4 +1,4 @@
-//! Caches of rebuilt bytes and of opened chains. Concurrent misses of one item rebuild it once.
+//! Caches of rebuilt bytes, signatures and opened chains. Concurrent misses of one item rebuild it once.
 
 use std::hash::Hash;
 use std::sync::Arc;
@@ -26,6 +26,9 @@ const CHAIN_CACHE_BYTES: usize = 4 * Chain::MAX_CACHED_BYTES + (12 << 20);
 /// Covers a link that is loaded whole. It also bounds the open files, up to one for each link.
 const LINK_WEIGHT_BYTES: u64 = 128 << 10;
 
+/// Signatures take this fraction of the capacity. One has under 1% of its content's size.
+const SIGNATURE_CACHE_DIVISOR: usize = 16;
+
 /// A large enough cache keeps contents up to this size whole. A save passes over its content and its
 /// base several times, and a part of such a content often needs most frames of the snapshot.
 const WHOLE_BYTES_MAX: u64 = 16 << 20;
@@ -47,11 +50,17 @@ pub struct OpenChain {
 }
 
 #[derive(Clone)]
-struct MemoryWeighter;
+pub struct MemoryWeighter;
 
 impl Weighter<(ContentId, u64), Part> for MemoryWeighter {
     fn weight(&self, _: &(ContentId, u64), part: &Part) -> u64 {
         part.bytes.len() as u64 + ITEM_OVERHEAD_BYTES
+    }
+}
+
+impl Weighter<ContentHash, Bytes> for MemoryWeighter {
+    fn weight(&self, _: &ContentHash, signature: &Bytes) -> u64 {
+        signature.len() as u64 + ITEM_OVERHEAD_BYTES
     }
 }
 
@@ -87,18 +96,22 @@ where
 pub struct Caches {
     parts: Option<WeightedCache<(ContentId, u64), Part>>,
     chains: WeightedCache<ContentId, Arc<OpenChain>>,
+    /// Of contents that are not kept whole, whose signatures would each cost a rebuild.
+    pub signatures: WeightedCache<ContentHash, Bytes>,
     whole_bytes_max: u64,
 }
 
 impl Caches {
-    pub fn new(part_cache_bytes: usize) -> Self {
+    pub fn new(capacity_bytes: usize) -> Self {
+        let signatures = create_cache(capacity_bytes / SIGNATURE_CACHE_DIVISOR, 1);
+        let part_cache_bytes = capacity_bytes - capacity_bytes / SIGNATURE_CACHE_DIVISOR;
         let whole_bytes_max =
             (part_cache_bytes as u64 / SHARD_ITEM_COUNT_MIN).clamp(PART_BYTES, WHOLE_BYTES_MAX);
         let shard_bytes_min = (SHARD_ITEM_COUNT_MIN * whole_bytes_max) as usize;
         let shard_count =
             1 << (part_cache_bytes / shard_bytes_min).clamp(1, SHARD_COUNT_MAX).ilog2();
         let parts = (part_cache_bytes > 0).then(|| create_cache(part_cache_bytes, shard_count));
-        Self { parts, chains: create_cache(CHAIN_CACHE_BYTES, 1), whole_bytes_max }
+        Self { parts, chains: create_cache(CHAIN_CACHE_BYTES, 1), signatures, whole_bytes_max }
     }
 
     /// Returns whether a content of `size` is rebuilt, checked and cached as one item.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_delta::{
-    EncodeOptions, EncodeSummary, Encoding, ReadAt, compute_hash, encode_delta, encode_snapshot,
+    EncodeOptions, EncodeSummary, Encoding, ReadAt, SignatureBuilder, copy_and_hash, encode_delta,
+    encode_snapshot,
 };
-use deltastore_model::Content;
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
+use deltastore_model::{Content, ContentHash};
 
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
 use super::record::{ContentId, Entry, Header, IndexValue, get_hash_suffix};
@@ -21,8 +22,24 @@ pub struct Target {
     pub id: ContentId,
     pub content: Content,
     pub source: Arc<dyn ReadAt>,
-    /// The bytes of `source`, if the content has one part.
+    /// The bytes of `source`, if the cache keeps the content whole.
     pub bytes: Option<Bytes>,
+    /// Otherwise each pass that hashes the content fills this.
+    pub signature: Option<SignatureBuilder>,
+    /// What one pass over an untrusted encoding may decode.
+    pub work_bytes_max: u64,
+}
+
+/// Hashes `source`, and adds its parts to `signature`.
+pub fn hash_content(
+    source: &dyn ReadAt,
+    signature: Option<&SignatureBuilder>,
+) -> Result<ContentHash> {
+    let add_part = |offset, bytes: &[u8]| {
+        signature.inspect(|signature| signature.add_part(offset, bytes));
+        Ok(())
+    };
+    Ok(copy_and_hash(source, &add_part)?.into())
 }
 
 /// A link of a stored chain, as the base of a draft.
@@ -134,9 +151,13 @@ impl ContentStore {
             Some(base) => self.fold_uncached_links(base.chain, &draft.encoding, base.link_index)?,
             None => deltastore_delta::Chain::new(vec![draft.encoding.clone()], None)?,
         };
+        let view = view.with_work_limit(target.work_bytes_max);
         match &target.bytes {
             Some(bytes) if read_whole(&view)? == bytes => Ok(()),
-            _ => check_rebuilt_hash(compute_hash(&view)?.into(), target.content.hash),
+            _ => check_rebuilt_hash(
+                hash_content(&view, target.signature.as_ref())?,
+                target.content.hash,
+            ),
         }
     }
 

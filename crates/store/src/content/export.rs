@@ -99,6 +99,11 @@ impl ContentStore {
 
     /// Returns the block signature of a content, against which a client can encode a delta.
     pub fn get_signature(&self, key: StorageKey, hash: ContentHash) -> Result<Blob> {
+        if let Some(signature) = self.caches.signatures.get(&hash)
+            && self.get_info(key, hash)?.is_some()
+        {
+            return Ok(signature.into());
+        }
         self.use_chain(key, hash, |chain| {
             let base = self.open_link_content(chain, 0)?;
             // The save that follows needs the same bytes.

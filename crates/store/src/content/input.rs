@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_delta::{Chain, Encoding, ReadAt, compute_hash};
+use deltastore_delta::{Chain, Encoding, ReadAt, SignatureBuilder};
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{Content, ContentHash};
 
 use super::cache::Caches;
 use super::chain::{StoredChain, convert_input_error, read_whole};
-use super::draft::{Base, Draft, Target};
+use super::draft::{Base, Draft, Target, hash_content};
 use super::record::ContentId;
 use super::{ContentInput, ContentStore, Encoded, InsertRequest};
 use crate::{Blob, Result, StoreError};
@@ -81,9 +81,11 @@ fn check_size(size: u64) -> Result<()> {
     Ok(())
 }
 
+/// With `assumed_hash`, `source` is not read.
 fn create_target(
     request: &InsertRequest,
     source: Arc<dyn ReadAt>,
+    assumed_hash: Option<ContentHash>,
     caches: &Caches,
 ) -> Result<Target> {
     let size = source.get_length();
@@ -95,12 +97,14 @@ fn create_target(
         None => Some(read_whole(&source)?),
     };
     let source = bytes.clone().map_or(source, |bytes| Arc::new(bytes));
-    let hash = compute_hash(&source)?.into();
+    let signature =
+        (bytes.is_none() && caches.has_part_cache()).then(|| SignatureBuilder::new(size));
+    let hash = assumed_hash.map_or_else(|| hash_content(&source, signature.as_ref()), Ok)?;
     if request.expected_hash.is_some_and(|expected| expected != hash) {
         return Err(StoreError::HashMismatch { actual: hash });
     }
-    let id = ContentId::new(request.key, hash);
-    Ok(Target { id, content: Content { hash, size }, source, bytes })
+    let (id, content) = (ContentId::new(request.key, hash), Content { hash, size });
+    Ok(Target { id, content, source, bytes, signature, work_bytes_max: u64::MAX })
 }
 
 /// Returns whether samples of `blob` shrink by an eighth, which those of zstd frames do not.
@@ -118,40 +122,49 @@ fn is_compressible(blob: &Blob) -> Result<bool> {
 impl ContentStore {
     /// Hashes the input. Also returns the received encoding, if it is good enough to store.
     ///
-    /// `parent` is the chain of the received encoding's base, if that has one.
+    /// `parent` is the chain of the received encoding's base, if that has one. A large encoding
+    /// that is kept is taken to have `assumed_hash`, and is returned unverified, so that only the
+    /// form that gets stored is rebuilt.
     pub(super) fn open_input<'a>(
         &self,
         request: &InsertRequest,
         input: &Input,
         origin: Origin,
         parent: Option<&'a StoredChain>,
+        assumed_hash: Option<ContentHash>,
     ) -> Result<(Target, Option<Draft<'a>>)> {
         let received = match *input {
             Input::Raw(blob) => {
-                return Ok((create_target(request, Arc::new(blob.clone()), &self.caches)?, None));
+                return Ok((
+                    create_target(request, Arc::new(blob.clone()), None, &self.caches)?,
+                    None,
+                ));
             }
             Input::Received(ref received) => received,
         };
         let encoding = received.encoding.clone();
         let base = received.base.and(parent).map(|chain| Base { chain, link_index: 0 });
-        let mut view = match base {
+        let view = match base {
             Some(base) => self.fold_uncached_links(base.chain, &encoding, 0)?,
             None => Chain::new(vec![encoding.clone()], None)?,
         };
-        if origin == Origin::Client {
-            let work_bytes = WORK_FACTOR * encoding.get_target_size() + WORK_ALLOWANCE_BYTES;
-            view = view.with_work_limit(work_bytes);
-        }
-        // A content that may be encoded again is rebuilt once, not for each pass over it.
         let size = view.get_target_size();
-        let is_loaded = !self.caches.is_whole(size) && size <= self.options.reencode_size_max;
+        let work_bytes_max = match origin {
+            Origin::Client => WORK_FACTOR * size + WORK_ALLOWANCE_BYTES,
+            Origin::Node => u64::MAX,
+        };
+        let view = view.with_work_limit(work_bytes_max);
+        // A content that may be encoded again is rebuilt once, not for each pass over it.
+        let is_whole = self.caches.is_whole(size);
+        let is_loaded = !is_whole && size <= self.options.reencode_size_max;
         let source: Arc<dyn ReadAt> =
             if is_loaded { Arc::new(read_whole(&view)?) } else { Arc::new(view) };
-        let target = create_target(request, source, &self.caches)?;
         let is_kept = origin == Origin::Node || self.is_efficient(received)?;
-        let blob = received.blob.clone();
-        let draft = Draft { base, blob, encoding, is_verified: true };
-        Ok((target, is_kept.then_some(draft)))
+        let assumed_hash = assumed_hash.filter(|_| is_kept && !is_whole && !is_loaded);
+        let target = create_target(request, source, assumed_hash, &self.caches)?;
+        let (blob, is_verified) = (received.blob.clone(), assumed_hash.is_none());
+        let draft = Draft { base, blob, encoding, is_verified };
+        Ok((Target { work_bytes_max, ..target }, is_kept.then_some(draft)))
     }
 
     /// A client encodes against block signatures, which leaves unchanged bytes around each edit,

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use deltastore_model::ContentHash;
+
 use super::cache::Part;
 use super::chain::{ATTEMPT_COUNT_MAX, StoredChain, create_contention_error};
 use super::damage::is_damage;
@@ -43,6 +45,7 @@ impl ContentStore {
         let _operation = self.drops.begin_operation(request.key);
         let input = Input::open(&request.input)?;
         let required_base = input.get_required_base();
+        let mut assumed_hash = request.expected_hash;
         for _ in 0..ATTEMPT_COUNT_MAX {
             let epoch = self.storage.get_epoch();
             let parent = match required_base.or(request.parent) {
@@ -52,9 +55,13 @@ impl ContentStore {
             if required_base.is_some() && parent.is_none() {
                 return Err(StoreError::MissingBase);
             }
-            match self.attempt_insert(request, &input, origin, parent.as_ref(), epoch) {
+            // Only the first attempt assumes the hash. The next one finds the cause of its failure.
+            let assumed_hash = assumed_hash.take();
+            match self.attempt_insert(request, &input, origin, parent.as_ref(), assumed_hash, epoch)
+            {
                 Ok(Some(inserted)) => return Ok(inserted),
                 Ok(None) => {}
+                Err(error) if is_damage(&error) && assumed_hash.is_some() => {}
                 Err(error) if is_damage(&error) => match (&parent, &input) {
                     (Some(parent), _) if self.diagnose_base_chain(parent)? => {}
                     (_, Input::Received(_)) => {
@@ -75,9 +82,15 @@ impl ContentStore {
         input: &Input,
         origin: Origin,
         parent: Option<&StoredChain>,
+        assumed_hash: Option<ContentHash>,
         epoch: u64,
     ) -> Result<Option<Inserted>> {
-        let (target, received) = self.open_input(request, input, origin, parent)?;
+        let (target, received) = self.open_input(request, input, origin, parent, assumed_hash)?;
+        let previous = self.storage.get_index_value(target.id)?;
+        if previous.is_some() && received.as_ref().is_some_and(|draft| !draft.is_verified) {
+            // Nothing may get stored, and then nothing would check the input.
+            return Ok(None);
+        }
         let mut drafts = self.prepare_drafts(&target, received, parent)?;
         let transfer = match &drafts.delta {
             Some(delta) => delta.get_encoded(),
@@ -87,7 +100,6 @@ impl ContentStore {
             }
         };
         let inserted = Some(Inserted { content: target.content, transfer });
-        let previous = self.storage.get_index_value(target.id)?;
         if let Some(previous) = previous
             && self.is_intact(&target, previous)?
         {
@@ -103,6 +115,9 @@ impl ContentStore {
         let depth = draft.get_depth() as u8;
         if !self.publish_draft(&target, draft, Precondition { epoch, previous }, false)? {
             return Ok(None);
+        }
+        if let Some(signature) = target.signature.and_then(|builder| builder.finish()) {
+            self.caches.signatures.insert(target.content.hash, signature.into());
         }
         if let Some(bytes) = target.bytes {
             self.caches.insert_whole(target.id, Part { content: target.content, depth, bytes });
@@ -162,9 +177,8 @@ impl ContentStore {
             delta_bytes: delta.blob.get_length(),
         };
         let estimate_sizes = |option_count: usize| -> Result<_> {
-            Ok(chain
-                .fold_first_links(&delta.encoding, option_count - 1)?
-                .estimate_composed_sizes()?)
+            let view = chain.fold_first_links(&delta.encoding, option_count - 1)?;
+            Ok(view.with_work_limit(target.work_bytes_max).estimate_composed_sizes()?)
         };
         let link_index = match selection.select_base(self.options.base_policy, estimate_sizes)? {
             None => return Ok(None),
@@ -175,7 +189,8 @@ impl ContentStore {
         let (draft, _) = if target.content.size <= self.options.reencode_size_max {
             self.encode_draft(target, base, &options)?
         } else {
-            let view = chain.fold_links(Some(&delta.encoding), 0)?;
+            let view =
+                chain.fold_links(Some(&delta.encoding), 0)?.with_work_limit(target.work_bytes_max);
             self.write_draft(base, |output| view.compose(link_index + 1, &options, output))?
         };
         Ok(selection.is_allowed(link_index, draft.blob.get_length()).then_some(draft))

@@ -89,7 +89,8 @@ impl ContentStore {
             return Ok(());
         }
         let source = self.open_link_content(chain, 0)?;
-        let target = Target { id: entry.id, content: entry.get_content(), source, bytes: None };
+        let (id, content, work_bytes_max) = (entry.id, entry.get_content(), u64::MAX);
+        let target = Target { id, content, source, bytes: None, signature: None, work_bytes_max };
         let base = self.select_cold_base(&target, chain)?;
         let (draft, _) = self.encode_draft(&target, base, &EncodeOptions::COLD)?;
         let (old_length, length) = (entry.header.stored_bytes, draft.blob.get_length());

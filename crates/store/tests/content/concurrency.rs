@@ -86,21 +86,27 @@ fn a_read_that_races_a_drop_is_right_or_not_found() {
 
 #[test]
 fn many_readers_of_one_content_rebuild_it_once() {
-    let store = Fixture::with_options(0, create_cached_options());
-    let versions = create_history(4, 4 * MIB, 3);
-    store.insert_history(KEY, &versions);
-    let hash = compute_hash(&versions[2]);
-    scope(|scope| {
-        for _ in 0..16 {
-            scope.spawn(|| {
-                for (index, expected) in versions[2].chunks(MIB).enumerate() {
-                    let (part, _) = store.read_range(KEY, hash, (index * MIB) as u64, MIB).unwrap();
-                    assert!(part == expected);
-                }
-            });
-        }
-    });
-    assert_eq!(store.get_statistics().rebuilt_bytes, versions[2].len() as u64);
+    // The first is cached whole, and the second in parts.
+    for size in [4 * MIB, 17 * MIB] {
+        let mut store = Fixture::with_options(0, create_cached_options());
+        let versions = create_history(4, size, 3);
+        store.insert_history(KEY, &versions);
+        store.sync().unwrap();
+        store.crash_and_reopen();
+        let hash = compute_hash(&versions[2]);
+        scope(|scope| {
+            for _ in 0..16 {
+                scope.spawn(|| {
+                    for (index, expected) in versions[2].chunks(MIB).enumerate() {
+                        let (part, _) =
+                            store.read_range(KEY, hash, (index * MIB) as u64, MIB).unwrap();
+                        assert!(part == expected);
+                    }
+                });
+            }
+        });
+        assert_eq!(store.get_statistics().rebuilt_bytes, versions[2].len() as u64);
+    }
 }
 
 /// Suspends a large insert in its check of the free space, between two waits on `barrier`.

@@ -7,5 +7,6 @@ mod damage;
 mod disk_faults;
 mod handoff;
 mod inputs;
+mod large_inputs;
 mod model;
 mod support;
