@@ -105,7 +105,7 @@ fn new_text_in_a_large_file_needs_no_distant_frames() {
 
 #[test]
 fn a_long_range_without_copies_is_aligned_if_it_was_edited() {
-    let base = generate_data(&mut create_rng(9), DataKind::Random, 3 * MIB);
+    let base = generate_data(&mut create_rng(9), DataKind::HalfCompressible, 3 * MIB);
     let mut target = base.clone();
     target[300_000..700_000].iter_mut().step_by(8).for_each(|byte| *byte = byte.wrapping_add(1));
     let delta = create_delta(&base, &target);
