@@ -57,6 +57,11 @@ fn describe_operation(route: &Route, generator: &mut SchemaGenerator) -> Value {
     if !matches!(route.request, Payload::Empty) {
         operation["requestBody"] = describe_payload(route.request, "The request.", generator);
     }
+    if route.headers.contains(&"Range") {
+        operation["responses"]["206"] = describe_payload(route.reply, "The range.", generator);
+        operation["responses"]["304"] =
+            describe_payload(Payload::Empty, "Not modified.", generator);
+    }
     match route.handler {
         Handler::Public(_) => operation["security"] = json!([]),
         Handler::Authenticated(Access::Admin | Access::Recovery, _) => {
