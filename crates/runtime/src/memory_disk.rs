@@ -192,6 +192,15 @@ impl MemoryDisk {
         self.state.lock().directory[name].lock().unreadable = range;
     }
 
+    /// Makes every file readable again, as after a device has come back.
+    pub fn clear_unreadable_ranges(&self) {
+        let state = self.state.lock();
+        let pending = state.unsynced.iter().filter_map(|update| Some(&update.added.as_ref()?.1));
+        for inode in state.durable_directory.values().chain(pending) {
+            inode.lock().unreadable = 0..0;
+        }
+    }
+
     /// Flips a random byte of a random nonempty file that `is_selected` accepts, and returns the
     /// name and the offset.
     pub fn flip_random_byte(&self, is_selected: impl Fn(&str) -> bool) -> Option<(String, u64)> {

@@ -26,7 +26,7 @@ use crate::world::{Machine, World};
 pub(crate) const DEPTH_MAX: usize = 16;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A request that transfers content gets a second more for each of these.
-const TRANSFER_BYTES_PER_S: usize = 64 << 10;
+const TRANSFER_BYTES_PER_S: usize = 256 << 10;
 
 /// A client's copy of a depot's heads, by path, and the feed cursor that updates it.
 pub struct Checkout {

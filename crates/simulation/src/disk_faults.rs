@@ -31,6 +31,7 @@ impl World {
                 0 => self.lose_and_rejoin_site(&site).await,
                 1 => self.lose_node(&site).await,
                 2..5 => self.corrupt_disks(&site).await,
+                5 => self.fail_reads(&site).await,
                 _ => self.revert_disks(&site, &backups).await,
             }
             self.wait_until_repaired(&site).await;
@@ -93,6 +94,31 @@ impl World {
         }
         futures::future::join_all(machines.iter().map(|machine| self.wait_until_scrubbed(machine)))
             .await;
+    }
+
+    /// Makes parts of a node's files unreadable for a while, so records that it has skipped come
+    /// back. A damaged manifest makes it replay them.
+    async fn fail_reads(&self, site: &str) {
+        let machine = draw_item(&self.list_site_machines(site));
+        let (disk, file_probability) = (machine.disk.mount(), draw_item(&[0.1, 0.5]));
+        let names = disk.list_files().unwrap_or_default();
+        for name in names.iter().filter(|_| draw_bool(file_probability)) {
+            let length = disk.open_file(name).and_then(|file| file.get_length()).unwrap_or(0);
+            let start = draw_in(0..length as usize + 1) as u64;
+            count_event("unreadable ranges");
+            tracing::info!("{} cannot read {name} at {start}", machine.name);
+            machine.disk.set_unreadable_range(name, start..start + 512);
+        }
+        if draw_bool(0.3) {
+            machine.disk.crash();
+            machine.schedule_restart(draw_ms(0..300));
+        }
+        sleep(draw_duration()).await;
+        machine.disk.clear_unreadable_ranges();
+        if draw_bool(0.5) {
+            machine.disk.flip_random_byte(|name| name.ends_with(".manifest"));
+        }
+        self.wait_until_scrubbed(&machine).await;
     }
 
     /// Waits until a whole scrub cycle that begins after this call finds no damage.
