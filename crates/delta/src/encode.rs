@@ -1,11 +1,10 @@
 //! Encoding of a snapshot, or of a delta against a readable base.
 
-use crate::compression::MAX_FAST_LEVEL;
-use crate::encoding::{Header, check_content_size, write_encoding};
+use crate::encoding::{Encoding, Header, check_content_size, write_encoding};
 use crate::error::Result;
-use crate::matcher::Matcher;
+use crate::matcher::{Effort, Matcher};
 use crate::source::{ReadAt, read_range};
-use crate::window::{WINDOW_BYTES, WindowContents, get_window_range};
+use crate::window::{EncodedWindow, WindowContents, get_window_range};
 use std::io::Write;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,14 +41,36 @@ pub fn encode_snapshot(
     output: &mut dyn Write,
 ) -> Result<EncodeSummary> {
     let header = Header { is_snapshot: true, target_size: target.get_length() };
+    write_encoding(header, options, output, |index| compress_window(target, header, index, options))
+}
+
+/// Writes a snapshot of `target`, of which `delta` is an encoding. The windows of `delta` that copy
+/// nothing are reused as they are, so a rewritten file is compressed only once.
+pub fn convert_to_snapshot(
+    delta: &Encoding,
+    target: &dyn ReadAt,
+    options: &EncodeOptions,
+    output: &mut dyn Write,
+) -> Result<EncodeSummary> {
+    let header = Header { is_snapshot: true, target_size: delta.get_target_size() };
     write_encoding(header, options, output, |index| {
-        let bytes = read_range(target, get_window_range(header.target_size, index))?;
-        Ok(WindowContents::new(&bytes, Vec::new(), Vec::new()).serialize(header, index, options))
+        let range = get_window_range(header.target_size, index);
+        let literal_bytes = delta.read_window(index)?.instructions.literal_bytes as u64;
+        if delta.is_snapshot() || literal_bytes < range.end - range.start {
+            return compress_window(target, header, index, options);
+        }
+        EncodedWindow::convert_to_snapshot(&delta.read_stored_window(index)?, header, index)
     })
 }
 
-pub(crate) fn aligns_sparse_edits(target_size: u64, options: &EncodeOptions) -> bool {
-    target_size <= WINDOW_BYTES as u64 || options.compression_level > MAX_FAST_LEVEL
+fn compress_window(
+    target: &dyn ReadAt,
+    header: Header,
+    index: usize,
+    options: &EncodeOptions,
+) -> Result<EncodedWindow> {
+    let bytes = read_range(target, get_window_range(header.target_size, index))?;
+    Ok(WindowContents::new(&bytes, Vec::new(), Vec::new()).serialize(header, index, options))
 }
 
 /// Writes a delta. The output depends only on the two contents and `options`.
@@ -61,7 +82,7 @@ pub fn encode_delta(
 ) -> Result<EncodeSummary> {
     check_content_size(base.get_length(), "base")?;
     let header = Header { is_snapshot: false, target_size: target.get_length() };
-    let matcher = Matcher::new(base, aligns_sparse_edits(header.target_size, options))?;
+    let matcher = Matcher::new(base, Effort::select(header.target_size, options))?;
     write_encoding(header, options, output, |index| {
         let range = get_window_range(header.target_size, index);
         let bytes = read_range(target, range.clone())?;

@@ -12,6 +12,7 @@ use crate::parallel::map_in_order;
 use crate::source::{ReadAt, read_range};
 use crate::varint::{MAX_VARINT_BYTES, Parser, write_varint};
 use crate::window::{EncodedWindow, WINDOW_BYTES, Window, count_windows};
+use std::borrow::Cow;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -206,7 +207,7 @@ impl Encoding {
         (0..self.window_offsets.len() - 1).try_for_each(|index| {
             let window = self.read_window(index)?;
             let start = self.window_offsets[index];
-            let bytes = read_range(&self.source, start..self.window_offsets[index + 1])?;
+            let bytes = self.read_stored_window(index)?;
             window.get_units().try_for_each(|unit| {
                 unit.verify_checksum(
                     &bytes
@@ -218,6 +219,10 @@ impl Encoding {
 
     pub(crate) fn get_source(&self) -> &dyn ReadAt {
         &*self.source
+    }
+
+    pub(crate) fn read_stored_window(&self, index: usize) -> Result<Cow<'_, [u8]>> {
+        Ok(read_range(&self.source, self.window_offsets[index]..self.window_offsets[index + 1])?)
     }
 
     pub(crate) fn read_window(&self, index: usize) -> Result<Window> {

@@ -1,10 +1,10 @@
 //! Encoding of a target whose bytes arrive over time.
 
-use crate::encode::{EncodeOptions, aligns_sparse_edits};
+use crate::encode::EncodeOptions;
 use crate::encoding::{EncodingWriter, Header, check_content_size};
 use crate::error::{DeltaError, Result};
 use crate::hash::ContentHasher;
-use crate::matcher::OwnedMatcher;
+use crate::matcher::{Effort, OwnedMatcher};
 use crate::parallel::map_in_order;
 use crate::source::ReadAt;
 use crate::window::{WindowContents, count_windows, get_window_range};
@@ -33,7 +33,7 @@ impl<W: Write> IncrementalEncoder<W> {
         let header = Header { is_snapshot: base.is_none(), target_size };
         let create_matcher = |base: Arc<dyn ReadAt>| {
             check_content_size(base.get_length(), "base")?;
-            OwnedMatcher::new(base, aligns_sparse_edits(target_size, options))
+            OwnedMatcher::new(base, Effort::select(target_size, options))
         };
         Ok(Self {
             header,

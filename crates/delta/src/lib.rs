@@ -44,7 +44,9 @@ mod varint;
 mod window;
 
 pub use chain::Chain;
-pub use encode::{EncodeOptions, EncodeSummary, encode_delta, encode_snapshot};
+pub use encode::{
+    EncodeOptions, EncodeSummary, convert_to_snapshot, encode_delta, encode_snapshot,
+};
 pub use encoding::Encoding;
 pub use error::{DeltaError, Result};
 pub use hash::{PART_BYTES, PartHasher, compute_hash, copy_and_hash, hash_part};

@@ -75,14 +75,17 @@ impl<'a> WindowContents<'a> {
         let frame_bytes = if is_large { SMALL_FRAME_BYTES } else { WINDOW_BYTES };
         write_stream(&self.literals, frame_bytes, level, &mut head, &mut body);
         write_stream(&self.differences, frame_bytes, level, &mut head, &mut body);
-
-        let mut prefix = Vec::with_capacity(head.len() + 2 * CHECKSUM_BYTES);
-        write_varint(&mut prefix, head.len() as u64);
-        prefix.extend_from_slice(&head);
-        prefix.extend_from_slice(&header.compute_checksum(index, &head).to_le_bytes());
         let copied_bytes = self.matches.iter().map(|next| next.length as u64).sum();
-        EncodedWindow { prefix, body, copied_bytes }
+        EncodedWindow { prefix: create_prefix(header, index, &head), body, copied_bytes }
     }
+}
+
+fn create_prefix(header: Header, index: usize, head: &[u8]) -> Vec<u8> {
+    let mut prefix = Vec::with_capacity(head.len() + 2 * CHECKSUM_BYTES);
+    write_varint(&mut prefix, head.len() as u64);
+    prefix.extend_from_slice(head);
+    prefix.extend_from_slice(&header.compute_checksum(index, head).to_le_bytes());
+    prefix
 }
 
 /// A serialized window: `prefix` followed by `body`.
@@ -90,6 +93,19 @@ pub(crate) struct EncodedWindow {
     pub prefix: Vec<u8>,
     pub body: Vec<u8>,
     pub copied_bytes: u64,
+}
+
+impl EncodedWindow {
+    /// Returns `stored`, a valid window of a delta without matches, as a window of a snapshot.
+    pub fn convert_to_snapshot(stored: &[u8], header: Header, index: usize) -> Result<Self> {
+        let mut parser = Parser::new(stored);
+        let head_length = parser.read_length(MAX_HEAD_BYTES, "head length")?;
+        let mut head = Parser::new(parser.read_bytes(head_length, "head")?);
+        head.read_length(0, "match count")?;
+        parser.read_u32("checksum")?;
+        let prefix = create_prefix(header, index, head.remaining);
+        Ok(Self { prefix, body: parser.remaining.to_vec(), copied_bytes: 0 })
+    }
 }
 
 /// A parsed and validated window head.

@@ -138,3 +138,21 @@ fn work_limit_stops_an_expensive_read() {
     let chain = open_chain(&[snapshot], None).unwrap().with_work_limit(2 * MIB as u64);
     assert!(matches!(compute_hash(&chain), Err(DeltaError::InvalidInput(_))));
 }
+
+#[test]
+fn rewritten_file_is_compressed_once() {
+    let rng = &mut create_rng(10);
+    for (kind, size) in [(DataKind::Records, 500_000), (DataKind::Text, 3 * MIB)] {
+        let [base, target] = [(); 2].map(|()| generate_data(rng, kind, size));
+        let (delta, mut snapshot) = (open_link(&create_delta(&base, &target)).unwrap(), Vec::new());
+        // An empty source fails every read.
+        deltastore_delta::convert_to_snapshot(
+            &delta,
+            &Vec::new(),
+            &EncodeOptions::default(),
+            &mut snapshot,
+        )
+        .unwrap();
+        assert!(read_all(&open_chain(&[snapshot], None).unwrap()).unwrap() == target);
+    }
+}

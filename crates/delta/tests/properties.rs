@@ -191,3 +191,27 @@ fn copies_address_a_base_above_4_gib() {
     let chain = Chain::new(vec![link], Some(std::sync::Arc::new(base))).unwrap();
     assert_eq!(read_all(&chain).unwrap(), expected);
 }
+
+#[test]
+fn converted_delta_equals_the_snapshot() {
+    let rng = &mut create_rng(31);
+    for kind in DATA_KINDS {
+        for size in [0, 5_000, 2 * MIB + 7] {
+            let base = generate_data(rng, kind, size);
+            let rewrite = generate_data(rng, kind, size);
+            let partial_rewrite = [&base[..size / 4], &rewrite[size / 4..]].concat();
+            for target in [rewrite, partial_rewrite] {
+                let (delta, mut snapshot) =
+                    (open_link(&create_delta(&base, &target)).unwrap(), Vec::new());
+                deltastore_delta::convert_to_snapshot(
+                    &delta,
+                    &target,
+                    &EncodeOptions::default(),
+                    &mut snapshot,
+                )
+                .unwrap();
+                assert!(snapshot == create_snapshot(&target), "{kind:?} size={size}");
+            }
+        }
+    }
+}

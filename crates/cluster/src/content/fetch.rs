@@ -10,7 +10,10 @@ use deltastore_store::{Blob, ContentInput, Encoded, InsertRequest};
 use parking_lot::Mutex;
 
 use super::push::Pushed;
-use super::{ContentId, ContentName, ExportContents, ExportForSignature, ExportItem, Transfer};
+use super::{
+    BULK_BYTES_MIN, ContentId, ContentName, ExportContents, ExportForSignature, ExportItem,
+    Transfer,
+};
 use crate::node::Node;
 use crate::rpc::{Failure, Health, Outcome, Peer};
 use crate::view::{Peers, View};
@@ -92,6 +95,9 @@ impl Node {
             transfer.base.is_none_or(|base| self.has_content((name.key, base)))
         };
         if let Some(transfer) = transfer.filter(has_base) {
+            // A sender offers a large snapshot only after it found the parent useless as a base.
+            let is_rewrite = transfer.base.is_none() && name.content.size >= BULK_BYTES_MIN;
+            let name = ContentName { parent: name.parent.filter(|_| !is_rewrite), ..name };
             let outcome = match pushed {
                 Some(Pushed::Received(blob)) => {
                     self.insert_encoding(name, transfer.base, blob, false).await

@@ -11,11 +11,13 @@ mod align;
 mod base;
 mod classify;
 mod compare;
+mod effort;
 mod owned;
 mod sparse;
 mod trial;
 
 pub(crate) use compare::{MULTIPLIER, load_word};
+pub(crate) use effort::Effort;
 pub(crate) use owned::OwnedMatcher;
 
 use crate::compression::is_random;
@@ -26,6 +28,7 @@ use crate::window::WindowContents;
 use align::{Aligner, Reference};
 use base::Base;
 use classify::{Classifier, CostModel};
+use effort::{Alignment, is_related};
 use sparse::SparseIndex;
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,37 +38,26 @@ use trial::is_alignment_useful;
 const REFERENCE_MARGIN_BYTES: i64 = 512 << 10;
 /// Shorter copies are only candidates for the alignment.
 const MIN_ANCHOR_BYTES: usize = 128;
-/// A window has dense edits if its copies are shorter than this on average,
-const MAX_DENSE_COPY_BYTES: usize = 2 << 10;
-/// and may have them if more than 1 / `DENSE_GAP_DIVISOR` of it is unmatched.
-const DENSE_GAP_DIVISOR: usize = 6;
-/// A window is new content, not edited content, if less than 1 / `RELATED_COPY_DIVISOR` is copied.
-const RELATED_COPY_DIVISOR: usize = 16;
 
 pub(crate) struct Matcher<'a> {
     base: Base<'a>,
     index: Arc<SparseIndex>,
-    /// Whether windows without dense edits go through stages 2 and 3.
-    aligns_sparse_edits: bool,
+    effort: Effort,
 }
 
 impl<'a> Matcher<'a> {
-    pub fn new(source: &'a dyn ReadAt, aligns_sparse_edits: bool) -> Result<Self> {
+    pub fn new(source: &'a dyn ReadAt, effort: Effort) -> Result<Self> {
         let base = Base::load(source)?;
         let index = Arc::new(SparseIndex::build(&base)?);
-        Ok(Self { base, index, aligns_sparse_edits })
+        Ok(Self { base, index, effort })
     }
 
     /// Matches `target`, the window at `offset`.
     pub fn match_window<'b>(&self, target: &'b [u8], offset: u64) -> Result<WindowContents<'b>> {
         let copies = self.index.find_matches(&mut self.base.create_cursor(), target, offset)?;
-        let edits = if self.aligns_sparse_edits {
-            Edits::Dense
-        } else {
-            judge_edits(&copies, target.len())
-        };
-        if edits == Edits::SparseOrUnrelated {
-            return Ok(WindowContents::new(target, copies, Vec::new()));
+        let alignment = self.effort.choose_alignment(&copies, target.len());
+        if alignment == Alignment::Never {
+            return Ok(create_unaligned_contents(target, copies));
         }
         let range = self.choose_reference(&copies, offset, target.len());
         let (anchors, gaps) = split_at_anchors(target, &copies, &range);
@@ -78,8 +70,10 @@ impl<'a> Matcher<'a> {
         let mut aligner = Aligner::new(reference, target, &copies, gap_bytes);
         let cost_model = CostModel::estimate(target, &gaps);
         let gaps = attach_diagonals(gaps, &anchors, offset);
-        if edits == Edits::LongGaps && !is_alignment_useful(aligner.clone(), cost_model, &gaps) {
-            return Ok(WindowContents::new(target, copies, Vec::new()));
+        if alignment == Alignment::AfterTrial
+            && !is_alignment_useful(aligner.clone(), cost_model, &gaps)
+        {
+            return Ok(create_unaligned_contents(target, copies));
         }
         let mut classifier = Classifier::new(reference, target, cost_model);
         let mut matches = Vec::new();
@@ -105,26 +99,13 @@ impl<'a> Matcher<'a> {
     }
 }
 
-/// What the copies of stage 1 say about the rest of a window.
-#[derive(PartialEq, Eq)]
-enum Edits {
-    SparseOrUnrelated,
-    Dense,
-    /// Either dense edits that left no copy, or new content.
-    LongGaps,
-}
-
-fn judge_edits(copies: &[Match], length: usize) -> Edits {
-    let copied_bytes: usize = copies.iter().map(|copy| copy.length).sum();
-    if copied_bytes * RELATED_COPY_DIVISOR < length {
-        Edits::SparseOrUnrelated
-    } else if (length - copied_bytes) * DENSE_GAP_DIVISOR > length {
-        Edits::LongGaps
-    } else if copied_bytes < copies.len() * MAX_DENSE_COPY_BYTES {
-        Edits::Dense
-    } else {
-        Edits::SparseOrUnrelated
+/// Drops the copies of an unrelated window that are too short to be more than coincidence. A window
+/// without any can become part of a snapshot as it is.
+fn create_unaligned_contents(target: &[u8], mut copies: Vec<Match>) -> WindowContents<'_> {
+    if !is_related(&copies, target.len()) {
+        copies.retain(|copy| copy.length >= MIN_ANCHOR_BYTES);
     }
+    WindowContents::new(target, copies, Vec::new())
 }
 
 /// A range to align, with the diagonals of the anchors before and after it.

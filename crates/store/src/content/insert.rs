@@ -2,6 +2,7 @@
 
 use std::io;
 
+use deltastore_delta::{Encoding, convert_to_snapshot};
 use deltastore_model::ContentHash;
 
 use super::cache::Part;
@@ -95,7 +96,7 @@ impl ContentStore {
         let transfer = match &drafts.delta {
             Some(delta) => delta.get_encoded(),
             None => {
-                let snapshot = self.take_snapshot(&target, drafts.snapshot.take())?;
+                let snapshot = self.take_snapshot(&target, drafts.snapshot.take(), None)?;
                 drafts.snapshot.insert(snapshot).get_encoded()
             }
         };
@@ -105,13 +106,17 @@ impl ContentStore {
         {
             return Ok(inserted);
         }
+        let parent_delta = drafts.delta.as_ref().map(|delta| delta.encoding.clone());
         // Stored deltas may name a content that has, or had, a record. Only a snapshot is sure
         // to neither deepen their chains nor close a cycle.
         let delta = match drafts.delta.filter(|_| previous.is_none()) {
             Some(delta) => self.select_delta(&target, delta)?,
             None => None,
         };
-        let draft = delta.map_or_else(|| self.take_snapshot(&target, drafts.snapshot), Ok)?;
+        let draft = delta.map_or_else(
+            || self.take_snapshot(&target, drafts.snapshot, parent_delta.as_deref()),
+            Ok,
+        )?;
         let depth = draft.get_depth() as u8;
         if !self.publish_draft(&target, draft, Precondition { epoch, previous }, false)? {
             return Ok(None);
@@ -137,14 +142,31 @@ impl ContentStore {
         let Some(chain) = parent else { return Ok(Drafts { delta: None, snapshot: received }) };
         let base = Some(Base { chain, link_index: 0 });
         let (delta, summary) = self.encode_draft(target, base, &self.get_encode_options())?;
-        let is_useful = summary.copied_bytes > target.content.size / USEFUL_COPY_DIVISOR;
-        Ok(Drafts { delta: is_useful.then_some(delta), snapshot: received })
+        if summary.copied_bytes > target.content.size / USEFUL_COPY_DIVISOR {
+            return Ok(Drafts { delta: Some(delta), snapshot: received });
+        }
+        Ok(Drafts {
+            delta: None,
+            snapshot: Some(self.take_snapshot(target, received, Some(&delta.encoding))?),
+        })
     }
 
-    fn take_snapshot<'a>(&self, target: &Target, snapshot: Option<Draft<'a>>) -> Result<Draft<'a>> {
-        match snapshot {
-            Some(snapshot) => Ok(snapshot),
-            None => Ok(self.encode_draft(target, None, &self.get_encode_options())?.0),
+    /// Returns `snapshot`, or else makes one, with the frames of `delta` where they fit.
+    fn take_snapshot<'a>(
+        &self,
+        target: &Target,
+        snapshot: Option<Draft<'a>>,
+        delta: Option<&Encoding>,
+    ) -> Result<Draft<'a>> {
+        let options = self.get_encode_options();
+        match (snapshot, delta) {
+            (Some(snapshot), _) => Ok(snapshot),
+            (None, Some(delta)) => Ok(self
+                .write_draft(None, |output| {
+                    convert_to_snapshot(delta, &target.source, &options, output)
+                })?
+                .0),
+            (None, None) => Ok(self.encode_draft(target, None, &options)?.0),
         }
     }
 

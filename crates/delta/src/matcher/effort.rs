@@ -1,0 +1,69 @@
+//! Decides which windows go through the alignment, which costs ten times as much as the first stage.
+
+use crate::compression::MAX_FAST_LEVEL;
+use crate::encode::EncodeOptions;
+use crate::instruction::Match;
+use crate::window::WINDOW_BYTES;
+
+/// A window has dense edits if its copies are shorter than this on average,
+const MAX_DENSE_COPY_BYTES: usize = 2 << 10;
+/// and may have them if more than 1 / `DENSE_GAP_DIVISOR` of it is unmatched.
+const DENSE_GAP_DIVISOR: usize = 6;
+/// A window is new content, not edited content, if less than 1 / `RELATED_COPY_DIVISOR` is copied.
+const RELATED_COPY_DIVISOR: usize = 16;
+/// A trial would add too much to the alignment of fewer bytes.
+const MIN_TRIAL_GAP_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Effort {
+    /// For a save of several windows: only those with dense edits.
+    DenseEdits,
+    /// For a save of one window: all but a long range of new content.
+    AllEdits,
+    /// For recompression.
+    Everything,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Alignment {
+    Never,
+    /// Long gaps are either dense edits that left no copy, or new content.
+    AfterTrial,
+    Always,
+}
+
+fn count_copied_bytes(copies: &[Match]) -> usize {
+    copies.iter().map(|copy| copy.length).sum()
+}
+
+pub(super) fn is_related(copies: &[Match], length: usize) -> bool {
+    count_copied_bytes(copies) * RELATED_COPY_DIVISOR >= length
+}
+
+impl Effort {
+    pub fn select(target_size: u64, options: &EncodeOptions) -> Self {
+        if options.compression_level > MAX_FAST_LEVEL {
+            Self::Everything
+        } else if target_size <= WINDOW_BYTES as u64 {
+            Self::AllEdits
+        } else {
+            Self::DenseEdits
+        }
+    }
+
+    /// `copies` are those of the first stage, for a window of `length`.
+    pub(super) fn choose_alignment(self, copies: &[Match], length: usize) -> Alignment {
+        let copied_bytes = count_copied_bytes(copies);
+        let gap_bytes = length - copied_bytes;
+        match self {
+            Self::AllEdits if gap_bytes >= MIN_TRIAL_GAP_BYTES => Alignment::AfterTrial,
+            Self::AllEdits | Self::Everything => Alignment::Always,
+            Self::DenseEdits if !is_related(copies, length) => Alignment::Never,
+            Self::DenseEdits if gap_bytes * DENSE_GAP_DIVISOR > length => Alignment::AfterTrial,
+            Self::DenseEdits if copied_bytes < copies.len() * MAX_DENSE_COPY_BYTES => {
+                Alignment::Always
+            }
+            Self::DenseEdits => Alignment::Never,
+        }
+    }
+}
