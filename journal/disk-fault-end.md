@@ -28,9 +28,9 @@ The random seeds had found none of them.
 | A start was announced to a quorum, but one replica is enough to store a delayed commit. | Every node must answer. | yes |
 | A fallback holder gave a receipt and handed the content off; the owner was erased; the receipt stayed valid. | An audit after a handoff ends the holder's term. | yes |
 | A holder gave up the repair of a damaged content that no version named yet; its receipt stayed valid. | That ends its term too. | yes |
-| Marking a site lost or removing a dead node started no audit. | Both do, as does a change of owners. | for the site |
-| An old announcement that arrived late made its receipts valid again. | An announcement carries no value; it makes the receiver ask. | no |
-| A receipt of a node that had left the layout was accepted unchecked. | It is refused, and the round is repeated. | no |
+| Marking a site lost or removing a dead node started no audit. | Both do, as does a change of owners. | yes |
+| An old announcement that arrived late made its receipts valid again. | An announcement carries no value; it makes the receiver ask. | yes |
+| A receipt of a node that had left the layout was accepted unchecked. | It is refused, and the round is repeated. | yes |
 
 The term is separate from the store's incarnation, because replacing that would fail every insert in flight, also one
 of 2 GB. A save whose term ends only has its receipt renewed.

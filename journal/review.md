@@ -1,7 +1,7 @@
 # Independent review
 
-Two readers who wrote none of the code checked it in turn against the design's invariants, the style rules and the
-documentation of what it depends on. The [second review](#second-review) read what the first had left.
+Three readers who wrote none of the code checked it in turn against the design's invariants, the style rules and the
+documentation of what it depends on. The [second](#second-review) and the [third](#third-review) read what was left.
 
 Read in full: `cluster`; `server` except `openapi.rs` and the page's scripts; the workspace except `import` and `report`;
 the store's log, and its index's top level and manifest; the runtime's disk, TLS and receiving side; the client's HTTP
@@ -136,7 +136,79 @@ and asserts the order of the requests.
 ## Left as it is
 
 - An unreadable sector (`EIO`) in an index or in a log scan is an I/O error, not damage. The node fails those requests or
-  does not start. Treating it as damage would let a passing error truncate a log.
-- A `put` that is killed after its commit has stored no idempotency key, so running it again makes a second head.
+  does not start. Treating it as damage would let a passing error truncate a log. Since fixed.
+- A `put` that is killed after its commit has stored no idempotency key, so running it again makes a second head. Since fixed.
 - A file's history stores all its heads at each version, so thousands of unmerged heads of one file take quadratic space.
 - `get_loss_count` and a few other methods of the store and the codec are used only by tests.
+
+# Third review
+
+Read: the workspace's `import` and `report`, the client's routing, the server's admission, listener and `openapi.rs`, the
+page's scripts, the Python package, and the simulation except `process`, `random`, `streaming` and `main`. In `testkit`: the fault
+harness and its checker, the load generator, the workloads and the scenarios, but not `main.rs`, the three `mod.rs` files of `cluster`,
+`scenarios` and `peers`, `workload/content.rs`, the checker's tests, or the first third of `many_files.rs`. Not read by any
+review: those files, the client's catalog calls, and the Python tests.
+
+## Findings that were fixed
+
+| finding | fix | test |
+|---|---|---|
+| A `PUT` with `Content-Range`, as `curl -C` sends it, stored the tail of a file as a whole version. A gzip coding and a form (`curl -F`) were stored as they arrived. | 400. | `test_save_that_would_be_misread_is_refused`, `only_plain_codings_are_accepted` |
+| A repeated attribute lost a value. A negative year was stored, which is no RFC 3339 time and which Python cannot parse. | 400. | the first of those |
+| Requests without parameters ignored any, so `/v1/heads/…?at=TIME` gave today's heads. The manual said that they are refused. | 400. | `test_request_without_parameters_refuses_one` |
+| `import git` of a subdirectory, even an untracked one, imported the whole repository above it. `GIT_DIR`, which git sets for hooks, replaced the argument. An import cannot be deleted. | The first is refused, and the variables are removed. | `only_the_named_repository_is_imported` |
+| syncfs(2) reports a write error once, to the next call. A download whose write failed could belong to the following batch, whose sync then succeeded. Found in the manual page, not reproduced. | After one failure, every later `syncfs` of the command fails. | a unit test of that rule only |
+| A `put` that was killed after its commit made a second head when run again. | [Below](#the-key-of-a-put). | `put_that_was_killed_after_its_commit_…` |
+| A `put` that could not print its id exited with 1, "nothing stored". | It exits with 4 and keeps its key. | `put_that_cannot_print_its_version_is_not_a_failed_save` |
+| An unreadable sector in an index or a log was never repaired. | [Below](#unreadable-sectors). | `tests/log.rs`, one scenario, and a new fault of the random seeds |
+| The simulation's deadline allowed a second for each 64 KiB; the manual promises 256 KiB. | It uses 256 KiB. | 12,000 seeds pass |
+| The OpenAPI document described 206 and 304 as errors; `Allow` lacked `HEAD`; the page ordered times as text, which is wrong within a second; `login` had its own copy of the private file writer, without the directory's sync. | Corrected. | none |
+
+Five earlier fixes had no test. Each now has a scenario that `plant_bugs.py` shows to fail without the fix: the feed's
+deadline, a late announcement, a late reply with an old term, the receipt of a dead node, and the audit after its removal.
+
+### The key of a put
+
+| option | verdict |
+|---|---|
+| Derive the key from the arguments and the content | Two deliberate saves of equal bytes would be one version. |
+| One file for each command line, written before the save | Concurrent identical commands would share it. |
+| One locked file for each run; a later run takes over an unlocked one | Chosen. |
+
+The file and its directory are synced. On a busy machine a 4 KB `put` took 23.7 ms against 20.2 ms (means of 40). A 2% edit of
+256 MiB took 178, 181, 195 and 201 ms against 163, 164, 175 and 178 ms, alternating. A kill in the instant between the removal of
+the file and the exit still gives a second version, but the id has been printed by then.
+
+### Unreadable sectors
+
+An index is derived data, so `EIO` there simply rebuilds it. For a log, the danger is a device that fails for a while and
+comes back: treating its errors as damage would discard good records, and at two sites at once that is outside the fault model.
+So a scan reads again page by page, and gives up only a page that fails twice. More than 64 such pages in a segment, or one above
+the last watermark, stay errors; `EIO` never truncates a log.
+
+Two cases would have rebuilt the catalog's index forever, because a read would have called a record damaged that the replay
+accepts. A read takes 320 bytes at once and may fail behind an intact record, so it now asks the scan. And the zeros that stand
+for a page may equal its bytes, so a frame that overlaps such a page is invalid whatever its checksum. Only the simulated disk was tested.
+
+## Checked without a finding
+
+| subject | against | result |
+|---|---|---|
+| Sync and rename | fsync(2), sync(2) and rename(2) of Debian's `manpages-dev` | A new name is followed by a sync of its directory, `fdatasync` covers a changed length, and the store never trusts a sync after a failed one. `syncfs` reports errors only from Linux 5.8 on. |
+| HTTP framing | raw requests to a node, and the limits in hyper 1.13's source | A cut chunked or counted body stores nothing. `Expect: 100-continue` gets 401 or 413 before the body. The longest message fits in a URL; hyper's own 414 and 431 have no body, which the manual now says. |
+| Certificates | `openssl verify -x509_strict` | They pass, so strict clients accept them. |
+| OpenAPI | `openapi-spec-validator`, and the JSON of 27 real requests against their schemas | All valid. |
+| `import git`, `sync --tag`, `save` | 150 random histories of 15 commits with octopus merges, several roots, renames, changes of case and files that become directories, each imported in two steps | Every tag and the heads equal git's trees. |
+| Topology, `node.toml`, ignore file | 69 variants | No misread or crash. 23 were refused with the cause. |
+| The manual | the demo in a fresh clone, the examples of the client pages, and the constants in the code | A few omissions were corrected. |
+| Duplication, dead code, size | the duplicate finder, and a count of the uses of each public name | 66 of 67 pairs match only in shape, and the other is a signature. Four functions serve only tests. No Rust file exceeds 500 lines. |
+
+## Left as it is
+
+- The benchmark's save limit counts changed bytes where the design has the delta's size, so it is more lenient on a limited WAN.
+  Its percentiles leave out failed operations. Both are in [benchmarks.md](../docs/benchmarks.md).
+- The fault harness checks the heads of the files that a listing shows, not that it shows every file. The simulation checks both.
+- The simulation's `TwoSites` accepts any reply from another site during a save. The inspection of the disks is the strict check.
+- While a node sheds load, eight slow TLS handshakes block its new connections for up to 10 s.
+- A shallow clone, or an LFS pointer without its object, is imported as it is, and a later run does not correct it.
+- `tag create` accepts a prefix without files, and the name is then taken.
