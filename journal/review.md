@@ -143,11 +143,9 @@ and asserts the order of the requests.
 
 # Third review
 
-Read: the workspace's `import` and `report`, the client's routing, the server's admission, listener and `openapi.rs`, the
-page's scripts, the Python package, and the simulation except `process`, `random`, `streaming` and `main`. In `testkit`: the fault
-harness and its checker, the load generator, the workloads and the scenarios, but not `main.rs`, the three `mod.rs` files of `cluster`,
-`scenarios` and `peers`, `workload/content.rs`, the checker's tests, or the first third of `many_files.rs`. Not read by any
-review: those files, the client's catalog calls, and the Python tests.
+Read: the workspace's `import` and `report`; the client's routing and catalog calls; the server's admission, listener and
+`openapi.rs`; the page's scripts; the Python package; all of `simulation`; and `testkit` except its argument definitions and its
+checker's tests. No review has read `tests/`, `python/tests` or `experiments/`.
 
 ## Findings that were fixed
 
