@@ -108,14 +108,15 @@ impl Node {
         let (priority, mut was_delivered) = (request.get_priority(), false);
         loop {
             let message = self.encode_request(&view, &request);
-            let failure = match self.send_message(peer, priority, message).await {
+            let failure = match self.send_message::<R>(peer, priority, message).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
             match failure {
                 Failure::OlderLayout => {
                     let message = self.encode_request(&view, &InstallLayout(view.layout.clone()));
-                    let outcome = self.send_message::<()>(peer, Priority::Interactive, message);
+                    let outcome =
+                        self.send_message::<InstallLayout>(peer, Priority::Interactive, message);
                     outcome.await.map_err(|failure| Failure::NoReply(failure.to_string()))?;
                 }
                 Failure::NewerLayout(layout) => {
@@ -142,17 +143,21 @@ impl Node {
         encode_value(&(Header::new(R::KIND, view.get_epoch(), &self.name), request)).into()
     }
 
-    async fn send_message<T: serde::de::DeserializeOwned>(
+    async fn send_message<R: Request>(
         self: &Arc<Self>,
         peer: &Arc<Peer>,
         priority: Priority,
         message: Bytes,
-    ) -> Outcome<T> {
+    ) -> Outcome<R::Reply> {
         let address = PeerAddress { address: &peer.address, is_remote: peer.is_remote };
-        let send_time = Instant::now();
+        let (send_time, request_bytes) = (Instant::now(), message.len());
         match self.network.call_peer(address, priority, message).await {
             Ok(reply) => {
                 peer.record_reply(send_time.elapsed());
+                if peer.is_remote {
+                    let (kind, bytes) = (std::any::type_name::<R>(), request_bytes + reply.len());
+                    tracing::trace!(target: "wan_calls", %kind, bytes);
+                }
                 match decode_value(&reply)? {
                     // The peer reports a call of its own; this request was delivered.
                     Err(Failure::NotSent(cause)) => Err(Failure::NoReply(cause)),

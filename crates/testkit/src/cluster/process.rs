@@ -65,6 +65,7 @@ pub struct Processes {
     children: Mutex<Vec<Child>>,
     cluster_directory: PathBuf,
     directory: TempDir,
+    log_filter: Option<&'static str>,
 }
 
 impl Processes {
@@ -77,7 +78,8 @@ impl Processes {
             fs::remove_file(&manifest_path)?;
         }
         let (nodes, children) = Default::default();
-        let processes = Self { nodes, children, cluster_directory, directory };
+        let processes =
+            Self { nodes, children, cluster_directory, directory, log_filter: options.log_filter };
         let mut command = Command::new(options.get_binary()?);
         command.arg("dev").arg("--dir").arg(processes.get_cluster_directory());
         command.args(["--sites", &options.sites.to_string()]);
@@ -104,7 +106,7 @@ impl Processes {
         self.cluster_directory.clone()
     }
 
-    fn get_log_path(&self) -> PathBuf {
+    pub fn get_log_path(&self) -> PathBuf {
         self.directory.path().join("output.log")
     }
 
@@ -121,6 +123,7 @@ impl Processes {
     fn spawn_process(&self, mut command: Command) -> Result<Process> {
         let log = File::options().create(true).append(true).open(self.get_log_path())?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        command.envs(self.log_filter.map(|filter| ("DELTASTORE_LOG", filter)));
         let child = command.spawn().with_context(|| format!("command={command:?}"))?;
         let process = Process::new(child.id());
         self.children.lock().push(child);

@@ -6,6 +6,7 @@ mod large_version;
 mod many_files;
 mod peers;
 mod scale;
+mod site_rebuild;
 mod workload_run;
 
 use std::path::PathBuf;
@@ -129,10 +130,7 @@ pub enum Scenario {
         settle_s: u64,
     },
     /// A site is erased and rebuilt
-    SiteRebuild {
-        #[arg(long, default_value_t = 292_000)]
-        versions: usize,
-    },
+    SiteRebuild(site_rebuild::Arguments),
 }
 
 /// What every scenario works with.
@@ -185,7 +183,9 @@ impl Bench {
             Scenario::Idle { versions, settle_s } => {
                 scale::run_idle(self, versions, settle_s).await
             }
-            Scenario::SiteRebuild { versions } => scale::run_site_rebuild(self, versions).await,
+            Scenario::SiteRebuild(arguments) => {
+                site_rebuild::run_site_rebuild(self, arguments).await
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! Scenarios about size: long histories, many nodes, and moving or rebuilding their content.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,13 +9,25 @@ use deltastore_model::api::{MembershipChange, StatusReply};
 use deltastore_model::{Layout, Name};
 
 use super::{Bench, NO_CONTENT_CACHE, REPLICATION_TIMEOUT, create_files, preload_workload};
-use crate::cluster::{Cluster, ClusterOptions, Routing, is_ready, is_replicated, wait_until};
+use crate::cluster::{Cluster, ClusterOptions, Routing, is_replicated, wait_until};
 use crate::faults::{change_layout, remove_node};
 use crate::load::{Driver, DriverOptions, LoadPlan, LoadReport};
 use crate::workload::{ContentKind, UniformFile, Workload};
 
 pub const MEASUREMENT_DURATION: Duration = Duration::from_secs(20);
 const ROUND_COUNT: usize = 3;
+/// The kinds of call between nodes whose request or reply can hold content.
+const CONTENT_KINDS: [&str; 9] = [
+    "ExportContents",
+    "ExportForSignature",
+    "GetSignature",
+    "KeepSecondCopy",
+    "PushChunk",
+    "ReadPart",
+    "ReadPayload",
+    "Replicate",
+    "StoreContent",
+];
 
 /// Runs `plan` on the reference and the subject in turn, and compares each round and their sums.
 /// A round has `slice_count` slices, each of which uses the next of a side's drivers.
@@ -73,7 +86,7 @@ pub async fn run_long_history(bench: &mut Bench, version_count: usize) -> Result
     compare_alternately(bench, [("20 versions", &short), (&name, &long)], plan, slice_count).await
 }
 
-async fn open_studio(
+pub async fn open_studio(
     bench: &Bench,
     options: &ClusterOptions,
     version_count: usize,
@@ -131,7 +144,9 @@ pub async fn run_balance(bench: &mut Bench, version_count: usize) -> Result<()> 
 
 /// Without a load, so that every WAN byte is the change's or the idle cluster's.
 pub async fn run_membership_traffic(bench: &mut Bench, version_count: usize) -> Result<()> {
-    let (cluster, driver) = open_studio(bench, &bench.options, version_count).await?;
+    let options =
+        ClusterOptions { log_filter: Some("info,wan_calls=trace"), ..bench.options.clone() };
+    let (cluster, driver) = open_studio(bench, &options, version_count).await?;
     let (processes, target) = (cluster.get_processes()?, &cluster.target);
     let (operator, node) = (&target.sites[0][0], &target.sites[0][target.sites[0].len() - 1]);
     let nodes = std::slice::from_ref(node);
@@ -160,6 +175,8 @@ async fn measure_traffic<T>(
     name: &str,
     event: impl Future<Output = Result<T>>,
 ) -> Result<T> {
+    let log_path = cluster.get_processes()?.get_log_path();
+    let log_offset = std::fs::metadata(&log_path)?.len() as usize;
     let (before, start) = (cluster.get_statuses().await?, Instant::now());
     let output = event.await?;
     let (after, results) = (cluster.get_statuses().await?, &mut bench.results);
@@ -181,7 +198,27 @@ async fn measure_traffic<T>(
         fraction * sizes.iter().sum::<f64>() / 1e6,
     );
     results.add_figure(format!("{name}: WAN MB"), wan_bytes / 1e6);
+    let kinds = sum_wan_calls(&String::from_utf8_lossy(&std::fs::read(log_path)?[log_offset..]));
+    let mut content_bytes = 0;
+    for (kind, bytes) in kinds {
+        results.add_figure(format!("{name}: WAN KB of {kind}"), bytes as f64 / 1e3);
+        content_bytes += if CONTENT_KINDS.contains(&kind.as_str()) { bytes } else { 0 };
+    }
+    results.add_goal(format!("{name}: WAN B of calls with content"), content_bytes as f64, "0");
     Ok(output)
+}
+
+/// Returns the bytes of the requests and replies between sites that `log` records, by kind.
+fn sum_wan_calls(log: &str) -> BTreeMap<String, u64> {
+    let mut kinds = BTreeMap::new();
+    for line in log.lines().filter(|line| line.contains(" wan_calls: ")) {
+        if let Some((start, bytes)) = line.rsplit_once(" bytes=")
+            && let (Some((_, kind)), Ok(bytes)) = (start.rsplit_once("::"), bytes.parse::<u64>())
+        {
+            *kinds.entry(kind.into()).or_default() += bytes;
+        }
+    }
+    kinds
 }
 
 /// Kills a node, and removes it as dead under load from the client library.
@@ -224,32 +261,4 @@ pub async fn run_idle(bench: &mut Bench, version_count: usize, settle_s: u64) ->
     bench.results.add_goal("idle node: sent to other sites KB/s", kilobytes / node_seconds, "< 50");
     bench.add_peak_memory("idle", &cluster, "");
     Ok(())
-}
-
-pub async fn run_site_rebuild(bench: &mut Bench, version_count: usize) -> Result<()> {
-    let (cluster, driver) = open_studio(bench, &bench.options, version_count).await?;
-    let (processes, site) = (cluster.get_processes()?, &cluster.target.sites[0]);
-    let content_bytes = cluster.get_site_mean(|status| status.content_bytes).await?;
-    let metadata_bytes = cluster.get_site_mean(|status| status.metadata_bytes).await?;
-    let statuses = cluster.get_statuses().await?.into_iter();
-    let survivors = statuses.filter(|status| status.site != site[0].site);
-    let initial_wan_bytes = survivors.map(|status| status.wan_bytes_sent).sum::<u64>() as f64;
-    processes.erase_nodes(site).await?;
-    let (start, results) = (Instant::now(), &mut bench.results);
-    processes.start_nodes(site)?;
-    cluster.wait_for_status(site, REPLICATION_TIMEOUT, is_ready).await?;
-    results.add_figure("serves heads and reads after s", start.elapsed().as_secs_f64());
-    cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
-    let elapsed_s = start.elapsed().as_secs_f64();
-    let wan_bytes = cluster.sum_status(|status| status.wan_bytes_sent).await? - initial_wan_bytes;
-    results.add_figure("rebuilt after s", elapsed_s);
-    results.add_figure("WAN MB", wan_bytes / 1e6);
-    results.add_figure("WAN / content bytes", wan_bytes / content_bytes);
-    results.add_goal(
-        "WAN / stored bytes, metadata included",
-        wan_bytes / (content_bytes + metadata_bytes),
-        "<= 1.2",
-    );
-    results.add_goal("WAN Mbit/s", wan_bytes / 125e3 / elapsed_s, ">= 80% of the link");
-    driver.check_all_versions(0, 16).await
 }
