@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::audit::Audit;
-use crate::catalog::{ReplicaState, VersionCache};
+use crate::catalog::{CatalogCopy, ReplicaState, VersionCache};
 use crate::content::ContentState;
 use crate::durability::Durability;
 use crate::membership::StoredMembership;
@@ -46,6 +46,7 @@ pub struct Node {
     /// Signals a new epoch or a loss of readiness.
     pub(crate) replica_changes: watch::Sender<()>,
     pub(crate) missing_record_count: Gauge,
+    pub(crate) catalog_copy: CatalogCopy,
     pub(crate) content: ContentState,
     pub(crate) durability: Durability,
     pub(crate) deliveries: Deliveries,
@@ -80,6 +81,7 @@ impl Node {
             replica: ReplicaState::new(view, stored.acceptor, &*host).into(),
             replica_changes: watch::Sender::new(()),
             missing_record_count: Gauge::default(),
+            catalog_copy: CatalogCopy::default(),
             version_cache: VersionCache::new(settings.version_cache_bytes),
             content: ContentState::new(&settings, &*host),
             durability: Durability::default(),

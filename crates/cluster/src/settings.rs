@@ -34,6 +34,9 @@ pub struct Settings {
     pub second_copy_retention_s: u64,
     /// The number of contents that one request of an audit compares with another site.
     pub inventory_page_length: usize,
+    /// The contents of a site follow its catalog over the WAN, and start when at most this many
+    /// changes remain to be copied: about two seconds of work, in which their transfer speeds up.
+    pub overlapped_change_count: u64,
 }
 
 impl Settings {
@@ -59,6 +62,7 @@ impl Default for Settings {
             recompresses: true,
             second_copy_retention_s: 0,
             inventory_page_length: 16_384,
+            overlapped_change_count: 100_000,
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::node::Node;
 use crate::rpc::{Failure, Outcome, Peer, Request};
 use crate::view::View;
 
-pub(super) const FETCH_ID_COUNT_MAX: usize = 8192;
+const FETCH_ID_COUNT_MAX: usize = 8192;
 const ANCESTOR_COUNT_MAX: usize = 4096;
 
 /// Returns the changes that hold a prefix of `version_ids`, then up to `ancestor_count` changes
@@ -38,7 +38,7 @@ impl Request for FetchChanges {
     }
 
     async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<Vec<ChangeRecord>> {
-        node.run_job(false, move |node| self.read_changes(node)).await
+        node.run_index_job(self.is_background, move |node| self.read_changes(node)).await
     }
 }
 

@@ -1,13 +1,13 @@
 //! Catch-up: a replica becomes ready by reconciling with a covering set.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{Name, Partition, Site, SiteState};
-use futures::future::join_all;
 
-use super::reconcile::{ALL_TIMES_US, Roots};
+use super::copy::Sources;
+use super::reconcile::Roots;
 use crate::durability::StoreKind;
 use crate::node::Node;
 use crate::rpc::{Failure, Outcome, Peer, Replies};
@@ -143,11 +143,8 @@ impl Node {
         let mut groups = view.group_by_replica(view.get_active_sites(), partitions);
         groups.remove(&self.name);
         let pull = |peer: Arc<Peer>| {
-            let partitions = groups[&peer.name].clone();
-            async move {
-                let roots = self.get_roots(view, &peer, partitions.clone(), None).await?;
-                self.pull_changes(view, (&peer, &roots), &partitions, &[ALL_TIMES_US], true).await
-            }
+            let partitions = &groups[&peer.name];
+            async move { self.pull_partitions(view, &peer, partitions).await }
         };
         self.gather_replies(view.get_peers(groups.keys()), pull, |_| false).await;
     }
@@ -181,7 +178,7 @@ impl Node {
 
         let select =
             |&index: &Partition| Some((index, rule.select_sources(view, index, &replies)?));
-        let sources: BTreeMap<_, _> = partitions.iter().filter_map(select).collect();
+        let sources: Sources = partitions.iter().filter_map(select).collect();
         if sources.is_empty() {
             return Ok(Vec::new());
         }
@@ -189,39 +186,12 @@ impl Node {
             // A long transfer must not keep reporting the peers that an earlier attempt missed.
             self.replica.write().blocked_on.clear();
         }
-        self.pull_from_sources(view, &replies, &sources).await?;
+        self.copy_partitions(view, &replies, &sources).await?;
         self.merge_acceptors(
             view,
             replies.iter().filter_map(|(_, roots)| roots.acceptor.as_ref()),
         )?;
         self.sync_store(StoreKind::Catalog).await?;
         Ok(sources.into_keys().collect())
-    }
-
-    /// Pulls each partition from its sources, which index `replies`. A partition has one source at
-    /// a time, so a missing change is transferred once.
-    async fn pull_from_sources(
-        self: &Arc<Self>,
-        view: &Arc<View>,
-        replies: &Replies<Roots>,
-        sources: &BTreeMap<Partition, Vec<usize>>,
-    ) -> Outcome<()> {
-        for rank in 0..sources.values().map(Vec::len).max().unwrap_or(0) {
-            let mut groups = BTreeMap::<usize, Vec<Partition>>::new();
-            for (&partition, indexes) in sources {
-                if let Some(&index) = indexes.get(rank) {
-                    groups.entry(index).or_default().push(partition);
-                }
-            }
-            let pull = |(&index, partitions): (&usize, &Vec<Partition>)| {
-                let ((peer, roots), partitions) = (&replies[index], partitions.clone());
-                async move {
-                    self.pull_changes(view, (peer, roots), &partitions, &[ALL_TIMES_US], true).await
-                }
-            };
-            let pulls: Vec<_> = groups.iter().map(pull).collect();
-            join_all(pulls).await.into_iter().collect::<Outcome<()>>()?;
-        }
-        Ok(())
     }
 }

@@ -4,6 +4,7 @@ mod ancestry;
 mod anti_entropy;
 mod catch_up;
 mod commit;
+mod copy;
 mod cursor;
 mod feed;
 mod heads;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 pub(crate) use ancestry::FetchChanges;
 pub(crate) use commit::{Commit, ENTRY_WORK_BYTES, GENERATION_AGE_MAX, GetGeneration, Vote};
+pub(crate) use copy::CatalogCopy;
 pub(crate) use feed::ListChanges;
 pub(crate) use heads::{GetHeads, GetLog};
 pub(crate) use listing::ListFiles;

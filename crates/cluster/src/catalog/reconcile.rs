@@ -3,7 +3,7 @@
 //! Changes are ordered by stamp time, so recent differences fall into a few small ranges, and
 //! parents usually arrive before their children.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,7 +13,8 @@ use deltastore_store::{Applied, ChangeKey, Summary};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::ancestry::{FETCH_ID_COUNT_MAX, FetchChanges};
+use super::ancestry::FetchChanges;
+use super::compute_encoded_size;
 use crate::membership::Acceptor;
 use crate::node::Node;
 use crate::rpc::{Outcome, Peer, Request, encode_value};
@@ -25,6 +26,16 @@ const RANGE_COUNT_PER_REQUEST: usize = 64;
 const SMALL_KEY_COUNT: u64 = 48;
 /// The same, when at least a quarter of the range is missing.
 const LARGE_KEY_COUNT: u64 = 2048;
+/// The keys that one step of background work lists.
+const STEP_KEY_COUNT: usize = 1024;
+/// The changes in one request, which its receiver reads in one step.
+const FETCH_BATCH_LENGTH: usize = 256;
+/// The requests in flight: at first, at most, and in bytes if their replies are like the last.
+const INITIAL_FETCH_WINDOW: usize = 4;
+const FETCH_WINDOW_MAX: usize = 48;
+const FETCH_WINDOW_BYTES: usize = 4 << 20;
+/// The changes that one step of background work applies, in about a millisecond.
+const APPLY_STEP_LENGTH: usize = 64;
 
 /// Opens a reconciliation.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +54,14 @@ pub(crate) struct Roots {
     /// The summaries of the non-empty partitions, or none if the digests are equal.
     summaries: Vec<(Partition, Summary)>,
     pub acceptor: Option<Acceptor>,
+}
+
+impl Roots {
+    /// Returns the number of changes in `partition`, or 0 if the caller holds the same ones.
+    pub fn get_change_count(&self, partition: Partition) -> u64 {
+        let found = self.summaries.iter().find(|(index, _)| *index == partition);
+        found.map_or(0, |(_, summary)| summary.count)
+    }
 }
 
 impl Request for GetRoots {
@@ -104,15 +123,22 @@ impl Request for CompareRanges {
     }
 
     async fn serve(self, node: &Arc<Node>, _: &Arc<View>) -> Outcome<Difference> {
-        let compare = move |node: &Node| {
-            let mut difference = Difference::default();
-            for range in self.ranges.into_iter().take(RANGE_COUNT_PER_REQUEST) {
-                node.compare_range(range, &mut difference)?;
-            }
-            node.check_start(self.start_id)?;
-            Ok(difference)
-        };
-        node.run_job(false, compare).await
+        let mut ranges = VecDeque::from_iter(self.ranges.into_iter().take(RANGE_COUNT_PER_REQUEST));
+        let mut difference = Difference::default();
+        while !ranges.is_empty() {
+            let compare = move |node: &Node| {
+                let key_count_max = difference.keys.len() + STEP_KEY_COUNT;
+                while difference.keys.len() < key_count_max
+                    && let Some(range) = ranges.pop_front()
+                {
+                    node.compare_range(range, &mut difference)?;
+                }
+                Outcome::Ok((ranges, difference))
+            };
+            (ranges, difference) = node.run_index_job(self.is_background, compare).await?;
+        }
+        node.check_start(self.start_id)?;
+        Ok(difference)
     }
 }
 
@@ -214,6 +240,17 @@ impl Node {
         self.call_peer(view, peer, GetRoots { partitions, digest, catch_up }).await
     }
 
+    /// Applies every change of `partitions` that `peer` holds, in the background. Does not sync.
+    pub(super) async fn pull_partitions(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        partitions: &[Partition],
+    ) -> Outcome<()> {
+        let roots = self.get_roots(view, peer, partitions.to_vec(), None).await?;
+        self.pull_changes(view, (peer, &roots), partitions, &[ALL_TIMES_US], true).await
+    }
+
     /// Applies every change of `partitions` within `time_ranges_us` that `peer` held when it
     /// reported `roots`. Does not sync.
     pub(super) async fn pull_changes(
@@ -243,58 +280,78 @@ impl Node {
             };
             let ranges = self.run_job(false, summarize).await?;
             let request = CompareRanges { start_id: roots.start_id, ranges, is_background };
-            let difference = self.call_peer(view, peer, request).await?;
-            let (keys, subranges) =
-                self.run_job(false, |node| node.select_missing(difference)).await?;
+            let Difference { keys, subranges } = self.call_peer(view, peer, request).await?;
+            // A replica that is ready for no partition has no commits to delay.
+            let is_throttled = is_background && !self.replica.read().ready_partitions.is_empty();
+            let keys = self.filter_in_steps(keys, is_throttled, Self::lacks_change).await?;
+            let subranges = self.run_job(false, |node| node.select_differing(subranges)).await?;
             pending.extend(subranges.into_iter().rev());
-            self.pull_keys(view, peer, keys, is_background).await?;
+            self.pull_keys(view, peer, keys, is_background, is_throttled).await?;
         }
         Ok(())
     }
 
-    /// Returns the keys that this replica lacks or stamps later, and the subranges that differ.
-    #[expect(clippy::type_complexity)]
-    fn select_missing(
-        &self,
-        difference: Difference,
-    ) -> Outcome<(Vec<ChangeKey>, Vec<(Partition, Range<u64>)>)> {
-        let (mut keys, mut subranges) = (Vec::new(), Vec::new());
-        for key in difference.keys {
-            let stamp = self.check_catalog(self.catalog.get_stamp(key.id))?;
-            if stamp.is_none_or(|stamp| stamp > key.stamp) {
-                keys.push(key);
-            }
-        }
-        for theirs in difference.subranges {
-            let ours = self.summarize_range(theirs.partition, theirs.times_us)?;
-            if ours.summary != theirs.summary {
-                subranges.push((ours.partition, ours.times_us));
-            }
-        }
-        Ok((keys, subranges))
+    /// Returns whether this replica lacks the change of `key`, or stamps it later.
+    fn lacks_change(&self, key: &ChangeKey) -> Outcome<bool> {
+        let stamp = self.check_catalog(self.catalog.get_stamp(key.id))?;
+        Ok(stamp.is_none_or(|stamp| stamp > key.stamp))
     }
 
+    fn select_differing(
+        &self,
+        ranges: Vec<SummarizedRange>,
+    ) -> Outcome<Vec<(Partition, Range<u64>)>> {
+        let mut differing = Vec::new();
+        for theirs in ranges {
+            let ours = self.summarize_range(theirs.partition, theirs.times_us)?;
+            if ours.summary != theirs.summary {
+                differing.push((ours.partition, ours.times_us));
+            }
+        }
+        Ok(differing)
+    }
+
+    /// Fetches the changes of `keys` with several requests in flight, and applies them in order.
     async fn pull_keys(
         self: &Arc<Self>,
         view: &Arc<View>,
         peer: &Arc<Peer>,
-        mut keys: Vec<ChangeKey>,
+        keys: Vec<ChangeKey>,
         is_background: bool,
+        is_throttled: bool,
     ) -> Outcome<()> {
-        while !keys.is_empty() {
-            let _pending = self.missing_record_count.add_term(keys.len() as u64);
-            let batch = keys.iter().take(FETCH_ID_COUNT_MAX);
-            let version_ids = batch.map(|key| key.id.get_version_id(0)).collect();
+        let _pending = self.missing_record_count.add_term(keys.len() as u64);
+        let start_request = |keys: Vec<ChangeKey>| {
+            let version_ids = keys.iter().map(|key| key.id.get_version_id(0)).collect();
             let request = FetchChanges { version_ids, ancestor_count: 0, is_background };
-            let records = self.call_peer(view, peer, request).await?;
+            (keys, self.run_parallel(self.call_peer(view, peer, request)))
+        };
+        let mut batches = keys.chunks(FETCH_BATCH_LENGTH).map(<[_]>::to_vec);
+        let (mut requests, mut window) = (VecDeque::new(), INITIAL_FETCH_WINDOW);
+        loop {
+            let new_count = window.saturating_sub(requests.len());
+            requests.extend(batches.by_ref().take(new_count).map(start_request));
+            let Some((mut batch, reply)) = requests.pop_front() else { return Ok(()) };
+            let records = reply.await?;
             let received: BTreeSet<_> =
                 records.iter().map(|record| record.change.get_id()).collect();
-            keys.retain(|key| !received.contains(&key.id));
-            for record in self.run_job(false, |node| node.apply_changes(records)).await? {
-                self.apply_with_ancestors(view, record, Some(peer), &[]).await?;
+            batch.retain(|key| !received.contains(&key.id));
+            if !batch.is_empty() {
+                requests.push_front(start_request(batch));
+            }
+            window = (FETCH_WINDOW_BYTES / compute_encoded_size(&records)).min(FETCH_WINDOW_MAX);
+            window =
+                if is_throttled { window.clamp(1, INITIAL_FETCH_WINDOW) } else { window.max(1) };
+            let step_length = if is_throttled { APPLY_STEP_LENGTH } else { FETCH_BATCH_LENGTH };
+            let mut records = records.into_iter();
+            while records.len() > 0 {
+                let step = Vec::from_iter(records.by_ref().take(step_length));
+                let orphans = self.run_index_job(is_throttled, |node| node.apply_changes(step));
+                for record in orphans.await? {
+                    self.apply_with_ancestors(view, record, Some(peer), &[]).await?;
+                }
             }
         }
-        Ok(())
     }
 
     /// Applies `records` in order and returns those whose parents are missing.

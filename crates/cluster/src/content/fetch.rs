@@ -7,8 +7,10 @@ use std::sync::Arc;
 use deltastore_model::{ContentHash, Name};
 use deltastore_runtime::watch;
 use deltastore_store::{Blob, ContentInput, Encoded, InsertRequest};
+use futures::FutureExt;
 use parking_lot::Mutex;
 
+use super::payload::Payload;
 use super::push::Pushed;
 use super::{
     BULK_BYTES_MIN, ContentId, ContentName, ExportContents, ExportForSignature, ExportItem,
@@ -20,6 +22,8 @@ use crate::view::{Peers, View};
 
 /// The number of held contents that are offered as bases when the parent is absent.
 const OFFERED_BASE_COUNT: usize = 8;
+/// The index lookups for one request occupy a worker thread for up to a millisecond.
+const REQUEST_ITEM_COUNT: usize = 256;
 /// The size from which a signature's extra round trip costs less than a snapshot may.
 const SIGNATURE_CONTENT_BYTES_MIN: u64 = 64 << 10;
 
@@ -209,16 +213,34 @@ impl Node {
         names: Vec<ContentName>,
         is_background: bool,
     ) -> Vec<Outcome<()>> {
-        let mut outcomes = Vec::new();
-        while outcomes.len() < names.len() {
-            let items = self.offer_bases(&names[outcomes.len()..]);
+        let request_transfers = |start: usize, earlier_count: usize| {
+            let end = names.len().min(start + REQUEST_ITEM_COUNT);
+            let items = self.offer_bases(&names[start - earlier_count..start], &names[start..end]);
             let request = ExportContents { items: items.clone(), is_background };
-            let transfers = self.call_peer(view, peer, request).await.unwrap_or_default();
-            if transfers.is_empty() {
-                break;
+            let (node, call) = (self.clone(), self.call_peer(view, peer, request));
+            async move {
+                let transfers = call.await.unwrap_or_default();
+                let payloads = transfers.iter().flatten().map(|transfer| &transfer.payload);
+                let leases: Vec<_> = payloads.map(|payload| node.lease_payload(payload)).collect();
+                (items, transfers, leases)
             }
-            let payloads = transfers.iter().flatten().map(|transfer| &transfer.payload);
-            let _leases: Vec<_> = payloads.map(|payload| self.lease_payload(payload)).collect();
+        };
+        let (mut outcomes, mut next) = (Vec::new(), Some(request_transfers(0, 0).boxed()));
+        while let Some(request) = next.take() {
+            let (items, transfers, leases) = request.await;
+            // The sender prepares the next reply while this one is inserted.
+            let end = outcomes.len() + transfers.len().min(items.len());
+            if !transfers.is_empty() && end < names.len() {
+                let request = request_transfers(end, end - outcomes.len());
+                let has_large_payload = transfers
+                    .iter()
+                    .flatten()
+                    .any(|transfer| matches!(transfer.payload, Payload::Published { .. }));
+                next = Some(match has_large_payload {
+                    true => request.boxed(),
+                    false => self.run_parallel(request).boxed(),
+                });
+            }
             for (item, transfer) in items.into_iter().zip(transfers) {
                 let name = item.name;
                 let outcome = match transfer {
@@ -235,6 +257,7 @@ impl Node {
                     outcome => outcome,
                 });
             }
+            drop(leases);
         }
         outcomes
     }
@@ -256,9 +279,10 @@ impl Node {
         self.insert_transfer(name, transfer, is_background).await
     }
 
-    /// Chooses the bases to offer for each of `names`, counting on the earlier ones to arrive.
-    fn offer_bases(&self, names: &[ContentName]) -> Vec<ExportItem> {
-        let (mut earlier_ids, mut latest_hashes) = (BTreeSet::new(), BTreeMap::new());
+    /// Chooses the bases to offer for each of `names`, counting on `arriving` and the earlier ones.
+    fn offer_bases(&self, arriving: &[ContentName], names: &[ContentName]) -> Vec<ExportItem> {
+        let mut earlier_ids = BTreeSet::from_iter(arriving.iter().map(ContentName::get_id));
+        let mut latest_hashes = BTreeMap::from_iter(arriving.iter().map(ContentName::get_id));
         let create_item = |&name: &ContentName| {
             let is_held = |hash: &_| {
                 earlier_ids.contains(&(name.key, *hash)) || self.has_content((name.key, *hash))

@@ -24,10 +24,14 @@ use crate::rpc::{Failure, Health, Outcome, Peer, Request, decode_value, encode_v
 use crate::view::{Peers, View};
 
 const METADATA_NAME: &str = "follower";
-const SCAN_VERSION_COUNT: usize = 16_384;
+/// The versions that one step reads, and the steps of one reply.
+const STEP_VERSION_COUNT: usize = 1024;
+const SCAN_STEP_COUNT: usize = 16;
 const CYCLE_INTERVAL: Duration = Duration::from_millis(600);
 /// Keeps an idle node of a large site cheap.
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(200);
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const COPY_POLL_COUNT: usize = 10;
 const STORE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the contents after a position in a replica's log that `owner` owns.
@@ -55,15 +59,28 @@ impl Request for ScanContents {
     }
 
     async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<ScannedContents> {
-        let (start_id, view) = (node.replica.read().start_id, view.clone());
-        let end = node.catalog.get_position();
-        let after = self.after.map_or(0, |position| node.catalog.resolve_position(position));
-        let scan = move |node: &Node| {
-            let (site, owner) = (view.get_site(), view.get_site().find_node(&self.owner));
-            let is_owned = |key| owner.is_some_and(|owner| site.is_owner(key, owner));
-            node.check_catalog(node.catalog.scan_contents(after, SCAN_VERSION_COUNT, &is_owned))
-        };
-        let (references, sequence, is_complete) = node.run_job(after == end.sequence, scan).await?;
+        let step_count = if node.wait_for_catalog().await? { SCAN_STEP_COUNT } else { 0 };
+        let (start_id, end) = (node.replica.read().start_id, node.catalog.get_position());
+        let mut sequence = self.after.map_or(0, |position| node.catalog.resolve_position(position));
+        let (mut references, mut is_complete) = (Vec::new(), false);
+        for _ in 0..step_count {
+            let (view, owner) = (view.clone(), self.owner.clone());
+            let scan = move |node: &Node| {
+                let (site, owner) = (view.get_site(), view.get_site().find_node(&owner));
+                let is_owned = |key| owner.is_some_and(|owner| site.is_owner(key, owner));
+                let scanned = node.catalog.scan_contents(sequence, STEP_VERSION_COUNT, &is_owned);
+                node.check_catalog(scanned)
+            };
+            let step_references;
+            (step_references, sequence, is_complete) = match sequence == end.sequence {
+                true => scan(node)?,
+                false => node.run_index_job(true, scan).await?,
+            };
+            references.extend(step_references);
+            if is_complete {
+                break;
+            }
+        }
         node.check_start(start_id)?;
         let state = node.replica.read();
         let generation = state.get_unready_partitions().is_empty().then_some(state.generation);
@@ -125,6 +142,19 @@ fn get_catalog_peers(view: &View) -> Peers {
 }
 
 impl Node {
+    /// Returns whether, within a short time, this node is not far from the end of a copy of the
+    /// catalog from another site. Until then it names no contents: their transfer would take the WAN
+    /// from the catalog, without which the site serves no heads.
+    async fn wait_for_catalog(&self) -> Outcome<bool> {
+        for _ in 0..COPY_POLL_COUNT {
+            if self.count_uncopied_changes()? <= self.settings.overlapped_change_count {
+                return Ok(true);
+            }
+            tokio::time::sleep(COPY_POLL_INTERVAL).await;
+        }
+        Ok(false)
+    }
+
     pub(super) async fn run_follower(self: Arc<Self>) {
         let mut progress = self.load_progress();
         loop {
@@ -224,14 +254,10 @@ impl Node {
             let request = ScanContents { owner: self.name.clone(), after };
             let scanned = self.call_peer(view, peer, request).await?;
             scanned.generation.inspect(|&generation| peer.record_generation(generation));
-            let mut references = scanned.references;
-            let is_short = references.len() <= 64;
-            let select_missing = move |node: &Node| {
-                references
-                    .retain(|reference| !node.has_content((reference.key, reference.content.hash)));
-                references
+            let is_missing = |node: &Node, reference: &ContentReference| {
+                Ok(!node.has_content((reference.key, reference.content.hash)))
             };
-            for reference in self.run_job(is_short, select_missing).await {
+            for reference in self.filter_in_steps(scanned.references, true, is_missing).await? {
                 let name =
                     ContentName { key: reference.key, content: reference.content, parent: None };
                 let parent = reference.first_parent.map(|id| (reference.partition, id));

@@ -61,7 +61,7 @@ impl Node {
     }
 
     async fn scrub_stores(self: &Arc<Self>, progress: &mut ScrubProgress) -> Outcome<()> {
-        let (mut cycle, mut delay) = (DutyCycle::new(PAUSE_FACTOR), Duration::ZERO);
+        let (cycle, mut delay) = (DutyCycle::new(PAUSE_FACTOR), Duration::ZERO);
         let mut throttle = async |byte_count: u64| {
             let bytes_per_s = self.settings.scrub_bytes_per_s.max(1);
             delay += Duration::from_secs_f64(byte_count as f64 / bytes_per_s as f64);

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::ContentName;
 use crate::node::Node;
+use crate::rpc::Outcome;
 
 /// The content bytes of one step.
 pub(super) const STEP_BYTES: u64 = 256 << 10;
@@ -20,65 +22,96 @@ pub(super) const STEP_BYTES: u64 = 256 << 10;
 const CONTENT_COST_BYTES_MIN: u64 = 8 << 10;
 /// A larger content is not repaired one at a time, because it would hold up all the others.
 const THROTTLED_BYTES_MAX: u64 = 4 << 20;
+/// The index lookups of one step, and those that are made on an async thread.
+const STEP_LOOKUP_COUNT: usize = 512;
+const SHORT_LOOKUP_COUNT: usize = 64;
 /// The work after which a pause is due.
 const WORK_SLICE: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// The time that each request takes from one thread of repair: a few times its own cost.
+const REPAIR_PAUSE_PER_REQUEST: Duration = Duration::from_millis(2);
+/// At any rate of requests, each thread of repair still works an eighth of the time.
+const REPAIR_PAUSE_FACTOR: u32 = 7;
 /// The time without a request after which repair may use every core.
 const IDLE_DELAY: Duration = Duration::from_secs(2);
 
-/// Limits one sequence of steps to a share of the time while requests arrive.
+/// Limits the share of the time that steps take while requests arrive.
 pub(super) struct DutyCycle {
-    /// The length of a pause as a multiple of the work before it.
+    /// The longest pause, as a multiple of the work before it.
     pause_factor: u32,
-    work_duration: Duration,
-    /// The node's activity count at the start of the slice.
-    activity_count: u64,
+    /// The pause that each request adds, up to that limit.
+    pause_per_request: Duration,
+    /// A step and the pause after it hold one.
+    permits: Arc<Semaphore>,
+    /// The work since a pause was last due, and the node's activity count at that time.
+    slice: Mutex<(Duration, u64)>,
 }
 
 impl DutyCycle {
+    /// One step at a time, and the longest pause after any request.
     pub fn new(pause_factor: u32) -> Self {
-        Self { pause_factor, work_duration: Duration::ZERO, activity_count: 0 }
+        let (permits, slice) = (Semaphore::new(1).into(), Mutex::default());
+        Self { pause_factor, pause_per_request: PAUSE_MAX, permits, slice }
+    }
+
+    /// Leaves one worker thread to requests, and yields the others as their rate rises.
+    fn create_for_repair() -> Self {
+        let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
+        Self {
+            pause_per_request: REPAIR_PAUSE_PER_REQUEST,
+            permits: Semaphore::new(worker_count.max(2) - 1).into(),
+            ..Self::new(REPAIR_PAUSE_FACTOR)
+        }
     }
 
     /// Returns the pause that follows a step of `duration`.
-    fn record_step(&mut self, duration: Duration, activity_count: u64) -> Duration {
-        self.work_duration += duration;
-        if self.work_duration < WORK_SLICE {
+    fn record_step(&self, duration: Duration, activity_count: u64) -> Duration {
+        let mut slice = self.slice.lock();
+        slice.0 += duration;
+        if slice.0 < WORK_SLICE {
             return Duration::ZERO;
         }
-        let work_duration = std::mem::take(&mut self.work_duration);
-        if std::mem::replace(&mut self.activity_count, activity_count) == activity_count {
-            return Duration::ZERO;
-        }
-        (work_duration * self.pause_factor).min(PAUSE_MAX)
+        let (work_duration, initial_count) =
+            std::mem::replace(&mut *slice, (Duration::ZERO, activity_count));
+        let request_count = activity_count.saturating_sub(initial_count).min(u32::MAX.into());
+        let pause = self.pause_per_request.saturating_mul(request_count as u32);
+        pause.min(work_duration * self.pause_factor).min(PAUSE_MAX)
     }
 
     pub async fn run_step<T: Send + 'static>(
-        &mut self,
+        &self,
         node: &Arc<Node>,
         step: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> T {
+        let permit = self.permits.clone().acquire_owned().await;
         let start_time = Instant::now();
         let result = node.run_job(false, step).await;
         let pause = self.record_step(start_time.elapsed(), node.get_activity_count());
         if !pause.is_zero() {
-            sleep(pause).await;
+            // The caller goes on, and its next step may take another permit.
+            node.spawn_task(async move {
+                sleep(pause).await;
+                drop(permit);
+            });
         }
         result
     }
 }
 
 pub(super) struct Throttle {
-    repair: Mutex<DutyCycle>,
+    content: DutyCycle,
+    /// Apart from `content`, whose many lanes would leave a joining replica few turns.
+    catalog: DutyCycle,
     request_count: AtomicU64,
     /// The latest activity count, and when it was first seen.
-    last_activity: parking_lot::Mutex<(u64, Instant)>,
+    last_activity: Mutex<(u64, Instant)>,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
         Self {
-            repair: DutyCycle::new(1).into(),
+            content: DutyCycle::create_for_repair(),
+            catalog: DutyCycle::create_for_repair(),
             request_count: 0.into(),
             last_activity: (0, Instant::now()).into(),
         }
@@ -125,21 +158,68 @@ impl Node {
         self.get_request_count() + self.content.acknowledged_count.load(Ordering::Relaxed)
     }
 
-    /// Runs a store operation on `name`. While requests arrive, the steps of repair and handoff, as
-    /// sender or receiver, run one at a time on at most half a core.
+    /// Runs a store operation on `name`. One of repair or handoff, as sender or receiver, gives way
+    /// to requests.
     pub(super) async fn run_content_job<T: Send + 'static>(
         self: &Arc<Self>,
         name: ContentName,
         is_background: bool,
         job: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> T {
-        let throttle = &self.content.throttle;
-        if !is_background || !name.is_throttled() {
-            self.run_queued_job(name.content.size, job).await
-        } else if throttle.is_idle(self.get_activity_count()) {
-            self.run_job(false, job).await
+        if is_background && name.is_throttled() {
+            self.run_repair_step(&self.content.throttle.content, job).await
         } else {
-            throttle.repair.lock().await.run_step(self, job).await
+            self.run_queued_job(name.content.size, job).await
+        }
+    }
+
+    /// Runs about a millisecond of index lookups or catalog updates. With `is_background`, it
+    /// gives way to requests.
+    pub(crate) async fn run_index_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        is_background: bool,
+        job: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
+        if is_background {
+            self.run_repair_step(&self.content.throttle.catalog, job).await
+        } else {
+            self.run_job(false, job).await
+        }
+    }
+
+    /// Returns those of `items` that satisfy `is_selected`, which costs an index lookup.
+    pub(crate) async fn filter_in_steps<T: Send + 'static>(
+        self: &Arc<Self>,
+        items: Vec<T>,
+        is_background: bool,
+        is_selected: fn(&Node, &T) -> Outcome<bool>,
+    ) -> Outcome<Vec<T>> {
+        let is_short = items.len() <= SHORT_LOOKUP_COUNT;
+        let (mut items, mut selected) = (items.into_iter(), Vec::new());
+        while items.len() > 0 {
+            let step_items = Vec::from_iter(items.by_ref().take(STEP_LOOKUP_COUNT));
+            let filter = move |node: &Node| {
+                let select = |item| is_selected(node, &item).map(|is_so| is_so.then_some(item));
+                let outcomes = step_items.into_iter().map(select);
+                outcomes.filter_map(Outcome::transpose).collect::<Outcome<Vec<T>>>()
+            };
+            selected.extend(match is_short {
+                true => filter(self)?,
+                false => self.run_index_job(is_background, filter).await?,
+            });
+        }
+        Ok(selected)
+    }
+
+    async fn run_repair_step<T: Send + 'static>(
+        self: &Arc<Self>,
+        cycle: &DutyCycle,
+        step: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
+        if self.content.throttle.is_idle(self.get_activity_count()) {
+            self.run_job(false, step).await
+        } else {
+            cycle.run_step(self, step).await
         }
     }
 }
@@ -150,8 +230,8 @@ mod tests {
 
     #[test]
     fn pause_is_proportional_to_the_work_and_needs_activity() {
-        let mut cycle = DutyCycle::new(3);
-        let mut record_step = |duration_ms, activity_count| {
+        let cycle = DutyCycle::new(3);
+        let record_step = |duration_ms, activity_count| {
             cycle.record_step(Duration::from_millis(duration_ms), activity_count).as_millis()
         };
         assert_eq!(record_step(10, 0), 0);
@@ -159,6 +239,13 @@ mod tests {
         assert_eq!(record_step(10, 5), 0);
         assert_eq!(record_step(10, 6), 30);
         assert_eq!(record_step(60_000, 7), PAUSE_MAX.as_millis());
+    }
+
+    #[tokio::test]
+    async fn pause_of_repair_follows_the_requests_up_to_its_factor() {
+        let cycle = DutyCycle::create_for_repair();
+        let record_step = |count| cycle.record_step(Duration::from_millis(2), count).as_millis();
+        assert_eq!([0, 1, 4, 1004, 1004].map(record_step), [0, 2, 6, 14, 0]);
     }
 
     #[tokio::test(start_paused = true)]

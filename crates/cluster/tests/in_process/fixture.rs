@@ -33,6 +33,9 @@ pub struct Fixture {
     pub requests: Mutex<BTreeMap<u8, (String, Bytes)>>,
     pub mutates_replies: Mutex<bool>,
     pub request_faults: Mutex<Vec<RequestFault>>,
+    /// By kind: the length of the requests between sites and of their replies, and an added delay.
+    pub wan_bytes: Mutex<BTreeMap<u8, usize>>,
+    pub wan_delays: Mutex<BTreeMap<u8, Duration>>,
     settings: Settings,
     start_time: tokio::time::Instant,
     tasks: Mutex<tokio::task::JoinSet<()>>,
@@ -42,15 +45,20 @@ pub struct Fixture {
 struct Process {
     fixture: Arc<Fixture>,
     disk: Arc<MemoryDisk>,
+    initial_layout: Layout,
     is_stopped: watch::Sender<bool>,
 }
 
 impl Fixture {
     fn start_node(self: &Arc<Self>, name: &str, initial_layout: Layout, disk: Arc<MemoryDisk>) {
         let settings = Settings { content_cache_bytes: 0, ..self.settings.clone() };
+        let process = Arc::new(Process {
+            fixture: self.clone(),
+            disk,
+            initial_layout: initial_layout.clone(),
+            is_stopped: Default::default(),
+        });
         let options = NodeOptions { name: name.into(), initial_layout, secret: [0; 32], settings };
-        let process =
-            Arc::new(Process { fixture: self.clone(), disk, is_stopped: Default::default() });
         let node = Node::start(options, process.clone(), process.disk.mount(), self.clone());
         self.nodes.lock().insert(name.into(), node.unwrap());
         self.processes.lock().insert(name.into(), process);
@@ -62,6 +70,18 @@ impl Fixture {
         process.is_stopped.send_replace(true);
         process.disk.crash();
         self.start_node(name, (*self.get_node(name).get_layout()).clone(), process.disk.clone());
+    }
+
+    /// Ends the tasks of a node.
+    pub fn stop_node(&self, name: &str) {
+        self.processes.lock()[name].is_stopped.send_replace(true);
+    }
+
+    /// Starts a node again with an empty disk, and the layout of its previous start.
+    pub fn erase_node(self: &Arc<Self>, name: &str) {
+        self.stop_node(name);
+        let layout = self.processes.lock()[name].initial_layout.clone();
+        self.start_node(name, layout, Arc::new(MemoryDisk::new(0)));
     }
 
     pub fn list_files(&self, name: &str) -> Vec<String> {
@@ -140,6 +160,10 @@ impl Network for Fixture {
     ) -> BoxFuture<'a, std::result::Result<Bytes, NetworkError>> {
         Box::pin(async move {
             tokio::time::sleep(Duration::from_millis(1)).await;
+            let wan_delay = self.wan_delays.lock().get(&request[1]).copied();
+            if let Some(delay) = wan_delay.filter(|_| peer.is_remote) {
+                tokio::time::sleep(delay).await;
+            }
             let faults = self.request_faults.lock().clone();
             for RequestFault { kind, sites, delay } in faults {
                 if kind == request[1] && peer.address.starts_with(sites) {
@@ -152,7 +176,11 @@ impl Network for Fixture {
             self.requests.lock().insert(request[1], (peer.address.into(), request.clone()));
             *self.request_bytes.lock().entry((request[1], peer.address.into())).or_default() +=
                 request.len();
-            let reply = node.handle_request(request).await;
+            let reply = node.handle_request(request.clone()).await;
+            if peer.is_remote {
+                *self.wan_bytes.lock().entry(request[1]).or_default() +=
+                    request.len() + reply.len();
+            }
             let is_mutated =
                 *self.mutates_replies.lock() && self.generate_random().is_multiple_of(4);
             Ok(if is_mutated { self.mutate_message(&reply) } else { reply })
@@ -188,6 +216,8 @@ pub async fn start_configured_cluster(site_names: &[&str], settings: Settings) -
         requests: Default::default(),
         mutates_replies: false.into(),
         request_faults: Default::default(),
+        wan_bytes: Default::default(),
+        wan_delays: Default::default(),
         settings,
         start_time: tokio::time::Instant::now(),
         tasks: Default::default(),

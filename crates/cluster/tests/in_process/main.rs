@@ -3,6 +3,7 @@
 mod background;
 mod fixture;
 mod placement;
+mod rebuild;
 mod streaming;
 mod version_cache;
 mod wire_fuzz;
