@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use deltastore_model::VersionId;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::fetch::FetchOptions;
@@ -15,20 +15,17 @@ use super::{ContentId, ContentName};
 use crate::durability::StoreKind;
 use crate::node::Node;
 
-/// Lanes fetch in parallel. One key has one lane, so its bases arrive before their deltas, and a
-/// key with a long history should share its lane with few others.
-pub(super) const LANE_COUNT: usize = 32;
-/// The lanes that may fetch large contents at a time, which bounds their buffers.
-const LARGE_BATCH_COUNT_MAX: usize = 8;
+/// One key has one lane, which fetches one batch at a time, so its bases arrive before their deltas.
+/// A key with a long history should share its lane with few others.
+const LANE_COUNT: usize = 64;
+/// The batches in progress. Each is of the costliest lane: a long history that started late would
+/// end alone, with the link nearly idle.
+pub(super) const FETCHER_COUNT: usize = 12;
 /// The length at which the follower stops adding to the queue.
 pub(super) const QUEUE_LENGTH_MAX: usize = 100_000;
 /// The cost of a content is its size plus this, so a batch has at most 1,024 of them.
 const CONTENT_COST_BYTES: u64 = 64 << 10;
-const BATCH_COST_BYTES_MIN: u64 = 4 << 20;
-const BATCH_COST_BYTES_MAX: u64 = 64 << 20;
-/// The cost of the batches of all lanes. Each lane's share is its share of the queued cost, so that
-/// they end together; otherwise the longest would end alone, with the link nearly idle.
-const WINDOW_COST_BYTES: u64 = 384 << 20;
+const BATCH_COST_BYTES: u64 = 64 << 20;
 /// Gives a save that is still delivering a content the time to finish.
 const INITIAL_DELAY: Duration = Duration::from_millis(200);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(10);
@@ -45,32 +42,35 @@ struct Item {
 
 impl Item {
     fn compute_cost(&self) -> u64 {
-        self.name.content.size.min(BATCH_COST_BYTES_MAX) + CONTENT_COST_BYTES
+        self.name.content.size.min(BATCH_COST_BYTES) + CONTENT_COST_BYTES
     }
+}
+
+#[derive(Default)]
+struct Lane {
+    /// By order of arrival.
+    items: BTreeMap<u64, Item>,
+    /// The sum of the costs of `items`.
+    cost_bytes: u64,
+    /// No item is due before this.
+    due_time: Option<Instant>,
+    is_fetching: bool,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// By order of arrival.
-    items: BTreeMap<u64, Item>,
+    /// Those that have items or a batch in progress, by index.
+    lanes: BTreeMap<usize, Lane>,
     ids: BTreeSet<ContentId>,
     next_number: u64,
-    /// The sum of the costs of `items`.
-    cost_bytes: u64,
 }
 
-struct LargeBatches(Semaphore);
-
-impl Default for LargeBatches {
-    fn default() -> Self {
-        Self(Semaphore::new(LARGE_BATCH_COUNT_MAX))
-    }
-}
+type Batch = Vec<(u64, Item)>;
 
 #[derive(Default)]
 pub(crate) struct MissingContents {
-    lanes: [(Mutex<Queue>, Notify); LANE_COUNT],
-    large_batches: LargeBatches,
+    queue: Mutex<Queue>,
+    trigger: Notify,
     pub fetched_count: AtomicU64,
     pub fetched_bytes: AtomicU64,
     /// The time since which the queue has not been empty, and `fetched_count` at that time.
@@ -83,61 +83,47 @@ impl MissingContents {
         name: ContentName,
         parent: Option<(deltastore_model::Partition, VersionId)>,
     ) {
-        let now = Instant::now();
-        if self.lanes.iter().all(|(queue, _)| queue.lock().items.is_empty()) {
+        let (now, mut queue) = (Instant::now(), self.queue.lock());
+        if queue.ids.is_empty() {
             *self.busy_since.lock() = Some((now, self.fetched_count.load(Ordering::Relaxed)));
         }
-        let (queue, trigger) = self.get_lane(name.get_id());
-        let mut queue = queue.lock();
         if queue.ids.insert(name.get_id()) {
-            let number = queue.next_number;
-            let item = Item {
-                name,
-                parent,
-                queue_time: now,
-                due_time: now + INITIAL_DELAY,
-                failure_count: 0,
-            };
-            queue.cost_bytes += item.compute_cost();
-            queue.items.insert(number, item);
+            let (number, due_time) = (queue.next_number, now + INITIAL_DELAY);
             queue.next_number += 1;
-            trigger.notify_one();
+            let item = Item { name, parent, queue_time: now, due_time, failure_count: 0 };
+            let lane = queue.lanes.entry(usize::from(name.key.0[7]) % LANE_COUNT).or_default();
+            lane.cost_bytes += item.compute_cost();
+            lane.due_time = lane.due_time.min(Some(due_time));
+            lane.items.insert(number, item);
+            self.trigger.notify_one();
         }
-    }
-
-    fn get_lane(&self, (key, _): ContentId) -> &(Mutex<Queue>, Notify) {
-        &self.lanes[usize::from(key.0[7]) % LANE_COUNT]
     }
 
     pub(super) fn remove_contents(&self, ids: &BTreeSet<ContentId>) {
-        for (queue, _) in &self.lanes {
-            let mut queue = queue.lock();
-            queue.ids.retain(|id| !ids.contains(id));
-            queue.items.retain(|_, item| !ids.contains(&item.name.get_id()));
-            queue.cost_bytes = queue.items.values().map(Item::compute_cost).sum();
-        }
+        let mut queue = self.queue.lock();
+        queue.ids.retain(|id| !ids.contains(id));
+        queue.lanes.retain(|_, lane| {
+            lane.items.retain(|_, item| !ids.contains(&item.name.get_id()));
+            lane.cost_bytes = lane.items.values().map(Item::compute_cost).sum();
+            lane.is_fetching || !lane.items.is_empty()
+        });
     }
 
     /// Returns the contents whose fetch has failed at least `failure_count` times.
     pub(super) fn list_failing(&self, failure_count: u32) -> BTreeSet<ContentId> {
-        let mut ids = BTreeSet::new();
-        for (queue, _) in &self.lanes {
-            let queue = queue.lock();
-            let failing = queue.items.values().filter(|item| item.failure_count >= failure_count);
-            ids.extend(failing.map(|item| item.name.get_id()));
-        }
-        ids
+        let queue = self.queue.lock();
+        let items = queue.lanes.values().flat_map(|lane| lane.items.values());
+        let failing = items.filter(|item| item.failure_count >= failure_count);
+        failing.map(|item| item.name.get_id()).collect()
     }
 
     pub fn get_length(&self) -> usize {
-        self.lanes.iter().map(|(queue, _)| queue.lock().items.len()).sum()
+        self.queue.lock().ids.len()
     }
 
     pub fn get_oldest_age(&self) -> Duration {
-        let get_age = |(queue, _): &(Mutex<Queue>, _)| {
-            Some(queue.lock().items.first_key_value()?.1.queue_time.elapsed())
-        };
-        self.lanes.iter().filter_map(get_age).max().unwrap_or_default()
+        let get_age = |lane: &Lane| Some(lane.items.first_key_value()?.1.queue_time.elapsed());
+        self.queue.lock().lanes.values().filter_map(get_age).max().unwrap_or_default()
     }
 
     /// Returns the contents fetched per second since the queue was last empty.
@@ -147,64 +133,79 @@ impl MissingContents {
     }
 }
 
-impl Queue {
-    /// `total_cost_bytes` is the cost that is queued in all lanes.
-    fn select_batch(&self, total_cost_bytes: u64) -> Vec<(u64, Item)> {
-        let share = self.cost_bytes as f64 / total_cost_bytes.max(1) as f64;
-        let target_bytes = ((share * WINDOW_COST_BYTES as f64) as u64)
-            .clamp(BATCH_COST_BYTES_MIN, BATCH_COST_BYTES_MAX);
-        let (now, mut cost_bytes) = (Instant::now(), 0);
+impl Lane {
+    fn select_batch(&mut self, now: Instant) -> Batch {
+        let mut cost_bytes = 0;
         let fits = |(_, item): &(&u64, &Item)| {
-            let is_below_target = cost_bytes < target_bytes;
+            let is_below_target = cost_bytes < BATCH_COST_BYTES;
             cost_bytes += item.compute_cost();
             is_below_target
         };
         let due_items = self.items.iter().filter(|(_, item)| item.due_time <= now);
-        due_items.take_while(fits).map(|(number, item)| (*number, item.clone())).collect()
+        let batch: Batch =
+            due_items.take_while(fits).map(|(number, item)| (*number, item.clone())).collect();
+        if batch.is_empty() {
+            self.due_time = self.items.values().map(|item| item.due_time).min();
+        }
+        batch
+    }
+}
+
+impl Queue {
+    /// Returns the index and the next batch of the costliest lane that has due items and no batch
+    /// in progress.
+    fn begin_batch(&mut self) -> Option<(usize, Batch)> {
+        let now = Instant::now();
+        let mut lanes: Vec<_> = self.lanes.iter_mut().collect();
+        lanes.retain(|(_, lane)| !lane.is_fetching && lane.due_time <= Some(now));
+        lanes.sort_by_key(|(_, lane)| std::cmp::Reverse(lane.cost_bytes));
+        lanes.into_iter().find_map(|(&index, lane)| {
+            let batch = lane.select_batch(now);
+            lane.is_fetching = !batch.is_empty();
+            lane.is_fetching.then_some((index, batch))
+        })
     }
 
-    fn record_result(&mut self, number: u64, is_done: bool) {
-        let Some(item) = self.items.get_mut(&number) else { return };
-        if is_done {
-            self.ids.remove(&item.name.get_id());
-            self.cost_bytes -= item.compute_cost();
-            self.items.remove(&number);
-        } else {
-            item.failure_count += 1;
-            let delay = INITIAL_DELAY * (1 << item.failure_count.min(8));
-            item.due_time = Instant::now() + delay.min(RETRY_DELAY_MAX);
+    /// `results` tells for the number of each item whether it can leave the queue.
+    fn end_batch(&mut self, index: usize, results: Vec<(u64, bool)>) {
+        let Some(lane) = self.lanes.get_mut(&index) else { return };
+        for (number, is_done) in results {
+            let Some(item) = lane.items.get_mut(&number) else { continue };
+            if is_done {
+                self.ids.remove(&item.name.get_id());
+                lane.cost_bytes -= item.compute_cost();
+                lane.items.remove(&number);
+            } else {
+                item.failure_count += 1;
+                let delay = INITIAL_DELAY * (1 << item.failure_count.min(8));
+                item.due_time = Instant::now() + delay.min(RETRY_DELAY_MAX);
+            }
+        }
+        lane.is_fetching = false;
+        if lane.items.is_empty() {
+            self.lanes.remove(&index);
         }
     }
 }
 
 impl Node {
-    pub(super) async fn fetch_missing_contents(self: Arc<Self>, lane: usize) {
-        let MissingContents { lanes, large_batches, .. } = &self.content.missing;
-        let (queue, trigger) = &lanes[lane];
+    pub(super) async fn fetch_missing_contents(self: Arc<Self>) {
+        let MissingContents { queue, trigger, .. } = &self.content.missing;
         loop {
-            let total_cost_bytes = lanes.iter().map(|(queue, _)| queue.lock().cost_bytes).sum();
-            let (batch, is_empty) = {
-                let queue = queue.lock();
-                (queue.select_batch(total_cost_bytes), queue.items.is_empty())
-            };
-            if is_empty {
-                trigger.notified().await;
-            } else if batch.is_empty() {
-                sleep(INITIAL_DELAY).await;
-            } else {
-                let is_large = batch.iter().any(|(_, item)| !item.name.is_throttled());
-                let _permit = if is_large { Some(large_batches.0.acquire().await) } else { None };
+            let next = queue.lock().begin_batch();
+            if let Some((index, batch)) = next {
                 let results = self.fetch_batch(batch).await;
-                let mut queue = queue.lock();
-                results
-                    .into_iter()
-                    .for_each(|(number, is_done)| queue.record_result(number, is_done));
+                queue.lock().end_batch(index, results);
+            } else if self.content.missing.get_length() == 0 {
+                trigger.notified().await;
+            } else {
+                sleep(INITIAL_DELAY).await;
             }
         }
     }
 
     /// Returns for each item whether it can leave the queue.
-    async fn fetch_batch(self: &Arc<Self>, batch: Vec<(u64, Item)>) -> Vec<(u64, bool)> {
+    async fn fetch_batch(self: &Arc<Self>, batch: Batch) -> Vec<(u64, bool)> {
         let (view, incarnation) = (self.get_view(), self.content.get_incarnation());
         let mut results = BTreeMap::from_iter(batch.iter().map(|(number, _)| (*number, true)));
         let is_absent =
@@ -266,20 +267,35 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn batch_of_a_lane_is_its_share_of_the_window_within_bounds() {
+    async fn batches_are_of_the_costliest_lane_that_is_due_and_has_none_in_progress() {
         let missing = MissingContents::default();
         let mut hashes =
             (0_u32..).map(|index| ContentHash::from(blake3::hash(&index.to_le_bytes())));
-        for (lane, count) in [(0, 10_890), (1, 1200), (2, 10)] {
+        for (lane, count) in [(0, 10), (1, 1500), (2, 1200)] {
             for hash in hashes.by_ref().take(count) {
                 let (key, content) = (StorageKey([lane; 8]), Content { hash, size: 0 });
                 missing.add_content(ContentName { key, content, parent: None }, None);
             }
         }
-        tokio::time::sleep(INITIAL_DELAY).await;
-        let count_items = |lane: usize| {
-            missing.lanes[lane].0.lock().select_batch(12_100 * CONTENT_COST_BYTES).len()
+        let begin_batch = || missing.queue.lock().begin_batch();
+        let end_batch = |(index, batch): (usize, Batch), is_done| {
+            let results = batch.iter().map(|(number, _)| (*number, is_done)).collect();
+            missing.queue.lock().end_batch(index, results);
         };
-        assert_eq!([0, 1, 2].map(count_items), [1024, 610, 10]);
+        let describe_batch = |(index, batch): &(usize, Batch)| (*index, batch.len());
+        assert!(begin_batch().is_none());
+        sleep(INITIAL_DELAY).await;
+        let batches = [(); 3].map(|()| begin_batch().unwrap());
+        assert_eq!(batches.each_ref().map(describe_batch), [(1, 1024), (2, 1024), (0, 10)]);
+        assert!(begin_batch().is_none());
+
+        for (batch, is_done) in batches.into_iter().zip([true, true, false]) {
+            end_batch(batch, is_done);
+        }
+        let batches = [(); 2].map(|()| begin_batch().unwrap());
+        assert_eq!(batches.each_ref().map(describe_batch), [(1, 476), (2, 176)]);
+        assert!(begin_batch().is_none());
+        sleep(2 * INITIAL_DELAY).await;
+        assert_eq!(begin_batch().as_ref().map(describe_batch), Some((0, 10)));
     }
 }

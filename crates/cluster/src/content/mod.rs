@@ -151,8 +151,8 @@ impl Node {
         if self.settings.recompresses {
             self.spawn_task(self.clone().run_recompression());
         }
-        for lane in 0..missing::LANE_COUNT {
-            self.spawn_task(self.clone().fetch_missing_contents(lane));
+        for _ in 0..missing::FETCHER_COUNT {
+            self.spawn_task(self.clone().fetch_missing_contents());
         }
     }
 }

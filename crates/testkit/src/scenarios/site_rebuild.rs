@@ -105,6 +105,7 @@ async fn measure_rebuild(
     results.add_goal("WAN / stored bytes, metadata included", wan_bytes / stored_bytes, "<= 1.2");
     let rate_mbit_s = received_bytes / 125e3 / elapsed_s;
     results.add_goal("WAN Mbit/s toward the site", rate_mbit_s, ">= 80% of the link");
+    results.add_figure("stored Mbit/s, metadata included", stored_bytes / 125e3 / elapsed_s);
     results.add_figure("probes during the rebuild", probes.len() as f64);
     for (name, quantile) in [("p50", 0.5), ("p99", 0.99)] {
         let (mut heads_ms, mut read_ms): (Vec<_>, Vec<_>) =
