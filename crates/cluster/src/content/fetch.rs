@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltastore_model::{ContentHash, Name};
+use deltastore_model::{ContentHash, Name, StorageKey};
 use deltastore_runtime::watch;
 use deltastore_store::{Blob, ContentInput, Encoded, InsertRequest};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 use super::payload::Payload;
@@ -44,11 +45,38 @@ impl Arrivals {
         Some(Arrival(Self(self.0.clone()), id))
     }
 
-    async fn wait_until_ended(&self, id: ContentId) {
+    pub fn contains(&self, id: ContentId) -> bool {
+        self.0.lock().contains_key(&id)
+    }
+
+    /// Waits for the arrival of `id` that is in progress at the call, not at the first poll.
+    fn wait_until_ended(&self, id: ContentId) -> impl Future<Output = ()> + use<> {
         let receiver = self.0.lock().get(&id).map(watch::Sender::subscribe);
-        if let Some(mut receiver) = receiver {
-            let _ = receiver.changed().await;
+        async {
+            if let Some(mut receiver) = receiver {
+                let _ = receiver.changed().await;
+            }
         }
+    }
+
+    /// Begins the arrival of `name`, and waits for that of its parent, which a delta may overtake.
+    /// Its own children meanwhile wait for it; otherwise each would fetch a snapshot. An arrival waits
+    /// only for an earlier one, so waits form no cycle.
+    async fn begin_after_parent(&self, name: ContentName) -> Arrival {
+        loop {
+            let parent_end = name.parent.map(|parent| self.wait_until_ended((name.key, parent)));
+            if let Some(arrival) = self.try_begin(name.get_id()) {
+                OptionFuture::from(parent_end).await;
+                return arrival;
+            }
+            self.wait_until_ended(name.get_id()).await;
+        }
+    }
+}
+
+impl Arrival {
+    pub fn get_key(&self) -> StorageKey {
+        self.1.0
     }
 }
 
@@ -77,17 +105,7 @@ impl Node {
         source: Option<&Name>,
         transfer: Option<Transfer>,
     ) -> Outcome<()> {
-        let arrivals = &self.content.arrivals;
-        // A delta may overtake its base. No arrival is held meanwhile, so waits form no cycle.
-        if let Some(parent) = name.parent {
-            arrivals.wait_until_ended((name.key, parent)).await;
-        }
-        let _arrival = loop {
-            match arrivals.try_begin(name.get_id()) {
-                Some(arrival) => break arrival,
-                None => arrivals.wait_until_ended(name.get_id()).await,
-            }
-        };
+        let _arrival = self.content.arrivals.begin_after_parent(name).await;
         let pushed = match &transfer {
             Some(transfer) => self.receive_push(name, &transfer.payload).await,
             None => None,

@@ -231,6 +231,19 @@ impl Node {
             let parent = item.parent.and_then(|(_, id)| parent_hashes.get(&id).copied());
             ContentName { parent, ..item.name }
         };
+        // The descendants of a content that a save is delivering would cross the WAN as snapshots.
+        let batch_ids = BTreeSet::from_iter(needed.iter().map(|(_, item)| item.name.get_id()));
+        let is_delivered = |id| !batch_ids.contains(&id) && self.content.arrivals.contains(id);
+        let awaits_parent = |name: &ContentName| {
+            !name.is_throttled()
+                && name.parent.is_some_and(|parent| is_delivered((name.key, parent)))
+        };
+        let deferred_keys = BTreeSet::from_iter(
+            needed.iter().map(add_parent).filter(awaits_parent).map(|name| name.key),
+        );
+        let deferred = needed.extract_if(.., |(_, item)| deferred_keys.contains(&item.name.key));
+        results.extend(deferred.map(|(number, _)| (number, false)));
+        arrivals.retain(|arrival| !deferred_keys.contains(&arrival.get_key()));
         let names: Vec<_> = needed.iter().map(add_parent).collect();
         let is_exhaustive = needed.iter().any(|(_, item)| item.failure_count > 0);
         let options = FetchOptions { source: None, is_background: true, is_exhaustive };

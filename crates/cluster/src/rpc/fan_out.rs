@@ -15,6 +15,9 @@ use crate::view::{Peers, View};
 
 /// The rate at which a fallback holder is assumed to take over a content.
 const GRACE_BYTES_PER_MS: u64 = 100 << 10;
+/// The same for another site. A full link delays probes too, and a snapshot for the fallback holder
+/// would add to its queue.
+const WAN_GRACE_BYTES_PER_MS: u64 = 4_000;
 
 pub(crate) type Replies<T> = Vec<(Arc<Peer>, T)>;
 
@@ -56,7 +59,9 @@ impl Node {
         size: u64,
         attempt: impl Fn(Arc<Peer>) -> F,
     ) -> Outcome<T> {
-        let grace = Duration::from_millis(size / GRACE_BYTES_PER_MS);
+        let is_remote = peers.first().is_some_and(|peer| peer.is_remote);
+        let bytes_per_ms = if is_remote { WAN_GRACE_BYTES_PER_MS } else { GRACE_BYTES_PER_MS };
+        let grace = Duration::from_millis(size / bytes_per_ms);
         peers.sort_by_cached_key(|peer| {
             peer.get_health().max(if grace < SILENCE_MARGIN {
                 Health::Healthy

@@ -152,15 +152,16 @@ impl Node {
         }
     }
 
-    /// Returns once `peer` is suspected, and still is after `grace`.
+    /// Returns once `peer` is suspected, and has then not replied for `grace`.
     pub(crate) async fn wait_until_silent(self: &Arc<Self>, peer: &Arc<Peer>, grace: Duration) {
         loop {
             self.wait_until_unhealthy(peer, Health::Suspect).await;
             if grace.is_zero() {
                 return;
             }
+            let reply_count = peer.reply_count.load(Ordering::Relaxed);
             sleep(grace).await;
-            if peer.get_health() != Health::Healthy {
+            if peer.reply_count.load(Ordering::Relaxed) == reply_count {
                 return;
             }
         }

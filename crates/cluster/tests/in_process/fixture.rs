@@ -36,6 +36,8 @@ pub struct Fixture {
     /// By kind: the length of the requests between sites and of their replies, and an added delay.
     pub wan_bytes: Mutex<BTreeMap<u8, usize>>,
     pub wan_delays: Mutex<BTreeMap<u8, Duration>>,
+    /// Only the requests to nodes whose names start with this get `wan_delays`.
+    pub delayed_prefix: Mutex<String>,
     settings: Settings,
     start_time: tokio::time::Instant,
     tasks: Mutex<tokio::task::JoinSet<()>>,
@@ -161,7 +163,8 @@ impl Network for Fixture {
         Box::pin(async move {
             tokio::time::sleep(Duration::from_millis(1)).await;
             let wan_delay = self.wan_delays.lock().get(&request[1]).copied();
-            if let Some(delay) = wan_delay.filter(|_| peer.is_remote) {
+            let is_delayed = peer.address.starts_with(&*self.delayed_prefix.lock());
+            if let Some(delay) = wan_delay.filter(|_| peer.is_remote && is_delayed) {
                 tokio::time::sleep(delay).await;
             }
             let faults = self.request_faults.lock().clone();
@@ -218,6 +221,7 @@ pub async fn start_configured_cluster(site_names: &[&str], settings: Settings) -
         request_faults: Default::default(),
         wan_bytes: Default::default(),
         wan_delays: Default::default(),
+        delayed_prefix: Mutex::default(),
         settings,
         start_time: tokio::time::Instant::now(),
         tasks: Default::default(),

@@ -1,6 +1,7 @@
 //! Tests that control single requests between the nodes of a cluster in one process.
 
 mod background;
+mod congestion;
 mod fixture;
 mod placement;
 mod rebuild;
