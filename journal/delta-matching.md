@@ -68,6 +68,7 @@ A 32 KiB file takes 17-30 µs and a 1 KiB file 1-4 µs. Real edits are denser th
   of a 64-byte key was not enough: 1.1-2.3 GB/s (busy).
 - Aligning unrelated text ran at 0.02 GB/s for a gain of at most 6% over zstd. In files above 1 MiB, the save path
   now aligns only windows that are both related to the base and densely edited: 0.18 GB/s (busy).
+  [large-save-load.md](large-save-load.md) later added a trial before the alignment of long gaps.
 
 ## Adversarial inputs (`adversarial`, one core, busy, one run)
 

@@ -84,9 +84,4 @@ frames, and a streamed batch of 16 windows waits for its slowest window more oft
 - The 69 MB case above, whose 128 KiB frames do not fit any cache.
 - Relaying through the first remote site, for an origin whose sites share one uplink. Here each pair had its own link.
 
-## 50 saves a second on separate machines
-
-One run of `34318c2`, through the client library, with four files of 1 to 100 MB and 200 Mbit/s to each site, collapsed: 9 saves/s completed, the p99
-was 59 s, and 143 of 746 saves failed, 78 of them with an unknown outcome. It was not profiled. My guess is a feedback loop. With four files, each has many saves in
-flight, all against the last acknowledged parent, so a delta holds every edit since then, and longer deltas delay the next acknowledgement. The link
-carries 25 MB/s, or 0.5 MB for each save at this rate. Whatever the cause, the excess was not refused quickly: a refusal took 46 s at p99, the client's retries included.
+[large-save-load.md](large-save-load.md) continues with the mid-size saves, rewrites, and 50 saves a second.
