@@ -48,6 +48,8 @@ pub struct TransportOptions {
     pub warmup_bytes: u32,
     /// Whether bulk and background transfers between sites slow down when the round trip grows.
     pub limits_queue_delay: bool,
+    /// Whether an interactive connection between sites avoids BBR's periodic stall.
+    pub restarts_bbr: bool,
     /// Delays each call from another site by this round trip. It lets one machine show WAN
     /// latency, so it is 0 except in development clusters; see journal/transport.md.
     pub emulated_wan_rtt_ms: u64,
@@ -59,6 +61,7 @@ impl Default for TransportOptions {
             congestion_control: "bbr".into(),
             warmup_bytes: 512 << 10,
             limits_queue_delay: true,
+            restarts_bbr: true,
             emulated_wan_rtt_ms: 0,
         }
     }
