@@ -83,8 +83,13 @@ impl Client {
 
     /// Returns the layout as a node of this site has it now.
     pub async fn get_layout(&self) -> Result<LayoutReply> {
+        self.get_routing_document("/v1/layout").await
+    }
+
+    /// Asks any known node, without waiting for a layout.
+    async fn get_routing_document<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         let endpoints = self.topology.read().rank_endpoints(Route::Any);
-        let request = &Request::new(Method::GET, "/v1/layout");
+        let request = &Request::new(Method::GET, path);
         Failover::new(&self.transport, endpoints, Policy::default(), self.retry_timeout)
             .run(|endpoint| self.send_for_json(endpoint, request))
             .await
@@ -122,6 +127,17 @@ impl Client {
         Ok(topology)
     }
 
+    /// Starts to replace old read routes. No read waits for that.
+    pub(crate) fn refresh_read_routes(&self, topology: &Arc<Topology>) {
+        if topology.has_layout() && topology.read_routes.begin_refresh() {
+            let (client, topology) = (self.clone(), topology.clone());
+            tokio::spawn(async move {
+                let routes = client.get_routing_document("/v1/read-routes").await;
+                topology.read_routes.set_routes(routes.unwrap_or_default());
+            });
+        }
+    }
+
     /// Runs `attempt` at the nodes of `route` until one gives a result or a permanent error.
     pub(crate) async fn run_attempts<T, F: Future<Output = Result<T>>>(
         &self,
@@ -129,7 +145,11 @@ impl Client {
         policy: Policy,
         attempt: impl Fn(Arc<Endpoint>) -> F,
     ) -> Result<T> {
-        let endpoints = self.get_topology().await?.rank_endpoints(route);
+        let topology = self.get_topology().await?;
+        if matches!(route, Route::Read(..)) {
+            self.refresh_read_routes(&topology);
+        }
+        let endpoints = topology.rank_endpoints(route);
         Failover::new(&self.transport, endpoints, policy, self.retry_timeout).run(attempt).await
     }
 

@@ -169,13 +169,25 @@ impl Client {
             (0..downloads.len()).partition(|&index| get_size(index) <= BATCH_CONTENT_BYTES_MAX);
         let describe_item =
             |index: usize| (index, downloads[index].version.storage_key, get_size(index));
-        let reading_batches =
-            stream::iter(plan_batches(&topology, small.into_iter().map(describe_item)))
-                .map(|batch| {
-                    self.download_batch(downloads.clone(), batch, finish.clone(), progress)
-                })
-                .buffer_unordered(CONCURRENT_BATCH_COUNT)
-                .concat();
+        self.refresh_read_routes(&topology);
+        // Only the owner can encode a delta against a base.
+        let (routed, small): (Vec<usize>, Vec<usize>) = small.into_iter().partition(|&index| {
+            let Download { version, base, .. } = &downloads[index];
+            let routes = &topology.read_routes;
+            base.is_none() && routes.find_node(version.storage_key, version.content.hash).is_some()
+        });
+        let owner_batches = plan_batches(&topology, small.into_iter().map(describe_item))
+            .into_iter()
+            .map(|batch| (Route::Content(batch.storage_key), batch));
+        let routed_batches = routed.into_iter().map(|index| {
+            let VersionReference { storage_key, content, .. } = downloads[index].version;
+            let batch = Batch { storage_key, indexes: vec![index], total_bytes: content.size };
+            (Route::Read(storage_key, content.hash), batch)
+        });
+        let reading_batches = stream::iter(Vec::from_iter(owner_batches.chain(routed_batches)))
+            .map(|batch| self.download_batch(downloads.clone(), batch, finish.clone(), progress))
+            .buffer_unordered(CONCURRENT_BATCH_COUNT)
+            .concat();
         let permits = Semaphore::new(DOWNLOAD_PERMIT_COUNT as usize);
         let download_large = |index: usize| {
             let (download, finish, permits) = (&downloads[index], finish.clone(), &permits);
@@ -211,8 +223,8 @@ impl Client {
                 .map_err(|text| response.create_reply_error(text))?;
             Ok(bytes.into())
         };
-        self.run_attempts(Route::Content(version.storage_key), Policy::for_transfer(size), read)
-            .await
+        let route = Route::Read(version.storage_key, version.content.hash);
+        self.run_attempts(route, Policy::for_transfer(size), read).await
     }
 
     async fn download_large(&self, download: &Download, progress: &Progress) -> Result<()> {
@@ -227,11 +239,11 @@ impl Client {
     async fn download_batch(
         &self,
         downloads: Arc<[Download]>,
-        batch: Batch,
+        (route, batch): (Route<'static>, Batch),
         finish: FinishDownload,
         progress: &Progress,
     ) -> Vec<(usize, Result<()>)> {
-        let Batch { storage_key, indexes, total_bytes } = batch;
+        let Batch { indexes, total_bytes, .. } = batch;
         let (reads, downloads, indexes) = run_blocking(move || {
             let members = indexes.iter().map(|&index| &downloads[index]);
             let reads = members.map(|member| SmallRead::new(&member.version, member.base.as_ref()));
@@ -241,7 +253,7 @@ impl Client {
         let read = |endpoint, pending: Vec<usize>| {
             self.read_batch(endpoint, pending.iter().map(|&index| reads[index].clone()).collect())
         };
-        let (route, policy) = (Route::Content(storage_key), Policy::for_transfer(total_bytes));
+        let policy = Policy::for_transfer(total_bytes);
         let contents = self.run_batch(route, policy, reads.len(), read).await;
         drop(reads);
         let write_file = move |(index, content): (usize, Result<Bytes>)| {

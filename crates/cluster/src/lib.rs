@@ -12,6 +12,7 @@ mod inspect;
 mod membership;
 mod node;
 mod polling;
+mod read_routing;
 mod rpc;
 mod save;
 mod settings;

@@ -16,6 +16,7 @@ use crate::catalog::{CatalogCopy, ReplicaState, VersionCache};
 use crate::content::ContentState;
 use crate::durability::Durability;
 use crate::membership::StoredMembership;
+use crate::read_routing::ReadRouting;
 use crate::save::Deliveries;
 use crate::settings::Settings;
 use crate::view::View;
@@ -51,6 +52,7 @@ pub struct Node {
     pub(crate) durability: Durability,
     pub(crate) deliveries: Deliveries,
     pub(crate) audit: Audit,
+    pub(crate) read_routing: ReadRouting,
     /// The highest Paxos ballot counter that this node has used or seen.
     pub(crate) highest_ballot_count: AtomicU64,
 }
@@ -87,6 +89,7 @@ impl Node {
             durability: Durability::default(),
             deliveries: Deliveries::default(),
             audit: Audit::default(),
+            read_routing: ReadRouting::new(&settings),
             highest_ballot_count: AtomicU64::new(0),
             settings,
             host,
@@ -101,6 +104,7 @@ impl Node {
         node.start_audit_tasks();
         node.spawn_task(node.clone().warm_connections());
         node.spawn_task(node.clone().drive_membership());
+        node.spawn_task(node.clone().report_load_forever());
         Ok(node)
     }
 

@@ -16,6 +16,7 @@
 mod administration;
 mod files;
 mod frame;
+mod routing;
 mod schema;
 mod tags;
 mod transfer;
@@ -23,6 +24,7 @@ mod transfer;
 pub use administration::*;
 pub use files::*;
 pub use frame::*;
+pub use routing::*;
 pub use tags::*;
 pub use transfer::*;
 

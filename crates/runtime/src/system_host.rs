@@ -1,6 +1,6 @@
 //! The operating system's clock and random numbers, and the tokio scheduler.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
@@ -9,6 +9,7 @@ use crate::Host;
 
 pub struct SystemHost {
     runtime: Handle,
+    core_count: u32,
 }
 
 impl SystemHost {
@@ -18,7 +19,8 @@ impl SystemHost {
     /// Outside a tokio runtime.
     #[expect(clippy::new_without_default, reason = "requires a runtime context")]
     pub fn new() -> Self {
-        Self { runtime: Handle::current() }
+        let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u32);
+        Self { runtime: Handle::current(), core_count }
     }
 }
 
@@ -29,6 +31,11 @@ impl Host for SystemHost {
 
     fn generate_random(&self) -> u64 {
         rand::random()
+    }
+
+    fn get_cpu_time_per_core(&self) -> Duration {
+        let time = cpu_time::ProcessTime::try_now();
+        time.map_or(Duration::ZERO, |time| time.as_duration() / self.core_count)
     }
 
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {

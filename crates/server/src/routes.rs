@@ -240,6 +240,9 @@ fn list_administration_routes() -> Vec<Route> {
         route!(GET "/v1/layout", Monitor, administration::get_layout)
             .with_summary("Get the sites and nodes, to send requests straight to the holders")
             .with_reply(describe_json::<LayoutReply>()),
+        route!(GET "/v1/read-routes", Monitor, administration::get_read_routes)
+            .with_summary("Get the nodes that serve popular files in place of their busy owners")
+            .with_reply(describe_json::<ReadRoutes>()),
         route!(GET "/v1/cluster", Monitor, administration::get_cluster_status)
             .with_summary("Describe every node")
             .with_reply(describe_json::<ClusterReply>()),

@@ -7,6 +7,7 @@ mod common;
 mod commands;
 mod failover;
 mod login;
+mod read_routes;
 mod transfers;
 
 use std::process::Command;

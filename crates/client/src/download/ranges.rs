@@ -206,7 +206,7 @@ impl Client {
             Ok(buffer)
         };
         let route = if file.delayed_range_count.load(Ordering::Relaxed) < CONCURRENT_RANGE_COUNT {
-            Route::Content(version.storage_key)
+            Route::Read(version.storage_key, version.content.hash)
         } else {
             Route::SharedRange(version.storage_key, index)
         };

@@ -11,6 +11,7 @@ use super::SHORT_ENTRY_COUNT;
 use crate::content::Receipt;
 use crate::durability::StoreKind;
 use crate::node::Node;
+use crate::read_routing::Work;
 use crate::rpc::{Failure, FanOut, Outcome, Peer, Request};
 use crate::view::View;
 
@@ -68,6 +69,7 @@ impl Request for Commit {
         let Self { record, remote_receipts, lists_other_heads } = self;
         let partition = view.layout.get_partition(record.change.get_depot());
         let start_id = node.check_ready(view, partition)?;
+        node.record_work(Work::Commit);
 
         let stamp = node.apply_with_ancestors(view, record.clone(), None, &remote_receipts).await?;
         node.sync_store(StoreKind::Catalog).await?;

@@ -15,6 +15,7 @@ use super::upload::StreamedUpload;
 use super::{BULK_BYTES_MIN, ContentId, ContentName, Transfer, UploadShape};
 use crate::durability::StoreKind;
 use crate::node::Node;
+use crate::read_routing::Work;
 use crate::rpc::{Failure, Outcome, Request};
 use crate::view::View;
 
@@ -75,6 +76,7 @@ impl Request for StoreContent {
     async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<StoredContent> {
         let Self { key, parent, expected_hash, size, .. } = self;
         let start = node.begin_acknowledgement()?;
+        node.record_work(Work::Store(size));
         if let Some(handle) = self.stream_handle
             && let Some(stored) = Box::pin(self.store_streamed(node, view, handle, start)).await?
         {

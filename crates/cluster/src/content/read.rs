@@ -19,6 +19,7 @@ use super::export::get_content_name;
 use super::{BULK_BYTES_MIN, ContentId, ContentName};
 use crate::api::ContentStream;
 use crate::node::Node;
+use crate::read_routing::Work;
 use crate::rpc::{Failure, Outcome, Request};
 use crate::view::View;
 
@@ -76,6 +77,13 @@ impl Request for ReadPart {
     }
 
     async fn serve(self, node: &Arc<Node>, view: &Arc<View>) -> Outcome<(Bytes, u8)> {
+        node.record_work(Work::Transfer(self.name.content.size.min(PART_BYTES)));
+        self.read_locally(node, view).await
+    }
+}
+
+impl ReadPart {
+    async fn read_locally(self, node: &Arc<Node>, view: &View) -> Outcome<(Bytes, u8)> {
         let Self { name, index, fetches_if_absent } = self;
         let (key, hash) = name.get_id();
         if fetches_if_absent && view.is_owner(key) && !node.has_content((key, hash)) {
@@ -109,6 +117,7 @@ impl Node {
     ) -> Result<ContentStream> {
         let name = get_content_name(version)?;
         let size = name.content.size;
+        self.read_routing.meter.record_read(version, name.content.hash, &range);
         let last_index = range.end.min(size).saturating_sub(1) / PART_BYTES;
         let first_index = (range.start / PART_BYTES).min(last_index);
         let first = self.read_part(name, first_index, true).await?;
@@ -162,7 +171,7 @@ impl Node {
             name.content.size <= PART_BYTES && self.get_view().is_owner(name.key);
         if is_cached_by_store {
             let request = ReadPart { name, index, fetches_if_absent: false };
-            if let Ok((bytes, depth)) = request.serve(self, &self.get_view()).await {
+            if let Ok((bytes, depth)) = request.read_locally(self, &self.get_view()).await {
                 return Ok(Part { bytes, depth, hash: [0; 32] });
             }
         }
@@ -199,6 +208,7 @@ impl Node {
             Ok((bytes, depth))
         };
         let (bytes, depth) = self.try_content_sources(name, 0, read).await?;
+        self.record_work(Work::Transfer(bytes.len() as u64));
         let hash = if size > PART_BYTES { hash_part(index, &bytes) } else { [0; 32] };
         Ok(Part { bytes, depth, hash })
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Failure, Outcome, Request, RequestKind, decode_value, encode_value};
 use crate::node::Node;
 use crate::view::View;
-use crate::{audit, catalog, content, inspect, membership, save, status};
+use crate::{audit, catalog, content, inspect, membership, read_routing, save, status};
 
 const PROTOCOL_VERSION: u8 = 2;
 
@@ -90,6 +90,7 @@ define_request_kinds! {
     50 => inspect::ListContents,
     51 => inspect::VerifyContent,
     52 => membership::MeasureLoad,
+    53 => read_routing::ReportLoad,
     60 => content::StartEncoding,
     61 => content::CancelEncoding,
     62 => content::PushChunk,

@@ -19,6 +19,7 @@ use crate::content::{
     Transfer,
 };
 use crate::node::{Gauge, Node};
+use crate::read_routing::Work;
 use crate::rpc::{Failure, Outcome, Peer, Request, compute_allowance, retry_until};
 use crate::view::View;
 
@@ -103,6 +104,7 @@ impl Request for Replicate {
             return Err(Failure::Overloaded);
         }
         let start = node.begin_acknowledgement()?;
+        node.record_work(Work::Store(self.name.content.size));
         let source = self.source.as_ref().map(|receipt| &receipt.node);
         node.obtain_content(self.name, source, self.transfer.clone()).await?;
         let receipt = node.acknowledge_contents(start, [self.name.key]).await?;

@@ -53,7 +53,7 @@ struct Process {
 
 impl Fixture {
     fn start_node(self: &Arc<Self>, name: &str, initial_layout: Layout, disk: Arc<MemoryDisk>) {
-        let settings = Settings { content_cache_bytes: 0, ..self.settings.clone() };
+        let settings = self.settings.clone();
         let process = Arc::new(Process {
             fixture: self.clone(),
             disk,
@@ -211,6 +211,10 @@ pub async fn start_cluster(site_names: &[&str]) -> Arc<Fixture> {
 }
 
 pub async fn start_configured_cluster(site_names: &[&str], settings: Settings) -> Arc<Fixture> {
+    start_cluster_with_cache(site_names, Settings { content_cache_bytes: 0, ..settings }).await
+}
+
+pub async fn start_cluster_with_cache(site_names: &[&str], settings: Settings) -> Arc<Fixture> {
     let fixture = Arc::new(Fixture {
         rng: StdRng::seed_from_u64(1).into(),
         nodes: Default::default(),

@@ -4,6 +4,7 @@ mod background;
 mod congestion;
 mod fixture;
 mod placement;
+mod read_routes;
 mod rebuild;
 mod streaming;
 mod version_cache;

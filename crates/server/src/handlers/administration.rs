@@ -35,13 +35,28 @@ pub fn check_health(service: &Service) -> HandlerResult {
     Ok(create_response(StatusCode::OK, "text/plain", Bytes::from_static(b"ready\n")))
 }
 
-fn reply_layout(service: &Service, layout: &Layout) -> HandlerResult {
-    let (name, site) = (service.name.clone(), service.node.get_site_name().clone());
-    reply_json(&LayoutReply { name, site, layout: layout.clone() })
+fn list_readable_routes(call: &Call) -> ReadRoutes {
+    // Routes name files, and until then a revoked token may be accepted for monitoring.
+    if !call.service.revocations.is_loaded() {
+        return ReadRoutes::default();
+    }
+    let all = call.service.node.get_read_routes();
+    let routes = all.routes.iter().filter(|route| call.principal.can_read(&route.path));
+    ReadRoutes { routes: routes.cloned().collect() }
+}
+
+pub async fn get_read_routes(call: &mut Call) -> HandlerResult {
+    reply_json(&list_readable_routes(call))
+}
+
+fn reply_layout(call: &Call, layout: &Layout) -> HandlerResult {
+    let (name, site) = (call.service.name.clone(), call.service.node.get_site_name().clone());
+    let read_routes = list_readable_routes(call);
+    reply_json(&LayoutReply { name, site, layout: layout.clone(), read_routes })
 }
 
 pub async fn get_layout(call: &mut Call) -> HandlerResult {
-    reply_layout(&call.service, &call.service.node.get_layout())
+    reply_layout(call, &call.service.node.get_layout())
 }
 
 pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
@@ -64,7 +79,7 @@ pub async fn change_membership(call: &mut Call) -> HandlerResult {
     }
     tracing::info!(user = ?call.principal.get_user(), ?change, "changing the membership");
     let layout = call.service.node.change_membership(change).await?;
-    reply_layout(&call.service, &layout)
+    reply_layout(call, &layout)
 }
 
 pub async fn get_identity(call: &mut Call) -> HandlerResult {
