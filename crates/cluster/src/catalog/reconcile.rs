@@ -10,6 +10,7 @@ use std::sync::Arc;
 use deltastore_model::{ChangeRecord, Name, Partition};
 use deltastore_runtime::Priority;
 use deltastore_store::{Applied, ChangeKey, Summary};
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -270,25 +271,45 @@ impl Node {
                 pending.extend(time_ranges_us.iter().rev().map(|range| (partition, range.clone())));
             }
         }
-        while !pending.is_empty() {
-            let batch = pending.split_off(pending.len().saturating_sub(RANGE_COUNT_PER_REQUEST));
-            let summarize = |node: &Node| {
-                let ranges = batch.into_iter().rev();
-                ranges
-                    .map(|(index, range)| node.summarize_range(index, range))
-                    .collect::<Outcome<_>>()
-            };
-            let ranges = self.run_job(false, summarize).await?;
-            let request = CompareRanges { start_id: roots.start_id, ranges, is_background };
-            let Difference { keys, subranges } = self.call_peer(view, peer, request).await?;
-            // A replica that is ready for no partition has no commits to delay.
-            let is_throttled = is_background && !self.replica.read().ready_partitions.is_empty();
-            let keys = self.filter_in_steps(keys, is_throttled, Self::lacks_change).await?;
-            let subranges = self.run_job(false, |node| node.select_differing(subranges)).await?;
-            pending.extend(subranges.into_iter().rev());
-            self.pull_keys(view, peer, keys, is_background, is_throttled).await?;
+        let (mut keys, mut window) = (Vec::new(), INITIAL_FETCH_WINDOW);
+        // The next ranges are compared while the changes of the last ones arrive.
+        while !pending.is_empty() || !keys.is_empty() {
+            (keys, window) = try_join(
+                self.compare_next_ranges(view, (peer, roots), &mut pending, is_background),
+                self.pull_keys(view, peer, keys, window, is_background),
+            )
+            .await?;
         }
         Ok(())
+    }
+
+    /// A replica that is ready for no partition has no commits to delay.
+    fn is_pull_throttled(&self, is_background: bool) -> bool {
+        is_background && !self.replica.read().ready_partitions.is_empty()
+    }
+
+    /// Replaces the top of `pending` with its subranges that differ, and returns the missing keys.
+    async fn compare_next_ranges(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        (peer, roots): (&Arc<Peer>, &Roots),
+        pending: &mut Vec<(Partition, Range<u64>)>,
+        is_background: bool,
+    ) -> Outcome<Vec<ChangeKey>> {
+        let batch = pending.split_off(pending.len().saturating_sub(RANGE_COUNT_PER_REQUEST));
+        if batch.is_empty() {
+            return Ok(Vec::new());
+        }
+        let summarize = |node: &Node| {
+            let ranges = batch.into_iter().rev();
+            ranges.map(|(index, range)| node.summarize_range(index, range)).collect::<Outcome<_>>()
+        };
+        let ranges = self.run_job(false, summarize).await?;
+        let request = CompareRanges { start_id: roots.start_id, ranges, is_background };
+        let Difference { keys, subranges } = self.call_peer(view, peer, request).await?;
+        let subranges = self.run_job(false, |node| node.select_differing(subranges)).await?;
+        pending.extend(subranges.into_iter().rev());
+        self.filter_in_steps(keys, self.is_pull_throttled(is_background), Self::lacks_change).await
     }
 
     /// Returns whether this replica lacks the change of `key`, or stamps it later.
@@ -311,15 +332,17 @@ impl Node {
         Ok(differing)
     }
 
-    /// Fetches the changes of `keys` with several requests in flight, and applies them in order.
+    /// Fetches the changes of `keys` with `window` requests in flight, and applies them in order.
+    /// Returns the window that suits the size of the last reply.
     async fn pull_keys(
         self: &Arc<Self>,
         view: &Arc<View>,
         peer: &Arc<Peer>,
         keys: Vec<ChangeKey>,
+        mut window: usize,
         is_background: bool,
-        is_throttled: bool,
-    ) -> Outcome<()> {
+    ) -> Outcome<usize> {
+        let is_throttled = self.is_pull_throttled(is_background);
         let _pending = self.missing_record_count.add_term(keys.len() as u64);
         let start_request = |keys: Vec<ChangeKey>| {
             let version_ids = keys.iter().map(|key| key.id.get_version_id(0)).collect();
@@ -327,11 +350,11 @@ impl Node {
             (keys, self.run_parallel(self.call_peer(view, peer, request)))
         };
         let mut batches = keys.chunks(FETCH_BATCH_LENGTH).map(<[_]>::to_vec);
-        let (mut requests, mut window) = (VecDeque::new(), INITIAL_FETCH_WINDOW);
+        let mut requests = VecDeque::new();
         loop {
             let new_count = window.saturating_sub(requests.len());
             requests.extend(batches.by_ref().take(new_count).map(start_request));
-            let Some((mut batch, reply)) = requests.pop_front() else { return Ok(()) };
+            let Some((mut batch, reply)) = requests.pop_front() else { return Ok(window) };
             let records = reply.await?;
             let received: BTreeSet<_> =
                 records.iter().map(|record| record.change.get_id()).collect();

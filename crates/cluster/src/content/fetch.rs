@@ -94,6 +94,8 @@ pub(super) struct FetchOptions<'a> {
     pub is_background: bool,
     /// Whether to go on to every node of every site.
     pub is_exhaustive: bool,
+    /// Whether a copy that has arrived meanwhile is enough, although this call has not verified it.
+    pub accepts_own_copy: bool,
 }
 
 impl Node {
@@ -133,7 +135,12 @@ impl Node {
                 outcome => return outcome,
             }
         }
-        let options = FetchOptions { source, is_background: false, is_exhaustive: false };
+        let options = FetchOptions {
+            source,
+            is_background: false,
+            is_exhaustive: false,
+            accepts_own_copy: false,
+        };
         Box::pin(self.fetch_contents(&[name], options)).await.swap_remove(0)
     }
 
@@ -203,7 +210,13 @@ impl Node {
             let mut groups = BTreeMap::<&Name, (&Arc<Peer>, Vec<usize>)>::new();
             for (index, name) in names.iter().enumerate() {
                 let is_settled = matches!(outcomes[index], Ok(()) | Err(Failure::Full(_)));
-                if let Some(peer) = sources[&name.key].get(rank).filter(|_| !is_settled) {
+                let Some(peer) = sources[&name.key].get(rank).filter(|_| !is_settled) else {
+                    continue;
+                };
+                // The local holder may lack it because it has just handed it to this node.
+                if peer.is_remote && options.accepts_own_copy && self.has_content(name.get_id()) {
+                    outcomes[index] = Ok(());
+                } else {
                     groups.entry(&peer.name).or_insert((peer, Vec::new())).1.push(index);
                 }
             }

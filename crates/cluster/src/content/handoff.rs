@@ -80,8 +80,12 @@ impl Request for AcceptHandoff {
                 needed.push(name);
             }
         }
-        let options =
-            FetchOptions { source: Some(&self.source), is_background: true, is_exhaustive: false };
+        let options = FetchOptions {
+            source: Some(&self.source),
+            is_background: true,
+            is_exhaustive: false,
+            accepts_own_copy: false,
+        };
         node.fetch_contents(&needed, options).await.into_iter().collect::<Outcome<()>>()?;
         let key = self.names.first().map(|name| name.key);
         node.acknowledge_contents(start, key).await.map(drop)

@@ -246,7 +246,12 @@ impl Node {
         arrivals.retain(|arrival| !deferred_keys.contains(&arrival.get_key()));
         let names: Vec<_> = needed.iter().map(add_parent).collect();
         let is_exhaustive = needed.iter().any(|(_, item)| item.failure_count > 0);
-        let options = FetchOptions { source: None, is_background: true, is_exhaustive };
+        let options = FetchOptions {
+            source: None,
+            is_background: true,
+            is_exhaustive,
+            accepts_own_copy: true,
+        };
         for ((number, item), outcome) in
             needed.iter().zip(self.fetch_contents(&names, options).await)
         {

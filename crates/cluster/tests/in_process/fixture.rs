@@ -36,6 +36,8 @@ pub struct Fixture {
     /// By kind: the length of the requests between sites and of their replies, and an added delay.
     pub wan_bytes: Mutex<BTreeMap<u8, usize>>,
     pub wan_delays: Mutex<BTreeMap<u8, Duration>>,
+    /// An added delay, by kind and receiver.
+    pub receiver_delays: Mutex<BTreeMap<(u8, &'static str), Duration>>,
     /// Only the requests to nodes whose names start with this get `wan_delays`.
     pub delayed_prefix: Mutex<String>,
     settings: Settings,
@@ -167,6 +169,10 @@ impl Network for Fixture {
             if let Some(delay) = wan_delay.filter(|_| peer.is_remote && is_delayed) {
                 tokio::time::sleep(delay).await;
             }
+            let delays = self.receiver_delays.lock().clone();
+            if let Some(&delay) = delays.get(&(request[1], peer.address)) {
+                tokio::time::sleep(delay).await;
+            }
             let faults = self.request_faults.lock().clone();
             for RequestFault { kind, sites, delay } in faults {
                 if kind == request[1] && peer.address.starts_with(sites) {
@@ -225,6 +231,7 @@ pub async fn start_cluster_with_cache(site_names: &[&str], settings: Settings) -
         request_faults: Default::default(),
         wan_bytes: Default::default(),
         wan_delays: Default::default(),
+        receiver_delays: Default::default(),
         delayed_prefix: Mutex::default(),
         settings,
         start_time: tokio::time::Instant::now(),

@@ -158,3 +158,20 @@ async fn draining_and_adding_a_node_send_no_content_and_no_record_over_the_wan()
         }
     }
 }
+
+/// The owner asks the other local holders before the draining one, which hands off meanwhile.
+#[tokio::test(start_paused = true)]
+async fn content_that_was_handed_off_during_its_fetch_is_not_fetched_from_another_site() {
+    let fixture = start_cluster(&["a", "b"]).await;
+    save_files(&fixture, 50).await;
+    let delay = Duration::from_secs(3);
+    fixture
+        .receiver_delays
+        .lock()
+        .extend(SITE_B[1..].iter().map(|name| ((EXPORT_CONTENTS, *name), delay)));
+    let removal = MembershipChange::RemoveNode { name: "b1".into(), is_dead: false };
+    fixture.get_node("a1").change_membership(removal).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(fixture.get_node("b1").get_status().content_bytes, 0);
+    assert_eq!(get_wan_bytes(&fixture, EXPORT_CONTENTS), 0);
+}
