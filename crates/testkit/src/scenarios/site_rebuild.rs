@@ -8,12 +8,12 @@ use anyhow::{Result, ensure};
 use deltastore_model::VersionId;
 use deltastore_model::api::StatusReply;
 use fastrand::Rng;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::task::JoinSet;
 
 use super::scale::open_studio;
 use super::{Bench, REPLICATION_TIMEOUT, compute_quantile};
-use crate::cluster::{Cluster, Node, is_ready, wait_until};
+use crate::cluster::{Cluster, Node, is_ready};
 use crate::load::Driver;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -47,23 +47,46 @@ async fn get_statuses(cluster: &Cluster, nodes: &[Node]) -> Result<Vec<StatusRep
     Ok(try_join_all(nodes.iter().map(|node| cluster.target.get_status(node))).await?)
 }
 
-/// Returns the time of the first start of a node of `site` with an empty disk.
-async fn erase_site(cluster: &Cluster, site: &[Node]) -> Result<Instant> {
+async fn sum_field(
+    cluster: &Cluster,
+    nodes: &[Node],
+    get_field: fn(&StatusReply) -> u64,
+) -> Result<f64> {
+    Ok(get_statuses(cluster, nodes).await?.iter().map(get_field).sum::<u64>() as f64)
+}
+
+/// Returns the time at which the first node of `site` started with an empty disk, and the WAN bytes
+/// that `survivors` had sent before.
+async fn erase_site(
+    cluster: &Cluster,
+    site: &[Node],
+    survivors: &[Node],
+) -> Result<(Instant, f64)> {
+    let sum_wan_bytes = || sum_field(cluster, survivors, |status| status.wan_bytes_sent);
+    let mut wan_bytes = sum_wan_bytes().await?;
     if let Ok(processes) = cluster.get_processes() {
         processes.erase_nodes(site).await?;
         let start = Instant::now();
-        return processes.start_nodes(site).map(|()| start);
+        return processes.start_nodes(site).map(|()| (start, wan_bytes));
     }
     println!("stop the nodes of site={}, empty their disks and start them", site[0].site);
     let request_time = Instant::now();
-    wait_until(REPLICATION_TIMEOUT, async || {
-        let (elapsed, statuses) = (request_time.elapsed(), get_statuses(cluster, site).await?);
-        let uptime_ms = statuses.iter().map(|status| status.uptime_ms).max().unwrap_or(0);
-        let uptime = Duration::from_millis(uptime_ms);
-        ensure!(uptime < elapsed, "a node has not restarted: uptime={uptime:?}");
-        Ok(Instant::now() - uptime)
-    })
-    .await
+    loop {
+        let (elapsed, latest_bytes) = (request_time.elapsed(), sum_wan_bytes().await);
+        ensure!(elapsed < REPLICATION_TIMEOUT, "no restart within timeout={REPLICATION_TIMEOUT:?}");
+        let statuses = join_all(site.iter().map(|node| cluster.target.get_status(node))).await;
+        let uptimes =
+            statuses.iter().flatten().map(|status| Duration::from_millis(status.uptime_ms));
+        let uptimes: Vec<_> = uptimes.filter(|uptime| *uptime < elapsed).collect();
+        match uptimes.iter().max() {
+            Some(&uptime) if uptimes.len() == site.len() => {
+                return Ok((Instant::now() - uptime, wan_bytes));
+            }
+            Some(_) => {}
+            None => wan_bytes = latest_bytes.unwrap_or(wan_bytes),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 async fn measure_rebuild(
@@ -73,13 +96,10 @@ async fn measure_rebuild(
     probes_per_s: u32,
 ) -> Result<()> {
     let (site, survivors) = (&cluster.target.sites[0], cluster.target.sites[1..].concat());
-    let sum_field = async |nodes: &[Node], get_field: fn(&StatusReply) -> u64| {
-        anyhow::Ok(get_statuses(cluster, nodes).await?.iter().map(get_field).sum::<u64>() as f64)
-    };
+    let sum_field = |nodes, get_field| sum_field(cluster, nodes, get_field);
     let content_bytes = sum_field(site, |status| status.content_bytes).await?;
     let metadata_bytes = sum_field(site, |status| status.metadata_bytes).await?;
-    let initial_bytes = sum_field(&survivors, |status| status.wan_bytes_sent).await?;
-    let start = erase_site(cluster, site).await?;
+    let (start, initial_bytes) = erase_site(cluster, site, &survivors).await?;
     cluster.wait_for_status(site, REPLICATION_TIMEOUT, is_ready).await?;
     let ready_s = start.elapsed().as_secs_f64();
     let (ready_bytes, ready_content_bytes) = tokio::try_join!(
