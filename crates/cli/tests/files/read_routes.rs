@@ -26,7 +26,8 @@ async fn get_routes(client: &Client) -> ReadRoutes {
 }
 
 async fn save_versions(cluster: &DevCluster, client: &Client) -> Vec<VersionReference> {
-    for seed in 0..8 {
+    // Enough that each share of a route has a content.
+    for seed in 0..32 {
         let input = cluster.get_directory().join("input");
         fs::write(input, create_content(seed, CONTENT_BYTES)).unwrap();
         run_command(cluster.create_command("a"), &["put", "input", PATH, "--new-root"], 0);
@@ -61,7 +62,8 @@ async fn reads_follow_a_route_that_only_readers_of_its_file_get() {
     while count_requests(&cluster, other, "get_file") == 0
         || get_routes(&direct_client).await.routes.is_empty()
     {
-        assert!(Instant::now() < deadline, "no read went to node={other}");
+        let routes = get_routes(&direct_client).await;
+        assert!(Instant::now() < deadline, "no read went to node={other}: {routes:?}");
         try_join_all(versions.iter().map(|version| client.read_bytes(version))).await.unwrap();
     }
 

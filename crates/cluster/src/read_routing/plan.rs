@@ -20,6 +20,9 @@ const MOVED_COST_FACTOR: f64 = 1.25;
 /// A node has a load of 1 at this multiple of the mean bytes, which are far less even than the
 /// costs, and whose moves take the most cache.
 const BYTES_TOLERANCE: f64 = 1.4;
+/// A node that seems slower spends its CPU time on work that has no cost, such as a scrub. Without
+/// this bound, one with no reads would never get any.
+const SPEED_MIN: f64 = 0.5;
 const ROUTE_COUNT_MAX: usize = 1024;
 
 /// The cost and the bytes of a `Rate`.
@@ -80,7 +83,8 @@ fn collect_nodes(loads: &[(&NodeEntry, &NodeLoad)]) -> (Vec<NodeUsage>, Usage) {
         // The added terms bring the speed of a nearly idle node, which is unknown, near to 1.
         _ => {
             let expected_cost = cost * load.cpu_us_per_s as f64 / cpu_us_per_s;
-            (load.rate.cost as f64 + BUSY_RATE_MIN) / (expected_cost + BUSY_RATE_MIN)
+            let speed = (load.rate.cost as f64 + BUSY_RATE_MIN) / (expected_cost + BUSY_RATE_MIN);
+            speed.max(SPEED_MIN)
         }
     };
     let total_speed: f64 = loads.iter().map(compute_speed).sum();
