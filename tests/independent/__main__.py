@@ -14,6 +14,7 @@ the faults that change what is expected, in Unix seconds:
 import argparse
 import gzip
 import json
+import signal
 import sys
 from collections import Counter
 from pathlib import Path
@@ -21,12 +22,16 @@ from pathlib import Path
 from audit import audit_site
 from checks import CHECKS
 from commands import Commands
+from encoded_saves import EncodedSaves
 from history import History
 from large_saves import LargeSaves
 from load import Load, Loop
 from recorder import Json, Recorder
+from routed_reads import RoutedReads
 
-LARGE_SAVE_PAUSE_S = 3
+LARGE_SAVE_PAUSE_S = 5
+ENCODED_SAVE_PAUSE_S = 9
+READ_BURST_PAUSE_S = 15
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--site", required=True)
         command.add_argument("--output", type=Path, required=True, help="a new record file")
     load.add_argument("--binary", type=Path, help="also run `put` and `get` of this executable")
-    load.add_argument("--duration-s", type=float, default=600)
+    load.add_argument("--duration-s", type=float, default=600, help="or until SIGTERM")
     load.add_argument("--thread-count", type=int, default=24)
     load.add_argument("--pause-s", type=float, default=0.25, help="mean time between operations")
     audit.add_argument("--timeout-s", type=float, default=180, help="timeout for convergence")
@@ -80,6 +85,9 @@ def main() -> int:
     if arguments.command == "load":
         load = Load(recorder, arguments.duration_s)
         loops: list[Loop] = [(LargeSaves(load).save_file, LARGE_SAVE_PAUSE_S)] * 2
+        loops.append((EncodedSaves(load).save_file, ENCODED_SAVE_PAUSE_S))
+        loops.append((RoutedReads(load).run_burst, READ_BURST_PAUSE_S))
+        signal.signal(signal.SIGTERM, load.stop_operations)
         if arguments.binary:
             loops.append((Commands(load, arguments.binary, arguments.ca_file).edit_file, 1))
         load.run_threads(arguments.thread_count, arguments.pause_s, loops)

@@ -299,6 +299,26 @@ def check_pending(history: History) -> Violations:
                 yield f"nothing is pending before the audit: {describe_event(sample)}"
 
 
+def check_valid_saves(history: History) -> Violations:
+    """A well-formed save, such as a delta after a wrong hash with its key, does not get 400."""
+    for save in history.get_events("save"):
+        if save["status"] == 400:
+            yield f"a valid save was refused: {describe_event(save)}"
+
+
+def check_routes(history: History) -> Violations:
+    """A route names nodes of its site and a readable file, which its token can read there."""
+    for event in history.get_events("routes"):
+        for route in event["routes"]:
+            if not route["nodes"] or not set(route["nodes"]) <= set(event["site_nodes"]):
+                yield f"a route has nodes={route['nodes']}: {describe_event(event)}"
+            if event["readable_paths"] is not None and route["path"] not in event["readable_paths"]:
+                yield f"a route discloses {route['path']}: {describe_event(event)}"
+    for read in history.get_events("routed_read"):
+        if read["status"] in (401, 403) and not read["is_forbidden"]:
+            yield f"a readable file was refused: {describe_event(read)}"
+
+
 CHECKS: list[Callable[[History], Violations]] = [
     check_durability,
     check_contents,
@@ -318,4 +338,6 @@ CHECKS: list[Callable[[History], Violations]] = [
     check_uploads,
     check_other_heads,
     check_pending,
+    check_valid_saves,
+    check_routes,
 ]

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import signal
 import subprocess
 import time
 import uuid
@@ -13,7 +14,9 @@ from load import Entry, Load
 from recorder import Json, hash_content
 
 EXIT_OUTCOME_UNKNOWN = 4
-FILE_SIZES = {"command/small": 8192, "command/medium": 600_000, "command/large": 4_500_000}
+# The relative frequency of each file size.
+SIZE_WEIGHTS = {8192: 16, 600_000: 12, 4_500_000: 3, 17_500_000: 1}
+KILL_DELAY_MAX_S = 0.3
 
 
 class Commands:
@@ -29,18 +32,27 @@ class Commands:
             self.environment["DELTASTORE_CA_FILE"] = str(ca_file.resolve())
 
     def run_command(
-        self, directory: Path, success_status: int, *arguments: str
+        self,
+        directory: Path,
+        success_status: int,
+        *arguments: str,
+        kill_delay_s: float | None = None,
     ) -> tuple[Json, Json]:
-        """Returns the command's event and its output."""
+        """Returns the command's event and its output. Sends SIGKILL after `kill_delay_s`."""
         site, start = self.recorder.site, time.time()
-        process = subprocess.run(
+        process = subprocess.Popen(
             [self.binary, *arguments, "--json"],
             cwd=directory,
             env=os.environ | self.environment | {"DELTASTORE_CONFIG_DIR": str(directory)},
-            capture_output=True,
-            check=False,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
         )
-        document: Json = json.loads(process.stdout)
+        try:
+            output, _ = process.communicate(timeout=kill_delay_s)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            output, _ = process.communicate()
+        document: Json = json.loads(output) if output else {"error": "no_output", "message": ""}
         event: Json = {
             "client": site,
             "site": site,
@@ -48,14 +60,15 @@ class Commands:
             "start": start,
             "end": time.time(),
         }
-        event["status"] = 0 if process.returncode else success_status
+        event["status"] = 0 if "error" in document else success_status
         event["exit_status"] = process.returncode
-        if process.returncode:
+        if "error" in document:
             event |= {"error": document["error"], "text": document["message"][:200]}
         return event, document
 
     def edit_file(self) -> None:
-        path, size = random.choices(list(FILE_SIZES.items()), [4, 3, 1])[0]
+        size = random.choices(list(SIZE_WEIGHTS), list(SIZE_WEIGHTS.values()))[0]
+        path = f"command/file{size}"
         if entry := self.load.prepare_edit(path, size):
             if random.random() < 0.2:
                 entry.content = random.randbytes(size)
@@ -66,19 +79,25 @@ class Commands:
                     self.get_file(Path(name), path, entry.parents[0], version_id)
 
     def put_file(self, directory: Path, entry: Entry) -> str | None:
-        """Repeats the command after an unknown outcome. Any other failure must store nothing."""
+        """Repeats the command after a kill or an unknown outcome, until it prints a version.
+
+        Any other failure must store nothing.
+        """
         key = uuid.uuid4().hex
         self.recorder.write_event({"kind": "intent", "key": key, "entries": [entry.describe()]})
         options = [f"--parent={parent}" for parent in entry.parents] or ["--new-root"]
+        arguments, is_unknown = ["put", "file", entry.path, "-m", key, *options], False
         while True:
+            kill_delay_s = random.uniform(0, KILL_DELAY_MAX_S) if random.random() < 0.5 else None
             event, document = self.run_command(
-                directory, 201, "put", "file", entry.path, "-m", key, *options
+                directory, 201, *arguments, kill_delay_s=kill_delay_s
             )
-            is_unknown = event["exit_status"] == EXIT_OUTCOME_UNKNOWN
+            is_attempt_unknown = event["exit_status"] in (EXIT_OUTCOME_UNKNOWN, -signal.SIGKILL)
+            is_unknown |= is_attempt_unknown
             ids = self.recorder.record_versions([document] if event["status"] else [])
-            kind = "save" if ids or is_unknown else "failed_put"
+            kind = "save" if ids or is_attempt_unknown else "failed_put"
             self.recorder.write_event({**event, "kind": kind, "key": key, "ids": ids})
-            if not is_unknown or time.time() > self.load.deadline:
+            if ids or not is_unknown or time.time() > self.load.deadline:
                 return next(iter(ids), None)
 
     def get_file(self, directory: Path, path: str, version_id: str, base_id: str) -> None:

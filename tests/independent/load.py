@@ -13,6 +13,7 @@ from recorder import Json, Node, Recorder, Reply, build_target, encode_frame, ha
 DEPOTS = [f"depot{index}" for index in range(8)]
 FILES_PER_DEPOT = 12
 GROUP_SIZE = 4
+BURST_SAVE_COUNT = 24
 Loop = tuple[Callable[[], None], float]
 Sender = Callable[[Node, str], Reply | None]
 FRAMES_TYPE = {"Content-Type": "application/vnd.deltastore.frames.v1"}
@@ -26,6 +27,8 @@ class Entry:
     parents: list[str]
     content: bytes | None = None
     source: Json | None = None
+    # The content of the first parent, if it was read.
+    base: bytes | None = None
 
     def describe(self) -> Json:
         content_hash = self.source["hash"] if self.source else None
@@ -71,11 +74,15 @@ class Load:
             random.choices(list(weights), list(weights.values()))[0]()
 
         loops = [(run_operation, pause_s)] * thread_count + other_loops
-        loops += [(self.edit_medium_file, 1)]
+        loops += [(self.edit_medium_file, 1), (self.save_burst, 6)]
         loops += [(self.edit_large_file, 15), (self.follow_depot, 0.5), (self.sample_statuses, 0.5)]
         with ThreadPoolExecutor(len(loops)) as executor:
             for future in [executor.submit(self.repeat_operation, *loop) for loop in loops]:
                 future.result()
+
+    def stop_operations(self, *_: object) -> None:
+        """Starts no further operation. It is also a signal handler."""
+        self.deadline = time.time()
 
     def repeat_operation(self, operation: Callable[[], None], pause_s: float) -> None:
         while time.time() < self.deadline:
@@ -92,7 +99,11 @@ class Load:
         return random.choices(nodes, weights)[0]
 
     def save_entries(
-        self, entries: list[Entry], token: str | None = None, send: Sender | None = None
+        self,
+        entries: list[Entry],
+        token: str | None = None,
+        send: Sender | None = None,
+        first_node: Node | None = None,
     ) -> list[str]:
         """Saves under one key, which is also the message, so that a version names its request.
 
@@ -103,7 +114,7 @@ class Load:
         key = uuid.uuid4().hex
         descriptions = [entry.describe() for entry in entries]
         self.recorder.write_event({"kind": "intent", "key": key, "entries": descriptions})
-        node, is_unknown = self.choose_node(), False
+        node, is_unknown = first_node or self.choose_node(), False
         ids: list[str] = []
         while True:
             if send:
@@ -179,9 +190,10 @@ class Load:
         content = None
         if heads and not heads[0]["deleted"]:
             content = queries.read_content(self.recorder, self.choose_node(), path, heads[0]["id"])
+        base = content
         if content is None or random.random() < 0.95:
             content = edit_content(content or random.randbytes(size), size // 64)
-        return Entry(path, [head["id"] for head in heads], content)
+        return Entry(path, [head["id"] for head in heads], content, base=base)
 
     def edit_file(self) -> None:
         if entry := self.prepare_edit(choose_path(), 8192):
@@ -219,6 +231,19 @@ class Load:
     def save_new_file(self) -> None:
         path = f"new{random.randrange(16)}/{uuid.uuid4().hex[:3]} é"
         self.save_entries([Entry(path, [], random.randbytes(random.choice([0, 1, 3000])))])
+
+    def save_burst(self) -> None:
+        """Sends concurrent saves to one node, which exceeds a low `limits.save_count_max`."""
+        first_node = self.choose_node()
+
+        def save_file(index: int) -> None:
+            entry = Entry(f"burst/{self.recorder.site}{index}", [], random.randbytes(100))
+            heads = queries.read_heads(self.recorder, first_node, entry.path) or []
+            entry.parents = [head["id"] for head in heads]
+            self.save_entries([entry], first_node=first_node)
+
+        with ThreadPoolExecutor(BURST_SAVE_COUNT) as executor:
+            list(executor.map(save_file, range(BURST_SAVE_COUNT)))
 
     def save_group(self) -> None:
         """Saves files that are on different pages of a listing as one change."""

@@ -23,10 +23,19 @@ def read_heads(recorder: Recorder, node: Node, path: str) -> list[Json] | None:
     return heads
 
 
-def read_content(recorder: Recorder, node: Node, path: str, version_id: str | None) -> bytes | None:
+def read_content(
+    recorder: Recorder,
+    node: Node,
+    path: str,
+    version_id: str | None,
+    token: str | None = None,
+    kind: str = "read",
+    **extra_fields: Any,
+) -> bytes | None:
     """Reads a version, or the only head if `version_id` is None."""
-    reply = recorder.send_request(node, "GET", build_target("files", path, version=version_id))
-    fields: Json = {"path": path, "id": version_id}
+    target = build_target("files", path, version=version_id)
+    reply = recorder.send_request(node, "GET", target, token=token)
+    fields: Json = {"path": path, "id": version_id, **extra_fields}
     if reply.status == 200:
         returned_id = reply.headers["deltastore-version"]
         fields["hashes"] = [[version_id or returned_id, hash_content(reply.body)]]
@@ -36,7 +45,7 @@ def read_content(recorder: Recorder, node: Node, path: str, version_id: str | No
             read_document(recorder, node, path, returned_id)
     elif reply.status == 409:
         fields["files"] = {path: recorder.record_versions(reply.parse_json()["heads"])}
-    recorder.record_reply(reply, "read", **fields)
+    recorder.record_reply(reply, kind, **fields)
     return reply.body if reply.status == 200 else None
 
 

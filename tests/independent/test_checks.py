@@ -9,6 +9,7 @@ from history import History
 from recorder import Json
 
 HEADS = {"d/x": ["x2", "x3"], "d/y": ["y1"]}
+ROUTE = {"path": "d/x", "nodes": ["a1"]}
 HASHES = [[version_id, f"hash-{version_id}"] for version_id in ("x1", "x2", "x3", "y1")]
 
 
@@ -63,6 +64,19 @@ def create_record() -> dict[str, Json]:
         "retry": create_reply("save", "b", 74, 201, key="second", ids=["x2"], other_heads=["x3"]),
         "blocked": {"kind": "blocked_audit", "nodes": ["a1"], "start": 80, "end": 90},
         "status": create_reply("status", "a", 82, 200, state="ready", pending_count=1),
+        "routes": create_reply(
+            "routes", "a", 6, 200, routes=[ROUTE], readable_paths=["d/x"], site_nodes=["a1"]
+        ),
+        "routed read": create_reply(
+            "routed_read", "a", 8, 200, hashes=HASHES[:1], is_forbidden=False
+        ),
+        "killed put": create_reply("save", "a", 0, 0, key="second", exit_status=-9),
+        "wrong hash": create_reply(
+            "wrong_hash", "a", 70, 400, key="wrong", error="hash_mismatch", expected_status=400
+        ),
+        "overload": create_reply(
+            "save", "a", 70, 503, key="shed", error="overloaded", has_retry_after=True
+        ),
         "revoke": create_reply("revoke", "a", 62, 204, token="t"),
         "probe": create_reply("probe_token", "a", 64, 401, token="t", error="unauthenticated"),
     }
@@ -115,6 +129,17 @@ CORRUPTIONS: list[tuple[Callable[[History], checks.Violations], str, Json]] = [
     (checks.check_other_heads, "retry", {"other_heads": []}),
     (checks.check_pending, "status", {"pending_count": 0}),
     (checks.check_pending, "blocked", {"nodes": ["b1"]}),
+    (checks.check_valid_saves, "refusal", {"status": 400}),
+    (checks.check_routes, "routes", {"readable_paths": ["d/y"]}),
+    (checks.check_routes, "routes", {"routes": [ROUTE | {"nodes": ["b1"]}]}),
+    (checks.check_routes, "routes", {"routes": [ROUTE | {"nodes": []}]}),
+    (checks.check_routes, "routed read", {"status": 403}),
+    (checks.check_rights, "routed read", {"is_forbidden": True}),
+    (checks.check_contents, "routed read", {"hashes": [["x1", "hash-x2"]]}),
+    (checks.check_invalid_requests, "wrong hash", {"status": 201}),
+    (checks.check_refusals, "new", create_record()["x2"] | {"id": "x4", "message": "wrong"}),
+    (checks.check_refusals, "new", create_record()["x2"] | {"id": "x4", "message": "shed"}),
+    (checks.check_errors, "overload", {"has_retry_after": False}),
 ]
 
 
