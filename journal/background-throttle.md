@@ -63,3 +63,50 @@ ping that peer every 60 ms. The pings saturated the machines, so some replica wa
 gave up on any suspected one. Probes now back off during a long call, background calls do not probe for 2.5 s, and a pass
 skips only nodes that are down. The audit then finished within 46 s. The simulation has at most five nodes a site and no
 processor time, so it could not have found this.
+
+## Removing a dead node
+
+**Problem.** `dead-node --nodes-per-site 4 --versions 30000` had a p99 of 2.4 times the undisturbed one. It runs 12 nodes and the
+generator on 8 cores, which are half busy before the node dies.
+
+**Profile.** The p99 by second and `perf record -a` on an idle 8-core machine showed two phases. Delaying the content's repair by 5 s
+separated them.
+
+| phase | p99 of saves, ms; 7 to 12 before | machine busy; about 55% before | work |
+|---|---|---|---|
+| the first 0.7 s | 21 to 56 for that second | up to 87% | Three joining replicas copy their partitions, in jobs of 8,192 changes, and catch-up and a pass of the audit can each do so. Every node of the site reads three logs from their start, in jobs of 16,384 versions. None of it was throttled. The top symbols were the hashing of ids, the memtable and `compute_rank`. |
+| the next 3 to 6 s | 9 to 18 | 65 to 72% | Repair, on half a core at each receiver and each sender: encoding, zstd and BLAKE3. |
+
+I had expected the client's failover and the reads from another site to be the cause. Between the two phases of the delayed runs,
+with only those two at work, the p99 was back near its reference.
+
+**Tried**, one run each on three such machines. The ratio is of saves / reads.
+
+| variant | ratio | duration, s |
+|---|---|---|
+| before | 2.9 / 3.4, 1.9 / 1.7 | 5, 6 |
+| the joiner applies 64 changes a step, in the repair's lane | 3.1 / 3.1 | 7 |
+| and the pause is 3 times the work | 2.4 / 2.2 | 9 |
+| and log scans are in steps | 2.2 / 2.8 | 12 |
+| and the pause is 7 times the work | 1.7 / 2.0, 1.4 / 1.2 | 21, 14 |
+
+No single change was enough. The sender's side of a copy was still unthrottled in all of these, and a fixed pause of 7 would have
+crippled the rebuild of a site that gets a few requests a second.
+
+**Chosen.** Every part of a copy or a scan is a step of about a millisecond, on both sides, in a duty cycle apart from the content's.
+One large copy runs at a time. The pause follows the load: each request takes 2 ms from one repair thread, up to 7 times the work, and
+repair may use all worker threads but one. So a node with many cores or few requests repairs faster than before, and a small busy one slower.
+
+Idle machine, 8 cores, alternately, `433b5e0` against `d4986ac`:
+
+| | before | after |
+|---|---|---|
+| saves: p99 / reference | 1.86, 2.31, 1.89 | 1.37, 1.35, 1.46 |
+| reads | 2.26, 2.54, 2.02 | 1.33, 1.42, 1.30 |
+| p99 of the first second, saves; reads, ms | 17, 22, 18; 7.0, 8.0, 6.0 | 16, 23, 21; 2.8, 4.0, 3.2 |
+| duration, s | 3.3, 3.6, 4.8 | 13.7, 12.1, 12.6 |
+
+**What it costs, and what it does not show.** The removal takes three times as long here, and that is time with a copy less. The saves of the
+first second are no faster: I attribute that to the kill and to four epochs, each of which repeats the rounds in flight, but did not
+separate them. Part of the saves' better ratio is that this second is now a smaller share of the event. The benchmark also has no WAN
+delay. With one, the dead node's share of the reads takes a round trip until its content is back, and no throttle changes that.
