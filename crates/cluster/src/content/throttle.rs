@@ -28,8 +28,9 @@ const SHORT_LOOKUP_COUNT: usize = 64;
 /// The work after which a pause is due.
 const WORK_SLICE: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
-/// The time that each request takes from one thread of repair: a few times its own cost.
-const REPAIR_PAUSE_PER_REQUEST: Duration = Duration::from_millis(2);
+/// The time that each request takes from one thread of repair. It is far above the request's own
+/// cost, because a waking thread may be queued behind a computing one although a core is free.
+const REPAIR_PAUSE_PER_REQUEST: Duration = Duration::from_millis(16);
 /// At any rate of requests, each thread of repair still works an eighth of the time.
 const REPAIR_PAUSE_FACTOR: u32 = 7;
 /// The time without a request after which repair may use every core.
@@ -244,8 +245,8 @@ mod tests {
     #[tokio::test]
     async fn pause_of_repair_follows_the_requests_up_to_its_factor() {
         let cycle = DutyCycle::create_for_repair();
-        let record_step = |count| cycle.record_step(Duration::from_millis(2), count).as_millis();
-        assert_eq!([0, 1, 4, 1004, 1004].map(record_step), [0, 2, 6, 14, 0]);
+        let record_step = |count| cycle.record_step(Duration::from_millis(10), count).as_millis();
+        assert_eq!([0, 1, 4, 1004, 1004].map(record_step), [0, 16, 48, 70, 0]);
     }
 
     #[tokio::test(start_paused = true)]
