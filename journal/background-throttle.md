@@ -94,7 +94,7 @@ No single change was enough. The sender's side of a copy was still unthrottled i
 crippled the rebuild of a site that gets a few requests a second.
 
 **Chosen.** Every part of a copy or a scan is a step of about a millisecond, on both sides, in a duty cycle apart from the content's.
-One large copy runs at a time. The pause follows the load: each request takes 2 ms from one repair thread, up to 7 times the work, and
+One large copy runs at a time. The pause follows the load: each request takes some time from one repair thread, up to 7 times the work, and
 repair may use all worker threads but one. So a node with many cores or few requests repairs faster than before, and a small busy one slower.
 
 Idle machine, 8 cores, alternately, `433b5e0` against `d4986ac`:
@@ -110,3 +110,14 @@ Idle machine, 8 cores, alternately, `433b5e0` against `d4986ac`:
 first second are no faster: I attribute that to the kill and to four epochs, each of which repeats the rounds in flight, but did not
 separate them. Part of the saves' better ratio is that this second is now a smaller share of the event. The benchmark also has no WAN
 delay. With one, the dead node's share of the reads takes a round trip until its content is back, and no throttle changes that.
+
+**A regression on the way.** I first charged 2 ms for a request, a few times its cost, and checked only `dead-node`, whose nodes are at the limit of
+the pause. With four worker threads, a site that caught up then used three threads on each node: 80,000 missed saves took 6.5 s, at ratios of 2.1 / 3.3.
+With 16 ms they took 16 s, at 1.4 / 1.7. The full `catch-up`, on 20 cores that others shared:
+
+| | ratios | duration, s |
+|---|---|---|
+| `34318c2` | 1.34 / 1.60, 1.16 / 1.18 | 49, 46 |
+| `a246c86` | 0.23 / 0.26 with a disturbed reference, 0.99 / 1.19, 1.77 / 2.10 at a load average of 29 | 44, 40, 46 |
+
+These are too noisy to rank, and need an idle machine. With two worker threads on 10 shared cores and 2 ms, the same catch-up took 101 s.
