@@ -46,13 +46,52 @@ sites of 12, and 15% in sites of 32. What does not scale is the busiest machine.
 Reads of one popular large file all go to its holder, and about 70% of a machine's busy time is outside the node's process, in the
 kernel and the tunnel. A machine that serves 1/32 of the operations sets their p99. If bytes are the limit, the roofline with one holder for each
 file is the inverse of that skew: 1.4 / 3.2 = 44%. So catalog placement, the suspected cause, was the smaller one.
+That conclusion and the comparison of the sizes were wrong; see the next section.
 
 **Tried against it.** Sending requests to any node spreads the replies and uses every node's cache, but most reads are of old
 versions that are then forwarded, which doubles their bytes. It was worse at every size; at 32 the p99 of saves was 153 ms at 4 saves/s a machine.
-**Not built:** a second holder for slots that are read much, or overrides planned from read bytes.
 
 **One depot** on 32 machines a site: p99 112 / 10 ms at 356 saves/s, 125 / 11 at 539, and 163 / 18 at 711. The ceiling rose from about
 400, where the p99 was already 135 to 148 ms.
+
+## The same goal, second attempt
+
+**The benchmark compared different workloads.** The generators had 500, 1,000 and 1,500 versions for sites of 3, 12 and 32. Only the last history has a
+file above 1 MB. Its saves are 0.45% of all and mostly over their limit, which takes about half of the 1% that may be. With 1,500 versions everywhere, sites of 3 sustain about 16 saves/s
+a machine instead of 20. That is a correction of the benchmark, and no gain of the product. The generators now have two cores, and their
+machines are others, so the two tables do not compare.
+
+**Bytes were not the cause.** A regression over the 96 machines of the earlier run gives a busy time of 45% + 0.32 for each MB/s + 0.064 for each
+commit/s. That is 4 points for the busiest sender and 25 for the busiest replica, with a residual of 9. In a new run, packets explained it: 0.25 ms each,
+and nothing for bytes. A profile of 96 nodes on one machine is flat: 27% is in switching and waking threads, and ranking holders, which grows with the site, is 1%.
+
+**Built:** [read routes](read-routes.md). `b9b787d` with `restarts_bbr = false`, 15 s a step after one of warm-up. Cells are as above, with the p99 of a save's latency / limit.
+
+| saves/s for each machine | 10 | 12 | 14 | 16 |
+|---|---|---|---|---|
+| 3 machines a site; three clusters merged | 118 / 14, 0.91 | 119 / 15, 0.89 | 123 / 16, 0.94 | 126 / 15, 0.95 |
+| 12 | 119 / 17, 0.91 | 125 / 19, 0.96 | 133 / 19, 1.01 | 131 / 20, 0.99 |
+| 32 | 131 / 22, 0.99 | 131 / 21, 0.99 * | 139 / 23, 1.05 | 145 / 26, 1.10 |
+| 32, reads at the owner | 131 / 15, 0.99 | 145 / 19, 1.09 * | 159 / 26, 1.22 | |
+| 32, with BBR restarts; two runs, 12 s a step | 136 / 23, 1.03 | 137 / 22, 1.05; 141 / 25, 1.07 * | 151 / 24, 1.14; 155 / 26, 1.18 | 169 / 31, 1.29 * |
+| the same, reads at the owner | 146 / 21, 1.10 | 156 / 24, 1.18 | 164 / 27, 1.25 | |
+
+The four smaller clusters ran at once on the same generators, which so had two thirds of their load with 32. On other machines and an earlier build, three sites of 3 had
+1.27, 1.02 and 1.31 at 18.
+
+**The goal is still missed**: 12 and 32 machines keep at most 75%, and 32 keep at most 63% without the routes. Twelve are within the noise of it.
+
+**Roofline.** In a site of 3, one commit in three is local, and replies carry the acknowledgements. At 14 saves/s a machine handles 1,190 packets a second there, 1,490 in a
+site of 12 and 1,600 in one of 32 (1,480 without routes), and is 43, 44 and 50% busy. With a perfect balance that allows about 85%. The rest is the worst
+machine: the busiest of 96 was at 72%, and the host took up to 19% of a machine's time. Saves cannot leave their owner.
+
+**Tried without a gain.**
+
+- `site rebalance`, which spreads the catalog replicas: 164 / 31 ms at 14 against 151 / 24 before it, and 159 / 29 against 162 / 29 with the first routes.
+- Socket buffers of 4 MiB, and Cubic on the LAN. A bare connection needed 24 to 34 ms for 1.5 MB between two machines and mostly 9 to 19 between two others, whatever the settings.
+- Restarting BBR between sites, which was a loss (`transport.md`).
+
+**Not built:** committing to two replicas and giving the third a batch. It saves a third of the commits, but gives up the fastest two of three.
 
 ## 104 nodes a site, and 8 sites
 
@@ -61,13 +100,32 @@ versions that are then forwarded, which doubles their bytes. It was worse at eve
 | 3 sites of 104 nodes, each on a core of an 8-core machine; the second of two steps | 125 | 19 |
 | 8 sites of three 8-core machines; two steps | 155, 131 | 40, 29 |
 
-In the 8 sites, six together had a p99 of 123 and 121 ms, and the other two 211 and 169; the cause is not known. In both clusters saves over 100 KB and
+In the 8 sites, six together had a p99 of 123 and 121 ms, and the other two 211 and 169; the cause was not known then. In both clusters saves over 100 KB and
 reads over 1 MB are over their limits, by up to 2.6 times in the first and 6.7 in the second: a machine's tunnel moves 55 to 200 MB/s, and the limit assumes 500.
 
 The large cluster's first step was kept only for each generator: 108 to 148 ms for saves, and 9 to 24 ms for reads.
 
 Both clusters then had power losses, a paused machine, a partition and an erased machine under a recorded load. The audits of 11,378
 and 14,627 acknowledged saves found no violation. Three requests to the large cluster had no reply within 10 s; it had a paused machine.
+
+### 8 sites again
+
+The guess was that something grows with the number of sites. But the earlier results by generator show single generators that were slow, for reads as much as for saves: one had
+334 / 128 ms while the two others of its site had 119 / 24 and 120 / 20. Reads stay inside a site, so the fan-out does not explain that. One busy machine
+could not reproduce it: 24 nodes at these rates overloaded it.
+
+On 24 four-core machines with 24 generators, a node's process takes 0.55 cores, and TCP has no timeouts. The median save takes 93 ms, as with three sites. What varies is the
+machine. Its host withholds between 0.01 and 1.2 cores, and it sends 12 to 60 MB/s, where a bare connection moves 60 to 135. That fits the slow
+generators, but the earlier machines are gone, so it is not proved for them.
+
+| p99 of saves / reads in ms, two steps of 15 s | reads at the owner | with read routes |
+|---|---|---|
+| all 24 generators | 135 / 31, 124 / 18 | 125 / 19, 113 / 14 |
+| with BBR restarts; 22 generators, since the results of two were lost | 114 / 16, 123 / 19 | 118 / 16, 113 / 14 |
+| the same again | 123 / 17, 119 / 16 | 114 / 17, 110 / 12 |
+
+Leaving those two out of the first row lowers it by at most 3 ms. With the routes, all six steps are inside the limits, and the second steps gain about 10 ms. Saves and reads over 1 MB
+still miss their own limits, by 1.25 to 2.6 times: the transfer alone takes 10 to 30 ms.
 
 ## Idle nodes
 

@@ -96,6 +96,32 @@ save took 103 ms instead of 94. So the rows compare only roughly.
   1 MB message took 7.6 s. It now needs a queue as well, and allows 1 MB a round trip. That form was measured only on the
   emulator above, whose queue does not overflow.
 
+## BBR's round-trip probe
+
+On separate machines, the median save of 1.5 MB rose from 141 to 184 ms over four runs on one cluster. The guess was that BBR leaves its
+start-up on a connection with short bursts, and then paces at the rate of those bursts. **That was wrong**: it never happened in two minutes on
+the emulator, and 503 of 510 sampled connections of a later cluster were still in start-up. The rise is unexplained.
+
+The test showed another stall. Every 10 s BBR limits a busy connection to four packets for 200 ms. A script sent one connection's
+messages over the emulator: 88% of 1.2 KB, 8% of 10 KB, and 4% of 80 to 600 KB. It restarted BBR at most every 160 ms, by
+selecting Reno and then BBR, which keeps the window. Each cell is the p99 of the small messages in ms, in eight periods of 15 s.
+
+| | as before | with restarts |
+|---|---|---|
+| 100 messages/s, MTU 1,500 | 86, 133, 84, 148, 155, 123, 159, 91 | 85, 93, 94, 84, 91, 81, 103, 82 |
+| 20 messages/s, MTU 1,500 | 81 to 88, and once 119 | 81 to 82 |
+| 100 messages/s, MTU 60,000 | 81 to 114 | 81 to 109 |
+
+So I built it (`restarts_bbr`): once a second, below 2 MB/s, and not during loss recovery. It was on by default for twenty minutes, because 8 sites showed no
+harm; there the first of seven deliveries counts. **With three sites it is a loss.** Separate machines, MTU 60,000, the same seeds, one run each, p99 of saves in ms:
+
+| saves/s for each machine | 8 | 10 | 12 | 14 | 16 |
+|---|---|---|---|---|---|
+| 3 machines a site, off / on | 112 / 117 | 118 / 136 | 119 / 134 | 123 / 152 | 126 / 141 |
+| 12, off / on | 115 / 119 | 119 / 127 | 125 / 136 | 133 / 134 | 131 / 139 |
+
+The medians are equal, and saves over 100 KB are slower. The cause was not found. It is now off. It was not measured with loss.
+
 ## Write coalescing
 
 The writer sends whatever is queued when it runs. Yielding to the scheduler first makes larger batches. Calls/s of
