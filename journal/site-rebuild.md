@@ -70,7 +70,7 @@ site was still receiving after 38 s on the same machines. That run's report was 
 24 and 32 batches at a time, requests of 512 and 1,024 contents, and `limits_queue_delay = false` all ended after 22 s or more too.
 
 I had taken the catalog's phase for processor-bound. A log of its transfers showed instead that each 22,000 changes waited 0.2 to 0.6 s for the next
-comparison, and restarted the window. The node with the most partitions was therefore still copying when the others let contents in, which is why the site was ready
+comparison, and restarted the window. The node with the most partitions was therefore still copying when the others let contents in, which is probably why the site was ready
 after 10 s and not 6. `d5a3b49` compares the next ranges during the transfer and keeps the window. **Its gain on a link is not measured.**
 
 Not tried: a limit for each receiver, so that the nodes end together, and sending the stored deltas of a whole key, which would spare both sides an encoding.
