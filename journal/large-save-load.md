@@ -69,3 +69,15 @@ sent 25 GB between sites, for 2.9 GB of content at each, and two sites stored a 
   fetched a snapshot over the same link. Each node had handed off about 100 contents. The wait at another site is now 25 times as long.
 
 `congestion.rs` has a test for each. Without its fix, each sends one more full copy.
+With both, the same three histories took 32 to 37 s, and every site was complete within 30 s more. The nodes sent 2.5 GB for 1.15 GB at each
+site, and handed off 25 contents in all. The two fixes were measured only together.
+
+## What remains
+
+On separate machines, 50 saves/s are 1.1 to 1.7 times over the limit at p99, and the median is inside it. A 6 MB save has a limit of about 150 ms. A
+save of a few bytes takes 96 to 98 ms there, the signature and the upload add three LAN round trips of 3.4 ms, and the two inserts need about 25 ms
+of CPU time, or twice that with a new base. That leaves under 20 ms for a queue on the link, where one rewritten 30 MB file takes about a second. I did not trace the slowest
+saves one by one.
+
+A reviewer asked whether the remote site now stores a snapshot when a fallback holder without the parent takes a save. It does not: that holder
+offers no transfer, so the receiver negotiates with its parent as before.
