@@ -199,6 +199,7 @@ for a page may equal its bytes, so a frame that overlaps such a page is invalid 
 | `import git`, `sync --tag`, `save` | 150 random histories of 15 commits with octopus merges, several roots, renames, changes of case and files that become directories, each imported in two steps | Every tag and the heads equal git's trees. |
 | Topology, `node.toml`, ignore file | 69 variants | No misread or crash. 23 were refused with the cause. |
 | The manual | the demo in a fresh clone, the examples of the client pages, and the constants in the code | A few omissions were corrected. |
+| The later changes up to `1d53aac` | their diff under `src`, except most of `testkit`'s and the codec's second change; 15,000 seeds; twice 176 saves of 1 to 70 MiB, read back while nodes were killed | No bug. The last two product commits were only read. |
 | Duplication, dead code, size | the duplicate finder, and a count of the uses of each public name | 66 of 67 pairs match only in shape, and the other is a signature. Four functions serve only tests. No Rust file exceeds 500 lines. |
 
 ## Left as it is
@@ -210,3 +211,5 @@ for a page may equal its bytes, so a frame that overlaps such a page is invalid 
 - While a node sheds load, eight slow TLS handshakes block its new connections for up to 10 s.
 - A shallow clone, or an LFS pointer without its object, is imported as it is, and a later run does not correct it.
 - `tag create` accepts a prefix without files, and the name is then taken.
+- A holder that receives a large snapshot no longer tries a delta against the parent. A fallback holder without the parent
+  sends snapshots too, so an outage probably costs space at the other sites. Read in the code, not measured.
