@@ -58,3 +58,26 @@ async fn late_probes_send_no_snapshot_to_a_fallback_holder() {
     let wan_bytes = replicate_history(&fixture, 2).await;
     assert!(wan_bytes < SIZE + SIZE / 4, "wan_bytes={wan_bytes}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn fallback_holder_without_the_parent_causes_no_remote_snapshot() {
+    // The second size is streamed.
+    for size in [1 << 20, SIZE] {
+        let fixture = start_cluster(&["a", "b"]).await;
+        let (layout, path) = (fixture.get_node("a1").get_layout(), FilePath::parse(PATH).unwrap());
+        let [owner, remote_owner] = [0, 1].map(|index| {
+            layout.sites[index].get_owner(path.compute_storage_key()).name.to_string()
+        });
+        let node = fixture.get_node(if owner == "a1" { "a2" } else { "a1" });
+        let mut content = vec![0; size];
+        StdRng::seed_from_u64(2).fill_bytes(&mut content);
+        let parent = save_content(&node, &path, &[], content.clone()).await.unwrap();
+        content[0] ^= 1;
+        fixture
+            .run_without_node(&owner, save_content(&node, &path, &[parent], content))
+            .await
+            .unwrap();
+        let stored_bytes = fixture.get_node(&remote_owner).get_status().content_bytes as usize;
+        assert!((size..size + size / 4).contains(&stored_bytes), "stored_bytes={stored_bytes}");
+    }
+}
