@@ -80,4 +80,4 @@ of CPU time, or twice that with a new base. That leaves under 20 ms for a queue 
 saves one by one.
 
 A reviewer asked whether the remote site now stores a snapshot when a fallback holder without the parent takes a save. It does not: that holder
-offers no transfer, so the receiver negotiates with its parent as before.
+offers no transfer, so the receiver negotiates with its parent as before. `congestion.rs` tests that too.

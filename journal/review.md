@@ -212,4 +212,5 @@ for a page may equal its bytes, so a frame that overlaps such a page is invalid 
 - A shallow clone, or an LFS pointer without its object, is imported as it is, and a later run does not correct it.
 - `tag create` accepts a prefix without files, and the name is then taken.
 - A holder that receives a large snapshot no longer tries a delta against the parent. A fallback holder without the parent
-  sends snapshots too, so an outage probably costs space at the other sites. Read in the code, not measured.
+  sends snapshots too, so an outage probably costs space at the other sites. Read in the code, not measured. A later test in
+  `congestion.rs` showed that it does not: such a holder offers no transfer.
