@@ -81,3 +81,17 @@ saves one by one.
 
 A reviewer asked whether the remote site now stores a snapshot when a fallback holder without the parent takes a save. It does not: that holder
 offers no transfer, so the receiver negotiates with its parent as before. `congestion.rs` tests that too.
+
+## Did the small files pay for it?
+
+The run with 1 M versions had a save p99 of 58 to 190 ms at 4,000 : 40,000, where `b85e3a1` had measured 35 to 50 ms on another day, and `baseline` was
+slower than on that day too. So I compared `1300560` with `1d53aac` directly, with 200,000 versions, at 5,000 : 50,000:
+
+| machine | save p99 before, ms | after |
+|---|---|---|
+| mine, a 100 MB cache, two rounds | 79, 61 | 166, 95 with `--routing owner`; 163, 78 with read routes |
+| a fresh one, the steps without host contention | 62, 76 | 52, 55 |
+| the same, contended | 477, 424 | 350, 262 |
+
+The machines disagree, and the CPU time for each operation is equal within the noise. A 100 MB cache now has one shard instead of two, which could
+explain the first row; I did not test that. So a small regression is neither shown nor excluded.

@@ -108,3 +108,6 @@ none in 166,000, not that a window is closed.
 100,000 seeds from 50,000,000 on `b85e3a1` had one violation. In seed 50038642 a feed request took over 10 s: pinning the replica had a deadline, and
 the call for the page that followed had none. Both now share one (`34318c2`), and the seed passes. A scenario now covers it.
 20,000 further seeds on `34318c2` had no violation, nor had 300 s of the fault harness (30 faults, 63,431 acknowledged saves).
+
+On `1d53aac`, which also simulates unreadable sectors, 100,000 seeds from 70,000,000 had no violation. Nor had 300 s of the fault harness (40 faults,
+77,569 acknowledged saves), and every planted bug was caught.
