@@ -10,7 +10,7 @@ from blake3 import blake3
 from fixture import NODE_NAMES, PATHS, read_logs, run_cluster
 
 
-@pytest.mark.parametrize("fixture_name", ["version-1", "version-2"])
+@pytest.mark.parametrize("fixture_name", ["version-1", "version-2", "version-2-1d53aac"])
 def test_released_data_opens_whole(tmp_path, fixture_name):
     binary, fixture = os.environ["DELTASTORE_BIN"], Path(__file__).parent / fixture_name
     with run_cluster(binary, tmp_path):
