@@ -33,9 +33,16 @@ routes of files that it may read.
 **The price** is about 8% more packets and about 2 points of mean busy time. Below saturation reads are slower: at 10 saves/s a machine their p99 was
 22 ms instead of 15, and that of reads over 1 MB 2.6 times the limit instead of 1.3. Saves reach their limit first, so the routes stay on.
 
-Failure: a node without reads, whose CPU time went to background work, seemed infinitely slow and got no route. Its speed now has a lower bound.
-
 The routes have to settle and to fill the caches, so the first step of a run is worse than the second: 139 / 29 against 131 / 22 ms.
 
 **Not solved.** All reads of one version of up to 4 MiB go to one node. Saves stay with the owner. Clients that ignore the routes gain
 only from the others that follow them.
+
+## A node with CPU time but no metered work
+
+The test of the client library got no route in a full test run, and then in 11 of 12 runs that shared their cores. The planner divides a node's
+cost by its CPU time. The second node had no reads but did use CPU time, probably for the test's polls of `/metrics`, so its speed came out near
+zero and no share fitted it. A scrub would do the same. The speed is now at least 0.5 (`269939d`), and six such runs passed.
+
+The same commit gave the test 32 versions instead of 8, so that each share has a content; the two changes were not tried apart. The planner still assumes
+that a key's shares are equal, which is false for a file with few popular versions. The figures from separate machines precede this bound.
