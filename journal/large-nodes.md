@@ -72,8 +72,8 @@ The guess that a hint would stop the kernel from splitting a first read was wron
 | 8 | 7-8 | 8 | 16-32 | 29-34 |
 
 That points at `preload_base` instead, which sends `WILLNEED` for every 128 KiB. With that call disabled through `LD_PRELOAD`, in one later
-series that did not alternate, the `.tga` save took 23-26 requests instead of 37-42, and about a third of the time. The product still
-preloads that way; reads of 4 MiB in its place have not been tried.
+series that did not alternate, the `.tga` save took 23-26 requests instead of 37-42, and about a third of the time. The hint has since
+been removed; reads of 4 MiB in its place have not been tried.
 
 An idle node's scrub read 119 MB/s from the disk, with its rebuilds and a pause of 0.5 s after each short cycle. At that rate, 50 TB on 12 disks
 take 10 hours, or 39 at a quarter of the time.

@@ -360,7 +360,7 @@ impl Client {
                         if Some(state.offset) > highest_offset {
                             (highest_offset, first_cut_time) = (Some(state.offset), None);
                         }
-                        self.append_upload(endpoint, stream, &state).await
+                        self.append_unless_sealed(endpoint, stream, &state).await
                     }
                     Err(error) => Err(error),
                 };
@@ -382,6 +382,27 @@ impl Client {
                 return Err(Error::Unreachable(message));
             }
             tokio::time::sleep(RESUME_DELAY).await;
+        }
+    }
+
+    /// Like `append_upload`, and also succeeds if a hedged attempt has sealed the upload meanwhile.
+    async fn append_unless_sealed(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        stream: &Arc<UploadStream>,
+        state: &UploadReply,
+    ) -> Result<ContentHash> {
+        match self.append_upload(endpoint, stream, state).await {
+            Err(error) if error.get_code() == Some(ErrorCode::InvalidRequest) => {
+                let request = stream.create_request(Method::GET);
+                let state: UploadReply = self.send_for_json(endpoint.clone(), &request).await?;
+                if state.is_sealed {
+                    self.append_upload(endpoint, stream, &state).await
+                } else {
+                    Err(error)
+                }
+            }
+            result => result,
         }
     }
 

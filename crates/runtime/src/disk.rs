@@ -40,8 +40,6 @@ pub trait DiskFile: Send + Sync + 'static {
     fn sync(&self) -> io::Result<()>;
     /// Hints that `range` will be synced. Promises nothing, and leaves any error to `sync`.
     fn start_writeback(&self, _range: std::ops::Range<u64>) {}
-    /// Hints that `range` will be read soon.
-    fn start_readahead(&self, _range: std::ops::Range<u64>) {}
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
 }

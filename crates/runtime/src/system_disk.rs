@@ -170,20 +170,6 @@ impl DiskFile for SystemFile {
         unsafe { libc::sync_file_range(descriptor, offset, length, libc::SYNC_FILE_RANGE_WRITE) };
     }
 
-    #[cfg(target_os = "linux")]
-    fn start_readahead(&self, range: std::ops::Range<u64>) {
-        // One call reads no more than the device's readahead window, which is this by default.
-        const STEP_BYTES: u64 = 128 << 10;
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.0);
-        for offset in range.clone().step_by(STEP_BYTES as usize) {
-            let length = STEP_BYTES.min(range.end - offset) as _;
-            // SAFETY: the descriptor is open.
-            unsafe {
-                libc::posix_fadvise(descriptor, offset as _, length, libc::POSIX_FADV_WILLNEED)
-            };
-        }
-    }
-
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
     }

@@ -80,13 +80,6 @@ impl Blob {
         Ok(buffer.into())
     }
 
-    /// Hints that the blob will be read soon.
-    pub(crate) fn start_readahead(&self) {
-        if let Backing::File { file, start, length, .. } = &self.0 {
-            file.start_readahead(*start..start + length);
-        }
-    }
-
     /// Calls `consume` with consecutive chunks that cover the blob.
     pub(crate) fn visit_chunks(
         &self,

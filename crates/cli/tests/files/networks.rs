@@ -1,6 +1,8 @@
 //! The requests and bytes of saves and clones, also over a slow or interrupted link.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
@@ -184,4 +186,35 @@ fn clone_receives_small_and_large_files_compressed() {
             fs::read(cluster.get_directory().join(format!("clone/{index}"))).unwrap() == *content
         );
     }
+}
+
+#[test]
+fn save_continues_if_another_attempt_has_sealed_its_upload() {
+    let (cluster, content) = (DevCluster::start(2, 1), create_content(0, 3 << 20));
+    let fixture = Fixture::new(&cluster, "art", 0);
+    fs::write(fixture.directory.join("level"), &content).unwrap();
+    let (url, token) = (cluster.get_urls("a"), cluster.get_token().to_owned());
+    let address = url.replace("http://", "");
+    let send_request = move |request: &str, body: &[u8]| {
+        let (mut stream, mut reply) = (TcpStream::connect(&address).unwrap(), String::new());
+        let headers = format!("host: a\r\nauthorization: Bearer {token}\r\nconnection: close");
+        write!(stream, "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n", body.len())
+            .unwrap();
+        stream.write_all(body).and_then(|()| stream.read_to_string(&mut reply)).unwrap();
+        assert!(reply.starts_with("HTTP/1.1 20"), "{reply}");
+    };
+    let append_count = Arc::new(Mutex::new(0));
+    let shared_count = append_count.clone();
+    let proxy = Proxy::start(&url, move |line| {
+        if let Some((id, _)) =
+            line.strip_prefix("PATCH /v1/uploads/").and_then(|rest| rest.split_once('?'))
+        {
+            *shared_count.lock().unwrap() += 1;
+            send_request(&format!("PATCH /v1/uploads/{id}?offset=0"), &content);
+            send_request(&format!("PUT /v1/files/art/other?upload={id}"), &[]);
+        }
+        Verdict::Forward
+    });
+    run_command(fixture.create_command(&proxy.url), &SAVE_ARGUMENTS, 0);
+    assert_eq!(*append_count.lock().unwrap(), 1);
 }

@@ -93,10 +93,6 @@ impl DiskFile for Closable<dyn DiskFile> {
         self.inner.start_writeback(range);
     }
 
-    fn start_readahead(&self, range: Range<u64>) {
-        self.inner.start_readahead(range);
-    }
-
     fn get_length(&self) -> io::Result<u64> {
         self.get_inner()?.get_length()
     }

@@ -141,12 +141,10 @@ impl Drop for BlockReader {
 }
 
 impl ContentStore {
-    /// Starts to load the chain of a content into the page cache, ahead of an insert that uses it as
-    /// its base. Does nothing if the content is absent or damaged.
+    /// Opens the chain of a content, which reads the first and the last block of each link, ahead of
+    /// an insert that uses it as its base. Does nothing if the content is absent or damaged.
     pub fn preload_base(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
-        for entry in self.load_base_chain(key, hash)?.iter().flat_map(|chain| &chain.entries) {
-            self.storage.open_body(entry)?.start_readahead();
-        }
+        self.load_base_chain(key, hash)?;
         Ok(())
     }
 }
