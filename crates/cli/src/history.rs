@@ -10,7 +10,7 @@ use std::path::Path;
 
 use clap::{Subcommand, ValueEnum};
 use deltastore_client::normalize_prefix;
-use deltastore_client::workspace::Workspace;
+use deltastore_workspace::Workspace;
 
 use crate::context::Context;
 use crate::exit_status::ExitStatus;

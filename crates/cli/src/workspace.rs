@@ -10,7 +10,7 @@ use std::cell::RefCell;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
-use deltastore_client::workspace::{
+use deltastore_workspace::{
     Remote, ResolveOptions, STATE_DIRECTORY, SaveOptions, Selection, SyncOptions, Workspace,
 };
 use serde_json::json;

@@ -27,7 +27,7 @@ pub fn set_activity_observer(observer: fn(Activity)) {
 }
 
 impl Activity<'_> {
-    pub(crate) fn notify_observer(self) {
+    pub fn notify_observer(self) {
         if let Some(observer) = OBSERVER.get() {
             observer(self);
         }

@@ -48,7 +48,7 @@ pub fn normalize_prefix(prefix: &str) -> Result<String> {
 }
 
 /// Returns the spelling of `path` below the directory `prefix`, whose spelling may differ.
-pub(crate) fn strip_directory<'a>(path: &'a FilePath, prefix: &str) -> &'a str {
+pub fn strip_directory<'a>(path: &'a FilePath, prefix: &str) -> &'a str {
     path.as_str().splitn(prefix.matches('/').count() + 1, '/').last().unwrap_or_default()
 }
 

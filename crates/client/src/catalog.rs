@@ -85,7 +85,7 @@ fn restore_head_messages(files: &mut [ListedFile]) {
 }
 
 /// Turns the error `code` into `None`.
-pub(crate) fn ignore_error<T>(result: Result<T>, code: ErrorCode) -> Result<Option<T>> {
+pub fn ignore_error<T>(result: Result<T>, code: ErrorCode) -> Result<Option<T>> {
     match result {
         Err(error) if error.get_code() == Some(code) => Ok(None),
         result => result.map(Some),

@@ -27,7 +27,7 @@ pub struct ChangeDetails {
 }
 
 impl Client {
-    pub(crate) async fn query_depot<T: DeserializeOwned>(
+    pub async fn query_depot<T: DeserializeOwned>(
         &self,
         target: &str,
         prefix: &str,

@@ -69,6 +69,11 @@ impl Client {
         Self { cache_directory: Some(directory.into()), ..self.clone() }
     }
 
+    /// Returns a clone whose saves use the deltas and signatures of `cache`.
+    pub fn with_delta_cache(&self, cache: Arc<DeltaCache>) -> Self {
+        Self { delta_cache: Some(cache), ..self.clone() }
+    }
+
     /// Sends any request of the HTTP API and parses its reply; an empty reply parses as `()`. The
     /// request is repeated at the site's nodes, so it must be safe to repeat.
     pub async fn call_json<T: DeserializeOwned>(

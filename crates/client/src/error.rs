@@ -56,7 +56,7 @@ impl Error {
     }
 
     /// Returns whether a local file cannot be used because another program has it open.
-    pub(crate) fn is_file_busy(&self) -> bool {
+    pub fn is_file_busy(&self) -> bool {
         matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::ResourceBusy)
     }
 
@@ -76,7 +76,7 @@ impl Error {
     }
 
     /// Returns whether a save that failed with this error may still have been committed.
-    pub(crate) fn leaves_outcome_unknown(&self) -> bool {
+    pub fn leaves_outcome_unknown(&self) -> bool {
         matches!(self, Self::Connection(_) | Self::InvalidReply(_))
             || self.get_code() == Some(ErrorCode::OutcomeUnknown)
     }
@@ -119,7 +119,7 @@ impl Clone for Error {
 }
 
 /// Returns the messages of `error` and all its causes.
-pub(crate) fn describe_causes(error: &(dyn std::error::Error + 'static)) -> String {
+pub fn describe_causes(error: &(dyn std::error::Error + 'static)) -> String {
     let causes = std::iter::successors(Some(error), |error| error.source());
     causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
 }

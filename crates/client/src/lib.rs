@@ -1,4 +1,4 @@
-//! The client library: routing, failover, delta transfers and workspaces.
+//! The client library: routing, failover and delta transfers.
 
 mod activity;
 mod batch;
@@ -23,11 +23,10 @@ mod text;
 mod transport;
 mod trees;
 mod upload;
-pub mod workspace;
 
 pub use activity::{Activity, set_activity_observer};
-pub use branch::{BranchOptions, BranchReport, normalize_prefix};
-pub use catalog::{Changes, ListOptions, Listing, VersionReference};
+pub use branch::{BranchOptions, BranchReport, normalize_prefix, strip_directory};
+pub use catalog::{Changes, ListOptions, Listing, VersionReference, ignore_error};
 pub use changes::ChangeDetails;
 pub use client::{Client, create_idempotency_key};
 pub use deltastore_model::api::{
@@ -36,11 +35,17 @@ pub use deltastore_model::api::{
     TagDocument as TagSummary, TagReply as Tag, VersionDocument as Version,
 };
 pub use download::{Download, FinishDownload, LocalBase};
-pub use error::{Error, Result};
+pub use error::{Error, Result, describe_causes};
 pub use history::list_predecessors;
 pub use hyper::Method;
 pub use options::{ClientOptions, Progress};
 pub use save::{SaveEntry, SaveRequest, SaveSource, Upload};
 pub use source::UploadInput;
+#[cfg(unix)]
+pub use source::stat::get_unread_time;
+pub use source::stat::{FileStat, TIMESTAMP_RESOLUTION};
+pub use text::MergedText;
 pub use transport::encode_url_text;
 pub use trees::Revision;
+pub use upload::DeltaCache;
+pub use upload::base_copies::remove_oldest_copies;

@@ -33,7 +33,7 @@ impl Progress {
         Self(Some(Arc::new(callback)))
     }
 
-    pub(crate) fn add_bytes(&self, byte_count: u64) {
+    pub fn add_bytes(&self, byte_count: u64) {
         if let Some(callback) = &self.0 {
             callback(byte_count);
         }

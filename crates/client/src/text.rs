@@ -5,7 +5,7 @@ use crate::{Client, Result, VersionReference};
 /// A larger file is treated as binary, because a line diff holds it in memory several times.
 const TEXT_BYTES_MAX: u64 = 64 << 20;
 
-pub(crate) struct MergedText {
+pub struct MergedText {
     pub bytes: Vec<u8>,
     /// Whether `bytes` has conflict markers.
     pub has_conflicts: bool,
@@ -22,7 +22,7 @@ impl Client {
     }
 
     /// Applies the edit from `base` to `theirs` to `ours`. Returns `None` unless all are text.
-    pub(crate) async fn merge_text(
+    pub async fn merge_text(
         &self,
         base: &VersionReference,
         ours: &VersionReference,

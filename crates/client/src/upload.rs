@@ -25,7 +25,7 @@ use hyper::Method;
 use hyper::body::Frame;
 use tokio::sync::mpsc;
 
-pub(crate) use self::delta_cache::DeltaCache;
+pub use self::delta_cache::DeltaCache;
 use crate::client::run_blocking;
 use crate::endpoint::Endpoint;
 use crate::failover::Policy;

@@ -2,9 +2,9 @@
 
 use std::collections::HashSet;
 
-use deltastore_client::workspace::{Workspace, find_root};
 use deltastore_client::{Client, ListOptions, ListedFile, Version, list_predecessors};
 use deltastore_model::{ErrorCode, FilePath, VersionId};
+use deltastore_workspace::{Workspace, find_root};
 use serde_json::json;
 
 use super::graph::Graph;

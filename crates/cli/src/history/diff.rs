@@ -1,11 +1,11 @@
 //! `diff`: the files that differ between two changes or tags.
 
 use clap::Args;
-use deltastore_client::workspace::FileMode;
 use deltastore_client::{
     ChangeSelector, Client, FileDifference, Revision, Version, VersionReference,
 };
 use deltastore_model::{ContentHash, FilePath, VersionId};
+use deltastore_workspace::FileMode;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::json;

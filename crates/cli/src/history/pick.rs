@@ -4,7 +4,7 @@ use std::path::Path;
 
 use clap::{Args, ValueEnum};
 use deltastore_client::ChangeSelector;
-use deltastore_client::workspace::{PickPolicy, PickReport, Workspace};
+use deltastore_workspace::{PickPolicy, PickReport, Workspace};
 
 use crate::context::Context;
 use crate::exit_status::ExitStatus;

@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use clap::{Args, Subcommand};
-use deltastore_client::workspace::{Selection, Workspace};
 use deltastore_client::{ChangeSelector, Client, TagSummary, normalize_prefix};
 use deltastore_model::api::TagRequest;
+use deltastore_workspace::{Selection, Workspace};
 use serde_json::json;
 
 use super::HeadChoice;

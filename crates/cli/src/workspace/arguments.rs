@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand, ValueEnum};
-use deltastore_client::workspace::{ConflictPolicy, SyncOptions, SyncTarget};
 use deltastore_model::api::ChangeSelector;
+use deltastore_workspace::{ConflictPolicy, SyncOptions, SyncTarget};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, civil};
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Subcommand;
-use deltastore_client::workspace::{ImportOptions, ImportReport, import_git};
+use deltastore_git_import::{ImportOptions, ImportReport, import_git};
 
 use super::print::Printer;
 use super::run_with_bars;

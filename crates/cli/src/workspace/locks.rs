@@ -1,6 +1,6 @@
 //! `edit`, `lock`, `unlock` and `locks`, and what other commands print about locks.
 
-use deltastore_client::workspace::{FileLock, LockNotices, LockReport, Workspace, find_root};
+use deltastore_workspace::{FileLock, LockNotices, LockReport, Workspace, find_root};
 use serde_json::json;
 
 use super::{Printer, Session, run_remote};

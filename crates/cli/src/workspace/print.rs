@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use deltastore_client::workspace::{
+use deltastore_workspace::{
     ChangeKind, Conflict, ConflictPolicy, DIRECTORY_MARKER, Difference, DifferenceKind, Failure,
     FileChange, SaveReport, StatusReport, SyncReport, WorkspaceNumber, quote_argument,
 };

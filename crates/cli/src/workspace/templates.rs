@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use clap::ValueEnum;
-use deltastore_client::workspace::{IGNORE_FILE, LOCKABLE_FILE};
+use deltastore_workspace::{IGNORE_FILE, LOCKABLE_FILE};
 
 const SYSTEM_FILES: &str = ".DS_Store Thumbs.db desktop.ini";
 const IDE_FILES: &str = ".vs/ .idea/ *.sln *.suo *.user";

@@ -11,11 +11,11 @@ use crate::{Error, Result};
 
 /// The coarsest timestamp resolution of any file system, that of FAT. A write to a file that is
 /// younger than this may leave its metadata unchanged.
-pub(crate) const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
+pub const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
 
 /// The metadata that changes when a file is written or replaced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FileStat {
+pub struct FileStat {
     pub size: u64,
     pub modified_ns: i64,
     /// The time of the last change of content or metadata.
@@ -28,7 +28,7 @@ pub(crate) struct FileStat {
 
 /// Returns the access time that marks a file as unread.
 #[cfg(unix)]
-pub(crate) fn get_unread_time() -> SystemTime {
+pub fn get_unread_time() -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_nanos(1)
 }
 

@@ -23,7 +23,7 @@ use super::{BASE_SIZE_RATIO_MAX, is_delta_useful};
 /// The deltas of one save that are held in memory. The other files are encoded while they are sent.
 const DELTA_BYTES_MAX: usize = 64 << 20;
 
-pub(crate) struct DeltaCache {
+pub struct DeltaCache {
     /// Has a file for each path: the hash of a content, then its signature.
     directory: PathBuf,
     /// By the hashes of the base and of the target.

@@ -1,0 +1,197 @@
+//! `import git`: each commit becomes one change, with a version of every file that it changes.
+//!
+//! The import keeps no local state. A version names its commit in an attribute, so a later run
+//! finds what is imported already, and continues an interrupted import or adds newer commits.
+
+mod checkout;
+mod commits;
+mod git;
+mod history;
+mod imported;
+mod plan;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::io;
+use std::path::Path;
+
+use deltastore_client::{Client, Error, ListOptions, Result, normalize_prefix};
+use deltastore_model::fold_path;
+use deltastore_workspace::{Failure, FileValue, Remote};
+use serde::Serialize;
+
+use self::commits::list_line;
+use self::git::{Repository, describe_git_error};
+use self::imported::Imported;
+use self::plan::Plan;
+use self::writer::{Writer, list_copy_sources};
+
+#[derive(Clone, Debug)]
+pub struct ImportOptions {
+    /// The commit that is imported with its ancestors.
+    pub revision: String,
+    /// Commits to tag as `PREFIX/REVISION`, in addition to git's tags.
+    pub tagged_revisions: Vec<String>,
+    /// The prefix of each branch, by revision. A branch starts with copies of the main line.
+    pub branches: BTreeMap<String, String>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct ImportReport {
+    pub commit_count: usize,
+    /// The versions that this run saved.
+    pub version_count: usize,
+    /// The versions that an earlier run had saved.
+    pub existing_version_count: usize,
+    pub tags: Vec<String>,
+    /// The prefix of each imported branch, by revision.
+    pub branches: BTreeMap<String, String>,
+    /// The git branches with commits that this run was not asked to import.
+    pub other_branches: Vec<String>,
+    /// The files that also have a head with other content, from outside the imported history.
+    pub conflicts: Vec<String>,
+    /// The paths and tags that could not be imported, and the files that are Git LFS pointers.
+    pub failures: Vec<Failure>,
+}
+
+/// Makes the plans of the main line and then of each branch. It stores nothing.
+struct Planner<'a> {
+    client: &'a Client,
+    repository: Repository,
+    plans: Vec<Plan>,
+    report: ImportReport,
+}
+
+impl Planner<'_> {
+    /// Returns the newest commit of the main line among the first parents of `tip`.
+    fn find_branch_point(&self, tip: &str) -> io::Result<Option<String>> {
+        let Some(main) = self.plans.first() else { return Ok(None) };
+        let ids: HashSet<_> = main.steps.iter().map(|step| &step.commit.id).collect();
+        let commits = self.repository.list_commits(&["--first-parent", tip])?;
+        Ok(commits.into_iter().map(|commit| commit.id).find(|id| ids.contains(id)))
+    }
+
+    /// Returns the names of the tags to create, by commit.
+    fn find_tags(
+        &self,
+        tip: &str,
+        revisions: &[String],
+    ) -> io::Result<HashMap<String, Vec<String>>> {
+        let git_tags = self.repository.list_tags(tip)?;
+        let git_tags = git_tags.iter().map(|name| (format!("refs/tags/{name}"), name));
+        let mut tags = HashMap::<_, Vec<_>>::new();
+        for (revision, name) in git_tags.chain(revisions.iter().map(|name| (name.clone(), name))) {
+            tags.entry(self.repository.resolve_commit(&revision)?).or_default().push(name.clone());
+        }
+        Ok(tags)
+    }
+
+    fn create_plan(
+        &self,
+        revision: &str,
+        prefix: &str,
+        tagged_revisions: &[String],
+        imported: &Imported,
+    ) -> io::Result<Plan> {
+        let tip = self.repository.resolve_commit(revision)?;
+        // A merge into the main line moves the point that git finds, but not the imported one.
+        let branch_point = match imported.versions.is_empty() {
+            true => self.find_branch_point(&tip)?,
+            false => imported.branch_point.clone(),
+        };
+        let commits = list_line(&self.repository, &tip, branch_point.as_deref())?;
+        for name in tagged_revisions {
+            let id = self.repository.resolve_commit(name)?;
+            if commits.iter().all(|commit| commit.id != id) {
+                let message = format!("tag={name:?} is no ancestor of revision={:?}", revision);
+                return Err(io::Error::other(message));
+            }
+        }
+        let tags = self.find_tags(&tip, tagged_revisions)?;
+        Plan::create(&self.repository, prefix, commits, branch_point.as_deref(), &tags)
+    }
+
+    async fn add_line(&mut self, revision: &str, prefix: &str, tagged: &[String]) -> Result<()> {
+        let prefix = &normalize_prefix(prefix)?;
+        for other in self.plans.iter().map(|plan| &plan.history.prefix) {
+            let (left, right) = (fold_path(prefix), fold_path(other));
+            if left.starts_with(&*right) || right.starts_with(&*left) {
+                return Err(Error::Workspace(format!(
+                    "prefix={prefix:?} of branch={revision:?} overlaps prefix={other:?}"
+                )));
+            }
+        }
+        let imported = Imported::fetch(self.client, prefix).await?;
+        let mut plan =
+            self.create_plan(revision, prefix, tagged, &imported).map_err(describe_git_error)?;
+        self.report.commit_count += plan.steps.len();
+        self.report.existing_version_count += plan.skip_imported(&imported);
+        if let Some(commit) = plan.find_diverged_commit(&self.repository, &imported) {
+            return Err(Error::Workspace(format!(
+                "prefix={prefix:?} has commit={commit}, which is no ancestor of \
+                 revision={revision:?}, so nothing was imported; give that revision a prefix of \
+                 its own with `--branch REVISION[=PREFIX]`"
+            )));
+        }
+        self.report
+            .branches
+            .extend((!self.plans.is_empty()).then(|| (revision.into(), prefix.clone())));
+        self.plans.push(plan);
+        Ok(())
+    }
+
+    fn check_contents(&mut self, remote: &Remote) -> Result<()> {
+        let progress = (remote.start_progress)(self.report.commit_count as u64);
+        let mut failures = BTreeSet::new();
+        for plan in &mut self.plans {
+            failures.append(&mut plan.history.failures);
+            failures.extend(plan.check_contents(&progress).map_err(|error| {
+                Error::Workspace(format!(
+                    "nothing was imported, because git cannot check out {error} \
+                     (for a missing Git LFS object, run `git lfs fetch --all`)"
+                ))
+            })?);
+        }
+        self.report.failures.extend(failures);
+        Ok(())
+    }
+}
+
+async fn list_conflicts(client: &Client, prefix: &str) -> Result<Vec<String>> {
+    let get_value = FileValue::from_version;
+    let files = client.list_files(prefix, &ListOptions::default()).await?.files;
+    let conflicts = (files.iter())
+        .filter(|file| file.heads.iter().any(|head| get_value(head) != get_value(&file.heads[0])));
+    Ok(conflicts.map(|file| file.path.to_string()).collect())
+}
+
+/// Imports the history of the git repository at `path` under `prefix`. The token needs the import
+/// right. Progress counts commits, once while they are checked and once while they are saved.
+pub async fn import_git(
+    remote: Remote<'_>,
+    path: &Path,
+    prefix: &str,
+    options: &ImportOptions,
+) -> Result<ImportReport> {
+    let (client, repository) = (remote.client, Repository::open(path).map_err(describe_git_error)?);
+    let mut planner = Planner { client, repository, plans: Vec::new(), report: Default::default() };
+    planner.add_line(&options.revision, prefix, &options.tagged_revisions).await?;
+    for (revision, prefix) in &options.branches {
+        planner.add_line(revision, prefix, &[]).await?;
+    }
+    planner.check_contents(&remote)?;
+    let Planner { repository, plans, mut report, .. } = planner;
+    let tips: Vec<_> =
+        plans.iter().filter_map(|plan| Some(&*plan.steps.last()?.commit.id)).collect();
+    report.other_branches = repository.list_unmerged_branches(&tips).map_err(describe_git_error)?;
+    let progress = (remote.start_progress)(report.commit_count as u64);
+    let mut writer = Writer { client, progress, report, copy_sources: HashMap::new() };
+    for (index, plan) in plans.into_iter().enumerate() {
+        let history = writer.write_plan(plan).await?;
+        writer.report.conflicts.extend(list_conflicts(client, &history.prefix).await?);
+        if index == 0 && !options.branches.is_empty() {
+            writer.copy_sources = list_copy_sources(&history);
+        }
+    }
+    Ok(writer.report)
+}

@@ -1,0 +1,99 @@
+//! The parts of a workspace that were synced to a fixed tree. Nothing is saved from there, because
+//! an edit of an old version would become the newest head.
+
+use std::collections::BTreeMap;
+
+use deltastore_client::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::selection::list_directories;
+use crate::state::{Setting, Update};
+use crate::{Selection, Workspace};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pin {
+    Tag(String),
+    Change(u64),
+}
+
+impl std::fmt::Display for Pin {
+    /// Writes the option that selects this tree.
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Tag(name) => write!(formatter, "--tag {}", super::quote_argument(name)),
+            Self::Change(number) => write!(formatter, "--change {number}"),
+        }
+    }
+}
+
+/// The pin of each path, or `None` where it follows the heads again. The longest path applies.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Pins(BTreeMap<String, Option<Pin>>);
+
+impl Pins {
+    pub fn find_pin(&self, key: &str) -> Option<&Pin> {
+        let paths = [""].into_iter().chain(list_directories(key)).chain([key]);
+        paths.rev().find_map(|path| self.0.get(path))?.as_ref()
+    }
+
+    fn set_pin(&mut self, selection: &Selection, pin: Option<&Pin>) {
+        self.0.retain(|path, _| !selection.contains(path));
+        for path in selection.list_roots() {
+            if self.find_pin(path) != pin {
+                self.0.insert(path.into(), pin.cloned());
+            }
+        }
+    }
+}
+
+impl Workspace {
+    pub(super) fn get_pins(&self) -> Result<Pins> {
+        Ok(self.state.get_setting(Setting::Pins)?.unwrap_or_default())
+    }
+
+    pub(super) fn record_pin(
+        &self,
+        update: &mut Update,
+        selection: &Selection,
+        pin: Option<&Pin>,
+    ) -> Result<()> {
+        let previous = self.get_pins()?;
+        let mut pins = previous.clone();
+        pins.set_pin(selection, pin);
+        if pins != previous {
+            update.put_setting(Setting::Pins, &pins);
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_unpinned<'a>(&self, mut keys: impl Iterator<Item = &'a str>) -> Result<()> {
+        let pins = self.get_pins()?;
+        let Some((path, pin)) = keys.find_map(|key| Some((key, pins.find_pin(key)?))) else {
+            return Ok(());
+        };
+        let source = super::quote_argument(self.prefix.trim_end_matches('/'));
+        Err(Error::Workspace(format!(
+            "nothing was saved, because path={path:?} is pinned to `{pin}`; to change that tree, \
+             run `deltastore branch create {source} DESTINATION {pin}` and clone DESTINATION; to \
+             change the current one, run `deltastore sync` first, which keeps your edits"
+        )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_latest_sync_of_a_path_decides_its_pin() {
+        let (mut pins, pin) = (Pins::default(), Pin::Change(1));
+        pins.set_pin(&Selection::select_all(), Some(&pin));
+        pins.set_pin(&Selection::new(&["art"]), None);
+        pins.set_pin(&Selection::new(&["art/old"]), Some(&pin));
+        let is_pinned = |key| pins.find_pin(key).is_some();
+        assert_eq!(["artwork", "art/new", "art/old/a"].map(is_pinned), [true, false, true]);
+        pins.set_pin(&Selection::select_all(), None);
+        assert!(pins.0.is_empty());
+    }
+}

@@ -1,0 +1,282 @@
+//! What workspace commands report. Paths are relative to the workspace root.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use deltastore_client::{Error, Lock, describe_causes};
+use deltastore_model::api::convert_time;
+use deltastore_model::{ChangeId, VersionId, fold_path};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::pin::Pin;
+use crate::plan::ConflictPolicy;
+use crate::state::Head;
+
+/// A file that a command could not handle.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Failure {
+    pub path: String,
+    pub message: String,
+}
+
+impl Failure {
+    pub fn new(path: &str, error: &Error) -> Self {
+        let message = match error {
+            Error::FileChanged { .. } => {
+                "the file changed while the command ran; run it again".into()
+            }
+            _ => describe_causes(error),
+        };
+        Self { path: path.into(), message }
+    }
+}
+
+/// Who saved a head, where and when.
+#[derive(Clone, Debug, Serialize)]
+pub struct HeadSummary {
+    pub id: VersionId,
+    pub deleted: bool,
+    pub author: Arc<str>,
+    pub site: String,
+    pub time: Timestamp,
+    pub message: Arc<str>,
+    /// Whether the working file derives from this head.
+    pub is_parent: bool,
+}
+
+/// A file whose working copy does not derive from all its heads.
+#[derive(Clone, Debug, Serialize)]
+pub struct Conflict {
+    pub path: String,
+    pub heads: Vec<HeadSummary>,
+    /// The files below `path`, if it is a directory as well as a file.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub nested_paths: Vec<String>,
+    /// Where the file is now, if a head deleted it in a rename.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub moved_to: Option<String>,
+}
+
+impl Conflict {
+    pub(super) fn new(path: &str, heads: &[Head], parent: Option<VersionId>) -> Self {
+        let summarize_head = |head: &Head| HeadSummary {
+            id: head.base.id,
+            deleted: head.base.value.is_none(),
+            author: head.author.clone(),
+            site: head.site.clone(),
+            time: convert_time(head.time_us),
+            message: head.message.clone(),
+            is_parent: parent == Some(head.base.id),
+        };
+        let heads = heads.iter().map(summarize_head).collect();
+        Self { path: path.into(), heads, nested_paths: Vec::new(), moved_to: None }
+    }
+
+    pub(super) fn get_key(&self) -> String {
+        fold_path(&self.path)
+    }
+}
+
+/// Why a working file is not what a clone of the target would have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DifferenceKind {
+    Modified,
+    Missing,
+    Untracked,
+    /// An unsaved file has the path of one of its directories, or is below its path.
+    Blocked,
+    /// Another program has it open for writing.
+    Busy,
+    /// Its version has not reached this site.
+    Ahead,
+    /// No site has its version, so it is unsaved work now.
+    Lost,
+    /// The token may no longer read it.
+    Unreadable,
+    /// The tag covers another directory.
+    OutsideTag,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Difference {
+    pub kind: DifferenceKind,
+    pub path: String,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FileLock {
+    pub path: String,
+    pub lock: Lock,
+}
+
+/// What a command has done or learned about locks on the side.
+#[derive(Debug, Default, Serialize)]
+pub struct LockNotices {
+    pub released: Vec<String>,
+    /// The locks of this workspace that someone has broken.
+    pub broken: Vec<FileLock>,
+    /// The locks of other holders.
+    pub others: Vec<FileLock>,
+    pub warnings: Vec<String>,
+}
+
+/// The result of `lock`, `unlock` or `edit`.
+#[derive(Debug, Default, Serialize)]
+pub struct LockReport {
+    pub locked: Vec<String>,
+    pub open: Vec<String>,
+    pub closed: Vec<String>,
+    /// The files that could not be brought up to date. If there are any, nothing was locked.
+    pub outdated: Vec<String>,
+    /// The locks of other holders that were ended by force.
+    pub ended: Vec<FileLock>,
+    /// Bringing the files up to date.
+    pub sync: SyncReport,
+}
+
+/// The change number that the versions of a workspace are at.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkspaceNumber {
+    /// The workspace has synced or saved every change up to this number.
+    pub number: Option<u64>,
+    /// Whether it also has versions of later changes, or of changes without a number so far.
+    pub has_later_changes: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Added,
+    Modified,
+    Deleted,
+}
+
+impl ChangeKind {
+    pub(super) fn classify(existed: bool, exists: bool) -> Self {
+        match (existed, exists) {
+            (_, false) => Self::Deleted,
+            (true, true) => Self::Modified,
+            (false, true) => Self::Added,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FileChange {
+    pub path: String,
+    pub kind: ChangeKind,
+    /// The version that was saved or written.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<VersionId>,
+    /// The server path of the source of a rename or a copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copied_from: Option<String>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct StatusReport {
+    pub prefix: String,
+    /// The unsaved changes.
+    pub files: Vec<FileChange>,
+    /// The files marked by `edit`.
+    pub open: Vec<String>,
+    pub conflicts: Vec<Conflict>,
+    /// The files with a newer version that `sync` has not written.
+    pub outdated: Vec<Conflict>,
+    /// The files that `save` would refuse.
+    pub failures: Vec<Failure>,
+    /// The message of a save whose outcome is unknown.
+    pub pending_save: Option<String>,
+    /// The files that this workspace has locked.
+    pub locked: Vec<String>,
+    pub locks: LockNotices,
+    /// The fixed tree that the whole workspace was last synced to.
+    pub pin: Option<Pin>,
+    /// The directories that the workspace is limited to, folded.
+    pub included: Vec<String>,
+    #[serde(flatten)]
+    pub number: WorkspaceNumber,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct SaveReport {
+    /// The atomic changes: more than one for a save that exceeds the limits of a change, or that
+    /// completes an earlier save.
+    pub changes: Vec<ChangeId>,
+    /// The number of the last of `changes`, if the site had it when the save ended.
+    pub change_number: Option<u64>,
+    pub files: Vec<FileChange>,
+    /// The files that have several heads now. `heads` is empty if they could not be read.
+    pub conflicts: Vec<Conflict>,
+    /// The new files that were left out because another program denies reading them.
+    pub skipped: Vec<String>,
+    /// The files that were saved as edits of an earlier version, because their bytes show that.
+    pub stale: Vec<String>,
+    /// The new files that were not saved because they are old versions.
+    pub outdated: Vec<String>,
+    /// The missing files, if they are so many that `SaveOptions::allows_mass_deletion` is needed.
+    pub missing_count: usize,
+    /// Why the rest was not saved after `changes` were stored.
+    pub interruption: Option<String>,
+    pub locks: LockNotices,
+    #[serde(flatten)]
+    pub number: WorkspaceNumber,
+    /// The files that cannot be saved. If there are any, nothing new was saved.
+    pub failures: Vec<Failure>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct SyncReport {
+    /// The working files that were written or removed.
+    pub files: Vec<FileChange>,
+    pub conflicts: Vec<Conflict>,
+    /// The files that were left alone because they hold unsaved work, with the versions they miss.
+    pub unsaved: Vec<Conflict>,
+    /// The files that were left alone because of `edit`, with the versions they miss.
+    pub open: Vec<Conflict>,
+    /// The other files that differ from the target.
+    pub differences: Vec<Difference>,
+    pub failures: Vec<Failure>,
+    /// The target, unless it is the heads.
+    pub pin: Option<Pin>,
+    /// Whether the token's rights hide, or may hide, files of the target.
+    pub is_partial: bool,
+    /// Whether the depot's log no longer has the position that the last sync saw.
+    pub is_cluster_restored: bool,
+    /// Whether a release without change numbers stored other manifests under the tag's name too.
+    pub is_tag_ambiguous: bool,
+    /// Whether the target was listed in full and has no files.
+    pub is_empty: bool,
+    /// The included directories in which the target has no files, folded.
+    pub unmatched_includes: Vec<String>,
+    pub locks: LockNotices,
+    #[serde(flatten)]
+    pub number: WorkspaceNumber,
+}
+
+impl SyncReport {
+    /// Returns whether the working tree differs from the target in a way that the user has not asked
+    /// for. At the heads, that is not so for edits that miss no version, or for marks of `edit`.
+    pub fn needs_decision(&self, policy: ConflictPolicy) -> bool {
+        (policy == ConflictPolicy::Fail && !self.conflicts.is_empty())
+            || !(self.unsaved.is_empty() && self.differences.is_empty())
+            || (self.pin.is_some() && (self.is_partial || !self.open.is_empty()))
+    }
+
+    pub(super) fn add_differences(
+        &mut self,
+        kind: DifferenceKind,
+        paths: impl IntoIterator<Item = String>,
+    ) {
+        self.differences.extend(paths.into_iter().map(|path| Difference { kind, path }));
+    }
+
+    pub(super) fn collect_named_paths(&self) -> HashSet<String> {
+        let kept = self.unsaved.iter().chain(&self.open).map(|file| &file.path);
+        let differing = self.differences.iter().map(|difference| &difference.path);
+        let failed = self.failures.iter().map(|failure| &failure.path);
+        kept.chain(differing).chain(failed).cloned().collect()
+    }
+}
