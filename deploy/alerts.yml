@@ -8,12 +8,31 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses saves. Run `deltastore cluster status`."
+      # A node that reaches no other site may be the fault itself, so its view of a site is no evidence.
       - alert: DeltastoreSiteUnreachable
-        expr: min by (peer_site) (deltastore_site_reachable) == 0
+        expr: >-
+          max by (job, peer_site) (
+            deltastore_site_reachable and on (job, instance) deltastore_site_reachable == 1
+          ) == 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Site {{ $labels.peer_site }} does not answer. If it stays away, run `deltastore site mark-lost`."
+          summary: "Site {{ $labels.peer_site }} answers no other site. If it stays away, run `deltastore site mark-lost`."
+      - alert: DeltastoreNodeIsolated
+        expr: max by (job, instance) (deltastore_site_reachable) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no other site. Check its network and certificates, and run `deltastore cluster status` at another site."
+      - alert: DeltastoreLinkDown
+        expr: >-
+          deltastore_site_reachable == 0
+          and on (job, instance) deltastore_site_reachable == 1
+          and on (job, peer_site) deltastore_site_reachable == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach site {{ $labels.peer_site }}, which other nodes reach. Check the network between them."
       - alert: DeltastoreNodeDown
         expr: up{job="deltastore"} == 0
         for: 5m
@@ -45,11 +64,21 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full. Grow it or add a node."
       - alert: DeltastoreDiskSpaceLow
-        expr: 4 * deltastore_free_bytes < deltastore_content_bytes + deltastore_metadata_bytes
+        expr: >-
+          5 * deltastore_volume_free_bytes{directory="data_directory"}
+          < ignoring (directory) deltastore_data_volume_size_bytes
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Under 20% of the space of {{ $labels.instance }} is free."
+          summary: "Under 20% of the disk with the data_directory of {{ $labels.instance }} is free. The node refuses saves once it is full."
+      - alert: DeltastoreContentDiskSpaceLow
+        expr: >-
+          4 * deltastore_free_bytes < deltastore_content_bytes
+          and on (job, instance) deltastore_volume_free_bytes{directory!="data_directory"}
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Under 20% of the content disks of {{ $labels.instance }} is free. Add a disk or a node."
       - alert: DeltastoreDamage
         expr: deltastore_damaged_contents > 0 or increase(deltastore_damage_detections_total[1h]) > 0
         for: 0m
@@ -79,4 +108,4 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "A certificate of {{ $labels.instance }} expires within 30 days. Run `deltastore cluster renew`."
+          summary: "A certificate of {{ $labels.instance }} expires within 30 days. Run `deltastore cluster renew`, or renew the one in [https]."

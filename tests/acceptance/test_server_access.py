@@ -3,12 +3,13 @@
 import asyncio
 import signal
 import ssl
+import subprocess
 import time
 from urllib.parse import urlsplit
 
 import aiohttp
 
-from cluster import Client, Cluster, wait_until
+from cluster import Client, Cluster, find_binary, wait_until
 from operations import TopologyWriter, create_user, open_dev, read_metric, run_cli
 from test_server_operations import start_node, wait_for_status
 
@@ -57,6 +58,57 @@ async def test_certificates_are_renewed_while_the_cluster_runs(tmp_path):
             cluster.restart_nodes(nodes[1:])
             await cluster.wait_until_ready()
             await nodes[1].client.check_version(await nodes[0].client.save_file("a/after", b"2"))
+        finally:
+            cluster.stop_processes()
+
+
+def write_certificate(directory, start, end):
+    """Write web.pem, self-signed with the key of the node in directory, valid from start to end."""
+    (directory / "index").write_text("")
+    (directory / "ca.cnf").write_text(
+        "[ca]\ndatabase=index\nserial=serial\nnew_certs_dir=.\npolicy=names\ndefault_md=sha256\n"
+        "x509_extensions=web\n[web]\nsubjectAltName=IP:127.0.0.1\n[names]\ncommonName=supplied\n"
+    )
+    request = "req -new -key node.key -subj /CN=web -out request.pem"
+    signing = (
+        "ca -batch -config ca.cnf -name ca -selfsign -keyfile node.key -in request.pem -notext "
+        f"-rand_serial -startdate {start}0101000000Z -enddate {end}0101000000Z -out web.pem"
+    )
+    for command in (request, signing):
+        subprocess.run(["openssl", *command.split()], cwd=directory, check=True)
+
+
+async def test_https_certificate_outside_its_validity_is_never_served(tmp_path):
+    topology, writer, directory = tmp_path / "input.toml", TopologyWriter(), tmp_path / "cluster/a1"
+    for name in ("a1", "b1"):
+        writer.append_node(
+            topology, name, 'https = true\nconfig.https.certificate_file = "web.pem"'
+        )
+    created = await run_cli(None, "cluster", "init", topology, "--dir", directory.parent)
+    entry = created["nodes"][0]
+    write_certificate(directory, 2000, 2200)
+    valid_path = directory / "valid.pem"
+    valid_path.write_text((directory / "web.pem").read_text())
+    async with aiohttp.ClientSession() as session:
+        cluster = Cluster([], tmp_path.resolve(), session)
+
+        async def wait_for_log(text):
+            async def find_problem():
+                return None if text in cluster.read_log_tail() else f"the log lacks {text!r}"
+
+            await wait_until(find_problem)
+
+        try:
+            node = start_node(cluster, entry["config"], entry["url"], "")
+            await wait_for_log("started")
+            for start, end, cause in [(2000, 2001, "expired on"), (2199, 2200, "not valid before")]:
+                write_certificate(directory, start, end)
+                cluster.signal_nodes([node], signal.SIGHUP)
+                await wait_for_log(cause)
+                await wait_for_certificate(node, valid_path)
+                command = [find_binary(), "node", "--config", entry["config"]]
+                result = await asyncio.to_thread(subprocess.run, command, capture_output=True)
+                assert result.returncode == 1 and cause in result.stderr.decode()
         finally:
             cluster.stop_processes()
 

@@ -3,16 +3,21 @@
 import asyncio
 import json
 import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 from random import Random
 from urllib.parse import urlsplit
 
+import pytest
+
 from cluster import Client, wait_until
-from operations import TopologyWriter, open_dev
+from operations import TopologyWriter, open_dev, read_metric
 
 RULES = Path(__file__).parents[2] / "deploy/alerts.yml"
+# That alert follows the free space of the test machine, so it is tested with given samples.
+ALERTS_QUERY = 'ALERTS{alertname!="DeltastoreDiskSpaceLow"}'
 
 
 def start_prometheus(cluster, directory, port):
@@ -48,6 +53,70 @@ async def test_metrics_and_rules_pass_promtool(cluster):
         subprocess.run, ["promtool", "check", "metrics"], input=metrics, check=True
     )
     await asyncio.to_thread(subprocess.run, ["promtool", "check", "rules", RULES], check=True)
+    size = await read_metric(cluster.nodes[0].client, "data_volume_size_bytes")
+    assert size == shutil.disk_usage(cluster.nodes[0].data_directory).total
+
+
+def check_firing_alerts(directory, samples, expected):
+    """Assert that constant samples fire exactly the expected alerts, given as label sets."""
+    series = [{"series": f"deltastore_{s}", "values": f"{v}x60"} for s, v in samples.items()]
+    check = {
+        "expr": 'group without (alertstate, severity) (ALERTS{alertstate="firing"})',
+        "eval_time": "1h",
+        "exp_samples": [{"labels": f"{{{labels}}}", "value": 1} for labels in expected],
+    }
+    test = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
+    (directory / "test.yml").write_text(json.dumps({"rule_files": [str(RULES)], "tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", directory / "test.yml"], check=True)
+
+
+ISOLATED_A1 = 'alertname="DeltastoreNodeIsolated",instance="a1"'
+
+
+@pytest.mark.parametrize(
+    ("reached_sites", "expected"),
+    [
+        ({"a1": "", "a2": "bc", "b1": "ac", "c1": "ab"}, [ISOLATED_A1]),
+        # Prometheus is inside the isolated site.
+        ({"a1": ""}, [ISOLATED_A1]),
+        (
+            {"a1": "", "b1": "c", "c1": "b"},
+            [ISOLATED_A1, 'alertname="DeltastoreSiteUnreachable",peer_site="a"'],
+        ),
+        (
+            {"a1": "c", "b1": "ac", "c1": "ab"},
+            ['alertname="DeltastoreLinkDown",instance="a1",peer_site="b"'],
+        ),
+    ],
+)
+def test_only_a_site_that_nobody_reaches_is_called_unreachable(tmp_path, reached_sites, expected):
+    samples = {
+        f'site_reachable{{instance="{node}",peer_site="{site}"}}': int(site in reached)
+        for node, reached in reached_sites.items()
+        for site in "abc".replace(node[0], "")
+    }
+    check_firing_alerts(tmp_path, samples, expected)
+
+
+@pytest.mark.parametrize(
+    ("data_free_bytes", "content_free_bytes", "expected"),
+    [
+        (21, 2100, []),
+        (19, 2100, ['alertname="DeltastoreDiskSpaceLow",instance="a1"']),
+        (21, 1900, ['alertname="DeltastoreContentDiskSpaceLow",instance="a1"']),
+    ],
+)
+def test_each_kind_of_disk_has_its_space_alert(
+    tmp_path, data_free_bytes, content_free_bytes, expected
+):
+    samples = {
+        'data_volume_size_bytes{instance="a1"}': 100,
+        'volume_free_bytes{instance="a1",directory="data_directory"}': data_free_bytes,
+        'volume_free_bytes{instance="a1",directory="/disk1"}': content_free_bytes,
+        'free_bytes{instance="a1"}': content_free_bytes,
+        'content_bytes{instance="a1"}': 10_000 - content_free_bytes,
+    }
+    check_firing_alerts(tmp_path, samples, expected)
 
 
 async def test_each_fault_fires_its_alert_and_no_other(tmp_path):
@@ -59,7 +128,7 @@ async def test_each_fault_fires_its_alert_and_no_other(tmp_path):
 
         async def expect_alerts(*names):
             firing.update(f"Deltastore{name}" for name in names)
-            await wait_for_labels(prometheus, "ALERTS", "alertname", firing)
+            await wait_for_labels(prometheus, ALERTS_QUERY, "alertname", firing)
 
         content = Random(1).randbytes(10_000)
         version = await first.client.save_file("game/a", content)
@@ -92,9 +161,13 @@ async def test_each_fault_fires_its_alert_and_no_other(tmp_path):
         config = Path(second.command[-1])
         config.write_text(f'content_directories = ["absent"]\n{config.read_text()}')
         second.process.send_signal(signal.SIGHUP)
-        await expect_alerts("DiskFailed", "DiskSpaceLow")
+        await expect_alerts("DiskFailed", "ContentDiskSpaceLow")
 
         cluster.kill_nodes([second])
-        firing -= {"DeltastoreDiskFailed", "DeltastoreDiskSpaceLow"}
+        firing -= {
+            "DeltastoreDiskFailed",
+            "DeltastoreContentDiskSpaceLow",
+            "DeltastoreSiteUnreachable",
+        }
         assert (await first.client.send_once("PUT", "/v1/files/game/c", b"c")).status in (503, 504)
-        await expect_alerts("SavesRefused")
+        await expect_alerts("SavesRefused", "NodeIsolated")

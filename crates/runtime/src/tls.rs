@@ -19,6 +19,8 @@ pub use self::authority::CertificateAuthority;
 pub(crate) const PEER_SERVER_NAME: &str = "peer.deltastore.internal";
 /// The version of the wire protocol, negotiated by ALPN.
 const PEER_PROTOCOL: &[u8] = b"deltastore-peer/1";
+/// A certificate that was issued just now may start this far ahead of the node's clock.
+const ISSUER_CLOCK_SKEW_S: i64 = 300;
 
 /// A node's certificate and key, and the authority that it trusts.
 #[derive(Clone)]
@@ -71,13 +73,25 @@ impl TlsIdentity {
         result.map(drop).map_err(describe_invalid("node certificate"))
     }
 
-    /// Returns when the first of the certificates expires, in seconds since the Unix epoch.
-    pub fn get_expiry_time_s(&self) -> io::Result<i64> {
+    /// Returns when the first of the certificates expires, in seconds since the Unix epoch. Fails if
+    /// one of them, the authority's included, has expired or is not valid yet.
+    pub fn check_validity_periods(&self) -> io::Result<i64> {
         let authority = parse_certificates(&self.authority_pem, "authority certificate")?;
+        let now_s = UnixTime::now().as_secs() as i64;
         self.parse_chain()?.iter().chain(&authority).try_fold(i64::MAX, |time_s, encoding| {
             let (_, certificate) = x509_parser::parse_x509_certificate(encoding)
                 .map_err(describe_invalid("certificate"))?;
-            Ok(time_s.min(certificate.validity().not_after.timestamp()))
+            let (start, end) =
+                (certificate.validity().not_before, certificate.validity().not_after);
+            let describe = describe_invalid("certificate");
+            let subject = certificate.subject();
+            if end.timestamp() < now_s {
+                return Err(describe(format!("subject={subject} expired on {end}")));
+            }
+            if start.timestamp() > now_s + ISSUER_CLOCK_SKEW_S {
+                return Err(describe(format!("subject={subject} is not valid before {start}")));
+            }
+            Ok(time_s.min(end.timestamp()))
         })
     }
 

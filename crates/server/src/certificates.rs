@@ -1,6 +1,7 @@
 //! A running node's certificates, which it reads again on SIGHUP.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -24,6 +25,16 @@ pub fn watch_reload_signal() -> io::Result<impl Stream<Item = ()> + Unpin> {
     Ok(stream::pending())
 }
 
+/// A wrong clock makes a valid certificate look expired, so the message has this machine's time.
+fn describe_refusal(verifiers: &str, setting: &str, path: &Path, remedy: &str) -> String {
+    format!(
+        "{verifiers} would refuse {setting}={} at time={:.0}; if that time is wrong, correct the \
+         clock, and otherwise {remedy}",
+        path.display(),
+        jiff::Timestamp::now()
+    )
+}
+
 pub struct Certificates {
     config: NodeConfig,
     network: Arc<TcpNetwork>,
@@ -44,15 +55,22 @@ impl Certificates {
     pub fn load_files(&self) -> anyhow::Result<i64> {
         let config = &self.config;
         let identity = config.load_identity(&config.certificate_file, &config.key_file)?;
+        let remedy = "run `deltastore cluster renew`";
         identity.verify_certificate().with_context(|| {
-            let path = config.certificate_file.display();
-            format!("peers would refuse certificate_file={path}; run `deltastore cluster renew`")
+            describe_refusal("peers", "certificate_file", &config.certificate_file, remedy)
         })?;
-        let (mut expiry_time_s, mut acceptor) = (identity.get_expiry_time_s()?, None);
+        let mut expiry_time_s = identity.check_validity_periods().with_context(|| {
+            describe_refusal("clients", "authority_file", &config.authority_file, remedy)
+        })?;
+        let mut acceptor = None;
         if let Some(files) = &config.https {
             let identity = config.load_identity(&files.certificate_file, &files.key_file)?;
             let https = identity.create_https_config().context("the [https] files are invalid")?;
-            expiry_time_s = expiry_time_s.min(identity.get_expiry_time_s()?);
+            let https_expiry_time_s = identity.check_validity_periods().with_context(|| {
+                let path = &files.certificate_file;
+                describe_refusal("clients", "https.certificate_file", path, "renew it")
+            })?;
+            expiry_time_s = expiry_time_s.min(https_expiry_time_s);
             acceptor = Some(Arc::new(https).into());
         }
         self.network.replace_identity(&identity)?;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use deltastore_cluster::Settings;
 use deltastore_model::{Layout, Name};
 use deltastore_runtime::{TlsIdentity, TransportOptions};
@@ -92,6 +92,11 @@ pub fn read_text_file(path: &Path) -> anyhow::Result<String> {
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
+/// Compares the paths as text: the directory may not exist yet, or be on a disk that hangs.
+fn is_inside(file: &Path, directory: &Path) -> bool {
+    file.strip_prefix(directory).is_ok_and(|rest| !rest.starts_with(Component::ParentDir))
+}
+
 impl NodeConfig {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
@@ -103,21 +108,54 @@ impl NodeConfig {
     fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
         let mut config: Self = toml::from_str(text)?;
         config.validate()?;
-        let https_paths = config.https.iter_mut();
-        let https_paths =
-            https_paths.flat_map(|files| [&mut files.certificate_file, &mut files.key_file]);
-        let paths = [
-            &mut config.data_directory,
-            &mut config.layout_file,
-            &mut config.secret_file,
-            &mut config.authority_file,
-            &mut config.certificate_file,
-            &mut config.key_file,
-        ];
-        for path in paths.into_iter().chain(https_paths).chain(&mut config.content_directories) {
+        for (_, path) in config.list_paths() {
             *path = directory.join(&*path);
         }
+        config.check_directories()?;
         Ok(config)
+    }
+
+    /// Returns every path with the name of its setting.
+    fn list_paths(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
+        let https_paths = self.https.iter_mut().flat_map(|files| {
+            [
+                ("https.certificate_file", &mut files.certificate_file),
+                ("https.key_file", &mut files.key_file),
+            ]
+        });
+        let directories = self.content_directories.iter_mut();
+        [
+            ("data_directory", &mut self.data_directory),
+            ("layout_file", &mut self.layout_file),
+            ("secret_file", &mut self.secret_file),
+            ("authority_file", &mut self.authority_file),
+            ("certificate_file", &mut self.certificate_file),
+            ("key_file", &mut self.key_file),
+        ]
+        .into_iter()
+        .chain(https_paths)
+        .chain(directories.map(|directory| ("content_directories", directory)))
+    }
+
+    /// An operator empties a directory to replace its disk, so it must hold no configured file.
+    fn check_directories(&self) -> anyhow::Result<()> {
+        let (mut config, mut paths) = (self.clone(), Vec::new());
+        for (name, path) in config.list_paths() {
+            paths.push((name, std::path::absolute(path)?));
+        }
+        let (files, directories): (Vec<_>, Vec<_>) =
+            paths.into_iter().partition(|(name, _)| name.ends_with("_file"));
+        for (directory_name, directory) in directories {
+            if let Some((name, file)) = files.iter().find(|(_, file)| is_inside(file, &directory)) {
+                bail!(
+                    "{directory_name}={} contains {name}={}; keep the stores in a directory of \
+                     their own",
+                    directory.display(),
+                    file.display()
+                );
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
@@ -131,6 +169,9 @@ impl NodeConfig {
             "http_listen={} is not a loopback address, so it needs TLS; add the [https] table",
             self.http_listen
         );
+        for (name, path) in self.clone().list_paths() {
+            ensure!(!path.to_string_lossy().trim().is_empty(), "{name}={path:?} is an empty path");
+        }
         let mut directories = BTreeSet::from([&self.data_directory]);
         for directory in &self.content_directories {
             ensure!(
@@ -202,6 +243,23 @@ key_file = "node.key"
     #[test]
     fn plain_http_is_refused_on_other_addresses_than_loopback() {
         assert!(get_error(&CONFIG.replace("127.0.0.1", "0.0.0.0")).contains("needs TLS"));
+    }
+
+    #[test]
+    fn stores_never_share_a_directory_with_the_keys() {
+        for (value, expected) in [
+            ("''", "data_directory=\"\" is an empty path"),
+            ("' '", "data_directory=\" \" is an empty path"),
+            ("'.'", "contains layout_file="),
+            ("'./'", "contains layout_file="),
+            ("'data'\ncontent_directories = ['']", "content_directories=\"\" is an empty path"),
+            ("'data'\ncontent_directories = ['.']", "contains layout_file="),
+        ] {
+            let error = get_error(&CONFIG.replace("\"data\"", value));
+            assert!(error.contains(expected), "{value}: {error}");
+        }
+        assert!(get_error(&CONFIG.replace("node.key", "")).contains("key_file=\"\""));
+        assert!(get_error(&CONFIG.replace("node.key", "data/k")).contains("contains key_file="));
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Prometheus metrics: the node's status, and the count and duration of requests.
 
+use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +31,7 @@ pub struct Metrics {
     /// Unlike a member of `errors`, it exists from the start, so an alert sees the first refusal.
     refused_saves: Counter,
     pub certificate_expiry_time_s: Gauge,
+    pub data_directory: OnceLock<PathBuf>,
 }
 
 impl Metrics {
@@ -46,6 +49,7 @@ impl Metrics {
             errors: Family::default(),
             refused_saves: Counter::default(),
             certificate_expiry_time_s: Gauge::default(),
+            data_directory: OnceLock::new(),
         }
     }
 
@@ -160,6 +164,11 @@ pub async fn get_metrics(call: &mut Call) -> HandlerResult {
     register_gauges(&mut registry, service, &status);
     register_disk_gauges(&mut registry, &status.disks);
     register_counters(&mut registry, &status);
+    // A volume can grow while it is mounted, so each scrape reads its size.
+    if let Some(Ok(size)) = service.metrics.data_directory.get().map(fs4::total_space) {
+        let help = "Size of the volume of data_directory";
+        registry.register("data_volume_size_bytes", help, ConstGauge::new(size as i64));
+    }
     let Metrics { durations, errors, .. } = &service.metrics;
     let help = "Time until the headers of a successful reply";
     registry.register("request_duration_seconds", help, durations.clone());

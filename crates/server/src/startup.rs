@@ -102,6 +102,7 @@ async fn serve_node(config: NodeConfig, config_path: &Path) -> anyhow::Result<()
     // The ports open after the stores, so that peers and clients fail over instead of waiting.
     let service = start_service(&config, network.clone())?;
     service.metrics.certificate_expiry_time_s.set(expiry_time_s);
+    service.metrics.data_directory.get_or_init(|| config.data_directory.clone());
     tokio::spawn(certificates.clone().reload_on_signals(reload_signals, service.clone()));
     tokio::spawn(reload_disks_on_signals(disk_signals, config_path.into(), service.node.clone()));
     let _ = tokio::time::timeout(DISK_OPEN_TIMEOUT, service.node.wait_until_disks_open()).await;
