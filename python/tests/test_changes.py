@@ -48,6 +48,31 @@ def test_next_lock_holder_gets_the_previous_save(client, cluster, token, depot):
     assert other_site.get_version(path).id == saved.id
 
 
+def test_lock_refuses_only_new_unforced_saves_of_other_users(client, url, depot):
+    path = f"{depot}/level"
+    token = client._send_json("POST", "/v1/tokens", {"user": "bob", "write": [depot]})["token"]
+    bob = Client(url, token)
+    first = bob.save_file(path, b"1", parents=[], idempotency_key="first")
+    grant = client.lock_files(path, workspace="desk")
+    entries = [ChangeEntry(f"{depot}/free", b"2", []), ChangeEntry(path.upper(), b"2", [first])]
+    for save in (
+        lambda: bob.save_file(path, b"2", parents=[first]),
+        lambda: bob.delete_file(path, parents=[first]),
+        lambda: bob.save_change(entries),
+    ):
+        with pytest.raises(LockedError, match="locked by admin in desk") as refusal:
+            save()
+        assert [lock.path for lock in refusal.value.locks] == [path]
+    assert [file.heads[0].id for file in bob.list_files(f"{depot}/")] == [first.id]
+    assert bob.save_file(path, b"1", parents=[], idempotency_key="first").id == first.id
+    client.save_file(path, b"3", parents=[first])
+    bob.save_change(entries, force=True)
+    bob.delete_file(path, parents=[first], force=True)
+    client.unlock_files(grant, saved=None)
+    bob.save_file(path, b"4", parents=[first])
+    assert len(bob.get_log(path)) == 5
+
+
 def test_stored_token_goes_only_to_its_urls(cluster, url, token, depot, tmp_path, monkeypatch):
     monkeypatch.setenv("DELTASTORE_CONFIG_DIR", str(tmp_path))
     for name in ("DELTASTORE_URL", "DELTASTORE_TOKEN"):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from deltastore import InsufficientStorageError
+from deltastore import InsufficientStorageError, LockedError, OutcomeUnknownError, TransportError
 from deltastore._transport import Transport
 
 
@@ -19,3 +19,25 @@ def test_full_disk_is_final_only_at_the_last_node():
     with pytest.raises(InsufficientStorageError):
         transport.run_attempts(attempt_save)
     assert list(full_flags) == []
+
+
+def test_save_is_forced_after_a_504_but_not_after_a_lost_reply(monkeypatch):
+    transport = Transport(["https://a1.test"], "token", None, 1, 30)
+    failures = []
+
+    def send_to_locked_file(method, target, body, headers):
+        if failures:
+            raise failures.pop()
+        if "force=true" not in target:
+            raise LockedError("locked")
+        return {}
+
+    def save_file():
+        return transport.request_save("PUT", "/f?", lambda: None, {"Idempotency-Key": "k"}, False)
+
+    monkeypatch.setattr(transport, "send_for_json", send_to_locked_file)
+    failures.append(OutcomeUnknownError("504", "k"))
+    assert save_file() == {}
+    failures.append(TransportError("timeout"))
+    with pytest.raises(LockedError):
+        save_file()

@@ -182,6 +182,7 @@ impl Branch<'_> {
     /// Saves the first change. Returns its size and the entries of the whole branch.
     async fn begin_branch(&self, revision: &Revision) -> Result<(usize, Vec<SaveEntry>)> {
         let entries = self.plan_entries(revision).await?;
+        self.client.check_unlocked(&self.destination, entries.iter().map(|e| &e.path)).await?;
         let first_entries = entries.iter().take(FIRST_CHANGE_ENTRY_COUNT).cloned().collect();
         let copied_count = self.save_entries(revision, first_entries).await?;
         if self.find_origin().await?.as_ref() != Some(revision) {

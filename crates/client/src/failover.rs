@@ -286,7 +286,9 @@ impl<'a> Failover<'a> {
 
     /// Returns `error`, or `outcome_unknown` if an attempt to commit may yet succeed.
     fn create_final_error(&self, error: Error) -> Error {
-        let is_unknown = self.has_unknown_outcome || !self.running.is_empty();
+        // A lock refuses the attempts without a reply too, unless it was taken after them.
+        let is_unknown = (self.has_unknown_outcome || !self.running.is_empty())
+            && error.get_code() != Some(ErrorCode::Locked);
         if self.policy.commits && is_unknown { create_unknown_outcome(error) } else { error }
     }
 }

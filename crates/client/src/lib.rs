@@ -39,7 +39,7 @@ pub use error::{Error, Result, describe_causes};
 pub use history::list_predecessors;
 pub use hyper::Method;
 pub use options::{ClientOptions, Progress};
-pub use save::{SaveEntry, SaveRequest, SaveSource, Upload};
+pub use save::{CommitOptions, SaveEntry, SaveRequest, SaveSource, Upload};
 pub use source::UploadInput;
 #[cfg(unix)]
 pub use source::stat::get_unread_time;

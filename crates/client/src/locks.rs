@@ -1,12 +1,13 @@
 //! Locks on files. All paths of one request are in one depot.
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use deltastore_model::ErrorCode;
 use deltastore_model::api::{
-    self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, LocksQuery, LocksReply,
-    ReleaseRequest,
+    self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, LocksQuery,
+    LocksReply, ReleaseRequest,
 };
+use deltastore_model::{ErrorCode, FilePath};
 use hyper::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::failover::Policy;
 use crate::routing::Route;
 use crate::transport::Request;
-use crate::{Client, Lock, Result, create_idempotency_key};
+use crate::{Client, Error, Lock, Result, create_idempotency_key};
 
 /// A node that is cut from all others also reports `insufficient_sites`, so this many more are asked.
 /// That is not repeated until the retry timeout, because a user is waiting to go on without a lock.
@@ -59,6 +60,30 @@ impl Client {
 
     pub async fn break_locks(&self, request: &BreakRequest) -> Result<EndedLocksReply> {
         self.send_lock_request("/v1/locks/break", request).await
+    }
+
+    /// Fails with `Error::Locked` if this site knows another user's exclusive lock on one of `paths`,
+    /// which are under `prefix`. An operation of several changes calls it before the first.
+    pub async fn check_unlocked<'a>(
+        &self,
+        prefix: &str,
+        paths: impl IntoIterator<Item = &'a FilePath>,
+    ) -> Result<()> {
+        let mut locks = self.list_locks(prefix, false).await?;
+        if locks.is_empty() {
+            return Ok(());
+        }
+        let Identity { grant, .. } = self.call_json(Method::GET, "/v1/whoami", None::<&()>).await?;
+        let paths: HashSet<_> = paths.into_iter().map(FilePath::get_folded).collect();
+        locks.retain(|lock| {
+            !lock.shared && *lock.user != grant.user && paths.contains(lock.path.get_folded())
+        });
+        let Some(first) = locks.first() else { return Ok(()) };
+        let message = format!(
+            "nothing was saved, because path={:?} is locked by {first}; wait for the release",
+            first.path
+        );
+        Err(Error::Locked { message, locks })
     }
 
     /// Returns the held locks under `prefix` that this site knows, or else the broken ones.

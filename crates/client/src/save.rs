@@ -2,18 +2,21 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_model::api::{
-    self, BodyFormat, ChangeEntry, ChangeReply, ChangeRequest, ChangeSource, SaveQuery,
-    StageHeader, StageReply, StageResult, header,
+    self, BodyFormat, ChangeEntry, ChangeReply, ChangeRequest, ChangeSource, CommitQuery,
+    SaveQuery, StageHeader, StageReply, StageResult, header,
 };
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{
-    Change, ChangeHeader, ChangeId, ContentHash, CopySource, Entry, ErrorCode, FilePath, VersionId,
+    Change, ChangeHeader, ChangeId, ContentHash, CopySource, Entry, ErrorCode, FilePath,
+    LockRequestId, VersionId,
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use hyper::Method;
 use jiff::Timestamp;
+use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
 use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, get_transfer_weight, plan_batches};
@@ -44,6 +47,33 @@ pub struct SaveRequest {
     pub time: Option<Timestamp>,
     /// Distinct files of one depot.
     pub entries: Vec<SaveEntry>,
+}
+
+/// What a save states besides its versions. None of it is part of their ids.
+#[derive(Clone, Debug, Default)]
+pub struct CommitOptions {
+    /// The change gets a higher number than these: at most `limits::PREDECESSOR_COUNT_MAX` changes
+    /// of its depot. A retry must name the same ones.
+    pub predecessors: Vec<ChangeId>,
+    /// Saves files that other users have locked, instead of failing with `Error::Locked`. Set it
+    /// when repeating a save that failed with `ErrorCode::OutcomeUnknown`.
+    pub is_forced: bool,
+    /// The user's locks by folded path. Each overrides an older lock that the site still knows.
+    pub grants: HashMap<String, LockRequestId>,
+}
+
+/// The state that the attempts to commit one change share.
+struct Commit<'a> {
+    request: &'a SaveRequest,
+    options: &'a CommitOptions,
+    /// Also set by a 504: that attempt passed the lock check, so a later lock must not refuse it.
+    is_forced: AtomicBool,
+}
+
+impl Commit<'_> {
+    fn get_grant(&self, entry: &SaveEntry) -> Option<LockRequestId> {
+        self.options.grants.get(entry.path.get_folded()).copied()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -182,8 +212,9 @@ fn has_one_short_upload(request: &SaveRequest) -> bool {
         if upload.input.is_short())
 }
 
-fn add_save_headers(request: Request, save: &SaveRequest, predecessors: &[ChangeId]) -> Request {
-    let request = request.with_header(header::IDEMPOTENCY_KEY, &save.idempotency_key);
+fn add_save_headers(request: Request, commit: &Commit) -> Request {
+    let request = request.with_header(header::IDEMPOTENCY_KEY, &commit.request.idempotency_key);
+    let predecessors = &commit.options.predecessors;
     if predecessors.is_empty() {
         return request;
     }
@@ -191,16 +222,16 @@ fn add_save_headers(request: Request, save: &SaveRequest, predecessors: &[Change
     request.with_header(header::PREDECESSORS, ids.join(","))
 }
 
-/// Returns the request that commits `request` with `receipts`, which are by the index of the entry.
+/// Returns the request that commits the change with `receipts`, which are by the index of the entry.
 fn create_commit_request(
-    request: &SaveRequest,
-    predecessors: &[ChangeId],
+    commit @ Commit { request, .. }: &Commit,
     mut receipts: HashMap<usize, String>,
 ) -> Result<Arc<Request>> {
     let convert_entry = |(index, entry): (usize, &SaveEntry)| ChangeEntry {
         path: entry.path.to_string(),
         parents: entry.parents.clone(),
         attributes: entry.attributes.clone(),
+        grant: commit.get_grant(entry),
         source: match &entry.source {
             SaveSource::Deletion => ChangeSource::Deletion,
             SaveSource::Copy(source) => ChangeSource::Copy(convert_copy_source(source)),
@@ -215,8 +246,7 @@ fn create_commit_request(
         time: request.time,
         entries: request.entries.iter().enumerate().map(convert_entry).collect(),
     };
-    let post_request =
-        add_save_headers(Request::new(Method::POST, "/v1/changes"), request, predecessors);
+    let post_request = add_save_headers(Request::new(Method::POST, "/v1/changes"), commit);
     post_request
         .with_header(header::PREFER, api::MESSAGES_ONCE_PREFERENCE)
         .with_json(&body)
@@ -234,21 +264,32 @@ impl Client {
         self.save_change_after(request, &[], progress).await
     }
 
-    /// Like `save_change`, and the change gets a higher number than `predecessors`: at most
-    /// `limits::PREDECESSOR_COUNT_MAX` changes of its depot. A retry must name the same ones.
+    /// Like `save_change`, with `CommitOptions::predecessors`.
     pub async fn save_change_after(
         &self,
         request: SaveRequest,
         predecessors: &[ChangeId],
         progress: &Progress,
     ) -> Result<Vec<SavedVersion>> {
+        let options = CommitOptions { predecessors: predecessors.into(), ..Default::default() };
+        self.save_change_with(request, &options, progress).await
+    }
+
+    /// Like `save_change`, with `options`.
+    pub async fn save_change_with(
+        &self,
+        request: SaveRequest,
+        options: &CommitOptions,
+        progress: &Progress,
+    ) -> Result<Vec<SavedVersion>> {
         let is_short = has_one_short_upload(&request);
         let plan = move || plan_uploads(&request).map(|uploads| (request, uploads));
         let (request, uploads) = run_job(is_short, plan).await?;
+        let commit = &Commit { request: &request, options, is_forced: options.is_forced.into() };
         if let [upload] = &uploads[..]
             && fits_in_query(&request)
         {
-            return Ok(vec![self.save_file(&request, predecessors, upload, progress).await?]);
+            return Ok(vec![self.save_file(commit, upload, progress).await?]);
         }
         let receipt_file = &ReceiptFile::open(self.cache_directory.as_deref()).await;
         let (mut receipts, mut unstaged) = (HashMap::new(), Vec::new());
@@ -262,17 +303,32 @@ impl Client {
             }
         }
         receipts.extend(self.stage_uploads(&unstaged, receipt_file, progress).await?);
-        let versions =
-            self.commit_change(&request, predecessors, &uploads, receipt_file, receipts).await?;
+        let versions = self.commit_change(commit, &uploads, receipt_file, receipts).await?;
         receipt_file.remove_file().await;
         Ok(versions)
+    }
+
+    /// Makes one attempt to commit.
+    async fn send_commit<T: DeserializeOwned>(
+        &self,
+        commit: &Commit<'_>,
+        endpoint: Arc<Endpoint>,
+        request: &Request,
+    ) -> Result<T> {
+        let is_forced = commit.is_forced.load(Ordering::Relaxed);
+        let forced = is_forced.then(|| request.clone().with_query(&CommitQuery { force: true }));
+        let result = self.send_for_json(endpoint, forced.as_ref().unwrap_or(request)).await;
+        result.inspect_err(|error| {
+            if error.get_code() == Some(ErrorCode::OutcomeUnknown) {
+                commit.is_forced.store(true, Ordering::Relaxed);
+            }
+        })
     }
 
     /// Sends content and record in one request.
     async fn save_file(
         &self,
-        request: &SaveRequest,
-        predecessors: &[ChangeId],
+        commit @ Commit { request, .. }: &Commit<'_>,
         upload: &PlannedUpload,
         progress: &Progress,
     ) -> Result<SavedVersion> {
@@ -292,9 +348,11 @@ impl Client {
                 upload,
                 author: request.author.clone(),
                 time: request.time,
+                force: false,
+                grant: commit.get_grant(entry),
             };
             let put_request = Request::for_path(Method::PUT, "files", entry.path.as_str());
-            add_save_headers(put_request, request, predecessors)
+            add_save_headers(put_request, commit)
                 .with_query(&query)
                 .with_header(header::HASH, hash)
                 .with_header(header::CAN_RESEND, 1)
@@ -305,21 +363,22 @@ impl Client {
             let (content, hash) =
                 run_job(has_one_short_upload(request), move || source.read_all()).await?;
             let put_request = create_request(BodyFormat::Raw, None, hash).with_body(content);
-            let commit =
-                |endpoint| self.send_for_json(endpoint, &put_request).map_err(retry_if_damaged);
+            let attempt = |endpoint| {
+                self.send_commit(commit, endpoint, &put_request).map_err(retry_if_damaged)
+            };
             let version = self
-                .run_attempts(Route::Content(upload.transfer.storage_key), policy, commit)
+                .run_attempts(Route::Content(upload.transfer.storage_key), policy, attempt)
                 .await?;
             progress.add_bytes(upload.get_size());
             return Ok(version);
         }
-        let commit = |endpoint, upload: CompleteUpload| {
+        let attempt = |endpoint, upload: CompleteUpload| {
             let put_request =
                 create_request(upload.format, upload.id, upload.hash).with_body(upload.body);
-            async move { self.send_for_json(endpoint, &put_request).await }
+            async move { self.send_commit(commit, endpoint, &put_request).await }
         };
         let transfer = Transfer { is_only_entry: true, ..upload.transfer.clone() };
-        self.upload_input(&transfer, policy, progress, commit).await
+        self.upload_input(&transfer, policy, progress, attempt).await
     }
 
     /// Returns the receipt of each upload by the index of its entry.
@@ -422,8 +481,7 @@ impl Client {
     /// Stages `uploads` again whenever a holder has stopped or lost its disk since it gave a receipt.
     async fn commit_change(
         &self,
-        request: &SaveRequest,
-        predecessors: &[ChangeId],
+        commit @ Commit { request, .. }: &Commit<'_>,
         uploads: &[PlannedUpload],
         receipt_file: &ReceiptFile,
         receipts: HashMap<usize, String>,
@@ -433,12 +491,12 @@ impl Client {
             Some(ErrorCode::InvalidRequest) => receipt_file.has_restored_receipts(),
             code => code == Some(ErrorCode::ReceiptExpired),
         };
-        let first_request = create_commit_request(request, predecessors, receipts)?;
+        let first_request = create_commit_request(commit, receipts)?;
         let policy = Policy::for_commit(first_request.get_body_size());
         let latest_request = &tokio::sync::Mutex::new(first_request);
-        let commit = |endpoint: Arc<Endpoint>| async move {
+        let attempt = |endpoint: Arc<Endpoint>| async move {
             let sent_request = latest_request.lock().await.clone();
-            let reply = match self.send_for_json(endpoint.clone(), &sent_request).await {
+            let reply = match self.send_commit(commit, endpoint.clone(), &sent_request).await {
                 Err(error) if needs_staging(&error) => {
                     let mut latest_request = latest_request.lock().await;
                     // A hedged attempt may have staged them meanwhile.
@@ -446,11 +504,11 @@ impl Client {
                         receipt_file.remove_file().await;
                         let receipts =
                             self.stage_uploads(uploads, receipt_file, &Progress::default()).await?;
-                        *latest_request = create_commit_request(request, predecessors, receipts)?;
+                        *latest_request = create_commit_request(commit, receipts)?;
                     }
                     let renewed_request = latest_request.clone();
                     drop(latest_request);
-                    self.send_for_json(endpoint, &renewed_request).await
+                    self.send_commit(commit, endpoint, &renewed_request).await
                 }
                 reply => reply,
             };
@@ -460,7 +518,7 @@ impl Client {
             Ok(versions)
         };
         let route = Route::Catalog(request.entries[0].path.get_depot());
-        let versions = self.run_attempts(route, policy, commit).await?;
+        let versions = self.run_attempts(route, policy, attempt).await?;
         Ok(restore_entry_order(&request.entries, versions))
     }
 }

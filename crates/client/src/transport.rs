@@ -69,7 +69,8 @@ impl Request {
 
     pub fn with_query(mut self, query: &impl Serialize) -> Self {
         let query = serde_html_form::to_string(query).expect("a query type has only flat fields");
-        self.target = format!("{}?{query}", self.target);
+        let separator = if self.target.contains('?') { '&' } else { '?' };
+        self.target = format!("{}{separator}{query}", self.target);
         self
     }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use deltastore_model::{
-    ContentHash, CopySource, FileHeads, FilePath, Name, PathPrefix, Result, Version, VersionId,
+    ContentHash, CopySource, FileHeads, FilePath, Lock, Name, PathPrefix, Result, Version,
+    VersionId,
 };
 use deltastore_store::{ContentInfo, ContentInput};
 use serde::{Deserialize, Serialize};
@@ -81,6 +82,9 @@ pub struct SavedVersion {
     pub version: Version,
     pub other_heads: Vec<VersionId>,
 }
+
+/// The versions of a change in order of their folded paths, or else the locks that refused it.
+pub type SaveOutcome = std::result::Result<Vec<SavedVersion>, Vec<Lock>>;
 
 #[derive(Clone, Debug)]
 pub struct LogPage {

@@ -179,6 +179,12 @@ pub async fn import_git(
     for (revision, prefix) in &options.branches {
         planner.add_line(revision, prefix, &[]).await?;
     }
+    for Plan { history, steps } in &planner.plans {
+        let nodes = steps.iter().flat_map(|step| step.changes.iter().flatten());
+        client
+            .check_unlocked(&history.prefix, nodes.map(|&node| &history.nodes[node].path))
+            .await?;
+    }
     planner.check_contents(&remote)?;
     let Planner { repository, plans, mut report, .. } = planner;
     let tips: Vec<_> =

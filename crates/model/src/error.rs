@@ -36,10 +36,11 @@ impl ErrorCode {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
-            Self::MultipleHeads | Self::Locked => 409,
+            Self::MultipleHeads => 409,
             Self::CursorExpired => 410,
             Self::TooLarge => 413,
             Self::UnknownParent => 422,
+            Self::Locked => 423,
             Self::InsufficientSites
             | Self::Unavailable
             | Self::Overloaded

@@ -263,6 +263,7 @@ fn list_transfer_routes() -> Vec<Route> {
             .with_reply(describe_json::<StageReply>()),
         route!(POST "/v1/changes", Save, saves::save_change)
             .with_summary("Save versions of several files of one depot atomically")
+            .with_query::<CommitQuery>()
             .with_headers(&["Idempotency-Key", "Deltastore-Predecessors"])
             .with_request(describe_json::<ChangeRequest>())
             .with_created::<ChangeReply>(),

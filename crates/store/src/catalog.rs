@@ -38,7 +38,7 @@ use crate::replay::flush_index;
 use crate::{Result, StoreError};
 pub use depot_log::AppliedEntry;
 pub use listing::{ContentReference, ListQuery};
-pub use locks::LockQuery;
+pub use locks::{LockCheck, LockQuery};
 pub use numbering_order::{Dependency, NumberingPlan, NumberingQuery};
 use record::Payload;
 use tables::{StoredVersion, Tables};

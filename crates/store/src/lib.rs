@@ -14,7 +14,7 @@ pub use blob::{BLOB_MEMORY_BYTES_MAX, Blob, BlobWriter};
 pub use catalog::trees::*;
 pub use catalog::{
     Applied, AppliedEntry, Catalog, CatalogOptions, ChangeKey, ContentReference, Dependency,
-    ListQuery, LockQuery, LogPosition, NumberingPlan, NumberingQuery, Summary,
+    ListQuery, LockCheck, LockQuery, LogPosition, NumberingPlan, NumberingQuery, Summary,
 };
 pub use content::{
     ContentInfo, ContentInput, ContentOptions, ContentStatistics, ContentStore, DamagedBase,

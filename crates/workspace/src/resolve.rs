@@ -142,7 +142,7 @@ impl Workspace {
             let message = format!("path={key:?} is only outdated; run `deltastore sync`");
             return take.map(drop).ok_or(Error::Workspace(message));
         }
-        let save = PendingSave::new(&options.message, false, entries);
+        let save = PendingSave::new(&options.message, false, options.is_forced, entries);
         self.submit_change(remote, save, report).await
     }
 

@@ -187,7 +187,8 @@ impl Workspace {
         let mut entries = entries.into_iter();
         for range in ranges {
             let part = entries.by_ref().take(range.len()).collect();
-            let save = PendingSave::new(&options.message, options.keeps_open, part);
+            let save =
+                PendingSave::new(&options.message, options.keeps_open, options.is_forced, part);
             self.submit_change(remote, save, report).await?;
         }
         Ok(())

@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 use deltastore_client::{
-    Client, Error, Progress, Result, SaveEntry, SaveRequest, SaveSource, SavedVersion, Upload,
-    Version, VersionReference,
+    Client, CommitOptions, Error, Progress, Result, SaveEntry, SaveRequest, SaveSource,
+    SavedVersion, Upload, Version, VersionReference,
 };
 use deltastore_model::limits::{CHANGE_BYTES_MAX, CHANGE_ENTRY_COUNT_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{ChangeId, CopySource, ErrorCode, VersionId, fold_path};
@@ -66,12 +66,20 @@ pub(super) struct PendingSave {
     pub message: String,
     keeps_open: bool,
     entries: Vec<PendingEntry>,
+    /// Whether the locks of other users are ignored.
+    #[serde(skip)]
+    is_forced: bool,
 }
 
 impl PendingSave {
-    pub fn new(message: &str, keeps_open: bool, entries: Vec<PendingEntry>) -> Self {
+    pub fn new(
+        message: &str,
+        keeps_open: bool,
+        is_forced: bool,
+        entries: Vec<PendingEntry>,
+    ) -> Self {
         let idempotency_key = deltastore_client::create_idempotency_key();
-        Self { idempotency_key, message: message.into(), keeps_open, entries }
+        Self { idempotency_key, message: message.into(), keeps_open, entries, is_forced }
     }
 
     fn create_request(&self, entries: Vec<SaveEntry>) -> SaveRequest {
@@ -137,9 +145,14 @@ impl Workspace {
         }
         let client = self.attach_caches(remote.client);
         let predecessors = self.get_pending_predecessors()?;
-        client
-            .save_change_after(request, &predecessors, &(remote.start_progress)(total_bytes))
-            .await
+        let held = self.get_locks()?.held.into_iter();
+        let grants = held.filter_map(|(key, grants)| {
+            let grant = grants.iter().rfind(|grant| !grant.is_shared)?;
+            Some(([&*fold_path(&self.prefix), &key].concat(), grant.id))
+        });
+        let options =
+            CommitOptions { predecessors, is_forced: save.is_forced, grants: grants.collect() };
+        client.save_change_with(request, &options, &(remote.start_progress)(total_bytes)).await
     }
 
     /// Saves `save` as one change and records its versions.
@@ -187,6 +200,7 @@ impl Workspace {
             entry.local = local.ok().flatten();
         }
         if is_repeated {
+            save.is_forced = true;
             match self.send_change(remote, &save).await {
                 Ok(versions) => {
                     return self.complete_save(remote.client, save, versions, report).await;
@@ -273,7 +287,8 @@ impl Workspace {
             }
             let mut request = save.create_request(indexes.iter().map(create_entry).collect());
             request.idempotency_key += &format!("-{round}");
-            let merges = client.save_change(request, &Progress::default()).await?;
+            let options = CommitOptions { is_forced: true, ..Default::default() };
+            let merges = client.save_change_with(request, &options, &Progress::default()).await?;
             indexes.iter().zip(merges).for_each(|(&index, merge)| versions[index] = merge);
         }
         Ok(())

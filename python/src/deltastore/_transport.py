@@ -164,7 +164,7 @@ class Transport:
                 full_disk_count += 1
                 is_transient = full_disk_count < len(self._urls)
             if not is_transient or time.monotonic() > deadline_s:
-                if key is None or not is_unknown:
+                if key is None or not is_unknown or isinstance(error, errors.LockedError):
                     raise error
                 message = f"the save may have been stored; repeat it with idempotency_key={key!r}"
                 raise errors.OutcomeUnknownError(f"{message} ({error})", key) from error
@@ -183,3 +183,25 @@ class Transport:
             lambda: self.send_for_json(method, target, create_body(), headers),
             (headers or {}).get("Idempotency-Key"),
         )
+
+    def request_save(
+        self,
+        method: str,
+        target: str,
+        create_body: Callable[[], bytes | Iterable[bytes] | None],
+        headers: Mapping[str, str],
+        force: bool,
+    ) -> Json:
+        """Like request_json. An attempt that gets 504 has passed the lock check, so the later ones
+        are forced."""
+
+        def send_attempt() -> Json:
+            nonlocal force
+            suffix = "&force=true" if force else ""
+            try:
+                return self.send_for_json(method, target + suffix, create_body(), headers)
+            except errors.OutcomeUnknownError:
+                force = True
+                raise
+
+        return self.run_attempts(send_attempt, headers["Idempotency-Key"])

@@ -83,10 +83,12 @@ class Client:
         message: str = "",
         attributes: Mapping[str, str] | None = None,
         idempotency_key: str | None = None,
+        force: bool = False,
     ) -> Version:
         """Save bytes, or stream the local file that source names, and wait for two sites.
 
-        parents=[] makes a new root, which is one more head if the file exists.
+        parents=[] makes a new root, which is one more head if the file exists. Without force,
+        another user's exclusive lock raises LockedError.
         """
         pairs = [f"{name}={value}" for name, value in (attributes or {}).items()]
         if any("=" in name for name in attributes or {}):
@@ -98,7 +100,7 @@ class Client:
                 "Deltastore-Hash": content.compute_hash(),
                 "Idempotency-Key": idempotency_key or uuid.uuid4().hex,
             }
-            reply = self._transport.request_json("PUT", target, content.read_chunks, headers)
+            reply = self._transport.request_save("PUT", target, content.read_chunks, headers, force)
         return records.parse_version(reply)
 
     def save_change(
@@ -107,13 +109,16 @@ class Client:
         *,
         message: str = "",
         idempotency_key: str | None = None,
+        force: bool = False,
     ) -> list[Version]:
         """Save and delete files of one depot atomically, and return their versions by path."""
         entries, key = list(entries), idempotency_key or uuid.uuid4().hex
 
         def stage_and_commit() -> list[Version]:
             request = {"message": message, "entries": stage_entries(self._transport, entries)}
-            reply = self._send_json("POST", build_target("changes"), request, key)
+            body, target = json.dumps(request).encode(), build_target("changes")
+            headers = {"Content-Type": "application/json", "Idempotency-Key": key}
+            reply = self._transport.request_save("POST", target, lambda: body, headers, force)
             return list(map(records.parse_version, reply["versions"]))
 
         for _ in range(_STAGING_RESTART_COUNT_MAX):
@@ -128,11 +133,12 @@ class Client:
         parents: Iterable[Version | str],
         message: str = "",
         idempotency_key: str | None = None,
+        force: bool = False,
     ) -> Version:
         """Save a deletion. The history stays."""
         target = self._build_save_target(path, parents, message=message)
         headers = {"Idempotency-Key": idempotency_key or uuid.uuid4().hex}
-        reply = self._transport.request_json("DELETE", target, headers=headers)
+        reply = self._transport.request_save("DELETE", target, lambda: None, headers, force)
         return records.parse_version(reply)
 
     @staticmethod

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
 use deltastore_client::{
-    Client, Error, SaveEntry, SaveRequest, SaveSource, SavedVersion, Upload, UploadInput, Version,
-    VersionReference, create_idempotency_key,
+    Client, CommitOptions, Error, SaveEntry, SaveRequest, SaveSource, SavedVersion, Upload,
+    UploadInput, Version, VersionReference, create_idempotency_key,
 };
 use deltastore_model::{ContentHash, ErrorCode, FilePath};
 use futures::future::try_join_all;
@@ -30,6 +30,9 @@ pub struct PutArguments {
     /// Save without a parent although the file exists, which adds a head
     #[arg(long, conflicts_with = "parents")]
     new_root: bool,
+    /// Save the file even if another user has locked it
+    #[arg(long)]
+    force: bool,
     #[arg(short, long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     #[arg(allow_hyphen_values = true)]
     message: String,
@@ -145,7 +148,10 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
             pending = PendingKey::create(directory, &command_id, &key).ok();
         }
         let bar = ProgressBar::new("saving", size);
-        let saved = client.save_change(request, &bar.get_progress()).await?.remove(0);
+        let is_forced = arguments.force || pending.as_ref().is_some_and(|key| key.is_unknown);
+        let options = CommitOptions { is_forced, ..Default::default() };
+        let saved =
+            client.save_change_with(request, &options, &bar.get_progress()).await?.remove(0);
         drop(bar);
         let printing = context.print(&saved, |text| *text = format!("{}\n", saved.version.id));
         printing.map_err(|error| create_print_error(&saved, &error))?;
@@ -156,11 +162,21 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
     };
     match saving.await {
         // An unknown outcome stays unknown when a repetition fails too.
-        Err(error) if is_repeated || is_outcome_unknown(&error) => {
+        Err(error)
+            if has_code(&error, ErrorCode::OutcomeUnknown)
+                || is_repeated && !has_code(&error, ErrorCode::Locked) =>
+        {
+            if let Some(pending) = &pending
+                && has_code(&error, ErrorCode::OutcomeUnknown)
+            {
+                pending.mark_unknown();
+            }
             let remedy = match (pending, arguments.requires_new_file()) {
                 (Some(_), _) => "run the same command again".into(),
-                (None, true) => format!("run it again with --new-root --idempotency-key {key}"),
-                (None, false) => format!("run it again with --idempotency-key {key}"),
+                (None, true) => {
+                    format!("run it again with --force --new-root --idempotency-key {key}")
+                }
+                (None, false) => format!("run it again with --force --idempotency-key {key}"),
             };
             let message = format!("the outcome of the save is unknown; {remedy}\ncause: {error:#}");
             Err(ErrorCode::OutcomeUnknown.with_message(message).into())
@@ -178,6 +194,6 @@ fn create_print_error(saved: &SavedVersion, error: &anyhow::Error) -> Error {
     ErrorCode::OutcomeUnknown.with_message(message).into()
 }
 
-fn is_outcome_unknown(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<Error>().and_then(Error::get_code) == Some(ErrorCode::OutcomeUnknown)
+fn has_code(error: &anyhow::Error, code: ErrorCode) -> bool {
+    error.downcast_ref::<Error>().and_then(Error::get_code) == Some(code)
 }

@@ -57,6 +57,34 @@ fn edit_locks_and_updates_a_lockable_file_and_save_releases_it() {
 }
 
 #[test]
+fn nodes_refuse_put_and_branch_over_the_lock_of_another_user() {
+    let (cluster, ann, _) = start_artists();
+    let ada = ann.use_token(&ann.create_token(&["--write=game/"]));
+    ann.run_json(&["lock", "notes", "release/b.map"], 0);
+    let put = ["put", "notes", "game/notes", "--new-root"];
+    assert_eq!(list_fields(&ada.run_json(&put, 3)["locks"], "path"), ["game/notes"]);
+    ada.run_json(&["branch", "create", "game/art", "game/release"], 3);
+    assert_eq!(ada.run_json(&["ls", "game/release/"], 0)["files"], serde_json::json!([]));
+
+    // Only a 504 shows that an earlier attempt has passed the check.
+    let unknown = r#"{"error": "outcome_unknown", "message": "timeout"}"#;
+    for (verdict, status) in [(Verdict::DropRequest, 3), (Verdict::Refuse(unknown), 0)] {
+        assert_eq!(ann.get_log("notes").len(), 1);
+        let is_first = AtomicBool::new(true);
+        let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+            let fails = line.starts_with("PUT") && is_first.swap(false, Ordering::SeqCst);
+            if fails { verdict } else { Verdict::Forward }
+        });
+        ada.use_proxy(&proxy).run_json(&put, status);
+    }
+    ada.run_json(&[&put[..], &["--force"]].concat(), 0);
+    ann.run_json(&put, 0);
+    ada.write_file("release/b.map", "1");
+    ada.run_json(&["save", "release", "-m", "forced", "--force"], 0);
+    assert_eq!(ann.get_log("notes").len(), 4);
+}
+
+#[test]
 fn a_save_over_a_lock_needs_force() {
     let (_cluster, ann, bob) = start_artists();
     ann.run_json(&["lock", "notes", "planned"], 0);

@@ -4,11 +4,13 @@ mod commands;
 mod leader;
 mod locks;
 mod numbers;
+mod save_check;
 mod state;
 mod worker;
 
 pub(crate) use commands::{ListUnnumbered, SubmitCommand};
 pub(crate) use locks::ListLocks;
 pub(crate) use numbers::FindNumber;
+pub(crate) use save_check::FindBlockingLocks;
 pub(crate) use state::DepotLog;
 pub(crate) use worker::NumberingWorker;

@@ -286,6 +286,7 @@ impl ServiceComponents {
                 version_cache,
                 replicator,
                 catalog_reader,
+                depot_log,
                 holder,
                 payloads,
                 exporter,

@@ -17,7 +17,7 @@ use crate::content::{
     KeepSecondCopy, PreloadBase, PushChunk, ReadPart, ReadPayload, RelayUpload, ReleasePayload,
     StartEncoding,
 };
-use crate::depot_log::{FindNumber, ListLocks, ListUnnumbered, SubmitCommand};
+use crate::depot_log::{FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand};
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
 use crate::repair::{AcceptHandoff, CompareInventory, CompareSlots};
@@ -84,6 +84,7 @@ define_request_kinds! {
     26 => ListUnnumbered at records.depot_log,
     27 => FindNumber at records.depot_log,
     28 => ListLocks at records.depot_log,
+    29 => FindBlockingLocks at records.depot_log,
     30 => StoreContent at services.participant,
     31 => ConfirmContents at content.holder,
     32 => ReadPart at content.content_reader,

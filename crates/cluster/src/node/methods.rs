@@ -9,13 +9,13 @@ use deltastore_model::{
     ChangeHeader, ChangeId, FileHeads, FilePath, Layout, Name, PathPrefix, Result, Version,
     VersionId,
 };
-use deltastore_store::{Blob, BlobWriter, Catalog, ContentStore, DeltaKinds, Encoded};
+use deltastore_store::{Blob, BlobWriter, Catalog, ContentStore, DeltaKinds, Encoded, LockCheck};
 use futures::Stream;
 
 use super::startup::Node;
 use crate::api::{
-    EntryRequest, FeedPage, HolderChains, ListPage, ListRequest, LogPage, SavedVersion, SiteCheck,
-    StageRequest, StagedContent, UploadPlan,
+    EntryRequest, FeedPage, HolderChains, ListPage, ListRequest, LogPage, SaveOutcome,
+    SavedVersion, SiteCheck, StageRequest, StagedContent, UploadPlan,
 };
 use crate::content::{ContentStream, UploadRelay, UploadStream};
 use crate::worker::WorkerStatus;
@@ -166,7 +166,19 @@ impl Node {
         predecessors: Vec<ChangeId>,
         requests: Vec<EntryRequest>,
     ) -> Result<Vec<SavedVersion>> {
-        self.services.coordinator.save_change(header, predecessors, requests).await
+        let outcome = self.save_unless_locked(header, predecessors, requests, None).await?;
+        Ok(outcome.expect("only a lock check refuses a save"))
+    }
+
+    /// Like `save_change_after`, but refused if this site knows a lock that `lock_check` violates.
+    pub async fn save_unless_locked(
+        &self,
+        header: ChangeHeader,
+        predecessors: Vec<ChangeId>,
+        requests: Vec<EntryRequest>,
+        lock_check: Option<LockCheck>,
+    ) -> Result<SaveOutcome> {
+        self.services.coordinator.save_change(header, predecessors, requests, lock_check).await
     }
 
     /// Starts to encode a large upload, and to send it to the other sites, ahead of its save.

@@ -7,6 +7,7 @@ use derive_new::new;
 
 use crate::catalog::CatalogReader;
 use crate::content::{ContentName, Exporter, Holder, PayloadLease, Payloads, Transfer, Uploads};
+use crate::depot_log::DepotLog;
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge};
 use crate::replication::{Replicator, VersionCache};
@@ -38,6 +39,7 @@ pub(crate) struct SaveCoordinator {
     pub(super) version_cache: Arc<VersionCache>,
     pub(super) replicator: Arc<Replicator>,
     pub(super) catalog_reader: Arc<CatalogReader>,
+    pub(super) depot_log: Arc<DepotLog>,
     pub(super) holder: Arc<Holder>,
     pub(super) payloads: Arc<Payloads>,
     pub(super) exporter: Arc<Exporter>,

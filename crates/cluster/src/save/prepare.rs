@@ -8,7 +8,7 @@ use deltastore_model::{
     Change, ChangeHeader, ChangeId, ChangeRecord, Content, CopySource, Entry, ErrorCode, FilePath,
     Layout, Partition, Result, Stamp, StorageKey, Version, VersionId,
 };
-use deltastore_store::ContentInput;
+use deltastore_store::{ContentInput, LockCheck};
 use futures::FutureExt;
 use futures::stream::{self, StreamExt};
 use tokio::time::Instant;
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::coordinator::{HeldContent, SaveCoordinator};
 use super::participant::{StoreContent, StoredContent, check_local_quorum};
 use crate::api::{
-    EntryRequest, EntrySource, SavedVersion, StageRequest, StagedContent, Upload, UploadPlan,
+    EntryRequest, EntrySource, SaveOutcome, StageRequest, StagedContent, Upload, UploadPlan,
 };
 use crate::content::{ContentName, Transfer, UploadShape, UploadStream};
 use crate::rpc::{REQUEST_TIMEOUT, compute_transfer_timeout, retry_until};
@@ -102,14 +102,14 @@ impl References<'_> {
 }
 
 impl SaveCoordinator {
-    /// Saves `requests` as one atomic change, and returns when it is durable at two sites. The
-    /// versions are in order of their folded paths.
+    /// Saves `requests` as one atomic change, and returns when it is durable at two sites.
     pub async fn save_change(
         self: &Arc<Self>,
         header: ChangeHeader,
         predecessors: Vec<ChangeId>,
         requests: Vec<EntryRequest>,
-    ) -> Result<Vec<SavedVersion>> {
+        lock_check: Option<LockCheck>,
+    ) -> Result<SaveOutcome> {
         let start_time = Instant::now();
         let mut entries = check_requests(&header, &requests)?;
         self.check_writable(&entries[0].path)?;
@@ -124,7 +124,13 @@ impl SaveCoordinator {
             requests.into_iter().map(|request| request.source).zip(lineages.iter().copied());
         let prefetch = self.prefetch_generations(&entries[0].path).map(Ok);
         let hold = self.hold_contents(sources.collect(), start_time);
-        let ((), held_contents) = tokio::try_join!(biased; prefetch, hold)?;
+        let (partition, lock_check) = (lineages[0].partition, lock_check.map(Arc::new));
+        let find_violation = async {
+            let Some(check) = lock_check else { return Ok(None) };
+            Ok(self.depot_log.has_blocking_lock(partition, &check).await.then_some(check))
+        };
+        let ((), held_contents, violated_check) =
+            tokio::try_join!(biased; prefetch, hold, find_violation)?;
 
         let (mut contents, mut content_ids) = (Vec::new(), BTreeSet::new());
         for ((entry, lineage), held) in entries.iter_mut().zip(lineages).zip(held_contents) {
@@ -137,8 +143,15 @@ impl SaveCoordinator {
             site: self.rpc.site_name.clone(),
         };
         let change = Change::new(header, entries)?.with_predecessors(predecessors)?;
+        if let Some(check) = violated_check {
+            let confirm = self.depot_log.confirm_blocking_locks(partition, check, change.get_id());
+            let locks = Box::pin(confirm).await?;
+            if !locks.is_empty() {
+                return Ok(Err(locks));
+            }
+        }
         let record = ChangeRecord { change: Arc::new(change), stamp };
-        self.commit_change(record, contents, start_time).await
+        self.commit_change(record, contents, start_time).await.map(Ok)
     }
 
     /// Starts to encode a large upload, and to send it to the other sites, ahead of its save.

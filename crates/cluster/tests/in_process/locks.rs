@@ -3,10 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{FilePath, LockAction, LockOutcome, LockOwner, LockRequest, LockRequestId};
+use deltastore_cluster::{EntryRequest, EntrySource};
+use deltastore_model::{
+    ChangeHeader, FilePath, LockAction, LockOutcome, LockOwner, LockRequest, LockRequestId,
+};
+use deltastore_store::LockCheck;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{Fixture, save_content, start_cluster};
+use crate::fixture::{Fixture, create_header, save_content, start_cluster};
 
 const ROUND_TRIP: Duration = Duration::from_millis(80);
 const NODES: [&str; 3] = ["a1", "b1", "c1"];
@@ -60,6 +64,28 @@ async fn lock_takes_two_round_trips_after_a_pause_and_while_changes_are_numbered
     assert!(!saves.is_finished());
     let limit = 2 * ROUND_TRIP + Duration::from_millis(30);
     assert!(durations.iter().all(|duration| *duration <= limit), "{durations:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_check_adds_no_round_trip_and_yields_to_a_newer_grant() {
+    let fixture = start_wan_cluster().await;
+    let path = FilePath::parse("game/levels/0/0.umap").unwrap();
+    let save = async |node: &str, user: &str, grant: Option<u128>| {
+        let grant = grant.map(|index| LockRequestId(index.to_le_bytes()));
+        let check = LockCheck { user: user.into(), files: vec![(path.clone(), grant)] };
+        let (path, source) = (path.clone(), EntrySource::Deletion);
+        let entry = EntryRequest { path, parents: vec![], attributes: Default::default(), source };
+        let header = ChangeHeader { message: format!("{node} {user}").into(), ..create_header() };
+        let (node, start_time) = (fixture.get_node(node), Instant::now());
+        let outcome = node.save_unless_locked(header, vec![], vec![entry], Some(check));
+        (outcome.await.unwrap().is_ok(), start_time.elapsed().div_duration_f64(ROUND_TRIP) as u32)
+    };
+    for node in ["a1", "a2", "a3", "a4", "a5"] {
+        assert_eq!(save(node, "other", None).await, (false, 0));
+        assert_eq!(save(node, "other", Some(0)).await, (false, 0));
+        assert_eq!(save(node, "other", Some(1)).await, (true, 1));
+        assert_eq!(save(node, "artist", None).await, (true, 1));
+    }
 }
 
 /// After a failover at the first suspicion, two leaders would preempt each other.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::BodyFormat;
 use crate::{
-    ChangeId, ContentHash, CopySource, Error, ErrorCode, FileHeads, FilePath, Name, StorageKey,
-    Version, VersionId,
+    ChangeId, ContentHash, CopySource, Error, ErrorCode, FileHeads, FilePath, LockRequestId, Name,
+    StorageKey, Version, VersionId,
 };
 
 /// Converts microseconds since the Unix epoch, saturating at the ends of the calendar.
@@ -112,6 +112,11 @@ pub struct SaveQuery {
     pub author: Option<String>,
     /// Needs the import right.
     pub time: Option<Timestamp>,
+    /// Saves the file even if another user has locked it. It is not part of the version's id.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub force: bool,
+    /// The user's lock on the file. It overrides an older one that this site still knows.
+    pub grant: Option<LockRequestId>,
 }
 
 /// An acknowledged version.

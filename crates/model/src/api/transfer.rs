@@ -92,6 +92,14 @@ pub enum StageResult {
     Failure(ErrorReply),
 }
 
+/// The query of `POST /v1/changes`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default)]
+pub struct CommitQuery {
+    /// Saves the files even if other users have locked them. It is not part of the change's id.
+    pub force: bool,
+}
+
 /// The body of `POST /v1/changes`: an atomic save in one depot. Optional header:
 /// `Idempotency-Key`. The reply is 201 and a `ChangeReply`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -115,6 +123,9 @@ pub struct ChangeEntry {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attributes: BTreeMap<String, String>,
     pub source: ChangeSource,
+    /// The user's lock on the file. It overrides an older one that this site still knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grant: Option<crate::LockRequestId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -35,6 +35,14 @@ fn describe_lock(lock: Lock) -> LockDocument {
     LockDocument { path, shared, user, workspace, grant, number, time, broken_by, broken_time }
 }
 
+/// Returns the `locked` error for `conflicts`. `create_message` is given the first path and holder.
+pub fn describe_refusal(conflicts: Vec<Lock>, create_message: fn(String) -> String) -> ErrorReply {
+    let locks: Vec<_> = conflicts.into_iter().map(describe_lock).collect();
+    let cause = locks.first().map(|lock| format!("path={:?} is locked by {lock}", lock.path));
+    let error = ErrorCode::Locked.with_message(create_message(cause.unwrap_or_default()));
+    ErrorReply { locks, ..error.into() }
+}
+
 /// Returns the path under which the log keeps a lock on `file`.
 fn get_logged_path(file: FilePath, grant: LockRequestId, is_shared: bool) -> Result<FilePath> {
     if is_shared { FilePath::parse(&format!("{file}{SHARED_INFIX}{grant}")) } else { Ok(file) }
@@ -61,12 +69,9 @@ async fn submit_action(
             Ok(create_json_response(StatusCode::CREATED, &GrantReply { grant: id, number }))
         }
         LockOutcome::Refused { conflicts } => {
-            let locks: Vec<_> = conflicts.into_iter().map(describe_lock).collect();
-            let first =
-                locks.first().map(|lock| format!("path={:?} is locked by {lock}", lock.path));
-            let message = format!("nothing was locked, because {}", first.unwrap_or_default());
-            let error = ErrorCode::Locked.with_message(message).into();
-            Ok(create_error_response(&ErrorReply { locks, ..error }))
+            let reply =
+                describe_refusal(conflicts, |cause| format!("nothing was locked, because {cause}"));
+            Ok(create_json_response(StatusCode::CONFLICT, &reply))
         }
         LockOutcome::Released { released_count: ended_count, broken }
         | LockOutcome::Broken { broken_count: ended_count, broken } => {

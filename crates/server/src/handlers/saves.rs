@@ -8,9 +8,10 @@ use deltastore_cluster::{
 use deltastore_model::api::*;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{
-    ChangeHeader, ChangeId, ContentHash, CopySource, ErrorCode, IdempotencyKey, Result, VersionId,
+    ChangeHeader, ChangeId, ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey, Lock,
+    LockRequestId, Result, VersionId,
 };
-use deltastore_store::{BLOB_MEMORY_BYTES_MAX, Blob, ContentInput, Encoded};
+use deltastore_store::{BLOB_MEMORY_BYTES_MAX, Blob, ContentInput, Encoded, LockCheck};
 use hyper::StatusCode;
 use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use jiff::Timestamp;
@@ -189,27 +190,50 @@ fn describe_saved(saved: SavedVersion) -> SavedDocument {
     SavedDocument { version: saved.version.into(), other_heads: saved.other_heads }
 }
 
-async fn commit_entry(call: &Call, header: ChangeHeader, entry: EntryRequest) -> HandlerResult {
-    let saved = call
-        .service
-        .node
-        .save_change_after(header, parse_predecessors(call)?, vec![entry])
-        .await?
-        .swap_remove(0);
-    Ok(create_json_response(StatusCode::CREATED, &describe_saved(saved)))
+/// Returns `None` for a forced save.
+fn create_lock_check(
+    call: &Call,
+    is_forced: bool,
+    files: impl IntoIterator<Item = (FilePath, Option<LockRequestId>)>,
+) -> Option<LockCheck> {
+    let user = call.principal.get_user();
+    (!is_forced).then(|| LockCheck { user: user.into(), files: files.into_iter().collect() })
+}
+
+fn create_locked_response(locks: Vec<Lock>) -> Response {
+    create_error_response(&super::locks::describe_refusal(locks, |cause| {
+        format!("nothing was saved, because {cause}; wait for the release, or force the save")
+    }))
+}
+
+async fn commit_entry(
+    call: &Call,
+    query: &SaveQuery,
+    header: ChangeHeader,
+    entry: EntryRequest,
+) -> HandlerResult {
+    let lock_check = create_lock_check(call, query.force, [(entry.path.clone(), query.grant)]);
+    let (node, predecessors) = (&call.service.node, parse_predecessors(call)?);
+    Ok(match node.save_unless_locked(header, predecessors, vec![entry], lock_check).await? {
+        Ok(mut saved) => {
+            create_json_response(StatusCode::CREATED, &describe_saved(saved.swap_remove(0)))
+        }
+        Err(locks) => create_locked_response(locks),
+    })
 }
 
 pub async fn save_file(call: &mut Call) -> HandlerResult {
     let (query, header, mut entry) = parse_save(call)?;
     let expected_hash = parse_expected_hash(call)?;
-    let copied_from = parse_copy_query(&call.principal, query.copy_path, query.copy_version)?;
+    let copied_from =
+        parse_copy_query(&call.principal, query.copy_path.clone(), query.copy_version)?;
     if let (Some(source), None, None) = (&copied_from, query.format, &query.upload) {
         check_empty_body(call, "a copy without `format`").await?;
         if let Some(expected) = expected_hash {
             Box::pin(check_source_hash(call, source, expected)).await?;
         }
         entry.source = EntrySource::Copy(source.clone());
-        return commit_entry(call, header, entry).await;
+        return commit_entry(call, &query, header, entry).await;
     }
     call.service.node.check_writable(&entry.path)?;
     let upload = match &query.upload {
@@ -243,8 +267,8 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
         stream,
         can_resend: call.parts.headers.contains_key(header::CAN_RESEND),
     });
-    let response = commit_entry(call, header, entry).await?;
-    upload.into_iter().for_each(SiteUpload::mark_stored);
+    let response = commit_entry(call, &query, header, entry).await?;
+    upload.into_iter().filter(|_| response.status().is_success()).for_each(SiteUpload::mark_stored);
     Ok(response)
 }
 
@@ -254,11 +278,11 @@ pub async fn delete_file(call: &mut Call) -> HandlerResult {
     if names_copy || query.format.is_some() || query.upload.is_some() {
         Err(create_request_error("a deletion takes no copy_path, copy_version, format or upload"))?;
     }
-    commit_entry(call, header, entry).await
+    commit_entry(call, &query, header, entry).await
 }
 
 fn parse_entry(call: &Call, entry: ChangeEntry) -> Result<EntryRequest> {
-    let ChangeEntry { path, parents, attributes, source } = entry;
+    let ChangeEntry { path, parents, attributes, source, .. } = entry;
     let path = call.principal.parse_writable(&path)?;
     let source = match source {
         ChangeSource::Deletion => EntrySource::Deletion,
@@ -279,6 +303,7 @@ fn parse_entry(call: &Call, entry: ChangeEntry) -> Result<EntryRequest> {
 }
 
 pub async fn save_change(call: &mut Call) -> HandlerResult {
+    let CommitQuery { force } = call.parse_query()?;
     let request: ChangeRequest = call.read_json(JSON_BODY_BYTES_MAX).await?;
     let entry_count = request.entries.len();
     check_limit("entry_count", entry_count as u64, CHANGE_ENTRY_COUNT_MAX as u64)?;
@@ -286,11 +311,17 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
         Err(create_request_error("a change needs at least one entry"))?;
     }
     let header = create_header(call, &request.message, request.author.as_deref(), request.time)?;
-    let entries = run_inline(entry_count > INLINE_ENTRY_COUNT_MAX, || {
+    let grants = Vec::from_iter(request.entries.iter().map(|entry| entry.grant));
+    let entries: Vec<_> = run_inline(entry_count > INLINE_ENTRY_COUNT_MAX, || {
         request.entries.into_iter().map(|entry| parse_entry(call, entry)).collect::<Result<_>>()
     })?;
-    let saved =
-        call.service.node.save_change_after(header, parse_predecessors(call)?, entries).await?;
+    let paths = entries.iter().map(|entry| entry.path.clone());
+    let lock_check = create_lock_check(call, force, paths.zip(grants));
+    let (node, predecessors) = (&call.service.node, parse_predecessors(call)?);
+    let saved = match node.save_unless_locked(header, predecessors, entries, lock_check).await? {
+        Ok(saved) => saved,
+        Err(locks) => return Ok(create_locked_response(locks)),
+    };
     let envelope = ChangeReply { versions: Vec::new(), change: saved[0].version.change_id };
     let mut filter_message = super::listings::create_message_filter(call);
     let versions =

@@ -24,6 +24,13 @@ pub struct LockQuery {
     pub lists_broken: bool,
 }
 
+/// A save by `user` of `files`, each with the grant under which the user holds it, if any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockCheck {
+    pub user: String,
+    pub files: Vec<(FilePath, Option<LockRequestId>)>,
+}
+
 fn truncate_locks(mut locks: Vec<Lock>) -> Vec<Lock> {
     locks.truncate(OUTCOME_LOCK_COUNT_MAX);
     locks
@@ -129,6 +136,21 @@ impl Catalog {
     pub fn get_lock_outcome(&self, depot: &str, id: LockRequestId) -> Result<Option<LockOutcome>> {
         let _session = self.enter_session()?;
         self.tables.get_value(&keys::create_outcome_key(depot, id))
+    }
+
+    /// Returns the first locks of other users on `check.files`. A grant that no applied entry holds
+    /// is newer than every known lock, and so overrides that of its file.
+    pub fn find_blocking_locks(&self, check: &LockCheck) -> Result<Vec<Lock>> {
+        let _session = self.enter_session()?;
+        let find_lock = |(path, grant): &(FilePath, Option<LockRequestId>)| {
+            let lock = self.tables.get_value::<Lock>(&keys::create_lock_key(path.get_folded()))?;
+            let lock = lock.filter(|lock| *lock.owner.user != check.user);
+            let (Some(_), Some(grant)) = (&lock, grant) else { return Ok(lock) };
+            let outcome_key = keys::create_outcome_key(path.get_depot(), *grant);
+            Ok(self.tables.get_value::<LockOutcome>(&outcome_key)?.and(lock))
+        };
+        let locks = check.files.iter().map(find_lock).filter_map(Result::transpose);
+        locks.take(OUTCOME_LOCK_COUNT_MAX).collect()
     }
 
     /// Returns the locks of `partitions` in order of their folded paths, then of their grants.
