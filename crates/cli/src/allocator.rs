@@ -3,10 +3,56 @@
 //! jemalloc hands a thread the block that it freed last, which is still in the processor's cache.
 //! `journal/server-cpu.md` compares it with glibc and mimalloc.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_char;
 
+use tikv_jemallocator::Jemalloc;
+
+/// A larger block is probably new, and its pages are then zeroed by the threads that use them.
+const ZEROED_IN_PLACE_BYTES_MAX: usize = 16 << 20;
+
+/// jemalloc zeroes a reused block by returning its pages to the kernel, so that each of them faults
+/// again. This allocator writes the zeros instead. See `journal/cached-heads.md`.
+struct Allocator;
+
+// SAFETY: every block comes from `Jemalloc`, which gets the caller's arguments unchanged.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the contract is that of the caller.
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the contract is that of the caller, and a block that is not null has that size.
+        unsafe {
+            if layout.size() > ZEROED_IN_PLACE_BYTES_MAX {
+                return Jemalloc.alloc_zeroed(layout);
+            }
+            let block = Jemalloc.alloc(layout);
+            if !block.is_null() {
+                block.write_bytes(0, layout.size());
+            }
+            block
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the contract is that of the caller.
+        unsafe { Jemalloc.realloc(block, layout, new_size) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the contract is that of the caller.
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+}
+
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 #[repr(transparent)]
 struct Options(*const c_char);
@@ -14,7 +60,9 @@ struct Options(*const c_char);
 // SAFETY: the pointer is to a constant.
 unsafe impl Sync for Options {}
 
-/// Each arena keeps the buffers that were freed to it, and the default is four for each core.
+/// Each arena keeps the buffers that were freed to it, and the default is four for each core. By
+/// default a block of 8 MiB or more is returned to the kernel at once, but a new head can reuse the
+/// pages of the one that it has replaced.
 // SAFETY: jemalloc defines this symbol weakly, as a pointer to a C string.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: Options = Options(c"narenas:4".as_ptr());
+static OPTIONS: Options = Options(c"narenas:4,oversize_threshold:0".as_ptr());
