@@ -1,6 +1,7 @@
 //! A node's tunable values.
 
 use deltastore_store::ContentOptions;
+use deltastore_store::cache::ContentCache;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +48,9 @@ impl Settings {
     pub(crate) fn create_content_options(&self, disk_count: usize) -> ContentOptions {
         let disk_count = disk_count.max(1);
         ContentOptions {
-            cache_bytes: (self.content_cache_bytes - self.get_part_cache_bytes()) / disk_count,
+            cache: ContentCache::new(
+                (self.content_cache_bytes - self.get_part_cache_bytes()) / disk_count,
+            ),
             memtable_bytes: self.memtable_bytes / disk_count,
             index_cache_bytes: self.content_index_cache_bytes / disk_count,
             segment_bytes: self.segment_bytes,

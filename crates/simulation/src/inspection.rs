@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use deltastore_model::{ContentHash, Layout, Name, SiteState, StorageKey, Version, VersionId};
 use deltastore_runtime::MemoryDisk;
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{Catalog, CatalogOptions, ContentOptions, ContentStore};
 use tokio::time::{Instant, sleep};
 
@@ -35,8 +36,11 @@ impl DurableStores {
         let options =
             CatalogOptions { partition_count, cache_bytes: 1 << 18, ..Default::default() };
         let catalog = Catalog::open(disk.mount(), options, 1).expect("a catalog always opens");
-        let options =
-            ContentOptions { cache_bytes: 0, index_cache_bytes: 1 << 18, ..Default::default() };
+        let options = ContentOptions {
+            cache: ContentCache::new(0),
+            index_cache_bytes: 1 << 18,
+            ..Default::default()
+        };
         let volumes = machine.list_volumes().into_iter().filter(|volume| volume.is_mounted());
         let disks = volumes.map(|volume| copy_disk(&volume.disk)).chain([disk]);
         let open_store = |disk: MemoryDisk| {

@@ -6,6 +6,8 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
+pub use crate::content::{CacheItem, CacheKey, ContentCache};
+
 const SHARD_COUNT_MAX: usize = 32;
 
 /// A value of a `MemoryCache`.

@@ -10,6 +10,7 @@ mod compaction;
 mod damage;
 mod drop_registry;
 mod export;
+mod head;
 mod input;
 mod insert;
 mod inventory;
@@ -37,6 +38,7 @@ use deltastore_runtime::Disk;
 use parking_lot::Mutex;
 
 use self::cache::Caches;
+pub use self::cache::{CacheItem, CacheKey, ContentCache};
 use self::compaction::Compaction;
 use self::damage::DamageSet;
 use self::drop_registry::DropRegistry;
@@ -84,7 +86,7 @@ impl ContentStore {
     ) -> Result<Self> {
         Ok(Self {
             storage: Storage::open(disk.clone(), index_disk, index_prefix, &options)?,
-            caches: Caches::new(options.cache_bytes),
+            caches: Caches::new(&options.cache),
             read_ahead: Arc::default(),
             disk,
             options,
@@ -95,6 +97,11 @@ impl ContentStore {
             rewritten_bytes: AtomicU64::new(0),
             rebuilt_bytes: AtomicU64::new(0),
         })
+    }
+
+    /// Returns the node's cache, of which this store uses a scope.
+    pub fn get_cache(&self) -> &ContentCache {
+        &self.options.cache
     }
 
     /// Makes everything that was written before the call durable.

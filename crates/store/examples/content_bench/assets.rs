@@ -10,6 +10,7 @@ use deltastore_delta::{
     EncodeOptions, PART_BYTES, Signature, encode_from_signature, encode_snapshot,
 };
 use deltastore_model::{ContentHash, StorageKey};
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{ContentInput, ContentOptions, ContentStore, Encoded, InsertRequest};
 use deltastore_testkit::workload::{FileSpec, Workload};
 use rayon::prelude::*;
@@ -114,7 +115,7 @@ fn measure_history(
     arguments: &Arguments,
 ) -> Result<([Figures; 2], usize)> {
     let origin = TemporaryStore::create(directory, ContentOptions::default())?;
-    let uncached = ContentOptions { cache_bytes: 0, ..ContentOptions::default() };
+    let uncached = ContentOptions { cache: ContentCache::new(0), ..ContentOptions::default() };
     let replica = TemporaryStore::create(directory, uncached)?;
     let (origin, replica) = (&origin.store, &replica.store);
     let (key, mut parent, mut edit_count) = (create_key(&file.name), None, 0);

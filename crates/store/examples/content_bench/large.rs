@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use deltastore_delta::{PART_BYTES, PartHasher, compute_hash, hash_part};
 use deltastore_model::{Content, StorageKey};
 use deltastore_runtime::SystemDisk;
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{
     Blob, BlobWriter, ContentInput, ContentOptions, ContentStore, InsertRequest,
 };
@@ -180,7 +181,8 @@ fn measure_concurrent_transfers(store: &ContentStore, blob: &Blob) -> Result<()>
 pub fn measure_large_file(directory: &Path, arguments: &Arguments) -> Result<()> {
     ensure!(arguments.version_count >= 2 && arguments.size_mib >= 2, "use at least 2 of each");
     let reencode_size_max = arguments.reencode_size_max;
-    let options = ContentOptions { cache_bytes: 0, reencode_size_max, ..Default::default() };
+    let options =
+        ContentOptions { cache: ContentCache::new(0), reencode_size_max, ..Default::default() };
     let create_store = || TemporaryStore::create(directory, options.clone());
     let stores = [create_store()?, create_store()?];
     let (blob, content) = insert_versions(&stores, arguments)?;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use deltastore_model::ContentHash;
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{ContentInput, ContentOptions, InsertRequest};
 use deltastore_testkit::workload::{ContentKind, UniformFile, Workload};
 
@@ -25,7 +26,7 @@ pub struct Arguments {
     size: usize,
     #[arg(long, default_value_t = 0.01)]
     edit_fraction: f64,
-    #[arg(long, default_value_t = ContentOptions::default().cache_bytes)]
+    #[arg(long, default_value_t = 256 << 20)]
     cache_bytes: usize,
     #[arg(long, default_value_t = ContentOptions::default().reencode_size_max)]
     reencode_size_max: u64,
@@ -41,7 +42,11 @@ fn time_call<T>(latencies: &mut Vec<Duration>, call: impl FnOnce() -> T) -> T {
 pub fn measure_small_files(directory: &Path, arguments: &Arguments) -> Result<()> {
     let Arguments { file_count, version_count, size, edit_fraction, .. } = *arguments;
     let Arguments { cache_bytes, reencode_size_max, .. } = *arguments;
-    let options = ContentOptions { cache_bytes, reencode_size_max, ..ContentOptions::default() };
+    let options = ContentOptions {
+        cache: ContentCache::new(cache_bytes),
+        reencode_size_max,
+        ..ContentOptions::default()
+    };
     let origin = TemporaryStore::create(directory, options.clone())?;
     let replica = TemporaryStore::create(directory, options)?;
     let template = UniformFile { kind: ContentKind::Level, size, version_count, edit_fraction };

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use deltastore_model::{ContentHash, StorageKey};
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{ContentOptions, ContentStore};
 use deltastore_testkit::workload::{ContentKind, FileSpec, RevisionKind, UniformFile, Workload};
 use rayon::prelude::*;
@@ -117,7 +118,7 @@ fn print_state(name: &str, temporary: &TemporaryStore, histories: &[History]) ->
 
 pub fn measure_storage(directory: &Path, arguments: &Arguments) -> Result<()> {
     let options = ContentOptions {
-        cache_bytes: 0,
+        cache: ContentCache::new(0),
         compression_level: arguments.compression_level,
         reencode_size_max: arguments.reencode_size_max,
         ..ContentOptions::default()

@@ -1,11 +1,14 @@
-//! Caches of rebuilt bytes, signatures, exported deltas and opened chains. Concurrent misses of one
-//! item compute it once.
+//! A node's cache of everything that is derived from contents, and each store's cache of opened
+//! chains. Concurrent misses of one item compute it once.
 
+use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use deltastore_delta::{Chain, Encoding, PART_BYTES};
-use deltastore_model::{Content, ContentHash};
+use deltastore_model::{Content, ContentHash, StorageKey};
+use quick_cache::sync::GuardResult;
 
 use super::record::{ContentId, Entry};
 use super::{DeltaKinds, Encoded};
@@ -14,7 +17,7 @@ use crate::cache::{CachedValue, MemoryCache, create_cache};
 
 /// An item must fit into the cold part of its shard, so a shard holds this many of the largest.
 const SHARD_ITEM_COUNT_MIN: u64 = 4;
-const ITEM_OVERHEAD_BYTES: u64 = 192;
+const ITEM_OVERHEAD_BYTES: u64 = 256;
 /// The rest is a queue of items that were read once. Its length is how far the readers of one
 /// large content can drift apart and still share each part.
 const HOT_FRACTION: f64 = 0.7;
@@ -24,15 +27,149 @@ const CHAIN_CACHE_BYTES: usize = 4 * Chain::MAX_CACHED_BYTES + (12 << 20);
 const LINK_WEIGHT_BYTES: u64 = 128 << 10;
 const LINK_CACHE_BYTES: usize = 512 * LINK_WEIGHT_BYTES as usize;
 
-/// Signatures take this fraction of the capacity. One has under 1% of its content's size.
-const SIGNATURE_CACHE_DIVISOR: usize = 16;
-const DELTA_CACHE_DIVISOR: usize = 8;
-
-/// A large enough cache keeps contents up to this size whole. A save passes over its content and its
-/// base several times, and a part of such a content often needs most frames of the snapshot.
+/// With a large enough cache, a read rebuilds a content up to this size whole. A part of such a
+/// content often needs most frames of the snapshot.
 const WHOLE_BYTES_MAX: u64 = 16 << 20;
+/// An insert keeps a content of up to the capacity divided by this, as the base of the next edit.
+const HEAD_CAPACITY_DIVISOR: u64 = 8;
 
-/// A whole content whose hash was checked, or an aligned part of `PART_BYTES` of a larger one.
+/// Which value of a content an item is. Each variant is always used with one type of value.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum CacheItem {
+    /// All bytes. They were rebuilt from the stored form, and matched the hash.
+    Whole,
+    /// The `PART_BYTES` with this index.
+    Part(u64),
+    CompressedChunk(u32),
+    Signature,
+    /// An encoding against the content with this hash.
+    Delta(ContentHash, DeltaKinds),
+    /// A client's delta whose base this node lacks.
+    ClientDelta,
+}
+
+pub type CacheKey = ((StorageKey, ContentHash), CacheItem);
+
+#[derive(Clone)]
+struct AnyValue {
+    value: Arc<dyn Any + Send + Sync>,
+    memory_bytes: u64,
+}
+
+impl AnyValue {
+    fn new(value: impl CachedValue + Send + Sync + 'static) -> Self {
+        Self { memory_bytes: value.get_memory_bytes(), value: Arc::new(value) }
+    }
+
+    fn get_value<V: Clone + 'static>(&self) -> V {
+        self.value.downcast_ref::<V>().expect("an item has one type in each scope").clone()
+    }
+}
+
+impl CachedValue for AnyValue {
+    const HOT_FRACTION: f64 = HOT_FRACTION;
+
+    fn get_memory_bytes(&self) -> u64 {
+        self.memory_bytes + ITEM_OVERHEAD_BYTES
+    }
+}
+
+/// One budget for all disks and components of a node. A clone has the same items; see `create_scope`.
+#[derive(Clone)]
+pub struct ContentCache {
+    items: Arc<MemoryCache<(u32, CacheKey), AnyValue>>,
+    scope_count: Arc<AtomicU32>,
+    scope: u32,
+    capacity_bytes: u64,
+}
+
+impl ContentCache {
+    /// A capacity of 0 disables the cache.
+    pub fn new(capacity_bytes: usize) -> Self {
+        let shard_bytes_min = SHARD_ITEM_COUNT_MIN * compute_head_bytes_max(capacity_bytes as u64);
+        let items = Arc::new(create_cache(capacity_bytes, shard_bytes_min as usize));
+        Self { items, scope_count: Arc::default(), scope: 0, capacity_bytes: capacity_bytes as u64 }
+    }
+
+    /// Returns a cache that shares this one's capacity, but none of its items.
+    pub fn create_scope(&self) -> Self {
+        Self { scope: self.scope_count.fetch_add(1, Ordering::Relaxed) + 1, ..self.clone() }
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.capacity_bytes > 0
+    }
+
+    pub fn get_item<V: Clone + 'static>(&self, key: CacheKey) -> Option<V> {
+        self.items.get(&(self.scope, key)).map(|item| item.get_value())
+    }
+
+    /// Like `get_item`, and blocks while another thread computes the item.
+    fn wait_for_item<V: Clone + 'static>(&self, key: CacheKey) -> Option<V> {
+        match self.items.get_value_or_guard(&(self.scope, key), None) {
+            GuardResult::Value(item) => Some(item.get_value()),
+            _ => None,
+        }
+    }
+
+    pub fn insert_item(&self, key: CacheKey, value: impl CachedValue + Send + Sync + 'static) {
+        self.items.insert((self.scope, key), AnyValue::new(value));
+    }
+
+    pub fn get_or_compute<V: CachedValue + Send + Sync + 'static, E>(
+        &self,
+        key: CacheKey,
+        compute: impl FnOnce() -> std::result::Result<V, E>,
+    ) -> std::result::Result<V, E> {
+        if !self.is_enabled() {
+            return compute();
+        }
+        let compute = || compute().map(AnyValue::new);
+        Ok(self.items.get_or_insert_with(&(self.scope, key), compute)?.get_value())
+    }
+
+    pub async fn get_or_fetch<V: CachedValue + Send + Sync + 'static, E>(
+        &self,
+        key: CacheKey,
+        fetch: impl Future<Output = std::result::Result<V, E>>,
+    ) -> std::result::Result<V, E> {
+        if !self.is_enabled() {
+            return fetch.await;
+        }
+        let fetch = async { fetch.await.map(AnyValue::new) };
+        Ok(self.items.get_or_insert_async(&(self.scope, key), fetch).await?.get_value())
+    }
+
+    pub fn remove_item(&self, key: CacheKey) {
+        self.items.remove(&(self.scope, key));
+    }
+
+    /// Removes the items of all contents under `key`, in every scope. It visits every item.
+    pub fn remove_key(&self, key: StorageKey) {
+        self.items.retain(|(_, ((other, _), _)), _| *other != key);
+    }
+
+    /// Removes the items of this scope.
+    pub fn clear(&self) {
+        self.items.retain(|(scope, _), _| *scope != self.scope);
+    }
+}
+
+impl std::fmt::Debug for ContentCache {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "ContentCache(capacity_bytes={})", self.capacity_bytes)
+    }
+}
+
+fn compute_whole_bytes_max(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / SHARD_ITEM_COUNT_MIN).clamp(PART_BYTES, WHOLE_BYTES_MAX)
+}
+
+fn compute_head_bytes_max(capacity_bytes: u64) -> u64 {
+    compute_whole_bytes_max(capacity_bytes).max(capacity_bytes / HEAD_CAPACITY_DIVISOR)
+}
+
+/// The value of `CacheItem::Whole` or `CacheItem::Part` in a store.
 #[derive(Clone)]
 pub struct Part {
     pub content: Content,
@@ -61,30 +198,21 @@ impl OpenChain {
     }
 }
 
-/// The hashes of the target and the base of a delta, and the kinds that it may have.
-type DeltaKey = (ContentHash, ContentHash, DeltaKinds);
-
 impl CachedValue for Part {
-    const HOT_FRACTION: f64 = HOT_FRACTION;
-
     fn get_memory_bytes(&self) -> u64 {
-        self.bytes.len() as u64 + ITEM_OVERHEAD_BYTES
+        self.bytes.len() as u64
     }
 }
 
 impl CachedValue for Bytes {
-    const HOT_FRACTION: f64 = HOT_FRACTION;
-
     fn get_memory_bytes(&self) -> u64 {
-        self.len() as u64 + ITEM_OVERHEAD_BYTES
+        self.len() as u64
     }
 }
 
 impl CachedValue for Encoded {
-    const HOT_FRACTION: f64 = HOT_FRACTION;
-
     fn get_memory_bytes(&self) -> u64 {
-        self.blob.get_length() + ITEM_OVERHEAD_BYTES
+        self.blob.get_length()
     }
 }
 
@@ -108,70 +236,52 @@ impl CachedValue for Arc<OpenChain> {
     }
 }
 
+impl Entry {
+    pub(super) fn get_cache_key(&self, item: CacheItem) -> CacheKey {
+        ((self.id.key, self.get_content().hash), item)
+    }
+}
+
+/// The caches of one store.
 pub struct Caches {
-    parts: Option<MemoryCache<(ContentId, u64), Part>>,
+    /// This store's scope of the node's cache.
+    pub items: ContentCache,
+    /// These two hold the open files of this store's disk.
     chains: MemoryCache<ContentId, Arc<OpenChain>>,
     links: MemoryCache<ContentId, Arc<OpenLinks>>,
-    /// Deltas that `export` has computed.
-    deltas: MemoryCache<DeltaKey, Encoded>,
-    /// Of contents that are not kept whole, whose signatures would each cost a rebuild.
-    pub signatures: MemoryCache<ContentHash, Bytes>,
-    whole_bytes_max: u64,
 }
 
 impl Caches {
-    pub fn new(capacity_bytes: usize) -> Self {
-        let signatures = create_cache(capacity_bytes / SIGNATURE_CACHE_DIVISOR, usize::MAX);
-        let deltas = create_cache(capacity_bytes / DELTA_CACHE_DIVISOR, usize::MAX);
-        let part_cache_bytes = capacity_bytes
-            - capacity_bytes / SIGNATURE_CACHE_DIVISOR
-            - capacity_bytes / DELTA_CACHE_DIVISOR;
-        let whole_bytes_max =
-            (part_cache_bytes as u64 / SHARD_ITEM_COUNT_MIN).clamp(PART_BYTES, WHOLE_BYTES_MAX);
-        let shard_bytes_min = (SHARD_ITEM_COUNT_MIN * whole_bytes_max) as usize;
-        let parts = (part_cache_bytes > 0).then(|| create_cache(part_cache_bytes, shard_bytes_min));
-        let (chains, links) = (
-            create_cache(CHAIN_CACHE_BYTES, usize::MAX),
-            create_cache(LINK_CACHE_BYTES, usize::MAX),
-        );
-        Self { parts, chains, links, deltas, signatures, whole_bytes_max }
+    pub fn new(cache: &ContentCache) -> Self {
+        Self {
+            items: cache.create_scope(),
+            chains: create_cache(CHAIN_CACHE_BYTES, usize::MAX),
+            links: create_cache(LINK_CACHE_BYTES, usize::MAX),
+        }
     }
 
-    /// Returns whether a content of `size` is rebuilt, checked and cached as one item.
+    /// Returns whether a read rebuilds, checks and caches a content of `size` as one item.
     pub fn is_whole(&self, size: u64) -> bool {
-        size <= self.whole_bytes_max
+        size <= compute_whole_bytes_max(self.items.capacity_bytes)
     }
 
-    pub fn has_part_cache(&self) -> bool {
-        self.parts.is_some()
-    }
-
-    pub fn get_part(&self, id: ContentId, hash: ContentHash, part_index: u64) -> Option<Part> {
-        self.parts.as_ref()?.get(&(id, part_index)).filter(|part| part.content.hash == hash)
+    /// Returns whether an insert caches a content of `size` as one item.
+    pub fn keeps_head(&self, size: u64) -> bool {
+        size <= compute_head_bytes_max(self.items.capacity_bytes)
     }
 
     /// Returns the bytes of a content that is cached whole.
     pub fn get_whole(&self, entry: &Entry) -> Option<Bytes> {
-        let content = Some(entry.get_content()).filter(|content| self.is_whole(content.size))?;
-        Some(self.get_part(entry.id, content.hash, 0)?.bytes)
+        Some(self.items.get_item::<Part>(entry.get_cache_key(CacheItem::Whole))?.bytes)
     }
 
-    pub fn get_or_rebuild_part(
-        &self,
-        id: ContentId,
-        part_index: u64,
-        rebuild: impl FnOnce() -> Result<Part>,
-    ) -> Result<Part> {
-        match &self.parts {
-            Some(parts) => parts.get_or_insert_with(&(id, part_index), rebuild),
-            None => rebuild(),
-        }
+    /// Blocks while another thread rebuilds a content for the cache.
+    pub fn wait_for_whole(&self, key: StorageKey, hash: ContentHash) {
+        self.items.wait_for_item::<Part>(((key, hash), CacheItem::Whole));
     }
 
     pub fn insert_whole(&self, id: ContentId, part: Part) {
-        if let Some(parts) = &self.parts {
-            parts.insert((id, 0), part);
-        }
+        self.items.insert_item(((id.key, part.content.hash), CacheItem::Whole), part);
     }
 
     pub fn get_or_open_chain(
@@ -184,25 +294,17 @@ impl Caches {
         })
     }
 
-    pub fn get_or_encode_delta(
-        &self,
-        key: DeltaKey,
-        encode: impl FnOnce() -> Result<Encoded>,
-    ) -> Result<Encoded> {
-        self.deltas.get_or_insert_with(&key, encode)
-    }
-
     pub fn remove_chain(&self, id: ContentId) {
         self.links.remove(&id);
         self.chains.remove(&id);
     }
 
+    /// Removes the items from which a read would serve `entry`.
     pub fn remove(&self, entry: &Entry) {
         self.remove_chain(entry.id);
-        if let Some(parts) = &self.parts {
-            for part_index in 0..entry.header.size.div_ceil(PART_BYTES).max(1) {
-                parts.remove(&(entry.id, part_index));
-            }
+        let parts = (0..entry.header.size.div_ceil(PART_BYTES)).map(CacheItem::Part);
+        for item in parts.chain([CacheItem::Whole]) {
+            self.items.remove_item(entry.get_cache_key(item));
         }
     }
 
@@ -214,9 +316,12 @@ impl Caches {
 
     pub fn clear(&self) {
         self.clear_chains();
-        self.deltas.clear();
-        if let Some(parts) = &self.parts {
-            parts.clear();
-        }
+        self.items.clear();
+    }
+}
+
+impl Drop for Caches {
+    fn drop(&mut self) {
+        self.items.clear();
     }
 }

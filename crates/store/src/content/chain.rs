@@ -20,6 +20,9 @@ use crate::{Blob, Result, StoreError};
 const LOADED_LINK_BYTES_MAX: u64 = 32 << 10;
 /// What a snapshot of a whole content can exceed its size by.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 10;
+/// Rebuilding a client's delta may decode this multiple of its size plus `WORK_ALLOWANCE_BYTES`.
+const WORK_FACTOR: u64 = 256;
+const WORK_ALLOWANCE_BYTES: u64 = 256 << 20;
 /// An attempt is repeated only if the store changed during it, so this is not reached in practice.
 pub const ATTEMPT_COUNT_MAX: usize = 64;
 
@@ -55,6 +58,9 @@ pub struct StoredChain {
     rebuilt: Vec<OnceCell<Bytes>>,
     /// The token form of the first link, if it was rebuilt from these encodings.
     pub token_form: OnceCell<Arc<TokenForm>>,
+    /// The cached bytes of the first link, if it is too large for its links to be loaded whole.
+    /// See `check_links_during`.
+    pub head: Option<Bytes>,
     /// The links from this index on were read whole, and their checksums matched.
     checked_start: usize,
     pub epoch: u64,
@@ -96,6 +102,9 @@ impl StoredChain {
 
     /// Returns a view of the content of a link, which may decode `work_bytes_max`.
     pub fn open_view(&self, link_index: usize, work_bytes_max: u64) -> Result<Arc<dyn ReadAt>> {
+        if let (0, Some(head)) = (link_index, &self.head) {
+            return Ok(Arc::new(head.clone()));
+        }
         Ok(match self.get_token_form(link_index) {
             Some(form) => form,
             None => Arc::new(self.fold_links(None, link_index)?.with_work_limit(work_bytes_max)),
@@ -115,6 +124,17 @@ pub fn read_whole(source: &dyn ReadAt) -> Result<Bytes> {
     let mut bytes = vec![0; source.get_length() as usize];
     source.read_exact_at(&mut bytes, 0).map_err(DeltaError::from)?;
     Ok(bytes.into())
+}
+
+/// Returns what a read of a client's content of `size` may decode.
+pub fn compute_work_limit(size: u64) -> u64 {
+    WORK_FACTOR * size + WORK_ALLOWANCE_BYTES
+}
+
+/// Returns one link's share of that. A delta that may exceed it is rebuilt without a cached head,
+/// which measures the work of its whole chain.
+fn compute_link_work_limit(size: u64) -> u64 {
+    compute_work_limit(size) / u64::from(CHAIN_DEPTH_MAX)
 }
 
 pub fn check_rebuilt_hash(actual: ContentHash, expected: ContentHash) -> Result<()> {
@@ -205,6 +225,7 @@ impl ContentStore {
             return Err(StoreError::Corrupt(format!("the chain has no snapshot at depth={depth}")));
         }
         let is_whole = self.caches.is_whole(chain.entries[0].header.size);
+        chain.head = if is_whole { None } else { self.caches.get_whole(&chain.entries[0]) };
         chain.encodings.reserve(chain.entries.len());
         chain.rebuilt.resize(chain.entries.len(), OnceCell::new());
         for (link_index, entry) in chain.entries.iter().enumerate() {
@@ -215,7 +236,8 @@ impl ContentStore {
                 Arc::new(self.storage.read_body(entry)?)
             } else {
                 chain.checked_start = link_index + 1;
-                self.read_ahead.wrap_blob(self.storage.open_body(entry)?)
+                let body = self.storage.open_body(entry)?;
+                if chain.head.is_some() { Arc::new(body) } else { self.read_ahead.wrap_blob(body) }
             };
             let encoding = Encoding::open(source)?;
             if encoding.get_target_size() != header.size {
@@ -259,6 +281,11 @@ impl ContentStore {
         let form = chain.get_token_form(link_index);
         if let Some(form) = form.filter(|_| top.is_token_delta() || !chain.is_checked()) {
             return Ok(Chain::new(vec![top.clone()], Some(form))?);
+        }
+        if let (0, Some(head)) = (link_index, &chain.head)
+            && top.count_base_frame_bytes()? <= compute_link_work_limit(top.get_target_size())
+        {
+            return Ok(Chain::new(vec![top.clone()], Some(Arc::new(head.clone())))?);
         }
         for cached_index in link_index.max(chain.checked_start)..chain.entries.len() {
             if let Some(bytes) = self.find_link_bytes(chain, cached_index) {

@@ -13,7 +13,7 @@ use super::chain::{StoredChain, check_rebuilt_hash, convert_input_error};
 use super::damage::is_damage;
 use super::record::ContentId;
 use super::staging::Base;
-use super::{ContentStore, DeltaKinds, Encoded};
+use super::{CacheItem, ContentStore, DeltaKinds, Encoded};
 use crate::{Blob, BlobWriter, Result};
 
 impl DeltaKinds {
@@ -59,7 +59,9 @@ impl ContentStore {
             [base]
                 if self.get_info(key, hash)?.is_some() && self.get_info(key, base)?.is_some() =>
             {
-                self.caches.get_or_encode_delta((hash, base, kinds), encode)
+                self.caches
+                    .items
+                    .get_or_compute(((key, hash), CacheItem::Delta(base, kinds)), encode)
             }
             _ => encode(),
         }
@@ -214,7 +216,8 @@ impl ContentStore {
 
     /// Returns the block signature of a content, against which a client can encode a delta.
     pub fn get_signature(&self, key: StorageKey, hash: ContentHash) -> Result<Blob> {
-        if let Some(signature) = self.caches.signatures.get(&hash)
+        if let Some(signature) =
+            self.caches.items.get_item::<bytes::Bytes>(((key, hash), CacheItem::Signature))
             && self.get_info(key, hash)?.is_some()
         {
             return Ok(signature.into());

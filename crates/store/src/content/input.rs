@@ -2,22 +2,19 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use deltastore_delta::{Chain, Encoding, ReadAt, SignatureBuilder};
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{Content, ContentHash};
 
 use super::cache::Caches;
-use super::chain::{StoredChain, convert_input_error, read_whole};
+use super::chain::{StoredChain, compute_work_limit, convert_input_error, read_whole};
+use super::head::load_content;
 use super::record::ContentId;
 use super::staging::{Base, StagedEncoding, Target, hash_content};
 use super::tokens::admits_token_delta;
 use super::{ContentInput, ContentStore, Encoded, InsertRequest};
 use crate::{Blob, Result, StoreError};
 
-/// Rebuilding a client's delta may decode this multiple of its size plus `WORK_ALLOWANCE_BYTES`.
-const WORK_FACTOR: u64 = 256;
-const WORK_ALLOWANCE_BYTES: u64 = 256 << 20;
 /// A client's snapshot may exceed the size by the size divided by this.
 const SNAPSHOT_OVERHEAD_DIVISOR: u64 = 256;
 /// A client's token delta that is longer than the size divided by this is encoded again.
@@ -83,10 +80,6 @@ pub struct ReceivedEncoding<'a> {
     pub is_final: bool,
 }
 
-fn compute_work_limit(size: u64) -> u64 {
-    WORK_FACTOR * size + WORK_ALLOWANCE_BYTES
-}
-
 fn check_size(size: u64) -> Result<()> {
     if size > CONTENT_BYTES_MAX {
         let message = format!("size={size} exceeds the limit of {CONTENT_BYTES_MAX} bytes");
@@ -104,16 +97,17 @@ fn create_target(
 ) -> Result<Target> {
     let size = source.get_length();
     check_size(size)?;
-    // The copy keeps the cache from holding on to a larger buffer that the input is a slice of.
-    let bytes = match source.as_slice() {
-        _ if !caches.is_whole(size) => None,
-        Some(slice) => Some(Bytes::copy_from_slice(slice)),
-        None => Some(read_whole(&source)?),
+    let signature = (!caches.keeps_head(size) && caches.items.is_enabled())
+        .then(|| SignatureBuilder::new(size));
+    let (bytes, hash) = match assumed_hash {
+        Some(hash) => (None, hash),
+        // The copy keeps the cache from holding on to a larger buffer that the input is a slice of.
+        None if caches.keeps_head(size) => {
+            load_content(&source).map(|(bytes, hash)| (Some(bytes), hash))?
+        }
+        None => (None, hash_content(&source, signature.as_ref())?),
     };
     let source = bytes.clone().map_or(source, |bytes| Arc::new(bytes));
-    let signature =
-        (bytes.is_none() && caches.has_part_cache()).then(|| SignatureBuilder::new(size));
-    let hash = assumed_hash.map_or_else(|| hash_content(&source, signature.as_ref()), Ok)?;
     if request.expected_hash.is_some_and(|expected| expected != hash) {
         return Err(StoreError::HashMismatch { actual: hash });
     }
@@ -174,13 +168,15 @@ impl ContentStore {
             Origin::Node => u64::MAX,
         };
         let view = view.with_work_limit(work_bytes_max);
-        // A content that may be encoded again is rebuilt once, not for each pass over it.
-        let is_whole = self.caches.is_whole(size);
-        let is_loaded = !is_whole && size <= self.options.reencode_size_max;
+        let is_kept = origin != Origin::Client || self.is_worth_keeping(received, parent)?;
+        // A content that is encoded again is rebuilt once, not for each pass over it.
+        let is_loaded =
+            !is_kept && !self.caches.keeps_head(size) && size <= self.options.reencode_size_max;
         let source: Arc<dyn ReadAt> =
             if is_loaded { Arc::new(read_whole(&view)?) } else { Arc::new(view) };
-        let is_kept = origin != Origin::Client || self.is_worth_keeping(received, parent)?;
-        let assumed_hash = assumed_hash.filter(|_| is_kept && !is_whole && !is_loaded);
+        // A smaller content is not announced to other sites, so its rebuild delays nothing.
+        let assumed_hash =
+            assumed_hash.filter(|_| is_kept && size > self.options.inline_bytes_max as u64);
         let target = create_target(request, source, assumed_hash, &self.caches)?;
         let (blob, is_verified) = (received.blob.clone(), assumed_hash.is_none());
         let staged = StagedEncoding { base, blob, encoding, is_verified };

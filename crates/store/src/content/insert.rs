@@ -4,7 +4,7 @@ use std::io;
 
 use deltastore_delta::{Encoding, convert_to_snapshot, refine_delta};
 
-use super::cache::Part;
+use super::cache::CacheItem;
 use super::chain::{ATTEMPT_COUNT_MAX, StoredChain, create_contention_error};
 use super::damage::is_damage;
 use super::input::{Input, Origin, ReceivedEncoding};
@@ -59,6 +59,9 @@ impl ContentStore {
         let _operation = self.drops.begin_operation(request.key);
         let input = Input::open(&request.input)?;
         let required_base = input.get_required_base();
+        if let Some(hash) = required_base.or(request.parent) {
+            self.caches.wait_for_whole(request.key, hash);
+        }
         let mut assumed_hash = request.expected_hash;
         for _ in 0..ATTEMPT_COUNT_MAX {
             let epoch = self.storage.get_epoch();
@@ -116,7 +119,12 @@ impl ContentStore {
         if !self.store_target(&target, transfer, Precondition { epoch, previous })? {
             return Ok(None);
         }
-        self.cache_target(target)?;
+        // The next edit is almost always one of the new head.
+        if let Some(chain) = parent.filter(|chain| chain.head.is_some())
+            && chain.entries[0].id != target.id
+        {
+            self.caches.items.remove_item(chain.entries[0].get_cache_key(CacheItem::Whole));
+        }
         Ok(Some(inserted))
     }
 
@@ -173,19 +181,6 @@ impl ContentStore {
             _ => self.take_snapshot(target, snapshot, Some(&transfer_encoding))?,
         };
         self.publish_encoding(target, staged, precondition, false)
-    }
-
-    fn cache_target(&self, target: Target) -> Result<()> {
-        let Target { id, content, bytes, signature, .. } = target;
-        if let Some(signature) = signature.and_then(|builder| builder.finish()) {
-            self.caches.signatures.insert(content.hash, signature.into());
-        }
-        if let Some(bytes) = bytes
-            && let Some(entry) = self.storage.get_entry(id)?
-        {
-            self.caches.insert_whole(id, Part { content, depth: entry.header.rank, bytes });
-        }
-        Ok(())
     }
 
     /// Returns `snapshot`, or else makes one, with the frames of `delta` where they fit.

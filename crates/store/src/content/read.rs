@@ -7,7 +7,7 @@ use bytes::Bytes;
 use deltastore_delta::{PART_BYTES, compute_hash};
 use deltastore_model::{Content, ContentHash, StorageKey};
 
-use super::cache::{OpenChain, OpenLinks, Part};
+use super::cache::{CacheItem, OpenChain, OpenLinks, Part};
 use super::chain::{StoredChain, check_rebuilt_hash};
 use super::damage::is_damage;
 use super::record::{ContentId, Entry};
@@ -26,47 +26,47 @@ impl ContentStore {
         offset: u64,
         length: usize,
     ) -> Result<(Bytes, u8)> {
-        let id = ContentId::new(key, hash);
-        let first_part = self.caches.get_part(id, hash, offset / PART_BYTES);
-        let (content, entry) = match &first_part {
-            Some(part) => (part.content, None),
+        let get_cached = |item| self.caches.items.get_item::<Part>(((key, hash), item));
+        let part = match get_cached(CacheItem::Whole) {
+            Some(part) => part,
             None => {
-                let entry = self.storage.get_entry(id)?.ok_or(StoreError::NotFound)?;
-                (entry.get_content(), Some(entry))
+                let entry = self.storage.get_entry(ContentId::new(key, hash))?;
+                let entry = entry.filter(|entry| entry.get_content().hash == hash);
+                let entry = entry.ok_or(StoreError::NotFound)?;
+                if !self.caches.is_whole(entry.header.size) {
+                    return self.read_large_range(key, entry.get_content(), offset, length);
+                }
+                self.read_whole_content(&entry)?
             }
         };
-        if content.hash != hash {
-            return Err(StoreError::NotFound);
-        }
+        let start = offset.min(part.content.size) as usize;
+        let bytes = part.bytes.slice(start..start + length.min(part.bytes.len() - start));
+        // A caller that keeps a slice would keep all of a large content in memory.
+        let is_copied = part.content.size > PART_BYTES && bytes.len() < part.bytes.len();
+        Ok((if is_copied { Bytes::copy_from_slice(&bytes) } else { bytes }, part.depth))
+    }
+
+    fn read_large_range(
+        &self,
+        key: StorageKey,
+        content: Content,
+        offset: u64,
+        length: usize,
+    ) -> Result<(Bytes, u8)> {
         let start = offset.min(content.size);
         let length = (length as u64).min(content.size - start) as usize;
-        let is_in_one_part = start % PART_BYTES + length as u64 <= PART_BYTES;
-        let uses_parts = is_in_one_part && length > 0 && self.caches.has_part_cache();
-        let is_whole = self.caches.is_whole(content.size);
-        if is_whole || uses_parts {
-            let part_index = if is_whole { 0 } else { start / PART_BYTES };
-            let part = match (first_part, entry) {
-                (Some(part), _) => part,
-                (None, Some(entry)) if is_whole => self.read_whole_content(&entry)?,
-                (None, _) => self.read_part(key, content, part_index)?,
-            };
-            let part_offset = (start - part_index * PART_BYTES) as usize;
-            let bytes = part.bytes.slice(part_offset..part_offset + length);
-            // A caller that keeps a slice would keep all of a large content in memory.
-            let is_copied = part.bytes.len() as u64 > PART_BYTES && length < part.bytes.len();
-            return Ok((
-                if is_copied { Bytes::copy_from_slice(&bytes) } else { bytes },
-                part.depth,
-            ));
-        }
+        let part_offset = (start % PART_BYTES) as usize;
         if length as u64 == content.size {
             let read = |chain: &StoredChain| Ok((self.rebuild_whole(chain, 0)?, chain.get_depth()));
-            return self.use_chain(key, hash, read);
+            self.use_chain(key, content.hash, read)
+        } else if length == 0 || !self.caches.items.is_enabled() {
+            self.rebuild_range(key, content.hash, start, length)
+        } else if part_offset + length <= PART_BYTES as usize {
+            let part = self.read_part(key, content, start / PART_BYTES)?;
+            Ok((part.bytes.slice(part_offset..part_offset + length), part.depth))
+        } else {
+            self.concatenate_parts(key, content, start, length)
         }
-        if length > 0 && self.caches.has_part_cache() {
-            return self.concatenate_parts(key, content, start, length);
-        }
-        self.rebuild_range(key, hash, start, length)
     }
 
     fn concatenate_parts(
@@ -89,8 +89,8 @@ impl ContentStore {
 
     fn read_whole_content(&self, entry: &Entry) -> Result<Part> {
         let (key, content) = (entry.id.key, entry.get_content());
-        self.read_through_cache(key, content, 0, || {
-            if self.caches.has_part_cache()
+        self.caches.items.get_or_compute(entry.get_cache_key(CacheItem::Whole), || {
+            if self.caches.items.is_enabled()
                 && let Ok(part) = self.rebuild_from_cached_link(entry, true)
             {
                 return Ok(part);
@@ -102,24 +102,12 @@ impl ContentStore {
     }
 
     fn read_part(&self, key: StorageKey, content: Content, part_index: u64) -> Result<Part> {
-        self.read_through_cache(key, content, part_index, || {
+        self.caches.items.get_or_compute(((key, content.hash), CacheItem::Part(part_index)), || {
             let offset = part_index * PART_BYTES;
             let length = PART_BYTES.min(content.size - offset) as usize;
             let (bytes, depth) = self.rebuild_range(key, content.hash, offset, length)?;
             Ok(Part { content, depth, bytes })
         })
-    }
-
-    fn read_through_cache(
-        &self,
-        key: StorageKey,
-        content: Content,
-        part_index: u64,
-        rebuild: impl Fn() -> Result<Part>,
-    ) -> Result<Part> {
-        let id = ContentId::new(key, content.hash);
-        let part = self.caches.get_or_rebuild_part(id, part_index, &rebuild)?;
-        if part.content == content { Ok(part) } else { rebuild() }
     }
 
     /// Reads through the cached chain. If that fails, the chain is loaded again, because it may

@@ -10,11 +10,9 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use deltastore_delta::ReadAt;
-use deltastore_model::{ContentHash, StorageKey};
 use parking_lot::Mutex;
 
-use super::ContentStore;
-use crate::{Blob, Result};
+use crate::Blob;
 
 const BLOCK_BYTES: u64 = 4 << 20;
 /// The capacity of the pool that all opened links share.
@@ -137,14 +135,5 @@ impl Drop for BlockReader {
             .blocks
             .lock()
             .retain(|pooled| !blocks.iter().any(|block| Arc::ptr_eq(block, pooled)));
-    }
-}
-
-impl ContentStore {
-    /// Opens the chain of a content, which reads the first and the last block of each link, ahead of
-    /// an insert that uses it as its base. Does nothing if the content is absent or damaged.
-    pub fn preload_base(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
-        self.load_base_chain(key, hash)?;
-        Ok(())
     }
 }

@@ -11,7 +11,9 @@ use deltastore_delta::{
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{Content, ContentHash};
 
+use super::cache::{CacheItem, Part};
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
+use super::head::load_content;
 use super::record::{ContentId, Entry, Flags, Header, IndexValue, get_hash_suffix};
 use super::spool::{Attachment, Spool, convert_to_io_error};
 use super::{ContentStore, Encoded};
@@ -22,9 +24,9 @@ pub struct Target {
     pub id: ContentId,
     pub content: Content,
     pub source: Arc<dyn ReadAt>,
-    /// The bytes of `source`, if the cache keeps the content whole.
+    /// The bytes of `source`, if it was loaded for the cache.
     pub bytes: Option<Bytes>,
-    /// Otherwise each pass that hashes the content fills this.
+    /// If the cache does not keep the content, each pass that hashes it fills this.
     pub signature: Option<SignatureBuilder>,
     /// What one pass over an untrusted encoding may decode.
     pub work_bytes_max: u64,
@@ -156,8 +158,18 @@ impl ContentStore {
         Ok((self.try_token_delta(target, plain, options)?, summary))
     }
 
-    /// Rebuilds the target from `staged` and the stored chain of its base.
-    fn verify_encoding(&self, target: &Target, staged: &StagedEncoding) -> Result<()> {
+    /// Rebuilds the target from `staged` and the chain of its base, unless that was done. With
+    /// `is_cached`, returns the bytes for the cache.
+    fn verify_encoding(
+        &self,
+        target: &Target,
+        staged: &StagedEncoding,
+        is_cached: bool,
+    ) -> Result<Option<Bytes>> {
+        let chain = staged.base.filter(|base| base.link_index == 0).map(|base| base.chain);
+        if staged.is_verified {
+            return self.check_links_during(chain, || Ok(target.bytes.clone()));
+        }
         let view = match staged.base {
             Some(base) => {
                 self.fold_uncached_links(base.chain, &staged.encoding, base.link_index)?
@@ -165,13 +177,19 @@ impl ContentStore {
             None => deltastore_delta::Chain::new(vec![staged.encoding.clone()], None)?,
         };
         let view = view.with_work_limit(target.work_bytes_max);
-        match &target.bytes {
-            Some(bytes) if read_whole(&view)? == bytes => Ok(()),
-            _ => check_rebuilt_hash(
-                hash_content(&view, target.signature.as_ref())?,
-                target.content.hash,
-            ),
-        }
+        let is_whole = self.caches.is_whole(target.content.size);
+        self.check_links_during(chain, || {
+            let (bytes, hash) = match &target.bytes {
+                Some(bytes) if is_whole && read_whole(&view)? == bytes => {
+                    (Some(bytes.clone()), target.content.hash)
+                }
+                None if is_cached => {
+                    load_content(&view).map(|(bytes, hash)| (Some(bytes), hash))?
+                }
+                bytes => (bytes.clone(), hash_content(&view, target.signature.as_ref())?),
+            };
+            check_rebuilt_hash(hash, target.content.hash).map(|()| bytes)
+        })
     }
 
     /// Returns `staged` as the log takes it: in memory if it is short, else as an attachment.
@@ -212,9 +230,8 @@ impl ContentStore {
             "a staged encoding has depth={depth} and rank={rank}"
         );
         let (staged, attachment) = self.localize_encoding(staged)?;
-        if !staged.is_verified {
-            self.verify_encoding(target, &staged)?;
-        }
+        let is_cached = !is_recompressed && self.caches.keeps_head(target.content.size);
+        let bytes = self.verify_encoding(target, &staged, is_cached)?;
         let attachment = match attachment {
             Some(Attachment { writer, checksum, .. }) => {
                 Some((self.storage.log.sync_attachment(writer)?, checksum))
@@ -247,7 +264,17 @@ impl ContentStore {
         self.damage.remove_repaired(id);
         drop(writer);
         self.caches.remove_chain(id);
-        self.check_written_record(&entry, precondition.epoch)
+        if !self.check_written_record(&entry, precondition.epoch)? {
+            return Ok(false);
+        }
+        if let Some(signature) = target.signature.as_ref().and_then(SignatureBuilder::finish) {
+            let key = entry.get_cache_key(CacheItem::Signature);
+            self.caches.items.insert_item(key, Bytes::from(signature));
+        }
+        if let Some(bytes) = bytes {
+            self.caches.insert_whole(id, Part { content: target.content, depth: rank, bytes });
+        }
+        Ok(true)
     }
 
     /// Reads the record back. If it is damaged, or has been moved or lost since, the caller's next

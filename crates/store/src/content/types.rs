@@ -6,13 +6,13 @@ use deltastore_delta::{EncodeOptions, Encoding};
 use deltastore_model::{Content, ContentHash, StorageKey};
 use serde::{Deserialize, Serialize};
 
+use super::cache::ContentCache;
 use super::chain::convert_input_error;
 use crate::{Blob, Result};
 
 #[derive(Clone, Debug)]
 pub struct ContentOptions {
-    /// The capacity of the cache of rebuilt bytes. 0 disables it.
-    pub cache_bytes: usize,
+    pub cache: ContentCache,
     pub index_cache_bytes: usize,
     pub memtable_bytes: usize,
     pub segment_bytes: u64,
@@ -38,7 +38,7 @@ pub struct ContentOptions {
 impl Default for ContentOptions {
     fn default() -> Self {
         Self {
-            cache_bytes: 256 << 20,
+            cache: ContentCache::new(256 << 20),
             index_cache_bytes: 32 << 20,
             memtable_bytes: 8 << 20,
             segment_bytes: 256 << 20,

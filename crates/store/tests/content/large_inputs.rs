@@ -1,6 +1,7 @@
 //! Encodings of contents that are too large to keep in memory, whose stored form is rebuilt once.
 
 use deltastore_delta::{EncodeOptions, ReadAt, Signature, encode_from_signature, write_signature};
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{ContentOptions, ContentStore, Encoded, InsertRequest, StoreError};
 
 use crate::support::*;
@@ -8,7 +9,11 @@ use crate::support::*;
 const SIZE: usize = MIB + 50_000;
 
 fn create_store() -> Fixture {
-    let options = ContentOptions { cache_bytes: 2 * MIB, reencode_size_max: 0, ..create_options() };
+    let options = ContentOptions {
+        cache: ContentCache::new(2 * MIB),
+        reencode_size_max: 0,
+        ..create_options()
+    };
     Fixture::with_options(0, options)
 }
 
@@ -156,6 +161,53 @@ fn a_synced_attachment_survives_the_loss_of_its_rename() {
             store.crash_and_reopen();
             store.assert_readable(KEY, &versions);
             assert_eq!(store.list_files("large").len(), 1);
+        }
+    }
+}
+
+/// The size of a content that a store with `create_head_store` caches only as a head.
+const HEAD_SIZE: usize = 17 * MIB;
+
+fn create_head_store() -> Fixture {
+    Fixture::with_options(
+        0,
+        ContentOptions { cache: ContentCache::new(256 * MIB), ..create_options() },
+    )
+}
+
+#[test]
+fn a_saved_or_preloaded_head_is_read_from_memory_until_its_edit_replaces_it() {
+    let (mut store, versions) = (create_head_store(), create_history(7, HEAD_SIZE, 2));
+    let is_cached = |store: &Fixture, bytes: &[u8]| {
+        let read_bytes = store.get_statistics().disk_read_bytes;
+        store.read_content(KEY, bytes).unwrap();
+        store.get_statistics().disk_read_bytes == read_bytes
+    };
+    store.insert_raw(None, &versions[0]);
+    assert!(is_cached(&store, &versions[0]));
+    let delta = encode_content(Some(&versions[0]), &versions[1]);
+    store.insert_replicated(create_encoded_request(KEY, delta, &versions[1])).unwrap();
+    assert!(is_cached(&store, &versions[1]) && !is_cached(&store, &versions[0]));
+    store.sync().unwrap();
+    store.crash_and_reopen();
+    assert!(!is_cached(&store, &versions[1]));
+    store.preload_base(KEY, compute_hash(&versions[1])).unwrap();
+    assert!(is_cached(&store, &versions[1]));
+}
+
+#[test]
+fn a_cached_head_does_not_hide_a_damaged_link_from_an_insert() {
+    let versions = create_history(8, HEAD_SIZE, 2);
+    let delta = encode_content(Some(&versions[0]), &versions[1]);
+    let request = create_encoded_request(KEY, delta, &versions[1]);
+    for insert in [ContentStore::insert, ContentStore::insert_replicated] {
+        for expected_hash in [request.expected_hash, None] {
+            let store = create_head_store();
+            store.insert_raw(None, &versions[0]);
+            store.flip_stored_byte(&versions[0][HEAD_SIZE - 1000..][..32]);
+            let result = insert(&store, InsertRequest { expected_hash, ..request.clone() });
+            assert!(matches!(result, Err(StoreError::MissingBase)), "{result:?}");
+            assert_eq!(store.list_damaged(9).len(), 1);
         }
     }
 }

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_model::StorageKey;
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{ContentOptions, Result, StoreError};
 use fastrand::Rng;
 use rayon::prelude::*;
@@ -41,7 +42,7 @@ impl Simulation {
     fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
         let options = ContentOptions {
-            cache_bytes: [0, 20_000, MIB][rng.usize(..3)],
+            cache: ContentCache::new([0, 20_000, MIB][rng.usize(..3)]),
             memtable_bytes: rng.usize(500..20_000),
             segment_bytes: rng.u64(2_000..40_000),
             inline_bytes_max: rng.usize(200..6_000),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use deltastore_delta::{Chain, EncodeOptions, Encoding, ReadAt, encode_delta, encode_snapshot};
 use deltastore_model::{ContentHash, StorageKey};
 use deltastore_runtime::MemoryDisk;
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{
     Blob, ContentInfo, ContentInput, ContentOptions, ContentStore, Encoded, InsertRequest,
     Inserted, Result,
@@ -19,7 +20,7 @@ pub const MIB: usize = 1 << 20;
 /// Small segments and memtables, and no cache, so that short tests reach the disk structures.
 pub fn create_options() -> ContentOptions {
     ContentOptions {
-        cache_bytes: 0,
+        cache: ContentCache::new(0),
         memtable_bytes: 8 << 10,
         segment_bytes: 32 << 10,
         inline_bytes_max: 64 << 10,
@@ -34,7 +35,7 @@ pub fn create_unpadded_options() -> ContentOptions {
 }
 
 pub fn create_cached_options() -> ContentOptions {
-    ContentOptions { cache_bytes: 64 * MIB, ..create_options() }
+    ContentOptions { cache: ContentCache::new(64 * MIB), ..create_options() }
 }
 
 pub struct Fixture {
