@@ -49,6 +49,8 @@ impl Failure {
     pub const WRONG_ANSWER: &str = "wrong_answer";
     /// The generator had too many requests in flight to start another.
     pub const BACKLOG: &str = "backlog";
+    /// A command-line process ended with a status other than 0.
+    pub const COMMAND_FAILED: &str = "command_failed";
 
     pub fn new(code: &str, message: impl ToString) -> Self {
         Self { code: code.into(), message: message.to_string() }

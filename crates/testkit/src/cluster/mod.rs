@@ -4,6 +4,7 @@ mod counting_proxy;
 mod http;
 mod library;
 mod process;
+mod replay;
 mod target;
 mod usage;
 
@@ -21,6 +22,7 @@ pub use counting_proxy::CountingProxy;
 pub use http::{Failure, encode_path};
 pub use library::LibraryClient;
 pub use process::Processes;
+pub use replay::{PreparedRequest, ReplayClient};
 pub use target::{Routing, SaveRequest, SavedVersion, Target};
 pub use usage::{Usage, read_usage};
 
@@ -79,6 +81,9 @@ pub struct ClusterOptions {
     /// The bandwidth between sites: set for a started cluster, and part of the save limit [default: unlimited]
     #[arg(long, global = true)]
     pub wan_mbit_s: Option<f64>,
+    /// The measured bandwidth from a client to its site. Each limit gains the time of its necessary bytes [default: unlimited]
+    #[arg(long, global = true)]
+    pub lan_mbit_s: Option<f64>,
     /// A node setting for a started cluster, such as content_cache_bytes=0
     #[arg(long = "set", global = true, value_name = "NAME=VALUE")]
     pub settings: Vec<String>,

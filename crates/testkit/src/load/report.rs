@@ -31,6 +31,14 @@ pub enum OperationKind {
     Read,
     Heads,
     List,
+    Lock,
+    /// A `sync` to an old change.
+    Bisect,
+    Clone,
+    /// A `sync` or `status --remote` with little to do.
+    Poll,
+    /// The same large sync by many clients at once.
+    Morning,
 }
 
 impl fmt::Display for OperationKind {
@@ -56,14 +64,19 @@ pub struct Sample {
 impl Sample {
     /// Returns the design's limit for this operation.
     fn compute_limit_s(&self, options: &ClusterOptions) -> f64 {
-        if self.kind != OperationKind::Save {
-            return BASE_LIMIT_S + self.size as f64 / READ_BYTES_PER_S;
-        }
-        let wan_bytes_per_s = options.wan_mbit_s.map_or(f64::INFINITY, |mbit_s| mbit_s * 125e3);
-        options.wan_rtt_ms as f64 / 1000.0
-            + BASE_LIMIT_S
-            + self.size as f64 / SAVE_BYTES_PER_S
-            + self.changed_bytes as f64 / wan_bytes_per_s
+        let compute_transfer_s = |mbit_s: Option<f64>| {
+            mbit_s.map_or(0.0, |mbit_s| self.changed_bytes as f64 / (mbit_s * 125e3))
+        };
+        let (size, round_trip_s) = (self.size as f64, options.wan_rtt_ms as f64 / 1000.0);
+        let work_s = match self.kind {
+            OperationKind::Save => {
+                round_trip_s + size / SAVE_BYTES_PER_S + compute_transfer_s(options.wan_mbit_s)
+            }
+            // To the leader of the depot log, and from there to a majority.
+            OperationKind::Lock => 2.0 * round_trip_s,
+            _ => size / READ_BYTES_PER_S,
+        };
+        BASE_LIMIT_S + work_s + compute_transfer_s(options.lan_mbit_s)
     }
 }
 

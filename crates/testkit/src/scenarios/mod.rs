@@ -1,6 +1,7 @@
 //! The benchmarks. Each prints its figures beside their goals.
 
 mod assets;
+mod day;
 mod disturbance;
 mod end_to_end;
 mod large_version;
@@ -34,6 +35,10 @@ pub enum Scenario {
     Assets(assets::Arguments),
     /// Workspaces save real-size histories open-loop at Zipf rates, and a build farm syncs them
     AssetLoad(assets::load::Arguments),
+    /// Artists, a build farm and polling clients work open-loop on recorded histories
+    StudioDay(day::Arguments),
+    /// Encode histories for `studio-day`
+    RecordHistories(day::recording::Arguments),
     /// Write real-size histories for `assets` and `asset-load`
     GenerateAssets(assets::generator::Arguments),
     /// Save a workload's history, then measure open-loop saves and reads
@@ -157,6 +162,8 @@ impl Bench {
         match scenario {
             Scenario::Assets(arguments) => assets::run_assets(self, arguments).await,
             Scenario::AssetLoad(arguments) => assets::load::run_load(self, arguments).await,
+            Scenario::StudioDay(arguments) => day::run_day(self, arguments).await,
+            Scenario::RecordHistories(arguments) => day::recording::write_recording(&arguments),
             Scenario::GenerateAssets(arguments) => {
                 assets::generator::write_histories(&arguments, self.seed)
             }

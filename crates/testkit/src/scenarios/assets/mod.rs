@@ -3,7 +3,7 @@
 pub mod generator;
 pub mod load;
 mod meter;
-mod workspace;
+pub mod workspace;
 
 use std::path::PathBuf;
 

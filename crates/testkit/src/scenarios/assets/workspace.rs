@@ -41,7 +41,7 @@ impl Workspace {
         Ok(workspace)
     }
 
-    fn get_path(&self, name: &str) -> PathBuf {
+    pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join("work").join(name)
     }
 
@@ -61,15 +61,27 @@ impl Workspace {
         Ok(start_time.elapsed())
     }
 
-    /// Replaces the file `name` with a copy of `source`, synced as an editor would leave it.
-    pub fn copy_file(&self, source: &Path, name: &str) -> Result<()> {
+    /// Replaces the file `name` with `content`, synced as an editor would leave it.
+    pub fn write_file(&self, name: &str, content: &mut impl std::io::Read) -> Result<()> {
         let path = self.get_path(name);
         fs::create_dir_all(path.parent().context("the name has no parent")?)?;
         let mut file = fs::File::create(path)?;
-        block_in_place(|| {
-            std::io::copy(&mut fs::File::open(source)?, &mut file).and_then(|_| file.sync_data())
-        })?;
-        Ok(())
+        Ok(block_in_place(|| std::io::copy(content, &mut file).and_then(|_| file.sync_data()))?)
+    }
+
+    pub fn copy_file(&self, source: &Path, name: &str) -> Result<()> {
+        self.write_file(name, &mut fs::File::open(source)?)
+    }
+
+    /// Returns the sorted names in the top directory, without the workspace's state.
+    pub fn list_names(&self) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(self.get_path(""))? {
+            names.push(entry?.file_name().to_string_lossy().into_owned());
+        }
+        names.retain(|name| name != ".deltastore");
+        names.sort();
+        Ok(names)
     }
 
     pub fn check_file(&self, name: &str, expected_hash: blake3::Hash) -> Result<()> {

@@ -1,0 +1,250 @@
+//! An artist and the build machines of the artist's directory, all through the command line.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use deltastore_model::{ChangeId, FilePath};
+use fastrand::Rng;
+use tokio::task::block_in_place;
+use tokio::time::Instant;
+
+use super::context::{Actor, Context, Volume, create_wrong_answer};
+use super::lineage::Lineage;
+use super::recording::apply_encoding;
+use crate::cluster::Failure;
+use crate::load::OperationKind;
+use crate::scenarios::assets::workspace::{Workspace, hash_file};
+use crate::workload::sample_zipf;
+
+const DRAW_COUNT_MAX: usize = 1000;
+/// A bisection goes back at most this many of the artist's changes.
+const BISECTED_CHANGE_COUNT: usize = 32;
+
+/// The index of each file's version, by file name.
+type Tree = BTreeMap<String, (Lineage, usize)>;
+
+pub struct Artist {
+    pub prefix: String,
+    /// New files are smaller than this.
+    size_limit: u64,
+    /// The names in `tree`, the most popular first.
+    names: Vec<String>,
+    tree: Tree,
+    changes: Vec<(ChangeId, Tree)>,
+    author: Workspace,
+    follower: Workspace,
+    /// With the tree that it has.
+    bisector: (Workspace, Tree),
+}
+
+/// Runs a command, and records it.
+pub async fn measure_command(
+    context: &Context,
+    (kind, start_time, volume): (OperationKind, Instant, Volume),
+    workspace: &Workspace,
+    arguments: &[&str],
+) -> Result<(), Failure> {
+    let run = async {
+        let result = workspace.run_command(arguments).await;
+        result
+            .map(drop)
+            .map_err(|error| Failure::new(Failure::COMMAND_FAILED, format!("{error:#}")))
+    };
+    context.measure((Actor::Workspaces, kind), start_time, volume, run).await
+}
+
+/// Returns what a workspace with the tree `from` must receive to have the tree `to`.
+fn compute_volume(from: &Tree, to: &Tree) -> Volume {
+    let compute_file_volume = |(name, (lineage, index)): (&String, &(Lineage, usize))| {
+        let (history, old_index) = (&lineage.history, from.get(name).map(|file| file.1));
+        let versions = match old_index {
+            Some(old_index) => &history.versions[old_index.min(*index) + 1..=old_index.max(*index)],
+            None => &history.versions[..1],
+        };
+        let size = if versions.is_empty() { 0 } else { history.get_size(*index) };
+        Volume { size, encoded_bytes: versions.iter().map(|version| version.encoded_bytes).sum() }
+    };
+    to.iter().map(compute_file_volume).sum()
+}
+
+/// Checks the names in `workspace`, and the hashes of the files that differ between `from` and `to`.
+fn check_tree(workspace: &Workspace, from: &Tree, to: &Tree) -> anyhow::Result<()> {
+    let names = workspace.list_names()?;
+    anyhow::ensure!(names.iter().eq(to.keys()), "the workspace has the files {names:?}");
+    for (name, (lineage, index)) in to {
+        if from.get(name).is_none_or(|file| file.1 != *index) {
+            let hash = hash_file(&workspace.get_path(name))?;
+            anyhow::ensure!(lineage.compute_hash(*index) == hash.into(), "{name} has hash={hash}");
+        }
+    }
+    Ok(())
+}
+
+/// Runs a command that takes `workspace` from the tree `from` to the tree `to`, and checks it.
+async fn measure_update(
+    context: &Context,
+    kind: OperationKind,
+    (workspace, from, to): (&Workspace, &Tree, &Tree),
+    arguments: &[&str],
+) -> Result<(), Failure> {
+    let operation = (kind, Instant::now(), compute_volume(from, to));
+    measure_command(context, operation, workspace, arguments).await?;
+    let Err(error) = check_tree(workspace, from, to) else { return Ok(()) };
+    let failure = create_wrong_answer(format!("after {arguments:?}: {error:#}"));
+    context.record_failure(Actor::Workspaces, kind, failure.clone()).await;
+    Err(failure)
+}
+
+impl Artist {
+    /// Saves `file_count` files, each at a random point of its history.
+    pub async fn create(
+        context: &Context,
+        name: &str,
+        (file_count, size_limit): (usize, u64),
+        rng: &mut Rng,
+    ) -> anyhow::Result<Self> {
+        let create_workspace = || Workspace::new(&context.target, context.site_index);
+        let mut artist = Self {
+            prefix: format!("{}{name}/", context.own_prefix),
+            size_limit,
+            names: Vec::new(),
+            tree: Tree::new(),
+            changes: Vec::new(),
+            author: create_workspace()?,
+            follower: create_workspace()?,
+            bisector: (create_workspace()?, Tree::new()),
+        };
+        for workspace in [&artist.author, &artist.follower, &artist.bisector.0] {
+            workspace.run_command(&["init", &artist.prefix]).await?;
+        }
+        for _ in 0..file_count {
+            let name = artist.write_new_file(context, rng)?;
+            for _ in 0..rng.usize(..artist.tree[&name].0.count_versions()) {
+                artist.write_next_version(&name)?;
+            }
+            artist.names.push(name);
+        }
+        artist.save_tree(context, &Tree::new(), Instant::now()).await?;
+        artist.bisect_changes(context, rng).await?;
+        Ok(artist)
+    }
+
+    /// Prefers a history that the workspace lacks, since a near copy would be no first version.
+    fn write_new_file(&mut self, context: &Context, rng: &mut Rng) -> anyhow::Result<String> {
+        let is_unused = |lineage: &Lineage| {
+            self.tree.values().all(|file| file.0.history_index != lineage.history_index)
+        };
+        let lineages = (0..DRAW_COUNT_MAX).map(|_| context.histories.create_lineage(rng));
+        let (unused, used): (Vec<_>, Vec<_>) = lineages
+            .filter(|lineage| lineage.history.get_size(0) < self.size_limit)
+            .partition(is_unused);
+        let lineage = unused.into_iter().chain(used).next();
+        let lineage =
+            lineage.with_context(|| format!("no history is under {} bytes", self.size_limit))?;
+        let name = lineage.format_name();
+        let content = block_in_place(|| lineage.history.create_first_content(lineage.salt_seed));
+        self.author.write_file(&name, &mut &content[..])?;
+        self.tree.insert(name.clone(), (lineage, 0));
+        Ok(name)
+    }
+
+    fn write_next_version(&mut self, name: &str) -> anyhow::Result<()> {
+        let (lineage, index) = self.tree.get_mut(name).expect("the name is in the tree");
+        *index += 1;
+        let content = block_in_place(|| {
+            let base = Arc::new(fs::read(self.author.get_path(name))?);
+            apply_encoding(&lineage.history.versions[*index].delta, base)
+        })?;
+        self.author.write_file(name, &mut &content[..])
+    }
+
+    /// Saves the working files, syncs them to the follower, and checks both.
+    async fn save_tree(
+        &mut self,
+        context: &Context,
+        old_tree: &Tree,
+        start_time: Instant,
+    ) -> Result<(), Failure> {
+        // The time that the editor took to write the files is not the product's.
+        let start_time = start_time.max(Instant::now());
+        let operation = (OperationKind::Save, start_time, compute_volume(old_tree, &self.tree));
+        let arguments = ["save", "-m", "edit", "--trust-parents", "--allow-mass-deletion"];
+        measure_command(context, operation, &self.author, &arguments).await?;
+        let update = (&self.follower, old_tree, &self.tree);
+        measure_update(context, OperationKind::Read, update, &["sync"]).await?;
+        let mut saved_name = None;
+        for (name, (lineage, index)) in &self.tree {
+            let old_index = old_tree.get(name).map(|file| file.1);
+            if old_index != Some(*index) {
+                context.record_saved_version(lineage.history.get_size(*index), old_index.is_none());
+                saved_name = Some(name);
+            }
+        }
+        let path = format!("{}{}", self.prefix, saved_name.expect("a save changes a file"));
+        let path = FilePath::parse(&path).expect("the path was saved");
+        let head = context.client.get_only_head(&path).await?;
+        self.changes.push((head.change, self.tree.clone()));
+        Ok(())
+    }
+
+    /// Edits up to `file_count` files by popularity, and saves them at `start_time`. A new file replaces
+    /// each one whose history has ended.
+    pub async fn save_edits(
+        &mut self,
+        context: &Context,
+        (file_count, takes_locks): (usize, bool),
+        start_time: Instant,
+        rng: &mut Rng,
+    ) -> anyhow::Result<()> {
+        let (old_tree, mut indexes) = (self.tree.clone(), std::collections::BTreeSet::new());
+        while indexes.len() < file_count.min(self.names.len()) {
+            indexes.insert(sample_zipf(rng, self.names.len()));
+        }
+        let (continued, ended): (Vec<_>, Vec<_>) = indexes.into_iter().partition(|&index| {
+            let (lineage, version_index) = &self.tree[&self.names[index]];
+            version_index + 1 < lineage.count_versions()
+        });
+        if takes_locks && !continued.is_empty() {
+            let names = continued.iter().map(|&index| &*self.names[index]);
+            let arguments = Vec::from_iter(["lock"].into_iter().chain(names));
+            let operation = (OperationKind::Lock, Instant::now(), Volume::default());
+            measure_command(context, operation, &self.author, &arguments).await?;
+        }
+        for index in continued {
+            self.write_next_version(&self.names[index].clone())?;
+        }
+        for index in ended {
+            let name = self.write_new_file(context, rng)?;
+            let old_name = std::mem::replace(&mut self.names[index], name);
+            fs::remove_file(self.author.get_path(&old_name))?;
+            self.tree.remove(&old_name);
+        }
+        Ok(self.save_tree(context, &old_tree, start_time).await?)
+    }
+
+    /// Syncs the bisecting workspace to one of the recent changes.
+    pub async fn bisect_changes(
+        &mut self,
+        context: &Context,
+        rng: &mut Rng,
+    ) -> Result<(), Failure> {
+        let first_index = self.changes.len().saturating_sub(BISECTED_CHANGE_COUNT);
+        let (change, tree) = &self.changes[rng.usize(first_index..self.changes.len())];
+        let (update, change) = ((&self.bisector.0, &self.bisector.1, tree), change.to_string());
+        measure_update(context, OperationKind::Bisect, update, &["sync", "--change", &change])
+            .await?;
+        self.bisector.1 = tree.clone();
+        Ok(())
+    }
+
+    pub async fn clone_tree(&self, context: &Context) -> anyhow::Result<()> {
+        let workspace = Workspace::new(&context.target, context.site_index)?;
+        let (update, arguments) =
+            ((&workspace, &Tree::new(), &self.tree), ["clone", &self.prefix, "."]);
+        measure_update(context, OperationKind::Clone, update, &arguments).await?;
+        block_in_place(|| drop(workspace));
+        Ok(())
+    }
+}

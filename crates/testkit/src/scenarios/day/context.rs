@@ -1,0 +1,112 @@
+//! What the actors of one site share: clients, histories, the clock and the reports.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use deltastore_client::Client;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::lineage::Histories;
+use crate::cluster::{Failure, ReplayClient, Target};
+use crate::load::{LoadReport, OperationKind, Sample};
+
+/// Who performed an operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Actor {
+    /// A command-line process.
+    Workspaces,
+    /// Prepared requests.
+    Replay,
+}
+
+/// The bytes that determine the limit of an operation.
+#[derive(Clone, Copy, Default)]
+pub struct Volume {
+    pub size: u64,
+    pub encoded_bytes: u64,
+}
+
+impl std::iter::Sum for Volume {
+    fn sum<I: Iterator<Item = Self>>(volumes: I) -> Self {
+        volumes.fold(Self::default(), |sum, volume| Self {
+            size: sum.size + volume.size,
+            encoded_bytes: sum.encoded_bytes + volume.encoded_bytes,
+        })
+    }
+}
+
+pub struct Recorder {
+    /// The start of the load. Operations before it are not recorded.
+    pub origin: OnceLock<Instant>,
+    pub phase_duration: Duration,
+    /// By actor and index of the phase.
+    pub reports: Mutex<BTreeMap<(Actor, u32), LoadReport>>,
+    /// The sizes of the saved versions, and whether each was a new file.
+    pub saved_versions: Mutex<Vec<(u64, bool)>>,
+}
+
+pub struct Context {
+    pub target: Arc<Target>,
+    pub site_index: usize,
+    pub client: Client,
+    pub replay_client: ReplayClient,
+    pub histories: Arc<Histories>,
+    pub recorder: Arc<Recorder>,
+    /// Holds the files of all generators of this run.
+    pub run_prefix: String,
+    /// Holds the files that these actors save.
+    pub own_prefix: String,
+}
+
+pub fn create_wrong_answer(message: impl ToString) -> Failure {
+    Failure::new(Failure::WRONG_ANSWER, message)
+}
+
+impl Context {
+    /// Runs `operation`, whose latency counts from `start_time`, and records it.
+    pub async fn measure<T>(
+        &self,
+        (actor, kind): (Actor, OperationKind),
+        start_time: Instant,
+        volume: Volume,
+        operation: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        tokio::time::sleep_until(start_time).await;
+        let lag = start_time.elapsed();
+        let result = operation.await;
+        let (latency, recorder) = (start_time.elapsed(), &self.recorder);
+        if let Some(origin) = recorder.origin.get() {
+            let elapsed = start_time.saturating_duration_since(*origin);
+            let phase_index = elapsed.div_duration_f64(recorder.phase_duration) as u32;
+            let sample = Sample {
+                kind,
+                start: elapsed.saturating_sub(recorder.phase_duration * phase_index),
+                latency,
+                lag,
+                size: volume.size,
+                changed_bytes: volume.encoded_bytes,
+                failure: result.as_ref().err().cloned(),
+            };
+            let mut reports = recorder.reports.lock();
+            reports
+                .entry((actor, phase_index))
+                .or_default()
+                .add_sample(sample, &self.target.options);
+        }
+        result
+    }
+
+    /// Records a failure that a check found after its operation was measured.
+    pub async fn record_failure(&self, actor: Actor, kind: OperationKind, failure: Failure) {
+        let operation = std::future::ready(Err::<(), _>(failure));
+        let _ = self.measure((actor, kind), Instant::now(), Volume::default(), operation).await;
+    }
+
+    pub fn record_saved_version(&self, size: u64, is_new_file: bool) {
+        if self.recorder.origin.get().is_some() {
+            self.recorder.saved_versions.lock().push((size, is_new_file));
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! A studio's day: artists, build machines and polling clients, on recorded real-size histories.
+
+mod artist;
+mod context;
+mod farm;
+mod lineage;
+pub mod recording;
+mod replayed_saves;
+mod site;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use futures::future::{join_all, try_join_all};
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{Instant, sleep_until};
+
+use super::workload_run::wait_until_unix_time;
+use super::{Bench, REPLICATION_TIMEOUT};
+use crate::cluster::{Cluster, LibraryClient, ReplayClient, Target};
+use context::{Context, Recorder};
+use farm::Farm;
+use lineage::Histories;
+use site::{LEAD, Site};
+
+/// Every count and rate is for each site that this generator drives.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The output of `record-histories`
+    recording: PathBuf,
+    /// Versions a second
+    #[arg(long, default_value_t = 1.7)]
+    saves_per_s: f64,
+    #[arg(long, default_value_t = 600.0)]
+    duration_s: f64,
+    /// Report each period of this length apart, to compare those with and without a fault
+    #[arg(long)]
+    phase_s: Option<NonZeroUsize>,
+    /// The files whose saves are replayed
+    #[arg(long, default_value_t = 200)]
+    files: usize,
+    /// The artists with real workspaces
+    #[arg(long, default_value = "8")]
+    artists: NonZeroUsize,
+    /// The share of the changes that those artists save
+    #[arg(long, default_value_t = 0.25)]
+    workspace_share: f64,
+    /// The clients that run `sync` or `status --remote` once a minute
+    #[arg(long, default_value_t = 200)]
+    clients: usize,
+    /// Bisection steps and clones a second
+    #[arg(long, default_value_t = 0.2)]
+    builds_per_s: f64,
+    /// The mean number of times that the farm fetches each edit of any generator
+    #[arg(long, default_value_t = 1.0)]
+    edit_fetches: f64,
+    /// The same for each new file
+    #[arg(long, default_value_t = 1.0)]
+    new_file_fetches: f64,
+    /// The clients that all fetch the last --morning-files edits, halfway through the load
+    #[arg(long, default_value_t = 0)]
+    morning_syncs: usize,
+    #[arg(long, default_value_t = 2000)]
+    morning_files: usize,
+    /// Start the load at this Unix time, together with the generators that have the same value
+    #[arg(long)]
+    start_at: Option<u64>,
+}
+
+async fn create_context(
+    (target, site_index): (&Arc<Target>, usize),
+    (histories, recorder): (&Arc<Histories>, &Arc<Recorder>),
+    (run_id, seed): (u64, u64),
+) -> Result<Arc<Context>> {
+    let (nodes, run_prefix) = (&target.sites[site_index], format!("depot0/{run_id:x}/"));
+    Ok(Arc::new(Context {
+        target: target.clone(),
+        site_index,
+        client: LibraryClient::new(nodes, &target.token, &target.options)?.0,
+        replay_client: ReplayClient::connect(target, site_index).await?,
+        histories: histories.clone(),
+        recorder: recorder.clone(),
+        own_prefix: format!("{run_prefix}{}-{seed}/", nodes[0].site),
+        run_prefix,
+    }))
+}
+
+async fn run_site(
+    (context, site): (Arc<Context>, Site),
+    arguments: &Arguments,
+    (origin, rng): (Instant, Rng),
+) -> Result<Arc<Farm>> {
+    let last_number = context.client.get_current_position(&context.run_prefix).await?.number;
+    let farm = Arc::new(Farm::new(context, (arguments.edit_fetches, arguments.new_file_fetches)));
+    let mut follower = JoinSet::new();
+    follower.spawn(farm.clone().follow_changes(last_number));
+    let morning = async {
+        sleep_until(origin + Duration::from_secs_f64(arguments.duration_s / 2.0)).await;
+        farm.sync_together(arguments.morning_syncs, arguments.morning_files).await;
+    };
+    let site = Arc::new(site);
+    tokio::join!(site.clone().run_load(arguments, origin, rng), morning);
+    follower.shutdown().await;
+    block_in_place(|| drop(site));
+    Ok(farm)
+}
+
+fn add_results(bench: &mut Bench, recorder: &Recorder, duration_s: f64) -> Result<()> {
+    let versions = recorder.saved_versions.lock();
+    let (count, total_bytes) = (versions.len() as f64, versions.iter().map(|v| v.0).sum::<u64>());
+    let new_file_count = versions.iter().filter(|version| version.1).count();
+    bench.results.add_figure("saved versions /s", count / duration_s);
+    bench.results.add_figure("mean size of a saved version MB", total_bytes as f64 / count / 1e6);
+    bench.results.add_figure("saved versions / new files", count / new_file_count as f64);
+    let reports = recorder.reports.lock();
+    let add_report = |((actor, phase_index), report): (&(context::Actor, u32), _)| {
+        let name = format!("{actor:?}, phase {phase_index}").to_lowercase();
+        bench.results.add_load(&name, report)
+    };
+    // Every report is printed, also after one with a wrong answer.
+    Vec::from_iter(reports.iter().map(add_report)).into_iter().collect()
+}
+
+pub async fn run_day(bench: &mut Bench, arguments: Arguments) -> Result<()> {
+    let duration_s = arguments.duration_s;
+    ensure!((0.0..1e6).contains(&duration_s), "duration_s={duration_s}, expected 0 to 1,000,000");
+    let histories = Arc::new(block_in_place(|| Histories::load(&arguments.recording))?);
+    let (cluster, mut rng) = (Cluster::open(&bench.options).await?, Rng::with_seed(bench.seed));
+    let phase_s = arguments.phase_s.map_or(u32::MAX.into(), |phase_s| phase_s.get() as u64);
+    let recorder = Arc::new(Recorder {
+        origin: Default::default(),
+        phase_duration: Duration::from_secs(phase_s),
+        reports: Default::default(),
+        saved_versions: Default::default(),
+    });
+    let identity = (arguments.start_at.unwrap_or_else(|| fastrand::u64(..)), bench.seed);
+    let preload_site = |site_index| {
+        let (target, rng) = ((&cluster.target, site_index), rng.fork());
+        let (shared, arguments) = ((&histories, &recorder), &arguments);
+        async move {
+            let context = create_context(target, shared, identity).await?;
+            anyhow::Ok((context.clone(), Site::preload(context, arguments, rng).await?))
+        }
+    };
+    let preload_start = Instant::now();
+    let sites = try_join_all((0..cluster.target.sites.len()).map(preload_site)).await?;
+    bench.results.add_figure("preload s", preload_start.elapsed().as_secs_f64());
+    if arguments.start_at.is_none() {
+        cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
+    }
+    wait_until_unix_time(arguments.start_at).await?;
+    let origin = *recorder.origin.get_or_init(|| Instant::now() + LEAD);
+    let initial_cpu_s = cluster.read_cpu_seconds();
+    let runs = sites.into_iter().map(|site| run_site(site, &arguments, (origin, rng.fork())));
+    let farms = join_all(runs).await;
+    if arguments.start_at.is_none() {
+        let core_count = (cluster.read_cpu_seconds() - initial_cpu_s) / duration_s;
+        bench.results.add_figure("busy cores of all nodes", core_count);
+    }
+    add_results(bench, &recorder, duration_s)?;
+    for farm in farms {
+        let delta_count = block_in_place(|| farm?.check_deltas())?;
+        bench.results.add_figure("distinct deltas that the farm checked", delta_count as f64);
+    }
+    Ok(())
+}
