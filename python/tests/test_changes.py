@@ -97,3 +97,38 @@ def test_partly_hidden_tree_is_refused(client, url, depot):
         assert [file.path for file in read_files(readable)] == [f"{readable}a"]
         with pytest.raises(ForbiddenError):
             read_files(prefix)
+
+
+def test_prefix_is_a_directory_and_not_the_start_of_a_name(client, depot):
+    prefix, path, sibling = f"{depot}/Release-1", f"{depot}/release-1/a", f"{depot}/release-10/a"
+    client.save_file(sibling, b"1", parents=[])
+    client.save_change(ChangeEntry(name, b"2", []) for name in (path, f"{sibling}2"))
+    client.lock_files(path, sibling, workspace="desk")
+    assert [change.number for change in client.list_changes(depot)] == [2, 1]
+    for scope in (prefix, f"{prefix}/", path):
+        assert [change.number for change in client.list_changes(scope)] == [2]
+        assert next(client.follow_changes(scope, after=0)).number == 2
+        assert [file.path for file in client.list_files(scope)] == [path]
+        assert [lock.path for lock in client.list_locks(scope)] == [path]
+    client.create_tag(f"{depot}/one", prefix)
+    client.create_tag(f"{depot}/all", depot)
+    for files in (
+        client.get_tree(prefix, 2),
+        client.get_change_versions(prefix, 2),
+        client.get_tag_entries(f"{depot}/one"),
+        client.get_tag_entries(f"{depot}/all", prefix),
+    ):
+        assert [file.path for file in files] == [path]
+
+
+def test_edit_keeps_the_attributes_of_its_parent(client, depot):
+    path, expected = f"{depot}/cook.sh", {"executable": "true", "shot": "12"}
+    version = client.save_file(path, b"1", parents=[], attributes=expected | {"git_commit": "ab"})
+    for save_edit in (
+        lambda parent: client.save_file(path, b"2", parents=iter([parent])),
+        lambda parent: client.save_file(path, b"3", parents=[parent.id]),
+        lambda parent: client.save_change([ChangeEntry(path, b"4", [parent.id])])[0],
+    ):
+        version = save_edit(version)
+        assert version.attributes == expected
+    assert client.save_file(path, b"5", parents=[version], attributes={}).attributes == {}

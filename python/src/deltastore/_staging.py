@@ -53,7 +53,7 @@ def stage_entries(transport: Transport, entries: Sequence[ChangeEntry]) -> list[
         {
             "path": entry.path,
             "parents": get_parent_ids(entry.parents),
-            "attributes": dict(entry.attributes),
+            "attributes": dict(entry.attributes or {}),
         }
         for entry in entries
     ]

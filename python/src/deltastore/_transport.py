@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from urllib.parse import SplitResult, quote, urlencode, urlsplit
 
 from . import errors
+from ._certificates import create_tls_context
 from ._proxy import build_tunnel_headers, find_proxy
 from .records import Json
 
@@ -63,10 +64,9 @@ class Transport:
         self,
         urls: Sequence[str],
         token: str,
-        ca_file: str | None,
+        ca_pem: str | None,
         timeout_s: float,
         retry_timeout_s: float,
-        ca_pem: str | None = None,
     ) -> None:
         if not (token.isascii() and token.isprintable()):
             raise ValueError("the token contains a character that is not printable ASCII")
@@ -75,9 +75,7 @@ class Transport:
         self._url_index = 0
         self._headers = {"Authorization": f"Bearer {token}", "Connection": "close"}
         uses_tls = any(url.scheme == "https" for url in self._urls)
-        self._tls_context = (
-            ssl.create_default_context(cafile=ca_file, cadata=ca_pem) if uses_tls else None
-        )
+        self._tls_context = create_tls_context(ca_pem) if uses_tls else None
         self._timeout_s = timeout_s
         self._retry_timeout_s = retry_timeout_s
 

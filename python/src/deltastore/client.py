@@ -5,9 +5,11 @@ from __future__ import annotations
 import json
 import os
 import shutil
+import unicodedata
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from datetime import datetime
 from http.client import HTTPResponse
 from itertools import islice
@@ -27,6 +29,26 @@ _PAGE_LENGTH = 10_000
 _FOLLOW_WAIT_MS = 5000
 _STAGING_RESTART_COUNT_MAX = 3
 _LISTING_RESTART_COUNT_MAX = 8
+# `import git` marks single versions with the first three, and new content is no link's target.
+_UNINHERITED_ATTRIBUTES = ("git_commit", "git_branch_point", "merge_time", "symbolic_link")
+
+
+def _format_directory(prefix: str) -> str:
+    """Return prefix with a final "/", since the HTTP API also matches a part of a segment."""
+    return f"{prefix.removesuffix('/')}/" if prefix else ""
+
+
+def _has_whole_segments(prefix: str, path: str) -> bool:
+    """Return whether a path that starts with prefix, in any case, is that file or lies under it."""
+    # Case folding keeps the length of a normalized text.
+    prefix, path = (unicodedata.normalize("NFC", text) for text in (prefix, path))
+    return prefix[-1:] in ("", "/") or path[len(prefix) :][:1] in ("", "/")
+
+
+def _build_path_query(prefix: str) -> Json:
+    """Return the query that selects a depot, a directory or a file."""
+    prefix = prefix if "/" in prefix else _format_directory(prefix)
+    return {"prefix": prefix, "whole_segments": "true"}
 
 
 def _check_complete(reply: Json) -> None:
@@ -64,15 +86,24 @@ class Client:
                 "pass urls and token, set DELTASTORE_URL and DELTASTORE_TOKEN, "
                 "or run `deltastore login`"
             )
-        ca_path = os.fspath(ca_file or os.environ.get("DELTASTORE_CA_FILE", "")) or None
-        self._transport = Transport(
-            urls,
-            token,
-            ca_path,
-            timeout_s,
-            retry_timeout_s,
-            None if ca_path else login.get("ca_certificate_pem"),
-        )
+        ca_pem = login.get("ca_certificate_pem")
+        if ca_file := ca_file or os.environ.get("DELTASTORE_CA_FILE", "").strip():
+            ca_pem = Path(ca_file).read_text(encoding="ascii", errors="replace")
+        self._transport = Transport(urls, token, ca_pem, timeout_s, retry_timeout_s)
+
+    def _inherit_attributes(self, path: str, parents: Sequence[Version | str]) -> dict[str, str]:
+        """Return the attributes of the first parent that also describe an edit of it."""
+        if not (parent_ids := records.get_parent_ids(parents)):
+            return {}
+        parent = parents[0]
+        try:
+            parent = (
+                parent if isinstance(parent, Version) else self.get_version(path, parent_ids[0])
+            )
+        except errors.NotFoundError:
+            # The save names the cause.
+            return {}
+        return {n: v for n, v in parent.attributes.items() if n not in _UNINHERITED_ATTRIBUTES}
 
     def save_file(
         self,
@@ -88,10 +119,13 @@ class Client:
         """Save bytes, or stream the local file that source names, and wait for two sites.
 
         parents=[] makes a new root, which is one more head if the file exists. Without force,
-        another user's exclusive lock raises LockedError.
+        another user's exclusive lock raises LockedError. attributes default to the first parent's.
         """
-        pairs = [f"{name}={value}" for name, value in (attributes or {}).items()]
-        if any("=" in name for name in attributes or {}):
+        parents = parents if isinstance(parents, str) else list(parents)
+        if attributes is None:
+            attributes = self._inherit_attributes(path, parents)
+        pairs = [f"{name}={value}" for name, value in attributes.items()]
+        if any("=" in name for name in attributes):
             raise ValueError(f"an attribute name in {pairs} contains '='")
         target = self._build_save_target(path, parents, message=message, attribute=pairs)
         with open_source(source) as content:
@@ -113,6 +147,10 @@ class Client:
     ) -> list[Version]:
         """Save and delete files of one depot atomically, and return their versions by path."""
         entries, key = list(entries), idempotency_key or uuid.uuid4().hex
+        for index, entry in enumerate(entries):
+            if entry.attributes is None and entry.source is not None:
+                attributes = self._inherit_attributes(entry.path, entry.parents)
+                entries[index] = replace(entry, attributes=attributes)
 
         def stage_and_commit() -> list[Version]:
             request = {"message": message, "entries": stage_entries(self._transport, entries)}
@@ -256,10 +294,13 @@ class Client:
         return list(map(records.parse_version, self._read_pages("versions", "log", path)))
 
     def list_files(self, prefix: str = "", *, includes_deleted: bool = False) -> list[ListedFile]:
-        files = self._read_pages(
-            "files", "list", prefix=prefix, deleted=json.dumps(includes_deleted)
-        )
-        return list(map(records.parse_listed_file, files))
+        """Return the files under the directory prefix, after the file of that name if it exists."""
+        directory, deleted = _format_directory(prefix), json.dumps(includes_deleted)
+        files = self._read_pages("files", "list", prefix=directory, deleted=deleted)
+        heads = self.get_heads(prefix) if prefix != directory else []
+        paths = [head.path for head in heads if includes_deleted or not head.deleted]
+        named_files = [ListedFile(path, tuple(heads)) for path in paths[:1]]
+        return [*named_files, *map(records.parse_listed_file, files)]
 
     def create_tag(
         self,
@@ -270,14 +311,14 @@ class Client:
         message: str = "",
     ) -> Tag:
         """Create an immutable manifest of versions, by default of the heads under prefix."""
-        request: Json = {"prefix": prefix, "message": message}
+        request: Json = {"prefix": _format_directory(prefix), "message": message}
         if versions is not None:
             request["entries"] = [{"path": version.path, "id": version.id} for version in versions]
         return records.parse_tag(self._send_json("PUT", build_target("tags", name), request))
 
     def get_tag_entries(self, name: str, prefix: str = "") -> list[TagEntry]:
         """Return the versions of a tag that lie under prefix."""
-        reply = self._get_json("tags", name, prefix=prefix)
+        reply = self._get_json("tags", name, prefix=_format_directory(prefix))
         _check_complete(reply)
         return list(map(records.parse_tag_entry, reply["entries"]))
 
@@ -295,7 +336,11 @@ class Client:
     ) -> list[Change]:
         """Return the changes under prefix, newest first, with every save of this site so far."""
         since_text = since and since.astimezone().isoformat()
-        query: Json = {"prefix": prefix, "after": after, "author": author, "since": since_text}
+        query: Json = _build_path_query(prefix) | {
+            "after": after,
+            "author": author,
+            "since": since_text,
+        }
 
         def read_changes(before: int | None) -> Iterator[Json]:
             while before is not None:
@@ -303,12 +348,15 @@ class Client:
                 yield from page["changes"]
                 before = page["next"]
 
-        last_number = self._get_json("position", prefix=prefix)["number"]
+        last_number = self._get_json("position", prefix=query["prefix"])["number"]
         return list(map(records.parse_change, islice(read_changes(last_number + 1), limit)))
 
     def follow_changes(self, prefix: str, *, after: int) -> Iterator[Change]:
         """Yield every change under prefix with a number above after, in order, without end."""
-        query: Json = {"prefix": prefix, "oldest_first": "true", "wait_ms": _FOLLOW_WAIT_MS}
+        query: Json = _build_path_query(prefix) | {
+            "oldest_first": "true",
+            "wait_ms": _FOLLOW_WAIT_MS,
+        }
         while True:
             page = self._get_json("changes", after=after, **query)
             yield from map(records.parse_change, page["changes"])
@@ -316,12 +364,14 @@ class Client:
 
     def get_change_versions(self, prefix: str, change: int | str) -> list[Version]:
         """Return the versions under prefix of the change with this number or id."""
-        versions = self._read_pages("versions", "changes", str(change), prefix=prefix)
+        versions = self._read_pages(
+            "versions", "changes", str(change), prefix=_format_directory(prefix)
+        )
         return list(map(records.parse_version, versions))
 
     def get_tree(self, prefix: str, number: int) -> list[ListedFile]:
         """Return the files under prefix at a change number. A file's newest head is its last."""
-        files = self._read_pages("files", "tree", prefix=prefix, number=number)
+        files = self._read_pages("files", "tree", prefix=_format_directory(prefix), number=number)
         return list(map(records.parse_listed_file, files))
 
     def lock_files(self, *paths: str, workspace: str) -> LockGrant:
@@ -337,4 +387,7 @@ class Client:
         self._send_json("POST", build_target("locks", "release"), request)
 
     def list_locks(self, prefix: str) -> list[Lock]:
-        return list(map(records.parse_lock, self._read_pages("locks", "locks", prefix=prefix)))
+        """Return the locks under the directory prefix, or on the file of that name."""
+        locks = self._read_pages("locks", "locks", prefix=_build_path_query(prefix)["prefix"])
+        locks = [lock for lock in locks if _has_whole_segments(prefix, lock["path"])]
+        return list(map(records.parse_lock, locks))

@@ -71,7 +71,8 @@ class ChangeEntry:
     source: bytes | os.PathLike[str] | str | None
     """The content, the name of a local file, or None for a deletion."""
     parents: Sequence[Version | str]
-    attributes: Mapping[str, str] = field(default_factory=dict)
+    attributes: Mapping[str, str] | None = None
+    """By default, those of the first parent."""
 
 
 @dataclass(frozen=True)
