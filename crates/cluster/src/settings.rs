@@ -13,7 +13,7 @@ pub struct Settings {
     pub content_index_cache_bytes: usize,
     /// Versions of the partitions of which the node is no replica.
     pub version_cache_bytes: usize,
-    /// Rebuilt content kept in memory. 0 turns the cache off.
+    /// The heads of recent saves, rebuilt content and computed deltas, of all disks. 0 turns the cache off.
     pub content_cache_bytes: usize,
     /// The size at which the in-memory part of each index is written to disk.
     pub memtable_bytes: usize,
@@ -45,12 +45,14 @@ pub struct Settings {
 
 impl Settings {
     /// Returns the options of one store, with its share of the memory of `disk_count` disks.
-    pub(crate) fn create_content_options(&self, disk_count: usize) -> ContentOptions {
+    pub(crate) fn create_content_options(
+        &self,
+        cache: ContentCache,
+        disk_count: usize,
+    ) -> ContentOptions {
         let disk_count = disk_count.max(1);
         ContentOptions {
-            cache: ContentCache::new(
-                (self.content_cache_bytes - self.get_part_cache_bytes()) / disk_count,
-            ),
+            cache,
             memtable_bytes: self.memtable_bytes / disk_count,
             index_cache_bytes: self.content_index_cache_bytes / disk_count,
             segment_bytes: self.segment_bytes,
@@ -68,7 +70,7 @@ impl Settings {
     /// Returns the share of `content_cache_bytes` for the parts of other nodes' and large contents.
     /// The rest is for the store, whose misses cost a rebuild.
     pub(crate) fn get_part_cache_bytes(&self) -> usize {
-        self.content_cache_bytes / 4
+        self.content_cache_bytes / 16
     }
 }
 
@@ -78,7 +80,7 @@ impl Default for Settings {
             catalog_cache_bytes: 256 << 20,
             content_index_cache_bytes: 256 << 20,
             version_cache_bytes: 64 << 20,
-            content_cache_bytes: 512 << 20,
+            content_cache_bytes: 2 << 30,
             memtable_bytes: 32 << 20,
             segment_bytes: 256 << 20,
             inline_bytes_max: ContentOptions::default().inline_bytes_max,

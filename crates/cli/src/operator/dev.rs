@@ -86,7 +86,7 @@ fn share_machine(node_count: usize) -> Table {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let worker_thread_count = core_count.div_ceil(node_count).max(2) as i64;
     let share_bytes = |total_bytes: i64| (total_bytes / node_count.max(4) as i64).max(1 << 20);
-    let (content_bytes, catalog_bytes) = (share_bytes(2 << 30), share_bytes(1 << 30));
+    let (content_bytes, catalog_bytes) = (share_bytes(8 << 30), share_bytes(1 << 30));
     let (memtable_bytes, version_bytes) = (share_bytes(128 << 20), share_bytes(256 << 20));
     toml::toml! {
         worker_thread_count = worker_thread_count

@@ -6,7 +6,7 @@ use std::time::Duration;
 use deltastore_delta::Encoding;
 use deltastore_model::{ContentHash, StorageKey};
 use deltastore_runtime::Priority;
-use deltastore_store::cache::{MemoryCache, create_cache};
+use deltastore_store::cache::CacheItem;
 use deltastore_store::{Blob, ContentStore, DeltaKinds, Encoded};
 use derive_new::new;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,6 @@ use crate::rpc::{Failure, Outcome, Peer, Request, Rpc, View};
 
 /// A reply ends after this time, so that a throttled export stays within the call's timeout.
 const EXPORT_DURATION_MAX: Duration = Duration::from_secs(1);
-const CLIENT_DELTA_CACHE_BYTES: usize = 128 << 20;
 const CLIENT_DELTA_SIZE_DIVISOR: u64 = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -154,8 +153,6 @@ pub(crate) struct Exporter {
     store: Arc<ContentDisks>,
     holder: Arc<Holder>,
     payloads: Arc<Payloads>,
-    #[new(value = "create_cache(CLIENT_DELTA_CACHE_BYTES, usize::MAX)")]
-    client_deltas: MemoryCache<ContentId, Encoded>,
 }
 
 impl Exporter {
@@ -173,7 +170,7 @@ impl Exporter {
                     <= encoding.get_target_size() / CLIENT_DELTA_SIZE_DIVISOR
         };
         if Encoding::open(Arc::new(delta.blob.clone())).is_ok_and(is_useful) {
-            self.client_deltas.insert(id, delta);
+            self.store.get_cache().insert_item((id, CacheItem::ClientDelta), delta);
         }
     }
 
@@ -203,7 +200,8 @@ impl Exporter {
         {
             let has_base =
                 |delta: &Encoded| delta.base.is_some_and(|base| item.bases.contains(&base));
-            let delta = self.client_deltas.get(&(key, hash)).filter(has_base);
+            let delta = self.store.get_cache().get_item(((key, hash), CacheItem::ClientDelta));
+            let delta = delta.filter(has_base);
             let transfer = self.publish_encoding(delta.ok_or(Failure::MissingBase)?)?;
             return Ok(Transfer { is_unverified: true, ..transfer });
         }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use deltastore_model::api::{DiskState, DiskStatus};
 use deltastore_model::{ContentHash, Name, StorageKey};
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{ContentStore, Result};
 use parking_lot::RwLock;
 
@@ -53,6 +54,11 @@ impl ContentDisks {
     /// The observers are told of each recovery, and of each disk that enters or leaves service.
     pub fn set_observers(&self, observers: Vec<Weak<dyn StoreObserver>>) {
         self.data_disk.store.set_observers(observers);
+    }
+
+    /// Returns the cache that all disks and components of the node share.
+    pub fn get_cache(&self) -> &ContentCache {
+        self.data_disk.store.get_cache()
     }
 
     pub fn get_set(&self) -> Arc<DiskSet> {

@@ -81,7 +81,9 @@ impl DiskSupervisor {
         // Zeros at the end of a log would hide that it was rolled back behind its index.
         let options = ContentOptions {
             padding_bytes_max: 0,
-            ..self.settings.create_content_options(directories.len())
+            ..self
+                .settings
+                .create_content_options(self.disks.get_cache().clone(), directories.len())
         };
         let names = directories.iter().map(|directory| directory.name.clone()).collect();
         let mut added_names = self.disks.configure_directories(names);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use deltastore_model::{ErrorCode, Layout, Name, Result};
 use deltastore_runtime::{Disk, Host, Network};
+use deltastore_store::cache::ContentCache;
 use deltastore_store::{Catalog, CatalogOptions, ContentStore};
 
 use crate::audit::Audit;
@@ -332,7 +333,8 @@ fn open_stores(
         cache_bytes: settings.catalog_cache_bytes,
         memtable_bytes: settings.memtable_bytes,
     };
-    let content_options = settings.create_content_options(content_directories.len());
+    let cache = ContentCache::new(settings.content_cache_bytes);
+    let content_options = settings.create_content_options(cache, content_directories.len());
     let catalog = Catalog::open(disk.clone(), catalog_options, host.generate_random());
     let store = ContentStore::open(disk.clone(), content_options);
     Ok((catalog.map_err(describe_error)?, store.map_err(describe_error)?))
