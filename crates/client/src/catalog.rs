@@ -232,25 +232,34 @@ impl Client {
     /// Returns the files that changed since `feed_cursor`, or `None` if the cursor has expired and
     /// the caller must list the prefix again.
     pub async fn list_changes(&self, prefix: &str, feed_cursor: &str) -> Result<Option<Changes>> {
-        let folded_prefix = PathPrefix::parse(prefix)?;
-        let limit = Some(PAGE_ENTRY_COUNT_MAX);
-        let mut query = FeedQuery { prefix: prefix.into(), cursor: feed_cursor.into(), limit };
-        let mut files = BTreeMap::new();
+        let start = FeedReply { files: Vec::new(), cursor: feed_cursor.into(), has_more: true };
+        self.finish_feed(prefix, start).await
+    }
+
+    /// Returns the files of `page` and of the pages that follow it.
+    pub(crate) async fn finish_feed(
+        &self,
+        prefix: &str,
+        mut page: FeedReply,
+    ) -> Result<Option<Changes>> {
+        let (folded_prefix, mut files) = (PathPrefix::parse(prefix)?, BTreeMap::new());
         loop {
-            let request = Request::new(Method::GET, "/v1/feed").with_query(&query);
-            let request = request.with_header(api::header::PREFER, api::MESSAGES_ONCE_PREFERENCE);
-            let page = self.request_json::<FeedReply>(get_prefix_route(&folded_prefix), request);
-            let Some(mut page) = ignore_error(page.await, ErrorCode::CursorExpired)? else {
-                return Ok(None);
-            };
             restore_head_messages(&mut page.files);
             let pair_with_key = |file: ListedFile| (file.path.get_folded().to_owned(), file);
             files.extend(page.files.into_iter().map(pair_with_key));
-            query.cursor = page.cursor;
             if !page.has_more {
                 let files = files.into_values().collect();
-                return Ok(Some(Changes { files, feed_cursor: query.cursor }));
+                return Ok(Some(Changes { files, feed_cursor: page.cursor }));
             }
+            let limit = Some(PAGE_ENTRY_COUNT_MAX);
+            let query = FeedQuery { prefix: prefix.into(), cursor: page.cursor, limit };
+            let request = Request::new(Method::GET, "/v1/feed").with_query(&query);
+            let request = request.with_header(api::header::PREFER, api::MESSAGES_ONCE_PREFERENCE);
+            let next = self.request_json(get_prefix_route(&folded_prefix), request);
+            let Some(next) = ignore_error(next.await, ErrorCode::CursorExpired)? else {
+                return Ok(None);
+            };
+            page = next;
         }
     }
 

@@ -11,7 +11,6 @@ use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::download::CompressionPolicy;
 use crate::endpoint::Endpoint;
 use crate::failover::{Failover, Policy};
 use crate::routing::{Route, Topology};
@@ -29,7 +28,6 @@ pub struct Client {
     pub(crate) retry_timeout: Duration,
     pub(crate) cache_directory: Option<Arc<Path>>,
     pub(crate) delta_cache: Option<Arc<DeltaCache>>,
-    pub(crate) compression_policy: Arc<CompressionPolicy>,
     discovers_nodes: bool,
     topology: Arc<RwLock<Arc<Topology>>>,
     layout_refresh: Arc<tokio::sync::Mutex<()>>,
@@ -57,7 +55,6 @@ impl Client {
             retry_timeout: options.retry_timeout,
             cache_directory: None,
             delta_cache: None,
-            compression_policy: Arc::default(),
             discovers_nodes: options.discovers_nodes,
             layout_refresh: Arc::default(),
         })

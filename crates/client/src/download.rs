@@ -1,27 +1,30 @@
 //! Hash-checked reads of many versions into files.
+//!
+//! A download is the chunks of one representation of its content: a delta against a local file, the
+//! stored encodings, or the content itself. First chunks are read in batches, and complete most files.
 
-mod compression;
-mod delta;
+mod output;
 mod partial;
-mod ranges;
+mod spool;
+mod transfer;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use deltastore_delta::{Chain, Encoding, ReadAt, compute_hash};
+use deltastore_delta::compute_hash;
+use deltastore_model::ContentHash;
 use deltastore_model::api::{
-    self, BATCH_CONTENT_BYTES_MAX, BodyFormat, ReadEntry, ReadHeader, ReadRequest, ReadResult,
+    self, CHUNK_BYTES, ReadEntry, ReadHeader, ReadRequest, ReadResult, Representation,
+    get_chunk_range,
 };
-use deltastore_model::{Content, ContentHash};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use hyper::Method;
-use tokio::sync::Semaphore;
 
-pub(crate) use self::compression::CompressionPolicy;
-use self::ranges::CONCURRENT_RANGE_COUNT;
-use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, get_transfer_weight, plan_batches};
+use self::transfer::{Limits, Transfer};
+use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, plan_batches};
 use crate::client::{SHORT_JOB_BYTES_MAX, run_blocking, run_job};
 use crate::endpoint::Endpoint;
 use crate::failover::Policy;
@@ -29,11 +32,10 @@ use crate::routing::Route;
 use crate::transport::Request;
 use crate::{Client, Error, Progress, Result, VersionReference};
 
-/// Below this size a delta saves less than its base costs to read and check.
+/// Below this size a delta saves less than its base costs to look up and read.
 const DELTA_BYTES_MIN: u64 = 4 << 10;
-/// Bounds a frame's header and the overhead of an encoding of incompressible content.
-const FRAME_OVERHEAD_BYTES: usize = 128 << 10;
-const DOWNLOAD_PERMIT_COUNT: u32 = 8;
+/// Bounds a frame's header and the overhead of the encodings of incompressible content.
+const FRAME_OVERHEAD_BYTES: u64 = 128 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Download {
@@ -45,7 +47,8 @@ pub struct Download {
     pub base: Option<LocalBase>,
 }
 
-/// A local file that should hold `version`. If it does not, the full content is downloaded.
+/// A local file that should hold `version`, of any path with the same storage key. If it does not,
+/// the full content is downloaded.
 #[derive(Clone, Debug)]
 pub struct LocalBase {
     pub file: PathBuf,
@@ -55,85 +58,106 @@ pub struct LocalBase {
 /// Receives the index of a download whose output is complete and checked.
 pub type FinishDownload = Arc<dyn Fn(usize) -> Result<()> + Send + Sync>;
 
-/// One entry of a batched read.
+/// The request for one chunk of a content of `size`.
 #[derive(Clone)]
-struct SmallRead {
+struct ChunkRead {
     entry: ReadEntry,
-    content: Content,
-    base: Option<Bytes>,
+    size: u64,
 }
 
-impl SmallRead {
-    /// Reads `base`, and keeps it if it is useful and intact.
-    fn new(version: &VersionReference, base: Option<&LocalBase>) -> Self {
-        let content = version.content;
-        let read_base = |base: &LocalBase| {
-            let is_useful = base.version.path.get_folded() == version.path.get_folded()
-                && content.size >= DELTA_BYTES_MIN
-                && base.version.content.size <= 2 * content.size
-                && base.file.metadata().ok()?.len() == base.version.content.size;
-            let bytes = is_useful.then(|| std::fs::read(&base.file))?.ok()?;
-            let is_intact = ContentHash::compute(&bytes) == base.version.content.hash;
-            is_intact.then(|| (base.version.id, Bytes::from(bytes)))
+impl ChunkRead {
+    /// Returns the request for the first chunk of the representation that the node chooses.
+    fn new(download: &Download) -> Self {
+        let VersionReference { path, id, content, .. } = &download.version;
+        let base = download.base.as_ref().filter(|_| content.size >= DELTA_BYTES_MIN);
+        let base = base.map(|base| &base.version);
+        let base_path = base.map(|base| &base.path).filter(|base_path| *base_path != path);
+        let entry = ReadEntry {
+            path: path.to_string(),
+            id: *id,
+            base: base.map(|base| base.id),
+            base_path: base_path.map(ToString::to_string),
+            chunk: Some(0),
+            representation: None,
         };
-        let (base_id, base) = base.and_then(read_base).unzip();
-        let entry = ReadEntry { path: version.path.to_string(), id: version.id, base: base_id };
-        Self { entry, content, base }
+        Self { entry, size: content.size }
     }
 
-    fn decode_content(&self, format: BodyFormat, payload: Bytes) -> Result<Bytes> {
+    fn get_length_max(&self) -> u64 {
+        2 * self.size + FRAME_OVERHEAD_BYTES
+    }
+
+    fn parse_chunk(
+        &self,
+        representation: Representation,
+        payload: Bytes,
+        arrival_time: Instant,
+    ) -> Result<Chunk> {
         let refuse = |problem: String| {
             let ReadEntry { path, id, .. } = &self.entry;
-            Error::InvalidReply(format!("version={id} of path={path:?} {problem}"))
+            Error::InvalidReply(format!("a chunk of version={id} of path={path:?} {problem}"))
         };
-        let bytes = if format == BodyFormat::Raw {
-            payload
-        } else {
-            let base = self.base.clone().map(|base| Arc::new(base) as Arc<dyn ReadAt>);
-            let mut bytes = vec![0; self.content.size as usize];
-            open_chain(Arc::new(payload), base, self.content.size)
-                .and_then(|chain| chain.read_range(0, &mut bytes))
-                .map_err(|error| refuse(format!("cannot be decoded: {error}")))?;
-            bytes.into()
+        let length = representation.get_length(self.size);
+        if length > self.get_length_max() {
+            return Err(refuse(format!("belongs to length={length}, far more than the content")));
+        }
+        let range = get_chunk_range(self.entry.chunk.unwrap_or(0), length);
+        let expected_length = (range.end - range.start) as usize;
+        let bytes = match representation.is_content() {
+            true => zstd::bulk::decompress(&payload, expected_length)
+                .map_err(|error| refuse(format!("is not valid zstd: {error}")))?
+                .into(),
+            false => payload,
         };
-        check_hash(ContentHash::compute(&bytes), self.content).map_err(refuse)?;
-        Ok(bytes)
+        if bytes.len() != expected_length {
+            return Err(refuse(format!("has {} bytes, expected {expected_length}", bytes.len())));
+        }
+        Ok(Chunk { representation, bytes, arrival_time })
     }
 }
 
-fn check_hash(actual: ContentHash, expected: Content) -> std::result::Result<(), String> {
-    if actual == expected.hash {
+struct Chunk {
+    representation: Representation,
+    bytes: Bytes,
+    /// When its reply began.
+    arrival_time: Instant,
+}
+
+impl Chunk {
+    /// Returns whether a first chunk is the whole representation of a content of `size`.
+    fn is_complete(&self, size: u64) -> bool {
+        self.representation.get_length(size) == self.bytes.len() as u64
+    }
+}
+
+fn check_hash(actual: ContentHash, version: &VersionReference) -> Result<()> {
+    let VersionReference { id, path, content, .. } = version;
+    if actual == content.hash {
         return Ok(());
     }
-    Err(format!("arrived with hash={actual}, expected {}", expected.hash))
+    Err(Error::InvalidReply(format!(
+        "version={id} of path={path:?} arrived with hash={actual}, expected {}",
+        content.hash
+    )))
 }
 
-/// Opens an encoding, which must have `expected_size`, over `base` unless it is a snapshot.
-fn open_chain(
-    encoding: Arc<dyn ReadAt>,
-    base: Option<Arc<dyn ReadAt>>,
-    expected_size: u64,
-) -> deltastore_delta::Result<Chain> {
-    let encoding = Encoding::open(encoding)?;
-    let size = encoding.get_target_size();
-    if size != expected_size {
-        let reason = format!("target size is {size}, expected {expected_size}");
-        return Err(deltastore_delta::DeltaError::corrupt(reason));
-    }
-    let base = base.filter(|_| !encoding.is_snapshot());
-    Chain::new(vec![Arc::new(encoding)], base)
-}
-
-/// Returns the checked content of each of `reads` from the reply to their batch.
-fn decode_reply(reads: &[SmallRead], mut body: Bytes) -> Result<Vec<Result<Bytes>>> {
+/// Returns the chunk of each of `reads` from the reply to their batch.
+fn parse_reply(
+    reads: &[ChunkRead],
+    mut body: Bytes,
+    arrival_time: Instant,
+) -> Result<Vec<Result<Chunk>>> {
     let refuse = |problem: &str| Error::InvalidReply(format!("a batched read {problem}"));
-    let mut results: Vec<Option<Result<Bytes>>> = reads.iter().map(|_| None).collect();
+    let mut results: Vec<Option<Result<Chunk>>> = reads.iter().map(|_| None).collect();
     while let Some((header, payload)) =
         api::split_frame::<ReadHeader>(&mut body).map_err(|error| refuse(&error.message))?
     {
         let read = reads.get(header.index).ok_or_else(|| refuse("has an unknown index"))?;
         results[header.index] = Some(match header.result {
-            ReadResult::Content { format, .. } => read.decode_content(format, payload),
+            ReadResult::Chunk(representation) => {
+                read.parse_chunk(representation, payload, arrival_time)
+            }
+            ReadResult::Content { .. } => Err(refuse("has a content in place of a chunk")),
             ReadResult::Failure(failure) => Err(failure.into()),
         });
     }
@@ -141,13 +165,43 @@ fn decode_reply(reads: &[SmallRead], mut body: Bytes) -> Result<Vec<Result<Bytes
     Ok(results.into_iter().map(|result| result.unwrap_or_else(get_omission)).collect())
 }
 
-fn write_output(download: &Download, content: &[u8]) -> Result<()> {
-    use std::io::Write;
-    let mut file = partial::open_output(&download.output, true)?;
-    file.write_all(content).map_err(|error| {
-        let _ = std::fs::remove_file(&download.output);
-        Error::from_io(&download.output, error)
-    })
+/// What the downloads of one call share.
+struct DownloadSet {
+    downloads: Vec<Download>,
+    finish: FinishDownload,
+    progress: Progress,
+    limits: Limits,
+}
+
+/// A download after its batch.
+enum Stage {
+    Done(Result<()>),
+    /// It has more chunks, or enough content to use several threads.
+    Started(Chunk),
+    /// Its only chunk did not give the content.
+    Mismatch(Error),
+}
+
+impl DownloadSet {
+    /// Completes download `index` if it is small.
+    fn use_first_chunk(&self, index: usize, chunk: Result<Chunk>) -> Stage {
+        let download = &self.downloads[index];
+        let size = download.version.content.size;
+        match chunk {
+            Ok(chunk) if size > CHUNK_BYTES || !chunk.is_complete(size) => Stage::Started(chunk),
+            Ok(Chunk { representation, bytes, .. }) => {
+                match output::write_content(download, &representation, Arc::new(bytes), None) {
+                    Ok(()) => {
+                        self.progress.add_bytes(size);
+                        Stage::Done((self.finish)(index))
+                    }
+                    Err(error @ Error::InvalidReply(_)) => Stage::Mismatch(error),
+                    Err(error) => Stage::Done(Err(error)),
+                }
+            }
+            Err(error) => Stage::Done(Err(error)),
+        }
+    }
 }
 
 impl Client {
@@ -167,39 +221,17 @@ impl Client {
             Ok(topology) => topology,
             Err(error) => return vec![Err(error); downloads.len()],
         };
-        let downloads: Arc<[Download]> = downloads.into();
-        let get_size = |index: usize| downloads[index].version.content.size;
-        let (small, large): (Vec<usize>, Vec<usize>) =
-            (0..downloads.len()).partition(|&index| get_size(index) <= BATCH_CONTENT_BYTES_MAX);
-        let describe_item =
-            |index: usize| (index, downloads[index].version.storage_key, get_size(index));
-        let batches = plan_batches(&topology, small.into_iter().map(describe_item));
-        let reading_batches = stream::iter(batches)
-            .map(|batch| self.download_batch(downloads.clone(), batch, finish.clone(), progress))
+        let items = downloads.iter().enumerate().map(|(index, Download { version, .. })| {
+            (index, version.storage_key, version.content.size)
+        });
+        let batches = plan_batches(&topology, items);
+        let (progress, limits) = (progress.clone(), Limits::default());
+        let set = Arc::new(DownloadSet { downloads, finish, progress, limits });
+        let mut results = stream::iter(batches)
+            .map(|batch| run_task(self.clone().download_batch(set.clone(), batch)))
             .buffer_unordered(CONCURRENT_BATCH_COUNT)
-            .concat();
-        let permits = Semaphore::new(DOWNLOAD_PERMIT_COUNT as usize);
-        let range_permits = &Semaphore::new(CONCURRENT_RANGE_COUNT);
-        let download_large = |index: usize| {
-            let (download, finish, permits) = (&downloads[index], finish.clone(), &permits);
-            // With two files at a time, the link is in use while one of them is completed.
-            let weight = get_transfer_weight(get_size(index), DOWNLOAD_PERMIT_COUNT / 2);
-            async move {
-                let permit = permits.acquire_many(weight).await;
-                let result = self.download_large(download, range_permits, progress).await;
-                drop(permit);
-                match result {
-                    Ok(()) => (index, run_blocking(move || finish(index)).await),
-                    Err(error) => (index, Err(error)),
-                }
-            }
-        };
-        let reading_streams = stream::iter(large)
-            .map(download_large)
-            .buffer_unordered(DOWNLOAD_PERMIT_COUNT as usize)
-            .collect::<Vec<_>>();
-        let (mut results, large_results) = tokio::join!(reading_batches, reading_streams);
-        results.extend(large_results);
+            .concat()
+            .await;
         results.sort_unstable_by_key(|(index, _)| *index);
         results.into_iter().map(|(_, result)| result).collect()
     }
@@ -213,97 +245,81 @@ impl Client {
             response.read_body_into(&mut bytes, size as usize).await?;
             let hash_bytes = move || (compute_hash(&bytes).expect("memory is readable"), bytes);
             let (hash, bytes) = run_job(size <= SHORT_JOB_BYTES_MAX, hash_bytes).await;
-            check_hash(hash.into(), version.content)
-                .map_err(|text| response.create_reply_error(text))?;
-            Ok(bytes.into())
+            check_hash(hash.into(), version).map(|()| bytes.into())
         };
         let route = Route::Content(version.storage_key);
         self.run_attempts(route, Policy::for_transfer(size), read).await
     }
 
-    async fn download_large(
-        &self,
-        download: &Download,
-        range_permits: &Semaphore,
-        progress: &Progress,
-    ) -> Result<()> {
-        if let Some(base) = &download.base
-            && self.download_delta(download, base, progress).await?
-        {
-            return Ok(());
-        }
-        self.download_ranges(download, range_permits, progress).await
+    async fn download_batch(self, set: Arc<DownloadSet>, batch: Batch) -> Vec<(usize, Result<()>)> {
+        let Batch { storage_key, indexes, .. } = batch;
+        let reads =
+            Vec::from_iter(indexes.iter().map(|&index| ChunkRead::new(&set.downloads[index])));
+        let chunks = self.read_chunks(Route::Content(storage_key), &reads).await;
+        let shared_set = set.clone();
+        let use_chunk = move |(index, chunk)| (index, shared_set.use_first_chunk(index, chunk));
+        let stages: Vec<_> =
+            run_blocking(move || indexes.into_iter().zip(chunks).map(use_chunk).collect()).await;
+        let complete_download = async |(index, stage): (usize, Stage)| {
+            let first_chunk = match stage {
+                Stage::Done(result) => return (index, result),
+                Stage::Started(chunk) => Ok(chunk),
+                Stage::Mismatch(error) => Err(error),
+            };
+            let transfer = Transfer::new(self.clone(), set.clone(), index);
+            let finish = set.finish.clone();
+            match Box::pin(transfer.run_passes(first_chunk)).await {
+                Ok(()) => (index, run_blocking(move || finish(index)).await),
+                Err(error) => (index, Err(error)),
+            }
+        };
+        join_all(Vec::from_iter(stages.into_iter().map(complete_download))).await
     }
 
-    async fn download_batch(
-        &self,
-        downloads: Arc<[Download]>,
-        batch: Batch,
-        finish: FinishDownload,
-        progress: &Progress,
-    ) -> Vec<(usize, Result<()>)> {
-        let route = Route::Content(batch.storage_key);
-        let Batch { indexes, total_bytes, .. } = batch;
-        let (reads, downloads, indexes) = run_blocking(move || {
-            let members = indexes.iter().map(|&index| &downloads[index]);
-            let reads = members.map(|member| SmallRead::new(&member.version, member.base.as_ref()));
-            (reads.collect::<Vec<_>>(), downloads, indexes)
-        })
-        .await;
+    /// Returns one result for each of `reads`, from the first node of `route` that has it.
+    async fn read_chunks(&self, route: Route<'_>, reads: &[ChunkRead]) -> Vec<Result<Chunk>> {
+        let policy =
+            Policy::for_transfer(reads.iter().map(|read| read.size.min(CHUNK_BYTES)).sum());
         let read = |endpoint, pending: Vec<usize>| {
-            self.read_batch(endpoint, pending.iter().map(|&index| reads[index].clone()).collect())
+            self.send_reads(endpoint, pending.iter().map(|&index| reads[index].clone()).collect())
         };
-        let policy = Policy::for_transfer(total_bytes);
-        let contents = self.run_batch(route, policy, reads.len(), read).await;
-        drop(reads);
-        let write_file = move |(index, content): (usize, Result<Bytes>)| {
-            let written = content.and_then(|content| write_output(&downloads[index], &content));
-            (index, written.and_then(|()| finish(index)))
-        };
-        let results =
-            run_blocking(move || indexes.into_iter().zip(contents).map(write_file).collect()).await;
-        progress.add_bytes(total_bytes);
-        results
+        self.run_batch(route, policy, reads.len(), read).await
     }
 
-    async fn read_batch(
+    async fn send_reads(
         &self,
         endpoint: Arc<Endpoint>,
-        reads: Vec<SmallRead>,
-    ) -> Result<Vec<Result<Bytes>>> {
+        reads: Vec<ChunkRead>,
+    ) -> Result<Vec<Result<Chunk>>> {
         let body = ReadRequest { entries: reads.iter().map(|read| read.entry.clone()).collect() };
-        let mut request = Request::new(Method::POST, "/v1/read")
-            .with_header(api::header::ACCEPT, api::header::TOKEN_DELTA)
-            .with_json(&body)?;
-        if reads.iter().any(|read| read.base.is_none())
-            && self.compression_policy.select_compression()
-        {
-            request = request.with_header("accept-encoding", "zstd");
-        }
-        let content_bytes: usize = reads.iter().map(|read| read.content.size as usize).sum();
+        let request = Request::new(Method::POST, "/v1/read").with_json(&body)?;
+        let sum_lengths = |get_length: fn(&ChunkRead) -> u64, overhead_bytes: u64| {
+            let lengths =
+                reads.iter().map(|read| get_length(read).min(CHUNK_BYTES) + overhead_bytes);
+            lengths.sum::<u64>() as usize
+        };
         // Room for typical frame headers too, so that the buffer is not moved as it fills.
-        let mut reply = Vec::with_capacity(content_bytes + 256 * reads.len());
-        let bytes_max = content_bytes + FRAME_OVERHEAD_BYTES * reads.len();
+        let mut reply = Vec::with_capacity(sum_lengths(|read| read.size, 256));
+        let bytes_max = sum_lengths(ChunkRead::get_length_max, FRAME_OVERHEAD_BYTES);
         let mut response = self.transport.send(&endpoint, &request).await?;
-        let start_time = Instant::now();
+        let arrival_time = Instant::now();
         response.read_body_into(&mut reply, bytes_max).await?;
-        self.compression_policy.record_reply(reply.len(), start_time.elapsed());
-        let is_compressed = response.get_header("content-encoding") == Some("zstd");
-        run_blocking(move || {
-            if is_compressed {
-                reply = zstd::bulk::decompress(&reply, bytes_max).map_err(|error| {
-                    Error::InvalidReply(format!("a batched read is not valid zstd: {error}"))
-                })?;
-            }
-            decode_reply(&reads, reply.into())
-        })
-        .await
+        parse_reply(&reads, reply.into(), arrival_time)
     }
+}
+
+/// Runs `future` as a task, so that several cores copy from the sockets. It is aborted if the caller
+/// is dropped.
+async fn run_task<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> T {
+    let mut tasks = tokio::task::JoinSet::new();
+    tasks.spawn(future);
+    tasks.join_all().await.pop().expect("the set has one task")
 }
 
 #[cfg(test)]
 mod tests {
-    use deltastore_delta::{EncodeOptions, encode_delta};
+    use deltastore_delta::{EncodeOptions, encode_delta, encode_snapshot};
+    use deltastore_model::{Content, FilePath, StorageKey};
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
@@ -311,31 +327,52 @@ mod tests {
 
     #[test]
     fn mutated_replies_never_yield_wrong_content() {
-        let mut rng = StdRng::seed_from_u64(1);
+        let (mut rng, directory) = (StdRng::seed_from_u64(1), tempfile::tempdir().unwrap());
         let base: Vec<u8> = (0..600).map(|_| rng.random()).collect();
         let target = [&base[..300], b"edit", &base[300..]].concat();
-        let content = Content { hash: ContentHash::compute(&target), size: target.len() as u64 };
-        let (mut delta, mut reply) = (Vec::new(), Vec::new());
+        let (mut delta, mut snapshot, mut reply) = (Vec::new(), Vec::new(), Vec::new());
         encode_delta(&base, &target, &EncodeOptions::default(), &mut delta).unwrap();
-        let formats =
-            [(BodyFormat::Delta(ContentHash::compute(&base)), &delta), (BodyFormat::Raw, &target)];
-        for (index, (format, payload)) in formats.into_iter().enumerate() {
-            let result = ReadResult::Content { hash: content.hash, size: content.size, format };
-            api::write_frame(&mut reply, &ReadHeader { index, result }, payload);
+        encode_snapshot(&base, &EncodeOptions::default(), &mut snapshot).unwrap();
+        let lengths = vec![delta.len() as u64, snapshot.len() as u64];
+        let frames = [
+            (lengths[..1].to_vec(), true, delta.clone()),
+            (lengths, false, [delta, snapshot].concat()),
+            (Vec::new(), false, zstd::bulk::compress(&target, 3).unwrap()),
+        ];
+        for (index, (lengths, has_base, payload)) in frames.into_iter().enumerate() {
+            let result = ReadResult::Chunk(Representation { lengths, has_base });
+            api::write_frame(&mut reply, &ReadHeader { index, result }, &payload);
         }
-        let entry = ReadEntry { path: "a/b".into(), id: Default::default(), base: None };
-        let reads = vec![SmallRead { entry, content, base: Some(base.into()) }; 2];
-        let count_contents = |reply: Vec<u8>| {
-            let results = decode_reply(&reads, reply.into()).unwrap_or_default();
-            results.into_iter().flatten().inspect(|bytes| assert_eq!(bytes[..], target)).count()
+        let describe_content = |bytes: &[u8]| VersionReference {
+            path: FilePath::parse("a/b").unwrap(),
+            id: Default::default(),
+            content: Content { hash: ContentHash::compute(bytes), size: bytes.len() as u64 },
+            storage_key: StorageKey([0; 8]),
         };
-        assert_eq!(count_contents(reply.clone()), 2);
+        let [file, output] = ["base", "output"].map(|name| directory.path().join(name));
+        std::fs::write(&file, &base).unwrap();
+        let base = Some(LocalBase { file, version: describe_content(&base) });
+        let download = Download { version: describe_content(&target), output, base };
+        let reads = vec![ChunkRead::new(&download); 3];
+        let count_contents = |reply: Vec<u8>| {
+            let chunks = parse_reply(&reads, reply.into(), Instant::now())
+                .unwrap_or_default()
+                .into_iter()
+                .flatten();
+            let write_content = |chunk: Chunk| {
+                output::write_content(&download, &chunk.representation, Arc::new(chunk.bytes), None)
+            };
+            let check_output =
+                |_: &()| assert_eq!(std::fs::read(&download.output).unwrap(), target);
+            chunks.flat_map(write_content).inspect(check_output).count()
+        };
+        assert_eq!(count_contents(reply.clone()), 3);
         let mut rejected_count = 0;
-        for _ in 0..10_000 {
+        for _ in 0..3_000 {
             let mut mutated = reply.clone();
             mutated[rng.random_range(0..reply.len())] ^= rng.random_range(1..=u8::MAX);
-            rejected_count += usize::from(count_contents(mutated) < 2);
+            rejected_count += usize::from(count_contents(mutated) < 3);
         }
-        assert!(rejected_count > 9_000, "rejected_count={rejected_count}");
+        assert!(rejected_count > 2_700, "rejected_count={rejected_count}");
     }
 }

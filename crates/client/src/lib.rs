@@ -13,6 +13,7 @@ mod failover;
 mod history;
 mod locks;
 mod options;
+mod polls;
 mod proxy;
 mod receipts;
 mod routing;
@@ -30,15 +31,17 @@ pub use catalog::{Changes, ListOptions, Listing, VersionReference, ignore_error}
 pub use changes::ChangeDetails;
 pub use client::{Client, create_idempotency_key};
 pub use deltastore_model::api::{
-    ChangeDocument, ChangeSelector, ChangesQuery, DepotPosition, FileDifference,
-    FileDocument as ListedFile, LockDocument as Lock, SavedDocument as SavedVersion,
-    TagDocument as TagSummary, TagReply as Tag, VersionDocument as Version,
+    ChangeDocument, ChangeSelector, ChangesQuery, Continuity, DepotPosition, FeedPosition,
+    FileDifference, FileDocument as ListedFile, LockDocument as Lock, PollRequest,
+    SavedDocument as SavedVersion, TagDocument as TagSummary, TagReply as Tag,
+    VersionDocument as Version,
 };
 pub use download::{Download, FinishDownload, LocalBase};
 pub use error::{Error, Result, describe_causes};
 pub use history::list_predecessors;
 pub use hyper::Method;
 pub use options::{ClientOptions, Progress};
+pub use polls::DepotState;
 pub use save::{CommitOptions, SaveEntry, SaveRequest, SaveSource, Upload};
 pub use source::UploadInput;
 #[cfg(unix)]

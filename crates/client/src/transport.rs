@@ -13,7 +13,7 @@ use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{HeaderMap, Method, StatusCode, Uri};
+use hyper::{Method, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -97,7 +97,6 @@ impl Request {
 /// A successful response whose body has not been read.
 pub(crate) struct Response {
     pub status: StatusCode,
-    headers: HeaderMap,
     body: Incoming,
     endpoint: Arc<Endpoint>,
 }
@@ -144,10 +143,6 @@ impl Response {
         let body = self.read_body(JSON_BYTES_MAX).await?;
         serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
             .map_err(|error| self.create_reply_error(format!("is not the expected JSON: {error}")))
-    }
-
-    pub fn get_header(&self, name: &str) -> Option<&str> {
-        self.headers.get(name)?.to_str().ok()
     }
 
     pub fn create_reply_error(&self, problem: impl std::fmt::Display) -> Error {
@@ -269,12 +264,7 @@ impl Transport {
         let elapsed_us = start_time.elapsed().as_micros() as u64;
         self.shortest_round_trip_us.fetch_min(elapsed_us, Ordering::Relaxed);
         let (head, body) = reply.into_parts();
-        let response = Response {
-            status: head.status,
-            headers: head.headers,
-            body,
-            endpoint: endpoint.clone(),
-        };
+        let response = Response { status: head.status, body, endpoint: endpoint.clone() };
         if head.status.is_success() { Ok(response) } else { Err(response.read_error().await) }
     }
 }

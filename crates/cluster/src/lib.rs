@@ -30,7 +30,7 @@ mod worker;
 
 pub use api::*;
 pub use content::{
-    ContentStream, SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadRelay,
+    Chunk, ContentStream, SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadRelay,
     UploadResult, UploadStream,
 };
 pub use deltastore_model::api::MembershipChange;

@@ -17,7 +17,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::depot_log::DepotLog;
-use crate::rpc::{FanOut, Outcome, Peer, REQUEST_TIMEOUT, Request, Rpc, View, retry_until};
+use crate::replication::SHORT_ENTRY_COUNT;
+use crate::rpc::{
+    Failure, FanOut, Outcome, Peer, REQUEST_TIMEOUT, Request, Rpc, View, retry_until,
+};
 use crate::storage::Storage;
 
 /// How long a list of changes waits for the numbers of the newest saves.
@@ -92,6 +95,36 @@ impl Request for FindChangesById {
     }
 }
 
+/// Returns those of `ids` that are numbered up to `number`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SelectNumbered {
+    pub depot: String,
+    pub number: ChangeNumber,
+    pub ids: Vec<ChangeId>,
+}
+
+impl Request for SelectNumbered {
+    type Handler = Trees;
+    type Reply = Vec<ChangeId>;
+
+    async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
+        let is_short = self.ids.len() <= SHORT_ENTRY_COUNT;
+        let select = move |catalog: &Catalog| {
+            let find = |query| catalog.find_numbered_change(&self.depot, query);
+            if find(NumberQuery::Number(self.number))?.is_none() {
+                return Ok(None);
+            }
+            let mut ids = Vec::new();
+            for id in self.ids {
+                let change = find(NumberQuery::Change(id))?;
+                ids.extend(change.filter(|change| change.number <= self.number).map(|_| id));
+            }
+            Ok(Some(ids))
+        };
+        trees.catalog.run_job(is_short, select).await?.ok_or(Failure::Absent)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HasUnnumbered(Partition);
 
@@ -133,9 +166,17 @@ impl Trees {
     ) -> Result<R::Reply> {
         let call = |_| async {
             let (peer, _) = self.log.locate_number(depot, query).await?;
-            self.rpc.call_peer(&self.rpc.get_view(), &peer, request.clone()).await
+            self.rpc.call_unless_silent(&self.rpc.get_view(), &peer, request.clone()).await
         };
         Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, call).await?)
+    }
+
+    pub async fn select_numbered(&self, request: SelectNumbered) -> Result<Vec<ChangeId>> {
+        let view = self.rpc.get_view();
+        let replicas =
+            view.get_replicas(view.get_site(), view.layout.get_partition(&request.depot));
+        let ask = |peer: Arc<Peer>| self.rpc.call_peer(&view, &peer, request.clone());
+        Ok(self.rpc.try_in_order(replicas, ask).await?)
     }
 
     pub async fn find_change_by_id_prefix(

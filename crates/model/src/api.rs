@@ -19,6 +19,8 @@ mod changes;
 mod files;
 mod frame;
 mod locks;
+mod polls;
+mod reads;
 mod schema;
 mod tags;
 mod transfer;
@@ -29,6 +31,8 @@ pub use changes::*;
 pub use files::*;
 pub use frame::*;
 pub use locks::*;
+pub use polls::*;
+pub use reads::*;
 pub use tags::*;
 pub use transfer::*;
 pub use trees::*;
@@ -59,9 +63,9 @@ pub const PAGE_ENTRY_COUNT_DEFAULT: usize = 1000;
 pub const BATCH_ENTRY_COUNT_MAX: usize = 4096;
 /// The body of one request to `/v1/stage`.
 pub const STAGE_BODY_BYTES_MAX: usize = 16 << 20;
-/// The size of one content in `/v1/read`. Larger ones use `/v1/files` or `/v1/delta`.
+/// The size of one content in `/v1/read`. Larger ones are read in chunks.
 pub const BATCH_CONTENT_BYTES_MAX: u64 = 4 << 20;
-/// The size of each chunk but the last in `/v1/chunks`.
+/// The size of each chunk but the last in `/v1/read` and `/v1/chunks`.
 pub const CHUNK_BYTES: u64 = 2 << 20;
 /// The zstd level of chunks and of batched reads.
 pub const REPLY_COMPRESSION_LEVEL: i32 = 3;

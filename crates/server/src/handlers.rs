@@ -7,6 +7,8 @@ pub mod downloads;
 pub mod listings;
 pub mod locks;
 pub mod past_listings;
+pub mod polls;
+pub mod reads;
 pub mod saves;
 pub mod tag_creation;
 pub mod tags;

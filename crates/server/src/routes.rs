@@ -11,8 +11,8 @@ use hyper::{Method, StatusCode};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 use crate::handlers::{
-    administration, batches, changes, downloads, listings, locks, saves, tag_creation, tags,
-    tickets, tokens, trees, uploads,
+    administration, batches, changes, downloads, listings, locks, polls, reads, saves,
+    tag_creation, tags, tickets, tokens, trees, uploads,
 };
 use crate::http::*;
 use crate::service::{Call, Service};
@@ -187,6 +187,10 @@ fn list_file_routes() -> Vec<Route> {
             .with_summary("List the readable files that changed after a cursor")
             .with_query::<FeedQuery>()
             .with_reply(describe_json::<FeedReply>()),
+        route!(POST "/v1/poll", Read, polls::poll_depot)
+            .with_summary("Get the token's rights, a depot's last number and its feeds at once")
+            .with_request(describe_json::<PollRequest>())
+            .with_reply(describe_json::<PollReply>()),
     ]
 }
 
@@ -267,8 +271,8 @@ fn list_transfer_routes() -> Vec<Route> {
             .with_headers(&["Idempotency-Key", "Deltastore-Predecessors"])
             .with_request(describe_json::<ChangeRequest>())
             .with_created::<ChangeReply>(),
-        route!(POST "/v1/read", Read, batches::read_contents)
-            .with_summary("Read many small versions, whole or as deltas")
+        route!(POST "/v1/read", Read, reads::read_contents)
+            .with_summary("Read many small versions, or chunks of any, whole or as encodings")
             .with_headers(&["Deltastore-Accept"])
             .with_request(describe_json::<ReadRequest>())
             .with_reply(describe_frames::<ReadHeader>()),

@@ -18,7 +18,7 @@ pub use catalog::{
 };
 pub use content::{
     ContentInfo, ContentInput, ContentOptions, ContentStatistics, ContentStore, DamagedBase,
-    DeltaKinds, DropTicket, Encoded, InsertRequest, Inserted, ScrubCursor, SlotSummary, Spool,
-    UploadEncoder,
+    DeltaKinds, DropTicket, Encoded, InsertRequest, Inserted, Links, ScrubCursor, SlotSummary,
+    Spool, UploadEncoder,
 };
 pub use error::{Result, StoreError};

@@ -8,6 +8,7 @@ mod commands;
 mod failover;
 mod login;
 mod networks;
+mod polls;
 mod transfers;
 
 use std::process::Command;

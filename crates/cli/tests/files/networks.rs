@@ -180,7 +180,8 @@ fn clone_receives_small_and_large_files_compressed() {
     command.current_dir(cluster.get_directory());
     run_command(command, &["clone", "art", "clone"], 0);
     let byte_count = proxy.take_byte_count();
-    assert!(byte_count < 150_000, "byte_count={byte_count}");
+    // Each stored frame of 1 MiB holds the repeated bytes once.
+    assert!(byte_count < 160_000, "byte_count={byte_count}");
     for (index, content) in contents.iter().enumerate() {
         assert!(
             fs::read(cluster.get_directory().join(format!("clone/{index}"))).unwrap() == *content

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::{Error, Result};
 
 /// Opens or creates `path` for reading and writing. It never writes through a symbolic link.
-pub(super) fn open_output(path: &Path, truncates: bool) -> Result<File> {
+fn open_output(path: &Path, truncates: bool) -> Result<File> {
     let open_file = || {
         let mut options = OpenOptions::new();
         match options.read(true).write(true).clone().create_new(true).open(path) {
@@ -34,15 +34,29 @@ pub(super) struct PartialFile {
 }
 
 impl PartialFile {
-    /// Opens `output` with `suffix` appended to its name, and keeps its bytes.
-    pub fn open(output: &Path, suffix: &str) -> Result<Self> {
+    /// Returns `output` with `suffix` appended to its name.
+    pub fn get_path(output: &Path, suffix: &str) -> PathBuf {
         let mut path = output.as_os_str().to_owned();
         path.push(suffix);
-        let path = PathBuf::from(path);
+        path.into()
+    }
+
+    /// Opens `output` as an empty file.
+    pub fn create(output: &Path) -> Result<Self> {
+        Ok(Self {
+            file: open_output(output, true)?,
+            path: output.into(),
+            write_lock: Mutex::new(()),
+        })
+    }
+
+    /// Opens `output` with `suffix` appended to its name, and keeps its bytes.
+    pub fn open(output: &Path, suffix: &str) -> Result<Self> {
+        let path = Self::get_path(output, suffix);
         Ok(Self { file: open_output(&path, false)?, path, write_lock: Mutex::new(()) })
     }
 
-    pub fn convert_error(&self, error: io::Error) -> Error {
+    fn convert_error(&self, error: io::Error) -> Error {
         Error::from_io(&self.path, error)
     }
 
@@ -50,7 +64,7 @@ impl PartialFile {
         Ok(self.file.metadata().map_err(|error| self.convert_error(error))?.len())
     }
 
-    pub fn set_length(&self, length: u64) -> Result<()> {
+    fn set_length(&self, length: u64) -> Result<()> {
         self.file.set_len(length).map_err(|error| self.convert_error(error))
     }
 

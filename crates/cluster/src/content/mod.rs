@@ -1,5 +1,6 @@
 //! The replicated content: holders, reads and transfers.
 
+mod chunks;
 mod expiry;
 mod export;
 mod fallback;
@@ -15,6 +16,8 @@ mod relay;
 mod second_copy;
 mod upload;
 
+pub use chunks::Chunk;
+pub(crate) use chunks::ReadLinks;
 pub(crate) use expiry::ExpiryWorker;
 pub(crate) use export::{ExportContents, ExportForSignature, ExportItem, Exporter, GetSignature};
 pub(crate) use fallback::Fallback;

@@ -6,21 +6,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_delta::{PART_BYTES, PartHasher, hash_part};
-use deltastore_model::api::{CHUNK_BYTES, REPLY_COMPRESSION_LEVEL};
 use deltastore_model::{ContentHash, ErrorCode, Result, Version};
 use deltastore_runtime::Priority;
-use deltastore_store::cache::{CachedValue, MemoryCache, create_cache};
+use deltastore_store::cache::{CacheItem, CachedValue, ContentCache};
 use deltastore_store::{Blob, DeltaKinds, Encoded};
 use derive_new::new;
-use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::export::{ExportItem, Exporter, GetSignature};
 use super::fallback::Fallback;
-
-use super::name::{BULK_BYTES_MIN, ContentId, ContentName};
+use super::name::{BULK_BYTES_MIN, ContentName};
 use super::payload::{Payloads, Transfer};
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
@@ -36,8 +33,6 @@ const PART_WINDOW: usize = 8;
 const FETCH_WAIT: Duration = Duration::from_secs(3);
 const LARGE_FETCH_WAIT: Duration = Duration::from_secs(7);
 
-const DELTA_CACHE_BYTES: usize = 128 << 20;
-
 pub struct ContentStream {
     /// The depth of the stored form of the first part.
     pub depth: u8,
@@ -52,23 +47,14 @@ pub(crate) struct Part {
     hash: [u8; 32],
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) enum CacheIndex {
-    Part(u64),
-    CompressedChunk(u32),
-}
-
 impl CachedValue for Part {
     fn get_memory_bytes(&self) -> u64 {
-        self.bytes.len() as u64 + 256
+        self.bytes.len() as u64
     }
 }
 
-/// Lets every node serve a popular content, after one transfer from its holder.
-pub(crate) type PartCache = MemoryCache<(ContentId, CacheIndex), Part>;
-
-pub(crate) fn create_part_cache(capacity_bytes: usize) -> Option<PartCache> {
-    (capacity_bytes > 0).then(|| create_cache(capacity_bytes, 16 * PART_BYTES as usize))
+pub(crate) fn create_part_cache(capacity_bytes: usize) -> ContentCache {
+    ContentCache::new(capacity_bytes)
 }
 
 /// Returns one part of a content, and the depth of its stored form.
@@ -102,8 +88,7 @@ impl ReadPart {
         let Self { name, index, fetches_if_absent } = self;
         let (key, hash) = name.get_id();
         if fetches_if_absent {
-            let wait = if name.content.size > PART_BYTES { LARGE_FETCH_WAIT } else { FETCH_WAIT };
-            let _ = tokio::time::timeout(wait, reader.fallback.fetch_for_reads(view, name)).await;
+            reader.wait_for_fetch(view, name).await;
         }
         let offset = index.saturating_mul(PART_BYTES);
         let read = move |reader: &ContentReader| {
@@ -118,7 +103,7 @@ impl ReadPart {
     }
 }
 
-fn get_content_name(version: &Version) -> Result<ContentName> {
+pub(super) fn get_content_name(version: &Version) -> Result<ContentName> {
     ContentName::from_version(version).ok_or_else(|| {
         let message = format!("version={} is a deletion and has no content", version.id);
         ErrorCode::NotFound.with_message(message)
@@ -134,19 +119,15 @@ fn slice_part(bytes: Bytes, index: u64, range: &Range<u64>) -> Bytes {
 
 /// Serves users' reads of contents, deltas and block signatures.
 #[derive(new)]
-#[allow(clippy::too_many_arguments)]
 pub(crate) struct ContentReader {
-    executor: Arc<Executor>,
-    rpc: Arc<Rpc>,
-    store: Arc<ContentDisks>,
-
+    pub(super) executor: Arc<Executor>,
+    pub(super) rpc: Arc<Rpc>,
+    pub(super) store: Arc<ContentDisks>,
     payloads: Arc<Payloads>,
     exporter: Arc<Exporter>,
     fallback: Arc<Fallback>,
-    part_cache: Option<PartCache>,
-    /// The deltas for clients while an owner is down, by their target and base.
-    #[new(value = "create_cache(DELTA_CACHE_BYTES, usize::MAX)")]
-    fallback_deltas: MemoryCache<(ContentId, ContentHash, DeltaKinds), Encoded>,
+    /// Lets every node serve a popular content, after one transfer from its holder.
+    pub(super) cache: ContentCache,
 }
 
 impl ContentReader {
@@ -196,7 +177,7 @@ impl ContentReader {
             return Ok(());
         }
         tracing::error!(%expected, %actual, "parts with valid checksums have the wrong hash");
-        self.part_cache.iter().for_each(PartCache::clear);
+        self.cache.clear();
         Err(ErrorCode::Unavailable
             .with_message(format!("read hash={actual}, expected {expected}; retry")))
     }
@@ -222,60 +203,32 @@ impl ContentReader {
         if is_cached_by_store {
             return fetch().await;
         }
-        self.load_cached(name, CacheIndex::Part(index), fetch).await
+        self.cache.get_or_fetch((name.get_id(), CacheItem::Part(index)), fetch()).await
     }
 
-    /// Concurrent calls for one entry share one `load`.
-    async fn load_cached<F: Future<Output = Outcome<Part>>>(
-        &self,
-        name: ContentName,
-        index: CacheIndex,
-        load: impl FnOnce() -> F,
-    ) -> Outcome<Part> {
-        let Some(cache) = &self.part_cache else { return load().await };
-        match cache.get_value_or_guard_async(&(name.get_id(), index)).await {
-            Ok(part) => Ok(part),
-            Err(guard) => load().await.inspect(|part| drop(guard.insert(part.clone()))),
-        }
+    pub(super) async fn wait_for_fetch(&self, view: &View, name: ContentName) {
+        let wait = if name.content.size > PART_BYTES { LARGE_FETCH_WAIT } else { FETCH_WAIT };
+        let _ = tokio::time::timeout(wait, self.fallback.fetch_for_reads(view, name)).await;
     }
 
-    /// Returns chunk `index` of the content of `version` as a zstd frame.
-    pub async fn read_compressed_chunk(
-        self: &Arc<Self>,
-        version: &Version,
-        index: u32,
-    ) -> Result<Bytes> {
-        let name = get_content_name(version)?;
-        let (size, start) = (name.content.size, u64::from(index) * CHUNK_BYTES);
-        if start >= size.max(1) {
-            let message = format!("index={index} selects no byte of size={size}");
-            return Err(ErrorCode::InvalidRequest.with_message(message));
-        }
-        let end = size.min(start + CHUNK_BYTES);
-        let load = || async move {
-            let indexes = start / PART_BYTES..end.div_ceil(PART_BYTES);
-            let parts = try_join_all(indexes.map(|index| self.fetch_part(name, index))).await?;
-            let compress = move || {
-                let chunk = Vec::from_iter(parts.into_iter().map(|(bytes, _)| bytes)).concat();
-                // The cache weighs the length, so the spare capacity is freed.
-                zstd::bulk::compress(&chunk, REPLY_COMPRESSION_LEVEL).map(Vec::into_boxed_slice)
-            };
-            let frame = self.executor.run_blocking(compress).await;
-            let bytes = frame.map_err(|error| Failure::Storage(error.to_string()))?.into();
-            Ok(Part { bytes, depth: 0, hash: [0; 32] })
-        };
-        Ok(self.load_cached(name, CacheIndex::CompressedChunk(index), load).await?.bytes)
+    /// Returns whether `peer`, if it lacks `name`, fetches it once for all readers of this site.
+    pub(super) fn fetches_for_site(view: &View, peer: &Peer, name: ContentName) -> bool {
+        // Repair soon brings a small content to its owner.
+        (name.content.size > PART_BYTES || view.is_owner_down(name.key))
+            && view
+                .find_acting_holder(view.get_site(), name.key)
+                .is_some_and(|holder| holder.name == peer.name)
     }
 
     /// Returns one part, and the depth of its stored form.
-    async fn fetch_part(self: &Arc<Self>, name: ContentName, index: u64) -> Outcome<(Bytes, u8)> {
+    pub(super) async fn fetch_part(
+        self: &Arc<Self>,
+        name: ContentName,
+        index: u64,
+    ) -> Outcome<(Bytes, u8)> {
         let size = name.content.size;
         let read = |view: Arc<View>, peer: Arc<Peer>| async move {
-            // Repair soon brings a small content to its owner.
-            let fetches_if_absent = (size > PART_BYTES || view.is_owner_down(name.key))
-                && view
-                    .find_acting_holder(view.get_site(), name.key)
-                    .is_some_and(|holder| holder.name == peer.name);
+            let fetches_if_absent = Self::fetches_for_site(&view, &peer, name);
             let request = ReadPart { name, index, fetches_if_absent };
             let (bytes, depth) = self.rpc.call_peer(&view, &peer, request).await?;
             let expected_length = (size - index * PART_BYTES).min(PART_BYTES);
@@ -287,12 +240,11 @@ impl ContentReader {
             }
             Ok((bytes, depth))
         };
-        let (bytes, depth) = self.try_content_sources(name, size.min(PART_BYTES), read).await?;
-        Ok((bytes, depth))
+        self.try_content_sources(name, size.min(PART_BYTES), read).await
     }
 
     /// Runs `attempt` on the nodes that may hold `name` until it succeeds on one.
-    async fn try_content_sources<T, F: Future<Output = Outcome<T>>>(
+    pub(super) async fn try_content_sources<T, F: Future<Output = Outcome<T>>>(
         self: &Arc<Self>,
         name: ContentName,
         work_bytes: u64,
@@ -331,8 +283,8 @@ impl ContentReader {
         let export = self.try_content_sources(name, name.content.size, export);
         Ok(match bases.first().filter(|_| self.rpc.get_view().is_owner_down(name.key)) {
             Some(&base) => {
-                self.fallback_deltas
-                    .get_or_insert_async(&(name.get_id(), base, kinds), export)
+                self.cache
+                    .get_or_fetch((name.get_id(), CacheItem::Delta(base, kinds)), export)
                     .await?
             }
             None => export.await?,

@@ -14,8 +14,8 @@ use crate::catalog::{
 use crate::consensus::CastVote;
 use crate::content::{
     CancelEncoding, CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature,
-    KeepSecondCopy, PreloadBase, PushChunk, ReadPart, ReadPayload, RelayUpload, ReleasePayload,
-    StartEncoding,
+    KeepSecondCopy, PreloadBase, PushChunk, ReadLinks, ReadPart, ReadPayload, RelayUpload,
+    ReleasePayload, StartEncoding,
 };
 use crate::depot_log::{FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand};
 use crate::inspect::{ListContents, VerifyContent};
@@ -33,7 +33,7 @@ use crate::save::{AcknowledgeCopies, CommitAtSite, Replicate, StoreContent};
 use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
-    CompareTrees, FindChangesById, HasUnnumbered, ListChangeVersions, SearchChanges,
+    CompareTrees, FindChangesById, HasUnnumbered, ListChangeVersions, SearchChanges, SelectNumbered,
 };
 
 macro_rules! define_request_kinds {
@@ -98,6 +98,7 @@ define_request_kinds! {
     40 => Replicate at services.participant,
     41 => CommitAtSite at services.participant,
     42 => KeepSecondCopy at content.second_copies,
+    43 => ReadLinks at content.content_reader,
     44 => AcknowledgeCopies at services.participant,
     45 => AnnounceTerm at core.terms,
     46 => GetTerm at core.terms,
@@ -117,6 +118,7 @@ define_request_kinds! {
     82 => ListChangeVersions at records.trees,
     83 => FindChangesById at records.trees,
     84 => HasUnnumbered at records.trees,
+    88 => SelectNumbered at records.trees,
 }
 
 fn serve_request<R: Request>(

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use deltastore_model::api::{MembershipChange, StatusReply};
+use deltastore_model::api::{MembershipChange, Representation, StatusReply};
 use deltastore_model::{
     ChangeHeader, ChangeId, FileHeads, FilePath, Layout, Name, PathPrefix, Result, Version,
     VersionId,
@@ -17,7 +17,7 @@ use crate::api::{
     EntryRequest, FeedPage, HolderChains, ListPage, ListRequest, LogPage, SaveOutcome,
     SavedVersion, SiteCheck, StageRequest, StagedContent, UploadPlan,
 };
-use crate::content::{ContentStream, UploadRelay, UploadStream};
+use crate::content::{Chunk, ContentStream, UploadRelay, UploadStream};
 use crate::worker::WorkerStatus;
 
 impl Node {
@@ -125,13 +125,16 @@ impl Node {
         self.content.content_reader.read_content(version, range).await
     }
 
-    /// Returns chunk `index` of the content of `version` as a zstd frame.
-    pub async fn read_compressed_chunk(
+    /// Returns chunk `index` of a representation of `version` for a client that has `base`. That is
+    /// `expected` if the holder still has it.
+    pub async fn read_chunk(
         &self,
         version: &Version,
+        base: Option<&Version>,
+        expected: Option<&Representation>,
         index: u32,
-    ) -> Result<bytes::Bytes> {
-        self.content.content_reader.read_compressed_chunk(version, index).await
+    ) -> Result<Chunk> {
+        self.content.content_reader.read_chunk(version, base, expected, index).await
     }
 
     /// Returns `version` as a delta against `base` if they share a lineage, or else as a snapshot.

@@ -8,7 +8,7 @@ use deltastore_store::{ChangeFilter, ChangePage, ChangeVersions, ComparisonPage,
 
 use super::startup::Node;
 use crate::api::{ListPage, ListRequest};
-use crate::trees::{CompareTrees, ListChangeVersions, SearchChanges};
+use crate::trees::{CompareTrees, ListChangeVersions, SearchChanges, SelectNumbered};
 
 impl Node {
     /// Like `list_files`, with only the first file below each directory of `depth` segments.
@@ -39,6 +39,16 @@ impl Node {
     ) -> Result<ChangeVersions> {
         let request = ListChangeVersions { depot: depot.into(), number, range, first_index, limit };
         self.records.trees.call_replica(depot, NumberQuery::Number(number), request).await
+    }
+
+    /// Returns those of `ids` that are numbered up to `number`, which this site must have.
+    pub async fn select_numbered(
+        &self,
+        depot: String,
+        number: ChangeNumber,
+        ids: Vec<ChangeId>,
+    ) -> Result<Vec<ChangeId>> {
+        self.records.trees.select_numbered(SelectNumbered { depot, number, ids }).await
     }
 
     /// Returns the only change whose id is in `ids`, and numbers it if necessary.

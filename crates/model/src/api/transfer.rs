@@ -1,4 +1,4 @@
-//! Staging, atomic changes, resumable uploads, batched reads and delta downloads.
+//! Staging, atomic changes and resumable uploads.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -186,61 +186,4 @@ pub struct UploadReply {
     pub offset: u64,
     /// Whether a save or a staging has named the upload. Then it accepts no more bytes.
     pub is_sealed: bool,
-}
-
-/// The body of `POST /v1/read`. The reply is one frame for each entry, in any order, with a
-/// `ReadHeader`. The client checks the hashes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ReadRequest {
-    pub entries: Vec<ReadEntry>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ReadEntry {
-    pub path: String,
-    pub id: VersionId,
-    /// A version of the same file that the client has. The payload may then be an encoding.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub base: Option<VersionId>,
-}
-
-/// The header of one frame in the reply of `POST /v1/read`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct ReadHeader {
-    /// The index of the entry in the request.
-    pub index: usize,
-    pub result: ReadResult,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ReadResult {
-    /// The payload is the content in `format`.
-    Content { hash: ContentHash, size: u64, format: BodyFormat },
-    /// The payload is empty.
-    Failure(ErrorReply),
-}
-
-/// The query of `GET /v1/delta/{path}`. The reply is an encoding of the version, with the headers
-/// `Deltastore-Format` (`snapshot` or `delta:BASE_HASH`), `Deltastore-Hash` and `ETag`. To resume,
-/// send `Range` and `If-Range: ETAG`; a 200 in place of a 206 starts another encoding.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct DeltaQuery {
-    pub version: VersionId,
-    /// A version that the client has.
-    pub base: Option<VersionId>,
-    /// The path of `base`, if it is another file.
-    pub base_path: Option<String>,
-}
-
-/// The query of `GET /v1/chunks/{path}`, whose reply is one zstd frame.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ChunkQuery {
-    pub version: VersionId,
-    /// Selects the 2 MiB of the content from `index` times 2 MiB, or fewer at its end.
-    pub index: u32,
 }

@@ -1,18 +1,10 @@
-//! Staging and reading of many contents in one request.
-
-use std::sync::Arc;
+//! Staging of many contents in one request, and what other batches share.
 
 use bytes::Bytes;
-use deltastore_cluster::{Node, StageRequest, Upload};
+use deltastore_cluster::{StageRequest, Upload};
 use deltastore_model::api::*;
-use deltastore_model::{Content, ErrorCode, FilePath, Result, Version, VersionId};
-use deltastore_store::DeltaKinds;
-use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
-use hyper::StatusCode;
-use hyper::header::{ACCEPT_ENCODING, CONTENT_ENCODING, HeaderValue};
+use deltastore_model::{FilePath, Result, Version, VersionId};
 
-use super::downloads::{convert_read_error, get_content, get_delta_kinds, get_format};
 use super::saves::{CONTENT_MEMORY_FACTOR, create_input, parse_copy_source};
 use crate::auth::ReceiptScope;
 use crate::http::*;
@@ -21,10 +13,6 @@ use crate::uploads::SiteUpload;
 
 /// `BATCH_ENTRY_COUNT_MAX` entries with paths of the greatest length.
 pub const BATCH_JSON_BYTES_MAX: usize = 8 << 20;
-/// A group of reads is one task and one chunk of the reply. It ends at either limit.
-const GROUP_ENTRY_COUNT_MAX: usize = 32;
-const GROUP_BYTES: u64 = 256 << 10;
-const CONCURRENT_GROUP_COUNT: usize = 8;
 
 pub fn check_batch_size(entry_count: usize) -> Result<()> {
     check_limit("entry_count", entry_count as u64, BATCH_ENTRY_COUNT_MAX as u64)
@@ -131,129 +119,4 @@ pub async fn stage_contents(call: &mut Call) -> HandlerResult {
         Err(error) => StageResult::Failure(error.into()),
     });
     reply_json(&StageReply { results: results.collect() })
-}
-
-/// One entry of a batched read.
-struct ReadJob {
-    index: usize,
-    target: Result<(Version, Content)>,
-    base: Option<Version>,
-}
-
-impl ReadJob {
-    fn new(index: usize, version: Result<Version>, base: Option<Version>) -> Self {
-        let target = version.and_then(|version| match get_content(&version)? {
-            content if content.size <= BATCH_CONTENT_BYTES_MAX => Ok((version, content)),
-            content => Err(ErrorCode::TooLarge.with_message(format!(
-                "size={} exceeds the limit of {BATCH_CONTENT_BYTES_MAX} in a batch; use /v1/files",
-                content.size
-            ))),
-        });
-        Self { index, target, base: base.filter(|base| base.entry.content.is_some()) }
-    }
-
-    fn get_size(&self) -> u64 {
-        self.target.as_ref().map_or(0, |(_, content)| content.size)
-    }
-
-    async fn read_payload(
-        &self,
-        node: &Arc<Node>,
-        kinds: DeltaKinds,
-    ) -> Result<(ReadResult, Vec<Bytes>)> {
-        let (version, content) = self.target.as_ref().map_err(Clone::clone)?;
-        let (format, payload) = if self.base.is_some() {
-            let encoded = node.export_delta(version, self.base.as_ref(), kinds).await?;
-            let bytes = encoded.blob.read_bytes(0, encoded.blob.get_length() as usize);
-            (get_format(&encoded), vec![bytes.map_err(convert_read_error)?])
-        } else {
-            let stream = node.read_content(version, 0..content.size).await?;
-            (BodyFormat::Raw, stream.parts.try_collect().await?)
-        };
-        Ok((ReadResult::Content { hash: content.hash, size: content.size, format }, payload))
-    }
-}
-
-#[derive(Default)]
-struct ReadGroup {
-    jobs: Vec<ReadJob>,
-    content_bytes: u64,
-}
-
-impl ReadGroup {
-    async fn read_frames(self, node: Arc<Node>, kinds: DeltaKinds) -> Bytes {
-        let results = join_all(self.jobs.iter().map(|job| job.read_payload(&node, kinds))).await;
-        let mut frames = Vec::with_capacity(self.content_bytes as usize + 256 * self.jobs.len());
-        for (job, result) in self.jobs.iter().zip(results) {
-            let (result, parts) =
-                result.unwrap_or_else(|error| (ReadResult::Failure(error.into()), Vec::new()));
-            let payload_length = parts.iter().map(Bytes::len).sum();
-            write_frame_header(
-                &mut frames,
-                &ReadHeader { index: job.index, result },
-                payload_length,
-            );
-            parts.iter().for_each(|part| frames.extend_from_slice(part));
-        }
-        frames.into()
-    }
-}
-
-fn group_jobs(jobs: impl Iterator<Item = ReadJob>) -> Vec<ReadGroup> {
-    let mut groups: Vec<ReadGroup> = Vec::new();
-    for job in jobs {
-        if groups.last().is_none_or(|group| {
-            group.jobs.len() == GROUP_ENTRY_COUNT_MAX || group.content_bytes >= GROUP_BYTES
-        }) {
-            groups.push(ReadGroup::default());
-        }
-        let group = groups.last_mut().expect("a group was pushed");
-        group.content_bytes += job.get_size();
-        group.jobs.push(job);
-    }
-    groups
-}
-
-pub async fn read_contents(call: &mut Call) -> HandlerResult {
-    let ReadRequest { entries } = call.read_json(BATCH_JSON_BYTES_MAX).await?;
-    check_batch_size(entries.len())?;
-    let (mut targets, mut bases) = (Vec::new(), Vec::new());
-    for entry in &entries {
-        targets.push((&*entry.path, entry.id));
-        bases.extend(entry.base.map(|base| (&*entry.path, base)));
-    }
-    let (versions, bases) = tokio::join!(
-        look_up_versions(call, targets.into_iter()),
-        look_up_versions(call, bases.into_iter())
-    );
-    let mut bases = bases.into_iter();
-    let groups = group_jobs(versions.into_iter().enumerate().map(|(index, version)| {
-        // A base is only a hint: without it, the payload is the content.
-        let base = entries[index].base.and_then(|_| bases.next()?.ok());
-        ReadJob::new(index, version, base)
-    }));
-    let group_bytes = groups.iter().map(|group| group.content_bytes).max().unwrap_or(0) as usize;
-    call.permit.reserve_memory(2 * group_bytes * groups.len().min(CONCURRENT_GROUP_COUNT))?;
-    let (node, kinds) = (call.service.node.clone(), get_delta_kinds(call));
-    // A list of codings is a library's default, and not all of those decode consecutive frames.
-    let compresses = call.parts.headers.get(ACCEPT_ENCODING).is_some_and(|value| value == "zstd");
-    let read_group = move |group: ReadGroup| {
-        let frames = group.read_frames(node.clone(), kinds);
-        join_task(tokio::spawn(async move {
-            if compresses { compress_frames(&frames.await) } else { Ok(frames.await) }
-        }))
-    };
-    let frames = stream::iter(groups).map(read_group).buffer_unordered(CONCURRENT_GROUP_COUNT);
-    let body = ResponseBody::from_stream(frames.boxed());
-    let mut response = create_response(StatusCode::OK, FRAMES_CONTENT_TYPE, body);
-    if compresses {
-        response.headers_mut().insert(CONTENT_ENCODING, const { HeaderValue::from_static("zstd") });
-    }
-    Ok(response)
-}
-
-fn compress_frames(frames: &[u8]) -> Result<Bytes> {
-    let compress = || zstd::bulk::compress(frames, REPLY_COMPRESSION_LEVEL);
-    let compressed = run_inline(frames.len() as u64 > 2 * GROUP_BYTES, compress);
-    compressed.map(Bytes::from).map_err(convert_read_error)
 }

@@ -6,7 +6,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use deltastore_delta::ReadAt;
 use deltastore_model::api::{
-    BodyFormat, CHUNK_BYTES, ChunkQuery, DeltaQuery, ErrorReply, VersionQuery, header,
+    BodyFormat, CHUNK_BYTES, ChunkQuery, DeltaQuery, ErrorReply, Representation, VersionQuery,
+    get_chunk_range, header,
 };
 use deltastore_model::{Content, Error, ErrorCode, Result, Version, VersionId};
 use deltastore_store::{BLOB_MEMORY_BYTES_MAX, Blob, DeltaKinds, Encoded};
@@ -158,9 +159,14 @@ pub async fn get_file(call: &mut Call) -> HandlerResult {
 pub async fn get_chunk(call: &mut Call) -> HandlerResult {
     let ChunkQuery { version, index } = call.parse_query()?;
     let version = resolve_version(call, Some(version)).await?;
-    call.permit.reserve_memory(3 * get_content(&version)?.size.min(CHUNK_BYTES) as usize)?;
-    let frame = call.service.node.read_compressed_chunk(&version, index).await?;
-    send_blob(call, &version, frame.into()).await
+    let size = get_content(&version)?.size;
+    if index > 0 && get_chunk_range(index, size).is_empty() {
+        Err(create_request_error(format!("index={index} selects no byte of size={size}")))?;
+    }
+    call.permit.reserve_memory(3 * size.min(CHUNK_BYTES) as usize)?;
+    let content = Representation::default();
+    let chunk = call.service.node.read_chunk(&version, None, Some(&content), index).await?;
+    send_blob(call, &version, chunk.bytes.into()).await
 }
 
 async fn read_blob(blob: Blob, range: Range<u64>) -> Result<Bytes> {

@@ -12,12 +12,13 @@ use quick_cache::sync::GuardResult;
 
 use super::record::{ContentId, Entry};
 use super::{DeltaKinds, Encoded};
-use crate::Result;
 use crate::cache::{CachedValue, MemoryCache, create_cache};
+use crate::{BLOB_MEMORY_BYTES_MAX, Result};
 
 /// An item must fit into the cold part of its shard, so a shard holds this many of the largest.
 const SHARD_ITEM_COUNT_MIN: u64 = 4;
 const ITEM_OVERHEAD_BYTES: u64 = 256;
+const FILE_WEIGHT_DIVISOR: u64 = 8;
 /// The rest is a queue of items that were read once. Its length is how far the readers of one
 /// large content can drift apart and still share each part.
 const HOT_FRACTION: f64 = 0.7;
@@ -41,6 +42,8 @@ pub enum CacheItem {
     /// The `PART_BYTES` with this index.
     Part(u64),
     CompressedChunk(u32),
+    /// For a client with this base: the chunk with this index of the encodings that have this digest.
+    EncodingChunk(Option<ContentHash>, u32, u64),
     Signature,
     /// An encoding against the content with this hash.
     Delta(ContentHash, DeltaKinds),
@@ -211,8 +214,11 @@ impl CachedValue for Bytes {
 }
 
 impl CachedValue for Encoded {
+    /// A long encoding is in a temporary file, and counts in part. If it did not fit the cache, each
+    /// of its chunks would compute it again.
     fn get_memory_bytes(&self) -> u64 {
-        self.blob.get_length()
+        let length = self.blob.get_length();
+        length.min(BLOB_MEMORY_BYTES_MAX as u64).max(length / FILE_WEIGHT_DIVISOR)
     }
 }
 

@@ -198,7 +198,7 @@ impl ContentStore {
     }
 
     /// Follows the bases in the index, up to a snapshot, a missing base or the depth limit.
-    fn find_entries(
+    pub(super) fn find_entries(
         &self,
         key: StorageKey,
         hash: ContentHash,

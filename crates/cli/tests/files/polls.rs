@@ -1,0 +1,43 @@
+use deltastore_client::{
+    Client, ClientOptions, Continuity, DepotPosition, FeedPosition, ListOptions, PollRequest,
+};
+
+use crate::common::DevCluster;
+use crate::run_command;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn poll_returns_the_changed_files_their_numbers_and_the_continuity_of_the_log() {
+    let cluster = DevCluster::start(2, 1);
+    let options = ClientOptions::new(vec![cluster.get_urls("a")], cluster.get_token().into());
+    let client = Client::new(options).unwrap();
+    std::fs::write(cluster.get_directory().join("input"), "content").unwrap();
+    let save_file = async |path| {
+        run_command(cluster.create_command("a"), &["put", "input", path], 0);
+        client.get_current_position("art/").await.unwrap()
+    };
+    let first = save_file("art/a").await;
+    let listing = client.list_files("art/", &ListOptions::default()).await.unwrap();
+    let second = save_file("art/b").await;
+    // The feeds exceed one request, and the first cursor is invalid.
+    let feed = FeedPosition { prefix: "art/".into(), cursor: listing.feed_cursor.unwrap() };
+    let mut feeds = vec![feed; 70];
+    feeds[0].cursor = "invalid".into();
+    let (prefix, position) = ("art/".into(), Some(first.clone()));
+    let mut request = PollRequest { prefix, position, feeds, ..Default::default() };
+    let state = client.poll_depot(&request).await.unwrap();
+    assert_eq!((state.continuity, state.position), (Continuity::Intact, Some(second)));
+    assert!(state.feeds[0].is_none());
+    for changes in &state.feeds[1..] {
+        let [file] = &changes.as_ref().unwrap().files[..] else { panic!("{changes:?}") };
+        assert_eq!((file.path.as_str(), &state.numbered), ("art/b", &vec![file.heads[0].change]));
+    }
+
+    let first_id = listing.files[0].heads[0].change;
+    (request.keeps_position, request.unnumbered) = (true, vec![first_id, state.numbered[0]]);
+    let state = client.poll_depot(&request).await.unwrap();
+    assert_eq!((state.position, state.numbered), (Some(first), vec![first_id]));
+    for number in [1, 3] {
+        request.position = Some(DepotPosition { number, digest: "other".into() });
+        assert_eq!(client.poll_depot(&request).await.unwrap().continuity, Continuity::Broken);
+    }
+}

@@ -1,0 +1,79 @@
+//! What a sync reads before its downloads: one request, unless many files have changed.
+
+use std::collections::{BTreeSet, HashSet};
+
+use deltastore_model::api::{
+    self, BATCH_ENTRY_COUNT_MAX, Continuity, FeedPosition, FeedReply, Identity,
+    POLL_FEED_COUNT_MAX, PollReply, PollRequest,
+};
+use deltastore_model::{ChangeId, ErrorCode, PathPrefix};
+use futures::future::try_join_all;
+use hyper::Method;
+
+use crate::catalog::get_prefix_route;
+use crate::client::check_result_count;
+use crate::transport::Request;
+use crate::{Changes, Client, DepotPosition, Result, ignore_error};
+
+/// A `PollReply` with every page of its feeds.
+#[derive(Clone, Debug)]
+pub struct DepotState {
+    pub identity: Identity,
+    pub continuity: Continuity,
+    /// The last number that this site has, whose tree the feeds include.
+    pub position: Option<DepotPosition>,
+    /// Those of `unnumbered`, and of the changes in `feeds`, that are numbered up to `position`.
+    pub numbered: Vec<ChangeId>,
+    /// `None` means that the prefix of that feed must be listed again.
+    pub feeds: Vec<Option<Changes>>,
+}
+
+fn list_change_ids(files: &[api::FileDocument]) -> impl Iterator<Item = ChangeId> {
+    files.iter().flat_map(|file| &file.heads).map(|head| head.change)
+}
+
+impl Client {
+    /// Answers `request`, which may exceed the limits of one HTTP request.
+    pub async fn poll_depot(&self, request: &PollRequest) -> Result<DepotState> {
+        let mut first = request.clone();
+        first.unnumbered.truncate(BATCH_ENTRY_COUNT_MAX);
+        first.feeds.truncate(POLL_FEED_COUNT_MAX);
+        let PollReply { identity, continuity, position, mut numbered, feeds } =
+            self.send_poll(&first).await?;
+        check_result_count(feeds.len(), first.feeds.len())?;
+        let first_ids = feeds.iter().flatten().flat_map(|page| list_change_ids(&page.files));
+        let checked_ids: HashSet<_> = first_ids.chain(first.unnumbered).collect();
+        let create_start = |feed: &FeedPosition| {
+            Some(FeedReply { files: Vec::new(), cursor: feed.cursor.clone(), has_more: true })
+        };
+        let pages =
+            feeds.into_iter().chain(request.feeds[first.feeds.len()..].iter().map(create_start));
+        let finish_feed = async |(feed, page): (&FeedPosition, Option<FeedReply>)| {
+            let Some(page) = page else { return Ok(None) };
+            let changes = self.finish_feed(&feed.prefix, page).await;
+            ignore_error(changes, ErrorCode::InvalidRequest).map(Option::flatten)
+        };
+        let feeds = try_join_all(request.feeds.iter().zip(pages).map(finish_feed)).await?;
+        let ids = feeds.iter().flatten().flat_map(|changes| list_change_ids(&changes.files));
+        let mut ids: BTreeSet<_> = ids.chain(request.unnumbered.iter().copied()).collect();
+        ids.retain(|id| position.is_some() && !checked_ids.contains(id));
+        let create_request = |ids: &[ChangeId]| PollRequest {
+            prefix: request.prefix.clone(),
+            position: position.clone(),
+            keeps_position: true,
+            unnumbered: ids.into(),
+            feeds: Vec::new(),
+        };
+        for ids in Vec::from_iter(ids).chunks(BATCH_ENTRY_COUNT_MAX) {
+            numbered.extend(self.send_poll(&create_request(ids)).await?.numbered);
+        }
+        Ok(DepotState { identity, continuity, position, numbered, feeds })
+    }
+
+    async fn send_poll(&self, body: &PollRequest) -> Result<PollReply> {
+        let request = Request::new(Method::POST, "/v1/poll")
+            .with_header(api::header::PREFER, api::MESSAGES_ONCE_PREFERENCE)
+            .with_json(body)?;
+        self.request_json(get_prefix_route(&PathPrefix::parse(&body.prefix)?), request).await
+    }
+}

@@ -1,0 +1,58 @@
+//! What a sync reads before its downloads, in one request.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::{DepotPosition, FeedReply, Identity};
+use crate::ChangeId;
+
+/// The feeds of one request to `/v1/poll`.
+pub const POLL_FEED_COUNT_MAX: usize = 64;
+
+/// The body of `POST /v1/poll`. The reply is a `PollReply`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PollRequest {
+    /// Contains a `/`, and so names one depot.
+    pub prefix: String,
+    /// The last position that the client has seen.
+    pub position: Option<DepotPosition>,
+    /// Makes the reply describe `position` instead of the last number.
+    pub keeps_position: bool,
+    /// Changes that may have got a number since.
+    pub unnumbered: Vec<ChangeId>,
+    pub feeds: Vec<FeedPosition>,
+}
+
+/// A prefix, and a cursor of its feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FeedPosition {
+    pub prefix: String,
+    pub cursor: String,
+}
+
+/// Whether the depot's log has the position of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Continuity {
+    Intact,
+    /// The cluster was restored from a backup, or is another one.
+    Broken,
+    /// The request has no position, or the log did not answer in time.
+    Unknown,
+}
+
+/// The reply of `POST /v1/poll`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PollReply {
+    pub identity: Identity,
+    pub continuity: Continuity,
+    /// The last number that this site has. It is read before the feeds, which therefore include
+    /// its tree. Null if the log did not answer in time, or the token may read none of the prefix.
+    pub position: Option<DepotPosition>,
+    /// Those of `unnumbered`, and of the changes in `feeds`, that are numbered up to `position`.
+    pub numbered: Vec<ChangeId>,
+    /// The first page of each feed. Null means that its prefix must be listed again.
+    pub feeds: Vec<Option<FeedReply>>,
+}

@@ -1,0 +1,101 @@
+//! One request for the rights, the change number and the feeds that a sync needs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use deltastore_model::api::*;
+use deltastore_model::{ErrorCode, NumberQuery, NumberedChange, Result};
+use futures::future::{OptionFuture, try_join_all};
+use tokio::time::timeout;
+
+use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size};
+use super::changes::DepotPrefix;
+use super::listings::{create_message_filter, reserve_page};
+use crate::http::*;
+use crate::service::Call;
+
+/// A sync of the heads works without the log, so a poll waits only this long for each answer of it.
+const LOG_TIMEOUT: Duration = Duration::from_secs(2);
+
+fn describe_position(change: NumberedChange) -> DepotPosition {
+    DepotPosition { number: change.number, digest: change.digest.to_string() }
+}
+
+async fn find_position(call: &Call, depot: &str, query: NumberQuery) -> Result<DepotPosition> {
+    let change = timeout(LOG_TIMEOUT, call.service.node.find_numbered_change(depot, query)).await;
+    let create_error = |_| ErrorCode::Unavailable.with_message("the depot log did not answer");
+    change.map_err(create_error)?.map(describe_position)
+}
+
+async fn check_continuity(
+    call: &Call,
+    depot: &str,
+    known: &DepotPosition,
+    last: Option<&DepotPosition>,
+) -> Continuity {
+    let current = match last.filter(|last| last.number == known.number) {
+        Some(last) => Ok(last.clone()),
+        None => find_position(call, depot, NumberQuery::Number(known.number)).await,
+    };
+    match current {
+        Ok(current) if current == *known => Continuity::Intact,
+        Err(error) if error.code != ErrorCode::NotFound => Continuity::Unknown,
+        _ => Continuity::Broken,
+    }
+}
+
+/// Returns `None` if the cursor has expired, or is not one of this token's part of the prefix.
+async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Option<FeedReply>> {
+    let read_page = async {
+        let prefix = DepotPrefix::parse(call, &feed.prefix)?.readable_prefix;
+        call.service.node.list_changes(&prefix, &feed.cursor, limit).await
+    };
+    let page = match read_page.await {
+        Err(error) if error.code == ErrorCode::CursorExpired || !error.code.is_transient() => {
+            return Ok(None);
+        }
+        page => page?,
+    };
+    let mut files = Vec::from_iter(page.files.into_iter().map(FileDocument::from));
+    files.retain(|file| call.principal.can_read(&file.path));
+    files.iter_mut().flat_map(|file| &mut file.heads).for_each(create_message_filter(call));
+    Ok(Some(FeedReply { files, cursor: page.cursor, has_more: page.has_more }))
+}
+
+pub async fn poll_depot(call: &mut Call) -> HandlerResult {
+    let request: PollRequest = call.read_json(BATCH_JSON_BYTES_MAX).await?;
+    check_batch_size(request.unnumbered.len())?;
+    check_limit("feed_count", request.feeds.len() as u64, POLL_FEED_COUNT_MAX as u64)?;
+    let limit = reserve_page(call, None)? / request.feeds.len().max(1);
+    let call = &*call;
+    let depot = match DepotPrefix::parse(call, &request.prefix) {
+        Err(error) if error.code == ErrorCode::Forbidden => None,
+        scope => Some(scope?.depot),
+    };
+    let last = match &depot {
+        Some(depot) if !request.keeps_position => {
+            find_position(call, depot, NumberQuery::Last).await.ok()
+        }
+        _ => None,
+    };
+    let known = depot.as_deref().zip(request.position.as_ref());
+    let continuity =
+        known.map(|(depot, known)| check_continuity(call, depot, known, last.as_ref()));
+    let feeds = try_join_all(request.feeds.iter().map(|feed| read_feed(call, feed, limit)));
+    let (continuity, feeds) = tokio::join!(OptionFuture::from(continuity), feeds);
+    let (continuity, feeds) = (continuity.unwrap_or(Continuity::Unknown), feeds?);
+    let position = match request.keeps_position {
+        true => request.position.filter(|_| continuity == Continuity::Intact),
+        false => last,
+    };
+    let heads = feeds.iter().flatten().flat_map(|feed| &feed.files).flat_map(|file| &file.heads);
+    let ids = BTreeSet::from_iter(heads.map(|head| head.change).chain(request.unnumbered));
+    let mut numbered = Vec::new();
+    if let Some((depot, position)) = depot.zip(position.as_ref()).filter(|_| !ids.is_empty()) {
+        let select = call.service.node.select_numbered(depot, position.number, Vec::from_iter(ids));
+        // After a failure, the changes count as later ones.
+        numbered.extend(timeout(LOG_TIMEOUT, select).await.into_iter().flatten().flatten());
+    }
+    let identity = call.principal.identity.clone();
+    reply_json(&PollReply { identity, continuity, position, numbered, feeds })
+}

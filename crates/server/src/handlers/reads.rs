@@ -1,0 +1,204 @@
+//! Reading many contents, or chunks of them, in one request.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltastore_cluster::{Chunk, Node};
+use deltastore_model::api::*;
+use deltastore_model::{Content, ErrorCode, PathPrefix, Result, Version};
+use deltastore_store::DeltaKinds;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use hyper::StatusCode;
+use hyper::header::{ACCEPT_ENCODING, CONTENT_ENCODING, HeaderValue};
+
+use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size, look_up_versions};
+use super::downloads::{convert_read_error, get_content, get_delta_kinds, get_format};
+use crate::http::*;
+use crate::service::Call;
+
+/// A group of reads is one task. It ends at either limit.
+const GROUP_ENTRY_COUNT_MAX: usize = 32;
+const GROUP_BYTES: u64 = 256 << 10;
+const CONCURRENT_GROUP_COUNT: usize = 8;
+/// A smaller content is rebuilt in less time than its file's log is read.
+const LOG_SEARCH_BYTES_MIN: u64 = 256 << 10;
+const LOG_SEARCH_VERSION_COUNT: usize = 128;
+
+/// What the reads of one request share.
+struct Reader {
+    node: Arc<Node>,
+    kinds: DeltaKinds,
+    /// Whether the token may read every path.
+    is_unrestricted: bool,
+}
+
+/// One entry of a batched read.
+struct ReadJob {
+    index: usize,
+    target: Result<(Version, Content)>,
+    base: Option<Version>,
+    chunk: Option<u32>,
+    representation: Option<Representation>,
+}
+
+impl ReadJob {
+    fn new(
+        index: usize,
+        entry: ReadEntry,
+        version: Result<Version>,
+        base: Option<Version>,
+    ) -> Self {
+        let ReadEntry { chunk, representation, .. } = entry;
+        let target = version.and_then(|version| match get_content(&version)? {
+            content if content.size <= BATCH_CONTENT_BYTES_MAX || chunk.is_some() => {
+                Ok((version, content))
+            }
+            content => Err(ErrorCode::TooLarge.with_message(format!(
+                "size={} exceeds the limit of {BATCH_CONTENT_BYTES_MAX} in a batch; use /v1/files",
+                content.size
+            ))),
+        });
+        let base = base.filter(|base| base.entry.content.is_some());
+        Self { index, target, base, chunk, representation }
+    }
+
+    fn get_size(&self) -> u64 {
+        let size = self.target.as_ref().map_or(0, |(_, content)| content.size);
+        if self.chunk.is_some() { size.min(CHUNK_BYTES) } else { size }
+    }
+}
+
+impl Reader {
+    /// A chain can hold contents of other files: one that this file was copied from, for example.
+    /// Those of its own history are readable with it.
+    async fn may_disclose(&self, version: &Version, size: u64, chunk: &Chunk) -> bool {
+        if self.is_unrestricted || chunk.ancestors.is_empty() {
+            return true;
+        }
+        if size < LOG_SEARCH_BYTES_MIN {
+            return false;
+        }
+        let log = self.node.get_log(&version.entry.path, None, LOG_SEARCH_VERSION_COUNT).await;
+        let versions = log.map(|page| page.versions).unwrap_or_default();
+        let contents = || versions.iter().filter_map(|version| version.entry.content);
+        chunk.ancestors.iter().all(|&hash| contents().any(|content| content.hash == hash))
+    }
+
+    async fn read_payload(&self, job: &ReadJob) -> Result<(ReadResult, Vec<Bytes>)> {
+        let (version, content) = job.target.as_ref().map_err(Clone::clone)?;
+        let (node, base) = (&self.node, job.base.as_ref());
+        if let Some(index) = job.chunk {
+            let mut chunk =
+                node.read_chunk(version, base, job.representation.as_ref(), index).await?;
+            if !self.may_disclose(version, content.size, &chunk).await {
+                chunk =
+                    node.read_chunk(version, None, Some(&Representation::default()), index).await?;
+            }
+            return Ok((ReadResult::Chunk(chunk.representation), vec![chunk.bytes]));
+        }
+        let (format, payload) = if base.is_some() {
+            let encoded = node.export_delta(version, base, self.kinds).await?;
+            let bytes = encoded.blob.read_bytes(0, encoded.blob.get_length() as usize);
+            (get_format(&encoded), vec![bytes.map_err(convert_read_error)?])
+        } else {
+            let stream = node.read_content(version, 0..content.size).await?;
+            (BodyFormat::Raw, stream.parts.try_collect().await?)
+        };
+        Ok((ReadResult::Content { hash: content.hash, size: content.size, format }, payload))
+    }
+
+    /// Returns the frames of `group` in consecutive buffers. A large payload is not copied.
+    async fn read_frames(&self, group: ReadGroup) -> Vec<Bytes> {
+        let results = join_all(group.jobs.iter().map(|job| self.read_payload(job))).await;
+        let (mut buffers, mut frames) = (Vec::new(), Vec::new());
+        for (job, result) in group.jobs.iter().zip(results) {
+            let (result, parts) =
+                result.unwrap_or_else(|error| (ReadResult::Failure(error.into()), Vec::new()));
+            let header = ReadHeader { index: job.index, result };
+            write_frame_header(&mut frames, &header, parts.iter().map(Bytes::len).sum());
+            for part in parts {
+                match part.len() as u64 {
+                    ..GROUP_BYTES => frames.extend_from_slice(&part),
+                    _ => buffers.extend([std::mem::take(&mut frames).into(), part]),
+                }
+            }
+        }
+        buffers.push(frames.into());
+        buffers.retain(|buffer| !buffer.is_empty());
+        buffers
+    }
+}
+
+#[derive(Default)]
+struct ReadGroup {
+    jobs: Vec<ReadJob>,
+    content_bytes: u64,
+}
+
+fn group_jobs(jobs: impl Iterator<Item = ReadJob>) -> Vec<ReadGroup> {
+    let mut groups: Vec<ReadGroup> = Vec::new();
+    for job in jobs {
+        if groups.last().is_none_or(|group| {
+            group.jobs.len() == GROUP_ENTRY_COUNT_MAX || group.content_bytes >= GROUP_BYTES
+        }) {
+            groups.push(ReadGroup::default());
+        }
+        let group = groups.last_mut().expect("a group was pushed");
+        group.content_bytes += job.get_size();
+        group.jobs.push(job);
+    }
+    groups
+}
+
+pub async fn read_contents(call: &mut Call) -> HandlerResult {
+    let ReadRequest { entries } = call.read_json(BATCH_JSON_BYTES_MAX).await?;
+    check_batch_size(entries.len())?;
+    let (mut targets, mut bases) = (Vec::new(), Vec::new());
+    for entry in &entries {
+        targets.push((&*entry.path, entry.id));
+        bases.extend(entry.base.map(|id| (&**entry.base_path.as_ref().unwrap_or(&entry.path), id)));
+    }
+    let (versions, bases) = tokio::join!(
+        look_up_versions(call, targets.into_iter()),
+        look_up_versions(call, bases.into_iter())
+    );
+    let mut bases = bases.into_iter();
+    let jobs = entries.into_iter().zip(versions).enumerate().map(|(index, (entry, version))| {
+        // A base is only a hint: without it, the payload is the content.
+        let base = entry.base.and_then(|_| bases.next()?.ok());
+        ReadJob::new(index, entry, version, base)
+    });
+    let groups = group_jobs(jobs);
+    let group_bytes = groups.iter().map(|group| group.content_bytes).max().unwrap_or(0) as usize;
+    call.permit.reserve_memory(2 * group_bytes * groups.len().min(CONCURRENT_GROUP_COUNT))?;
+    let reader = Arc::new(Reader {
+        node: call.service.node.clone(),
+        kinds: get_delta_kinds(call),
+        is_unrestricted: call.principal.can_read_all(&PathPrefix::parse("")?),
+    });
+    // A list of codings is a library's default, and not all of those decode consecutive frames.
+    let compresses = call.parts.headers.get(ACCEPT_ENCODING).is_some_and(|value| value == "zstd");
+    let read_group = move |group: ReadGroup| {
+        let reader = reader.clone();
+        join_task(tokio::spawn(async move {
+            let buffers = reader.read_frames(group).await;
+            let buffers =
+                if compresses { vec![compress_frames(&buffers.concat())?] } else { buffers };
+            Result::Ok(stream::iter(buffers.into_iter().map(Ok)))
+        }))
+    };
+    let frames = stream::iter(groups).map(read_group).buffer_unordered(CONCURRENT_GROUP_COUNT);
+    let body = ResponseBody::from_stream(frames.try_flatten().boxed());
+    let mut response = create_response(StatusCode::OK, FRAMES_CONTENT_TYPE, body);
+    if compresses {
+        response.headers_mut().insert(CONTENT_ENCODING, const { HeaderValue::from_static("zstd") });
+    }
+    Ok(response)
+}
+
+fn compress_frames(frames: &[u8]) -> Result<Bytes> {
+    let compress = || zstd::bulk::compress(frames, REPLY_COMPRESSION_LEVEL);
+    let compressed = run_inline(frames.len() as u64 > 2 * GROUP_BYTES, compress);
+    compressed.map(Bytes::from).map_err(convert_read_error)
+}
