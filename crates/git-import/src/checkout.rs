@@ -3,18 +3,18 @@
 //! Git gets a temporary index with those files and the commit's `.gitattributes` files, and an
 //! empty working tree. So the cost follows the chosen files, not the size of the tree.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 
+use super::lfs;
 use crate::git::{
     Blob, Difference, Repository, create_format_error, run_with_input, split_fields, split_header,
 };
@@ -24,21 +24,6 @@ pub(super) const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
 const CONVERSION_ATTRIBUTES: [&str; 6] =
     ["text", "eol", "crlf", "ident", "filter", "working-tree-encoding"];
 const LFS_CONVERSION: &str = " filter=lfs ";
-const LFS_POINTER_BYTES_MAX: u64 = 1024;
-
-/// Git LFS runs whether or not it was set up, and fails instead of leaving a pointer. The temporary
-/// index leaves no file in the repository, and takes any name, since no file gets that name.
-const SETTINGS: [&str; 9] = [
-    "filter.lfs.process=git-lfs filter-process",
-    "filter.lfs.required=true",
-    "lfs.fetchinclude=",
-    "lfs.fetchexclude=",
-    "lfs.skipdownloaderrors=false",
-    "core.fsmonitor=",
-    "core.sparseCheckout=false",
-    "core.splitIndex=false",
-    "core.protectNTFS=false",
-];
 
 /// A path in git and its blob.
 pub(super) type GitFile = (String, Blob);
@@ -67,11 +52,11 @@ impl WorkingTree {
         // Git LFS installs its hooks whenever it runs.
         let mut hooks_setting = OsString::from("core.hooksPath=");
         hooks_setting.push(root.join("hooks"));
+        self.repository.settings.configure_command(&mut command);
         command
             .current_dir(root)
             .env("GIT_WORK_TREE", root)
             .env("GIT_INDEX_FILE", root.join("index"))
-            .args(SETTINGS.iter().flat_map(|setting| ["-c", setting]))
             .arg("-c")
             .arg(hooks_setting)
             .args(arguments);
@@ -140,10 +125,17 @@ impl Attributes {
         *self.conversions.lock() = HashMap::new();
     }
 
-    /// Writes `files` as `git checkout` would. The file of a symbolic link holds its target.
+    /// Writes `files` as `git checkout` would, and verifies their Git LFS objects. The file of a
+    /// symbolic link holds its target.
     pub fn check_out_files(&self, files: &[GitFile]) -> io::Result<Checkout> {
+        let (derived_files, files): (Vec<_>, Vec<_>) =
+            files.iter().partition(|(_, blob)| blob.derived_content.is_some());
+        if self.repository.settings.is_partial_clone {
+            // A remote with a relative URL cannot be reached from the temporary working tree.
+            self.repository.read_blobs(files.iter().map(|(_, blob)| blob), 0)?;
+        }
         let mut index_entries = self.index_entries.clone();
-        for (path, blob) in files {
+        for (path, blob) in &files {
             index_entries.extend(format_index_entry(path.as_bytes(), blob));
         }
         let tree = WorkingTree::create(&self.repository, &index_entries)?;
@@ -154,60 +146,28 @@ impl Attributes {
             let (name, path) = split_header(field)?;
             Some((String::from_utf8(path.into()).ok()?, tree.directory.path().join(name)))
         };
-        let paths: HashMap<_, _> = split_fields(&output).filter_map(parse_entry).collect();
+        let mut paths: HashMap<_, _> = split_fields(&output).filter_map(parse_entry).collect();
         if !files.iter().all(|(path, _)| paths.contains_key(path)) {
             return Err(create_format_error("checkout-index"));
         }
-        Ok(Checkout { tree, paths })
+        let lfs_files = files.iter().filter(|(_, blob)| blob.conversion.contains(LFS_CONVERSION));
+        let blobs = lfs_files.clone().map(|(_, blob)| blob);
+        let pointers = self.repository.read_blobs(blobs, lfs::POINTER_BYTES_MAX)?;
+        for ((path, _), pointer) in lfs_files.zip(pointers) {
+            lfs::verify_object(path, &pointer, &paths[path])?;
+        }
+        for (path, blob) in derived_files {
+            let file = tree.directory.path().join(&blob.id);
+            fs::write(&file, blob.derived_content.as_deref().unwrap_or_default())?;
+            paths.insert(path.clone(), file);
+        }
+        Ok(Checkout { _tree: tree, paths })
     }
 }
 
 /// Checked-out files, which are removed when it is dropped.
 pub(super) struct Checkout {
-    tree: WorkingTree,
+    _tree: WorkingTree,
     /// The temporary file of each path in git.
     pub paths: HashMap<String, PathBuf>,
-}
-
-impl Checkout {
-    /// Checks the Git LFS objects among `files` against their pointers. Git LFS checks only the
-    /// size of an object that it does not download.
-    pub fn verify_lfs_objects(&self, files: &[GitFile]) -> io::Result<()> {
-        let lfs_files = files.iter().filter(|(_, blob)| blob.conversion.contains(LFS_CONVERSION));
-        let mut unverified: HashSet<_> = lfs_files.map(|(path, _)| path.as_str()).collect();
-        if unverified.is_empty() {
-            return Ok(());
-        }
-        // The first such line of a pointer has the hash of the working file.
-        let pattern = "^(ext-0-[^ ]+|oid) sha256:[0-9a-f]{64}";
-        let options = "grep --cached -z -I -o -E --no-color --no-line-number --no-column -e";
-        let arguments: Vec<_> = options.split(' ').chain([pattern]).collect();
-        let output = self.tree.create_command(&arguments).output()?.stdout;
-        for (path, line) in
-            String::from_utf8_lossy(&output).lines().flat_map(|l| l.split_once('\0'))
-        {
-            if !unverified.remove(path) || self.is_lfs_pointer(path)? {
-                continue;
-            }
-            let mut hasher = Sha256::new();
-            io::copy(&mut File::open(&self.paths[path])?, &mut hasher)?;
-            if !line.ends_with(&hex::encode(hasher.finalize())) {
-                return Err(io::Error::other(format!(
-                    "the Git LFS object of path={path:?} does not match {line}; \
-                     delete it from the LFS storage and run `git lfs fetch --all`"
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether git left a Git LFS pointer in the file of `path`.
-    pub fn is_lfs_pointer(&self, path: &str) -> io::Result<bool> {
-        let file = &self.paths[path];
-        if fs::metadata(file)?.len() > LFS_POINTER_BYTES_MAX {
-            return Ok(false);
-        }
-        let text = String::from_utf8(fs::read(file)?).unwrap_or_default();
-        Ok(text.starts_with("version http") && text.contains("\noid sha256:"))
-    }
 }

@@ -1,12 +1,17 @@
 //! Reading a git repository through git's plumbing commands.
 
-use std::io::{self, BufRead, Seek, Write};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use deltastore_client::Error;
+use tempfile::TempDir;
 
+use super::settings::CheckoutSettings;
+
+const REGULAR_MODE: &str = "100644";
 pub(super) const EXECUTABLE_MODE: &str = "100755";
 pub(super) const SYMBOLIC_LINK_MODE: &str = "120000";
 pub(super) const SUBMODULE_MODE: &str = "160000";
@@ -42,11 +47,26 @@ pub(super) struct Blob {
     pub mode: String,
     /// The values of the git attributes that change the bytes of a checkout.
     pub conversion: Arc<str>,
+    /// The bytes of a file that the import derives, and that git does not have.
+    pub derived_content: Option<Arc<[u8]>>,
 }
 
 impl Blob {
     fn new(id: &str, mode: &str) -> Self {
-        Self { id: id.into(), mode: mode.into(), conversion: Arc::default() }
+        Self { id: id.into(), mode: mode.into(), conversion: Arc::default(), derived_content: None }
+    }
+
+    pub fn from_derived_content(content: Vec<u8>) -> Self {
+        let blob = Self::new(&blake3::hash(&content).to_hex(), REGULAR_MODE);
+        Self { derived_content: Some(content.into()), ..blob }
+    }
+
+    /// Returns whether an equal blob elsewhere is evidence of a copy. Git's ids of the empty blob,
+    /// for SHA-1 and SHA-256, are not.
+    pub fn is_distinctive(&self) -> bool {
+        let is_empty =
+            ["e69de29bb2d1d643", "473a0f4c3be8a936"].iter().any(|id| self.id.starts_with(id));
+        self.is_regular_file() && self.derived_content.is_none() && !is_empty
     }
 
     pub fn is_regular_file(&self) -> bool {
@@ -60,7 +80,8 @@ pub(super) struct Difference {
     pub path: Vec<u8>,
     /// `None` for a deletion.
     pub blob: Option<Blob>,
-    pub renamed_from: Option<Vec<u8>>,
+    /// The source of a rename or copy.
+    pub copied_from: Option<Vec<u8>>,
 }
 
 impl Difference {
@@ -74,6 +95,11 @@ impl Difference {
 #[derive(Clone)]
 pub(super) struct Repository {
     git_directory: PathBuf,
+    /// The directory to which git's settings are relative: the working tree, if there is one.
+    root: PathBuf,
+    pub settings: Arc<CheckoutSettings>,
+    /// The clone of a remote repository, which is removed with the last handle.
+    _clone_directory: Option<Arc<TempDir>>,
 }
 
 pub(super) fn describe_git_error(error: io::Error) -> Error {
@@ -93,13 +119,17 @@ fn create_git_command() -> Command {
     command
 }
 
+fn create_input_file(input: &[u8]) -> io::Result<File> {
+    let mut file = tempfile::tempfile()?;
+    file.write_all(input)?;
+    file.rewind()?;
+    Ok(file)
+}
+
 /// Returns the output of `command`. After a failed filter or encoding, git prints an error, uses
 /// the unconverted bytes and exits with 0, so such a message is a failure too.
 pub(super) fn run_with_input(command: &mut Command, input: &[u8]) -> io::Result<Vec<u8>> {
-    let mut input_file = tempfile::tempfile()?;
-    input_file.write_all(input)?;
-    input_file.rewind()?;
-    let output = command.stdin(input_file).output()?;
+    let output = command.stdin(create_input_file(input)?).output()?;
     let message = String::from_utf8_lossy(&output.stderr);
     if !output.status.success() || message.lines().any(|line| line.starts_with("error:")) {
         return Err(io::Error::other(message.split_whitespace().collect::<Vec<_>>().join(" ")));
@@ -123,7 +153,19 @@ pub(super) fn split_header(field: &[u8]) -> Option<(&str, &[u8])> {
 }
 
 impl Repository {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    /// Opens the repository in the directory `source`, or a temporary clone if it is a URL.
+    pub fn open(source: &Path) -> io::Result<Self> {
+        if source.exists() || !source.to_string_lossy().contains(':') {
+            return Self::open_directory(source);
+        }
+        let directory = tempfile::tempdir()?;
+        let arguments = ["clone", "--bare", "--quiet", "--"];
+        read_text(create_git_command().args(arguments).args([source, directory.path()]))?;
+        let repository = Self::open_directory(directory.path())?;
+        Ok(Self { _clone_directory: Some(directory.into()), ..repository })
+    }
+
+    fn open_directory(path: &Path) -> io::Result<Self> {
         let query_property = |option| {
             read_text(create_git_command().arg("-C").arg(path).args(["rev-parse", option]))
         };
@@ -139,13 +181,46 @@ impl Repository {
                 "repository={path:?} is a shallow clone; run `git fetch --unshallow` in it"
             )));
         }
-        Ok(Self { git_directory: query_property("--absolute-git-dir")?.into() })
+        let mut root = std::path::absolute(path)?;
+        if root.ends_with(".git") {
+            root.pop();
+        }
+        let git_directory = query_property("--absolute-git-dir")?.into();
+        let repository =
+            Self { git_directory, root, settings: Arc::default(), _clone_directory: None };
+        let settings = CheckoutSettings::read(&repository.root, || repository.create_command())?;
+        Ok(Self { settings: settings.into(), ..repository })
     }
 
     pub fn create_command(&self) -> Command {
         let mut command = create_git_command();
-        command.current_dir(&self.git_directory).env("GIT_DIR", &self.git_directory);
+        command.current_dir(&self.root).env("GIT_DIR", &self.git_directory);
         command
+    }
+
+    /// Returns the first `byte_count_max` bytes of each of `blobs`, as git stores them.
+    pub fn read_blobs<'a>(
+        &self,
+        blobs: impl Iterator<Item = &'a Blob>,
+        byte_count_max: u64,
+    ) -> io::Result<Vec<Vec<u8>>> {
+        let ids = Vec::from_iter(blobs.map(|blob| blob.id.as_str()));
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut command = self.create_command();
+        command.args(["cat-file", "--batch"]).stdin(create_input_file(ids.join("\n").as_bytes())?);
+        let mut child = command.stdout(Stdio::piped()).spawn()?;
+        let mut output = BufReader::new(child.stdout.take().expect("stdout is piped"));
+        let read_next = |id: &&str| {
+            read_blob(&mut output, byte_count_max).map_err(|error| {
+                io::Error::other(format!("blob={id} is missing or damaged: {error}"))
+            })
+        };
+        let contents = ids.iter().map(read_next).collect();
+        drop(output);
+        child.wait()?;
+        contents
     }
 
     fn run_command(&self, arguments: &[&str]) -> io::Result<String> {
@@ -202,7 +277,7 @@ impl Repository {
             let (header, path) = split_header(field)?;
             let [mode, _, id] = header.split(' ').collect::<Vec<_>>()[..] else { return None };
             let blob = Some(Blob::new(id, mode));
-            Some(Difference { path: path.into(), blob, renamed_from: None })
+            Some(Difference { path: path.into(), blob, copied_from: None })
         };
         let entries: Option<_> = split_fields(&output).map(parse_entry).collect();
         entries.ok_or_else(|| create_format_error("ls-tree"))
@@ -216,7 +291,7 @@ impl Repository {
         // The repeated line ends the output of the last commit.
         let lines: String = commits.iter().chain(commits.last()).map(format_line).collect();
         let options =
-            "diff-tree --stdin --always -r -z -M --raw --no-abbrev --ignore-submodules=none";
+            "diff-tree --stdin --always -r -z -C --raw --no-abbrev --ignore-submodules=none";
         let output =
             run_with_input(self.create_command().args(options.split(' ')), lines.as_bytes())?;
         let mut rest = &output[..];
@@ -226,6 +301,19 @@ impl Repository {
         };
         commits.iter().map(read_differences).collect()
     }
+}
+
+/// Parses `id " blob " size LF content LF`, and returns the start of the content.
+fn read_blob(output: &mut impl BufRead, byte_count_max: u64) -> io::Result<Vec<u8>> {
+    let (mut header, mut content) = (String::new(), Vec::new());
+    output.read_line(&mut header)?;
+    let size = header.trim_end().split_once(" blob ").and_then(|(_, size)| size.parse().ok());
+    let size: u64 = size.ok_or_else(|| create_format_error("cat-file"))?;
+    let mut body = output.take(size);
+    body.by_ref().take(byte_count_max).read_to_end(&mut content)?;
+    io::copy(&mut body, &mut io::sink())?;
+    output.read_exact(&mut [0])?;
+    Ok(content)
 }
 
 fn read_field(output: &mut impl BufRead) -> io::Result<Vec<u8>> {
@@ -247,12 +335,12 @@ fn parse_differences(output: &mut impl BufRead, commit: &str) -> io::Result<Vec<
         let [_, mode, _, id, status] = header.split(' ').collect::<Vec<_>>()[..] else {
             return Err(create_format_error("diff-tree"));
         };
-        let renamed_from = status.starts_with('R').then(|| read_field(output)).transpose()?;
-        if let Some(path) = renamed_from.clone() {
-            differences.push(Difference { path, blob: None, renamed_from: None });
+        let copied_from = status.starts_with(['R', 'C']).then(|| read_field(output)).transpose()?;
+        if let Some(path) = copied_from.clone().filter(|_| status.starts_with('R')) {
+            differences.push(Difference { path, blob: None, copied_from: None });
         }
         let blob = (status != "D").then(|| Blob::new(id, mode));
-        differences.push(Difference { path: read_field(output)?, blob, renamed_from });
+        differences.push(Difference { path: read_field(output)?, blob, copied_from });
     }
     Ok(differences)
 }

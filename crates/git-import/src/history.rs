@@ -1,6 +1,6 @@
 //! Turning git's graph of commits into one graph of versions for each file. It does no I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use deltastore_client::{Version, VersionReference};
@@ -21,7 +21,8 @@ pub(super) struct Node {
     pub parents: Vec<NodeIndex>,
     /// `None` for a deletion.
     pub blob: Option<Blob>,
-    pub renamed_from: Option<NodeIndex>,
+    /// The source of a rename or copy.
+    pub copied_from: Option<NodeIndex>,
     pub stored: Option<StoredVersion>,
 }
 
@@ -74,19 +75,23 @@ impl Manifest {
 struct TreeEntry {
     path: FilePath,
     blob: Option<Blob>,
-    renamed_from: Option<NodeIndex>,
+    copied_from: Option<NodeIndex>,
 }
 
+#[derive(Default)]
 pub(super) struct History {
     pub prefix: String,
     pub nodes: Vec<Node>,
     /// The paths that cannot be imported.
     pub failures: BTreeSet<Failure>,
+    pub warnings: BTreeSet<Failure>,
+    /// The versions of each distinctive blob, by the hash of its id, oldest first.
+    nodes_by_blob: HashMap<u64, Vec<NodeIndex>>,
 }
 
 impl History {
     pub fn new(prefix: &str) -> Self {
-        Self { prefix: prefix.into(), nodes: Vec::new(), failures: BTreeSet::new() }
+        Self { prefix: prefix.into(), ..Self::default() }
     }
 
     fn parse_path(&self, path: &[u8]) -> Result<FilePath, String> {
@@ -121,6 +126,17 @@ impl History {
         }
     }
 
+    /// Returns a file of `manifest` with the id of `blob`. Git finds such an unedited copy of an
+    /// unchanged file only with `--find-copies-harder`, which reads each commit's whole tree.
+    fn find_equal_file(&self, manifest: &Manifest, blob: &Blob) -> Option<NodeIndex> {
+        let nodes = self.nodes_by_blob.get(&xxh3_64(blob.id.as_bytes()))?;
+        nodes.iter().copied().find(|&index| {
+            let node = &self.nodes[index];
+            node.blob.as_ref().is_some_and(|other| other.id == blob.id)
+                && manifest.get_node(node.path.get_folded()) == Some(index)
+        })
+    }
+
     /// Returns the entries that differ from `first_parent`, by folded path.
     fn convert_differences(
         &mut self,
@@ -130,7 +146,7 @@ impl History {
         // Deletions come first, so that a name may change its case.
         differences.sort_by_key(|difference| difference.blob.is_some());
         let mut entries = BTreeMap::<String, TreeEntry>::new();
-        for Difference { path: git_path, mut blob, renamed_from } in differences {
+        for Difference { path: git_path, mut blob, copied_from } in differences {
             if blob.take_if(|blob| blob.mode == SUBMODULE_MODE).is_some() {
                 self.add_failure(&git_path, "is a submodule; import it by itself".into());
             }
@@ -153,12 +169,15 @@ impl History {
                 None if blob.is_none() => {}
                 _ => {
                     self.report_unportable_path(&git_path);
-                    let source = renamed_from.and_then(|source| self.parse_path(&source).ok());
-                    let renamed_from = source
-                        .filter(|source| source.get_folded() != key)
+                    let source = copied_from.and_then(|source| self.parse_path(&source).ok());
+                    let copied_from = source
                         .and_then(|source| first_parent.get_node(source.get_folded()))
-                        .filter(|&node| self.nodes[node].blob.is_some());
-                    entries.insert(key.into(), TreeEntry { path, blob, renamed_from });
+                        .or_else(|| self.find_equal_file(first_parent, blob.as_ref()?))
+                        .filter(|&node| {
+                            let source = &self.nodes[node];
+                            source.blob.is_some() && source.path.get_folded() != key
+                        });
+                    entries.insert(key.into(), TreeEntry { path, blob, copied_from });
                 }
             }
         }
@@ -199,10 +218,10 @@ impl History {
                 let own = parents[0].get_node(key);
                 let node = &self.nodes[own.or(other.get_node(key)).expect("one parent has it")];
                 let (path, blob) = (node.path.clone(), own.and(node.blob.clone()));
-                entries.entry(key.into()).or_insert(TreeEntry { path, blob, renamed_from: None });
+                entries.entry(key.into()).or_insert(TreeEntry { path, blob, copied_from: None });
             }
         }
-        for (key, TreeEntry { path, blob, renamed_from }) in entries {
+        for (key, TreeEntry { path, blob, copied_from }) in entries {
             let mut heads = self.find_heads(&key, parents);
             if let [head] = heads[..]
                 && self.nodes[head].blob == blob
@@ -214,9 +233,13 @@ impl History {
             // The first parent is the base of the delta, so it should have content.
             heads.sort_by_key(|&head| self.nodes[head].blob.is_none());
             let is_new = heads.iter().all(|&head| self.nodes[head].blob.is_none());
-            let renamed_from = renamed_from.filter(|_| is_new);
+            let copied_from = copied_from.filter(|_| is_new);
             manifest.set_node(&key, self.nodes.len());
-            self.nodes.push(Node { path, parents: heads, blob, renamed_from, stored: None });
+            if let Some(blob) = blob.as_ref().filter(|blob| blob.is_distinctive()) {
+                let nodes = self.nodes_by_blob.entry(xxh3_64(blob.id.as_bytes())).or_default();
+                nodes.push(self.nodes.len());
+            }
+            self.nodes.push(Node { path, parents: heads, blob, copied_from, stored: None });
         }
         manifest
     }

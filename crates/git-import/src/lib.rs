@@ -8,7 +8,10 @@ mod commits;
 mod git;
 mod history;
 mod imported;
+mod lfs;
+mod patterns;
 mod plan;
+mod settings;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -52,6 +55,8 @@ pub struct ImportReport {
     pub conflicts: Vec<String>,
     /// The paths and tags that could not be imported, and the files that are Git LFS pointers.
     pub failures: Vec<Failure>,
+    /// The ignore files with lines that have no effect.
+    pub warnings: Vec<Failure>,
 }
 
 /// Makes the plans of the main line and then of each branch. It stores nothing.
@@ -142,9 +147,10 @@ impl Planner<'_> {
 
     fn check_contents(&mut self, remote: &Remote) -> Result<()> {
         let progress = (remote.start_progress)(self.report.commit_count as u64);
-        let mut failures = BTreeSet::new();
+        let (mut failures, mut warnings) = (BTreeSet::new(), BTreeSet::new());
         for plan in &mut self.plans {
             failures.append(&mut plan.history.failures);
+            warnings.append(&mut plan.history.warnings);
             failures.extend(plan.check_contents(&progress).map_err(|error| {
                 Error::Workspace(format!(
                     "nothing was imported, because git cannot check out {error} \
@@ -153,6 +159,7 @@ impl Planner<'_> {
             })?);
         }
         self.report.failures.extend(failures);
+        self.report.warnings.extend(warnings);
         Ok(())
     }
 }
@@ -165,8 +172,9 @@ async fn list_conflicts(client: &Client, prefix: &str) -> Result<Vec<String>> {
     Ok(conflicts.map(|file| file.path.to_string()).collect())
 }
 
-/// Imports the history of the git repository at `path` under `prefix`. The token needs the import
-/// right. Progress counts commits, once while they are checked and once while they are saved.
+/// Imports the history of the git repository at `path`, which may be a URL, under `prefix`. The
+/// token needs the import right.
+/// Progress counts commits, once while they are checked and once while they are saved.
 pub async fn import_git(
     remote: Remote<'_>,
     path: &Path,

@@ -5,16 +5,16 @@ use std::io;
 use std::sync::Arc;
 
 use deltastore_client::Progress;
-use deltastore_workspace::{Failure, IGNORE_FILE, split_entries};
+use deltastore_workspace::{Failure, IGNORE_FILE, LOCKABLE_FILE, split_entries};
 use rayon::prelude::*;
 
+use super::lfs;
+use super::patterns::PatternFiles;
 use crate::checkout::{ATTRIBUTES_FILE_NAME, Attributes, GitFile};
 use crate::commits::find_merge_times;
-use crate::git::{Blob, Commit, Difference, Repository};
+use crate::git::{Commit, Difference, Repository};
 use crate::history::{History, Manifest, NodeIndex};
 use crate::imported::Imported;
-
-const GIT_IGNORE_FILE: &str = ".gitignore";
 
 /// The work for one commit.
 pub(super) struct Step {
@@ -32,24 +32,6 @@ pub(super) struct Step {
 pub(super) struct Plan {
     pub history: History,
     pub steps: Vec<Step>,
-}
-
-/// Gives each `.gitignore` a copy that a workspace reads, unless the repository has its own.
-fn add_ignore_files(differences: &mut Vec<Difference>, own_directories: &mut HashSet<Vec<u8>>) {
-    let directories = differences.iter().filter_map(|file| file.strip_file_name(IGNORE_FILE));
-    own_directories.extend(directories.map(Vec::from));
-    let copy_file = |file: &Difference| {
-        let directory = file.strip_file_name(GIT_IGNORE_FILE)?;
-        let path = [directory, IGNORE_FILE.as_bytes()].concat();
-        let blob = file.blob.clone().filter(Blob::is_regular_file);
-        (!own_directories.contains(directory)).then_some(Difference {
-            path,
-            blob,
-            renamed_from: None,
-        })
-    };
-    let copies: Vec<_> = differences.iter().filter_map(copy_file).collect();
-    differences.extend(copies);
 }
 
 /// Returns the attributes of `commit`, and adds its unchanged files to `differences`, since their
@@ -70,7 +52,7 @@ fn read_attributes(
 fn split_into_changes(history: &History, start: NodeIndex) -> Vec<Vec<NodeIndex>> {
     let count_bytes = |node: NodeIndex| history.nodes[node].path.as_str().len();
     let count_path_bytes =
-        |node| count_bytes(node) + history.nodes[node].renamed_from.map_or(0, count_bytes);
+        |node| count_bytes(node) + history.nodes[node].copied_from.map_or(0, count_bytes);
     let path_bytes: Vec<_> = (start..history.nodes.len()).map(count_path_bytes).collect();
     let parts = split_entries(&path_bytes).into_iter();
     parts.map(|part| (start + part.start..start + part.end).collect()).collect()
@@ -92,7 +74,7 @@ impl Plan {
             .collect();
         let mut trees = HashMap::<String, (Manifest, Arc<Attributes>)>::new();
         let (mut history, mut steps) = (History::new(prefix), Vec::new());
-        let mut own_ignore_directories = HashSet::new();
+        let mut pattern_files = PatternFiles::new(repository);
         for (commit, (mut differences, merge_time_s)) in commits.into_iter().zip(inputs) {
             let is_attributes_file =
                 |f: &Difference| f.strip_file_name(ATTRIBUTES_FILE_NAME).is_some();
@@ -102,8 +84,10 @@ impl Plan {
                 Some(parent) => trees[parent].1.clone(),
                 None => read_attributes(repository, &commit, &mut differences)?,
             };
-            add_ignore_files(&mut differences, &mut own_ignore_directories);
+            // This also fetches the attribute files of a partial clone.
+            let derived_files = pattern_files.derive_files(&differences)?;
             attributes.set_conversions(&mut differences)?;
+            differences.extend(derived_files);
             if source.is_none() {
                 // Otherwise memory would grow by a whole tree with each edit of the attributes.
                 attributes.clear_conversions();
@@ -121,6 +105,8 @@ impl Plan {
             let is_branch_point = branch_point == Some(&commit.id);
             steps.push(Step { commit, merge_time_s, is_branch_point, attributes, changes, tags });
         }
+        history.failures.append(&mut pattern_files.failures);
+        history.warnings = pattern_files.warnings;
         Ok(Self { history, steps })
     }
 
@@ -130,7 +116,7 @@ impl Plan {
         let Some(last_index) = self.steps.iter().rposition(is_imported) else { return 0 };
         let (history, mut existing_count) = (&mut self.history, 0);
         for (index, step) in self.steps[..=last_index].iter_mut().enumerate() {
-            // A complete commit lacks the copies of ignore files, and the versions in which only
+            // A complete commit lacks the derived pattern files, and the versions in which only
             // the conversion is new, if it was imported by an earlier release or with other local
             // attributes. Adding them now would make second heads.
             let is_complete = index < last_index || step.changes.len() == 1;
@@ -138,8 +124,9 @@ impl Plan {
                 let existing = imported.find_version(&step.commit.id, &history.nodes[node]);
                 existing_count += usize::from(existing.is_some());
                 let equal_parent = history.find_equal_parent(node);
+                let path = history.nodes[node].path.as_str();
                 let is_derived = equal_parent.is_some()
-                    || history.nodes[node].path.as_str().ends_with(IGNORE_FILE);
+                    || [IGNORE_FILE, LOCKABLE_FILE].iter().any(|name| path.ends_with(name));
                 if existing.is_none() && !(is_complete && is_derived) {
                     return true;
                 }
@@ -194,9 +181,8 @@ impl Plan {
         let changes = step.changes.iter().filter(|_| !step.is_branch_point);
         for files in changes.map(|nodes| self.list_files(nodes)).filter(|files| !files.is_empty()) {
             let checkout = step.attributes.check_out_files(&files)?;
-            checkout.verify_lfs_objects(&files)?;
             for (path, _) in files {
-                if checkout.is_lfs_pointer(&path)? {
+                if lfs::is_pointer(&checkout.paths[&path])? {
                     let message = "is imported as a Git LFS pointer, as git checks it out; \
                                    it lacks the attribute filter=lfs or is malformed";
                     failures.push(Failure { path, message: message.into() });

@@ -155,12 +155,13 @@ impl Writer<'_> {
             let source = &self.copy_sources[&(path.into(), blob.clone())];
             return SaveSource::Copy(create_copy_source(source));
         };
-        let origin = node.renamed_from.or(node.parents.first().copied()).map(|n| &history.nodes[n]);
+        let origin = node.copied_from.or(node.parents.first().copied()).map(|n| &history.nodes[n]);
         let base = origin.and_then(|origin| origin.stored.clone()?.reference);
-        match node.renamed_from.and(base.as_ref()).map(create_copy_source) {
-            Some(source) if origin.is_some_and(|origin| origin.blob == node.blob) => {
-                SaveSource::Copy(source)
-            }
+        // An earlier run may have converted the same blob under other git settings.
+        let is_unedited = origin.is_some_and(|origin| origin.blob == node.blob)
+            && file.metadata().ok().map(|file| file.len()) == base.as_ref().map(|b| b.content.size);
+        match node.copied_from.and(base.as_ref()).map(create_copy_source) {
+            Some(source) if is_unedited => SaveSource::Copy(source),
             copied_from => {
                 let input = UploadInput::File(file.clone());
                 SaveSource::Upload(Upload { input, base, copied_from, expected_hash: None })

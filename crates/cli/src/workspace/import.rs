@@ -15,6 +15,7 @@ use crate::output::{ProgressBar, format_count, write_line};
 pub enum ImportCommand {
     /// Import every version of every file, with authors and times; run it again to continue
     Git {
+        /// The root of a working tree, a bare repository, or a URL that `git clone` accepts
         #[arg(value_name = "REPO")]
         repository: PathBuf,
         prefix: String,
@@ -48,6 +49,9 @@ fn write_report(text: &mut String, report: &ImportReport) {
     if !report.other_branches.is_empty() {
         let names = report.other_branches.join(", ");
         write_line(text, &format!("Other branches, which `--branch NAME` imports: {names}"));
+    }
+    for warning in &report.warnings {
+        write_line(text, &format!("warning   {}  ({})", warning.path, warning.message));
     }
     for path in &report.conflicts {
         write_line(text, &format!("conflict  {path}  (it has a head from outside the import)"));

@@ -29,10 +29,11 @@ impl Repository {
         repository
     }
 
+    /// Spaces separate `arguments`, and NUL stands for a space within one.
     fn run_git(&self, arguments: &str) -> String {
         let output = Command::new("git")
             .args(["-c", "user.name=Zo\u{eb}", "-c", "user.email=zoe@example.com"])
-            .args(arguments.split(' '))
+            .args(arguments.split(' ').map(|argument| argument.replace('\0', " ")))
             .current_dir(&self.files.root)
             .env("GIT_CONFIG_GLOBAL", "/dev/null")
             .env("GIT_CONFIG_NOSYSTEM", "1")
@@ -210,6 +211,10 @@ fn an_incomplete_repository_is_refused_before_the_first_save() {
     let object_path = format!(".git/lfs/objects/ba/78/{OBJECT_ID}");
     git.files.write_file(&object_path, "abd");
     assert_refused(".", "does not match");
+    for attributes in ["* binary", "* -diff"] {
+        git.files.write_file(".git/info/attributes", attributes);
+        assert_refused(".", "does not match");
+    }
     git.files.write_file(&object_path, "abc");
     git.files.run_json(&git.get_arguments(), 0);
     assert_eq!(User::create_clone(&cluster, "b").read_text("a.png"), "abc");
@@ -302,4 +307,100 @@ fn only_the_named_repository_is_imported() {
     let output = command.env("GIT_DIR", other.files.root.join(".git")).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(User::create_clone(&cluster, "b").take_snapshot(), expected);
+}
+
+#[test]
+fn settings_are_relative_to_the_repository_as_in_a_checkout() {
+    let cluster = DevCluster::start(2, 1);
+    let origin = Repository::create(&cluster);
+    origin.files.write_file(&format!(".git/lfs/objects/ba/78/{OBJECT_ID}"), "abc");
+    origin.run_git("config uploadpack.allowFilter true");
+    let attributes = "*.png filter=lfs\n*.up filter=a=b\n";
+    let files = [("a.png", &*format_pointer()), ("a.up", "a\n"), ("b.txt", "b\n"), ("c.c", "c\n")];
+    origin.files.write_file(".gitattributes", attributes);
+    origin.commit_files(&files);
+    let (first, _) = origin.commit_files(&[("old", "only the remote has this blob")]);
+    origin.commit_files(&[(".gitattributes", &format!("{attributes}*.c eol=crlf\n")), ("old", "")]);
+
+    let url = format!("file://{}", origin.files.root.display());
+    origin.run_git(&format!("clone --no-checkout --filter=blob:none {url} nested/clone"));
+    let settings = "[attr]\ntree = HEAD\n\
+                    [core]\nattributesFile = attributes\n[filter \"a=b\"]\nsmudge = sh tools/upper\n";
+    let config = origin.files.read_text("nested/clone/.git/config").replace(&url, "../..");
+    origin.files.write_file("nested/clone/.git/config", config + settings);
+    origin.files.write_file("nested/clone/attributes", "*.txt eol=crlf\n");
+    origin.files.write_file("nested/clone/tools/upper", "tr a-z A-Z\n");
+    origin.files.run_json(&["import", "git", "nested/clone", "game", "--tag", &first], 0);
+    let bob = User::create_clone(&cluster, "b");
+    let read_files = || ["a.png", "a.up", "b.txt", "c.c"].map(|path| bob.read_text(path));
+    assert_eq!(read_files(), ["abc", "A\n", "b\r\n", "c\r\n"]);
+    bob.run_json(&["sync", "--tag", &format!("game/{first}")], 0);
+    assert_eq!(read_files(), ["abc", "A\n", "b\r\n", "c\n"]);
+
+    origin.files.run_json(&["import", "git", &url, "remote"], 0);
+    origin.files.run_json(&["get", "remote/a.png", "-o", "fetched"], 0);
+    assert_eq!(origin.files.read_text("fetched"), "abc");
+}
+
+#[test]
+fn an_ignore_file_in_any_encoding_leaves_clones_usable() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    let contents = [&b"\xff\xfeb\0\r\0\n\0"[..], b"*.tmp\rBuild/\r", b"R\xe9serv\xe9/\n*.tmp"];
+    for content in contents {
+        git.files.write_file(".gitignore", content);
+        git.commit_files(&[]);
+    }
+    let report = git.files.run_json(&git.get_arguments(), 0);
+    assert_eq!(list_fields(&report["warnings"], "path"), [".gitignore"]);
+    let bob = User::create_clone(&cluster, "b");
+    bob.write_file("a.tmp", "1");
+    assert!(bob.list_unsaved().is_empty());
+    fs::remove_file(bob.root.join("a.tmp")).unwrap();
+    for (number, expected) in ["1", "2", "3"].into_iter().zip(contents) {
+        bob.run_json(&["sync", "--exact", "--change", number], 0);
+        assert_eq!(fs::read(bob.root.join(".gitignore")).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_file_is_lockable_exactly_if_it_is_in_git() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    let paths =
+        ["a.umap", "a.txt", "Maps/a", "Maps/sub/a", "ui/a.umap", "ui/a.psd", "ui/x y", "old/a.wav"];
+    git.commit_files(&paths.map(|path| (path, path)));
+    git.commit_files(&[
+        (".gitattributes", "[attr]lock -text lockable\r\n*.umap lock\r\nMaps/* lockable\r\n"),
+        ("ui/.gitattributes", "*.umap -lockable\n*.psd lock\n\"x y\" lockable\n"),
+        ("old/.gitattributes", "*.wav lockable\n"),
+    ]);
+    git.commit_files(&[("old/.gitattributes", "*.wav -text\n")]);
+    git.files.run_json(&git.get_arguments(), 0);
+    let [ann, bob] = ["a", "b"].map(|site| User::create_clone(&cluster, site));
+    for path in paths {
+        let output = git.run_git(&format!("check-attr lockable {}", path.replace(' ', "\0")));
+        ann.run_json(&["edit", path], 0);
+        bob.run_json(&["edit", path], if output.ends_with(": set") { 3 } else { 0 });
+    }
+}
+
+#[test]
+fn renames_and_copies_name_their_sources() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    let [moved, edited] = ["moved", "edited"].map(|name| format!("line of {name}\n").repeat(50));
+    git.commit_files(&[("moved", &moved), ("edited", &edited), ("same", "same"), ("empty", "")]);
+    git.run_git("mv moved renamed");
+    let (more, copy) = (format!("{edited}more"), format!("{edited}other"));
+    git.commit_files(&[("edited", &more), ("edited2", &copy), ("same2", "same"), ("empty2", "")]);
+    git.files.run_json(&git.get_arguments(), 0);
+    let bob = User::create_clone(&cluster, "b");
+    assert_eq!(bob.take_snapshot(), git.files.take_snapshot());
+    for (path, source) in [("renamed", "moved"), ("edited2", "edited"), ("same2", "same")] {
+        let [head, source_head] = [path, source].map(|path| bob.get_heads(path).remove(0));
+        assert_eq!(head["copied_from"]["path"], format!("game/{source}"));
+        assert_eq!(head["storage_key"], source_head["storage_key"]);
+    }
+    assert!(bob.get_heads("empty2")[0]["copied_from"].is_null());
 }
