@@ -116,7 +116,9 @@ async def test_revoked_admin_is_refused_while_every_survivor_catches_up() -> Non
             await wait_for_status(revoked, target, 401)
         refusal = await run_cli(revoked, "site", "mark-lost", third.site, expected_status=1)
         assert refusal["error"] == "unauthenticated"
-        await run_cli(first.client, "site", "mark-lost", third.site)
+        refusal = await run_cli(first.client, "site", "mark-lost", third.site, expected_status=1)
+        assert f"({first.name}, {second.name}); add --yes" in refusal["message"]
+        await run_cli(first.client, "site", "mark-lost", third.site, "--yes")
         await cluster.wait_until_ready([first, second])
 
 
@@ -130,7 +132,7 @@ async def test_blocked_node_serves_reads_by_version() -> None:
         cluster.restart_nodes([first])
         await first.client.check_version(version)
         assert (await first.client.get_status())["state"] == "catching_up"
-        await run_cli(first.client, "site", "mark-lost", third.site)
+        await run_cli(first.client, "site", "mark-lost", third.site, "--yes")
         await cluster.wait_until_ready([first, second])
 
 

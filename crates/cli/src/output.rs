@@ -1,6 +1,6 @@
 //! Text for people: escaping, summaries of versions, and progress bars.
 
-use std::io::Write;
+use std::io::{self, IsTerminal, Write};
 
 use deltastore_client::{Progress, Version};
 
@@ -22,6 +22,17 @@ pub fn format_count(count: usize, noun: &str) -> String {
 /// Prints `message` to stderr. The exit status does not depend on it, so a failure is ignored.
 pub fn print_warning(message: &str) {
     let _ = writeln!(std::io::stderr(), "warning: {}", escape_text(message));
+}
+
+/// Asks `question` and returns whether the user agrees. Without a terminal the answer is no.
+pub fn ask_question(question: &str) -> io::Result<bool> {
+    if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
+        return Ok(false);
+    }
+    eprint!("{question} [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
 }
 
 /// Returns `text` with control characters and bidirectional overrides written as escapes, so that

@@ -14,6 +14,14 @@ use crate::executor::Executor;
 use crate::rpc::{EpochObserver, Failure, Outcome, Request, View};
 use crate::storage::{Storage, StoreObserver};
 
+/// A peer whose chosen depot log contradicts this replica's. Only a fault beyond the model causes it.
+struct LogConflict {
+    peer: Name,
+    /// The cluster uses a ready peer's log, so this replica has diverged until its next start.
+    /// Otherwise either may be the one, and catch-up tries again.
+    is_peer_ready: bool,
+}
+
 pub(crate) struct ReplicaState {
     pub view: Arc<View>,
 
@@ -26,6 +34,8 @@ pub(crate) struct ReplicaState {
 
     /// The latest start of each peer whose catch-up this node has served.
     served_starts: BTreeMap<Name, u64>,
+    /// None of these partitions is ready.
+    log_conflicts: BTreeMap<Partition, LogConflict>,
 }
 
 impl ReplicaState {
@@ -36,7 +46,13 @@ impl ReplicaState {
             generation: executor.generate_random(),
             ready_partitions: BTreeSet::new(),
             served_starts: BTreeMap::new(),
+            log_conflicts: BTreeMap::new(),
         }
+    }
+
+    /// A diverged replica never becomes ready, and gives its peers its changes but not its log.
+    pub fn is_diverged(&self, partition: Partition) -> bool {
+        self.log_conflicts.get(&partition).is_some_and(|conflict| conflict.is_peer_ready)
     }
 
     pub fn get_unready_partitions(&self) -> Vec<Partition> {
@@ -101,6 +117,28 @@ impl Replica {
         Ok(())
     }
 
+    /// Records that the log of `partition` contradicts that of `peer`. A ready replica gives way
+    /// only to a ready peer.
+    pub fn record_log_conflict(&self, partition: Partition, peer: &Name, is_peer_ready: bool) {
+        let mut state = self.state.write();
+        let is_ready = state.ready_partitions.contains(&partition);
+        if state.is_diverged(partition) || (is_ready && !is_peer_ready) {
+            return;
+        }
+        state.log_conflicts.insert(partition, LogConflict { peer: peer.clone(), is_peer_ready });
+        if is_peer_ready {
+            tracing::error!(partition, %peer, "the depot log has diverged; see `cluster status`");
+            state.ready_partitions.remove(&partition);
+            state.generation = self.executor.generate_random();
+        }
+    }
+
+    pub fn list_conflicting_peers(&self) -> Vec<Name> {
+        let state = self.state.read();
+        let peers = state.log_conflicts.values().map(|conflict| conflict.peer.clone());
+        peers.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
     /// Returns the start id if `partition` is ready in the epoch of `view`.
     pub(crate) fn check_ready(&self, view: &View, partition: Partition) -> Outcome<u64> {
         let state = self.state.read();
@@ -135,7 +173,12 @@ impl Replica {
             return Err(Failure::Restarted);
         }
         state.generation = self.executor.generate_random();
-        state.ready_partitions.extend(partitions);
+        for &partition in partitions {
+            if !state.is_diverged(partition) {
+                state.log_conflicts.remove(&partition);
+                state.ready_partitions.insert(partition);
+            }
+        }
         Ok(())
     }
 }
@@ -146,6 +189,7 @@ impl StoreObserver for Replica {
         state.start_id = self.executor.generate_random();
         state.generation = self.executor.generate_random();
         state.ready_partitions.clear();
+        state.log_conflicts.clear();
         self.changes.send_replace(());
     }
 }
@@ -155,6 +199,7 @@ impl EpochObserver for Replica {
         let (mut state, site) = (self.state.write(), next.get_site());
         let is_continuous = next.is_continuous_with(previous);
         state.ready_partitions.retain(|&index| is_continuous && site.is_replica(index, &next.name));
+        state.log_conflicts.retain(|&index, _| site.is_replica(index, &next.name));
         state.view = next.clone();
         state.generation = self.executor.generate_random();
         self.changes.send_replace(());

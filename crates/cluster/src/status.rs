@@ -84,6 +84,8 @@ impl StatusReporter {
             state: if is_ready { Readiness::Ready } else { Readiness::CatchingUp },
             release: env!("CARGO_PKG_VERSION").into(),
             blocked_on: if is_ready { Vec::new() } else { self.replicator.get_blocked_on() },
+            diverged_from: self.replica.list_conflicting_peers(),
+            layout_file_error: self.replicator.consensus.layout_file.get_error(),
             content_bytes: statistics.content_bytes,
             metadata_bytes: statistics.metadata_bytes + self.catalog.get_disk_bytes(),
             logical_bytes: statistics.logical_bytes,

@@ -115,6 +115,11 @@ impl Site {
         site
     }
 
+    /// Returns whether this site takes part in agreeing on the next epoch.
+    pub fn is_voter(&self) -> bool {
+        matches!(self.state, SiteState::Active | SiteState::Joining)
+    }
+
     /// Returns the indexes in `nodes` of those that may get a replica.
     pub fn list_replica_candidates(&self) -> Vec<u16> {
         let nodes = (0..).zip(&self.nodes);
@@ -287,6 +292,13 @@ impl Layout {
 
     pub fn compute_partition(depot: &str, partition_count: usize) -> Partition {
         (xxh3_64(depot.as_bytes()) % partition_count as u64) as Partition
+    }
+
+    /// Returns this layout with the quorums from before its moves of replicas began.
+    pub fn strip_moves(&self) -> Self {
+        let mut layout = self.clone();
+        layout.sites.iter_mut().for_each(|site| site.next_replicas = None);
+        layout
     }
 
     pub fn find_site(&self, name: &str) -> Option<&Site> {

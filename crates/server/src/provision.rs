@@ -45,6 +45,15 @@ pub fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
     write().with_context(|| format!("cannot write file={}", path.display()))
 }
 
+/// Durably writes `layout` to `path`, unless that file has a later epoch.
+pub(crate) fn update_layout_file(path: &Path, layout: &Layout) -> anyhow::Result<()> {
+    let stored = read_text_file(path).ok().and_then(|text| serde_json::from_str(&text).ok());
+    if stored.is_some_and(|stored: Layout| stored.epoch > layout.epoch) {
+        return Ok(());
+    }
+    write_private_file(path, &serde_json::to_string(layout)?)
+}
+
 pub struct ClusterDirectory {
     path: PathBuf,
     pub topology: Topology,
@@ -156,6 +165,18 @@ impl ClusterDirectory {
         write_private_file(&path.join(LAYOUT_FILE), &serde_json::to_string(layout)?)?;
         write_private_file(&path.join(SECRET_FILE), &self.secret.format_file())?;
         self.write_config(node)
+    }
+
+    /// Writes `layout` into the directory of each of its nodes, and returns those directories.
+    pub fn refresh_layouts(&self, layout: &Layout) -> anyhow::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for node in &self.topology.nodes {
+            if layout.find_node(&node.name).is_some() && self.get_config_path(node).exists() {
+                update_layout_file(&self.get_node_path(node).join(LAYOUT_FILE), layout)?;
+                paths.push(self.get_node_path(node));
+            }
+        }
+        Ok(paths)
     }
 
     /// Returns a new certificate for `node`. Fails if the authority is not valid for its host.

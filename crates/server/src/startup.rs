@@ -16,6 +16,7 @@ use crate::certificates::{Certificates, watch_reload_signal};
 use crate::config::NodeConfig;
 use crate::disks::{list_content_directories, reload_disks_on_signals};
 use crate::listener::serve_clients;
+use crate::provision::update_layout_file;
 use crate::service::Service;
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -67,9 +68,13 @@ fn bind_listener(setting: &str, address: SocketAddr) -> anyhow::Result<TcpListen
 
 fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Result<Arc<Service>> {
     let secret = ClusterSecret::load(&config.secret_file)?;
+    let layout_file = config.layout_file.clone();
     let options = NodeOptions {
         name: config.name.clone(),
         initial_layout: config.load_layout()?,
+        write_layout: Arc::new(move |layout| {
+            update_layout_file(&layout_file, layout).map_err(|error| format!("{error:#}"))
+        }),
         settings: config.settings.clone(),
         secret: secret.derive_node_secret(),
         content_directories: list_content_directories(config),

@@ -14,10 +14,15 @@ use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
 use crate::verdict::count_event;
 use crate::world::{Machine, World};
 
-type Backups = BTreeMap<Name, Vec<DiskSnapshot>>;
+pub(crate) type Backups = BTreeMap<Name, Vec<DiskSnapshot>>;
 
 impl World {
-    pub(crate) async fn inject_disk_faults(self: Arc<Self>, end_time: Instant) {
+    /// With `script_probability`, a fault is one of `site_faults`, in which the operator takes part.
+    pub(crate) async fn inject_disk_faults(
+        self: Arc<Self>,
+        end_time: Instant,
+        script_probability: f64,
+    ) {
         let (mut backups, interval_max_ms) = (Backups::new(), draw_item(&[50, 1000, 4000]));
         sleep(draw_ms(500..3000)).await;
         while Instant::now() < end_time {
@@ -28,20 +33,27 @@ impl World {
             sleep(draw_ms(0..interval_max_ms)).await;
             let site = draw_item(&self.list_sites(|state| state == SiteState::Active));
             self.mark_disk_fault();
-            let has_volumes = self
-                .list_site_machines(&site)
-                .iter()
-                .any(|machine| !machine.list_volumes().is_empty());
-            match draw_in(0..if has_volumes { 20 } else { 10 }) {
-                0 => self.lose_and_rejoin_site(&site).await,
-                1 => self.lose_node(&site).await,
-                2..5 => self.corrupt_disks(&site).await,
-                5 => self.fail_reads(&site).await,
-                6..10 => self.revert_disks(&site, &backups).await,
-                _ => self.change_content_disk(&site).await,
+            if draw_bool(script_probability) {
+                self.run_site_script(&site, &backups).await;
+            } else if draw_bool(0.1) {
+                let command = self.remove_site_or_node(&site);
+                tokio::join!(biased; self.damage_disks(&site, &backups), command);
+            } else {
+                self.damage_disks(&site, &backups).await;
             }
             self.wait_until_repaired(&site).await;
             self.mark_disk_fault();
+        }
+    }
+
+    async fn damage_disks(&self, site: &str, backups: &Backups) {
+        let machines = self.list_site_machines(site);
+        let has_volumes = machines.iter().any(|machine| !machine.list_volumes().is_empty());
+        match draw_in(0..if has_volumes { 18 } else { 8 }) {
+            0..3 => self.corrupt_disks(site).await,
+            3 => self.fail_reads(site).await,
+            4..8 => self.revert_disks(site, backups).await,
+            _ => self.change_content_disk(site).await,
         }
     }
 
@@ -52,12 +64,17 @@ impl World {
         tracing::info!("a disk fault {}", if count.is_multiple_of(2) { "begins" } else { "ends" });
     }
 
+    /// Waits until the nodes report that the disk fault of `site` has ended.
     pub async fn wait_until_repaired(&self, site: &str) {
-        self.wait_until_clear(|| self.find_unsettled_node(site)).await;
+        self.wait_until_clear(|| {
+            let is_lost = self.get_layout().find_site(site)?.state == SiteState::Lost;
+            if is_lost { None } else { self.find_unsettled_node(site) }
+        })
+        .await;
     }
 
     /// Erases or rolls back the disks of a whole site, or of some of its nodes one after another.
-    async fn revert_disks(&self, site: &str, backups: &Backups) {
+    pub(crate) async fn revert_disks(&self, site: &str, backups: &Backups) {
         let machines = self.list_site_machines(site);
         let is_whole_site = draw_bool(0.35);
         let count = if is_whole_site { machines.len() } else { draw_in(1..4) };
@@ -146,38 +163,5 @@ impl World {
                 .then(|| format!("node={} has no clean scrub cycle", machine.name))
         })
         .await;
-    }
-
-    /// Destroys a node and removes it as dead, if its site keeps a quorum without it.
-    async fn lose_node(&self, site: &str) {
-        let _operator = self.operator_lock.lock().await;
-        self.wait_until_settled().await;
-        let machines = self.list_site_machines(site);
-        if machines.len() >= 3 {
-            let machine = draw_item(&machines);
-            machine.switch_off();
-            sleep(draw_duration()).await;
-            self.remove_dead_node(&machine.name).await;
-            self.wait_until_settled().await;
-        }
-    }
-
-    /// Marks a site lost that is destroyed, switched off or still running, and lets it join again.
-    async fn lose_and_rejoin_site(&self, site: &Name) {
-        let _operator = self.operator_lock.lock().await;
-        let machines = self.list_site_machines(site);
-        let (is_off, is_erased) = draw_item(&[(true, true), (true, false), (false, false)]);
-        for machine in machines.iter().filter(|_| is_off) {
-            machine.switch_off();
-            if is_erased {
-                machine.erase_disks();
-            }
-        }
-        sleep(draw_duration()).await;
-        self.mark_site_lost(site).await;
-        sleep(draw_duration()).await;
-        machines.iter().filter(|_| is_off).for_each(|machine| machine.switch_on());
-        self.rejoin_site(site).await;
-        self.wait_until_settled().await;
     }
 }

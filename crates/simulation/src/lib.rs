@@ -15,6 +15,7 @@ mod operator;
 mod process;
 pub mod random;
 mod run;
+mod site_faults;
 mod streaming;
 mod verdict;
 mod workload;

@@ -1,23 +1,35 @@
-//! An operator who changes the membership.
+//! An operator who runs every membership command of the manual, through any node, at any time.
 
 use std::sync::Arc;
 
 use deltastore_cluster::{MembershipChange, Node};
-use deltastore_model::{ErrorCode, Layout, Name, NodeState, SiteState};
+use deltastore_model::api::{ClusterReply, NodeReport};
+use deltastore_model::{ErrorCode, Layout, Name, NodeState, Result, SiteState};
 use tokio::time::{Instant, sleep};
 
-use crate::random::{draw_in, draw_item, draw_ms};
+use crate::faults::draw_duration;
+use crate::network::Block;
+use crate::random::{draw_bool, draw_in, draw_item, draw_ms, try_draw_item};
 use crate::verdict::{Checker, count_event, report_violation};
-use crate::world::{POLL_INTERVAL, RECOVERY_TIMEOUT, World, create_site_name};
+use crate::world::{Machine, POLL_INTERVAL, RECOVERY_TIMEOUT, World, create_site_name};
 
 const SITE_COUNT_MAX: usize = 5;
 const NODE_COUNT_MAX: usize = 5;
 
+#[derive(Default)]
+pub(crate) struct OperatorState {
+    /// The sites that are marked lost, and that nobody is bringing back.
+    pub abandoned_sites: Vec<Name>,
+    /// Cuts off one site, or none, while `World::inject_outages` runs.
+    pub outage: Option<Block>,
+}
+
 impl World {
+    /// Runs the commands that are no disk fault, so they need not wait for one to end.
     pub(crate) async fn change_topology(self: Arc<Self>, end_time: Instant) {
+        let interval_max_ms = draw_item(&[2000, 6000, 6000]);
         loop {
-            sleep(draw_ms(500..6000)).await;
-            let _operator = self.operator_lock.lock().await;
+            sleep(draw_ms(0..interval_max_ms)).await;
             if Instant::now() > end_time {
                 return;
             }
@@ -25,10 +37,11 @@ impl World {
             let site = &layout.sites[draw_in(0..layout.sites.len())];
             let mut nodes = site.nodes.clone();
             nodes.retain(|node| node.state == NodeState::Active);
-            match draw_in(0..9) {
+            match draw_in(0..10) {
+                9 => self.rejoin_abandoned_site().await,
                 7..9 => self.rebalance_site(&site.name).await,
                 0 if layout.sites.len() < SITE_COUNT_MAX => self.add_site(draw_in(1..4)).await,
-                1..4 if nodes.len() > 1 => self.drain_node(&draw_item(&nodes).name).await,
+                1..4 => self.drain_node(&draw_item(&nodes).name).await,
                 _ if nodes.len() < NODE_COUNT_MAX => self.add_node(&site.name).await,
                 _ => {}
             }
@@ -39,46 +52,50 @@ impl World {
         count_event("nodes added");
         let machine = self.add_machine(&site.into());
         let change = MembershipChange::AddNode { site: site.into(), node: machine.create_entry() };
-        machine.install_node(&*self.change_membership(change, None).await);
+        machine.install_node(&self.change_membership(change).await.expect("the node is new"));
     }
 
+    /// The last node of a site is refused.
     pub async fn drain_node(&self, name: &str) {
         count_event("nodes drained");
         let change = MembershipChange::RemoveNode { name: name.into(), is_dead: false };
-        self.change_membership(change, None).await;
+        self.change_membership(change).await;
     }
 
-    pub async fn remove_dead_node(&self, name: &str) {
+    /// Returns whether the node is dead or gone. One that a quorum needs is refused.
+    pub async fn remove_dead_node(&self, name: &str) -> bool {
         count_event("nodes lost");
         let change = MembershipChange::RemoveNode { name: name.into(), is_dead: true };
-        self.change_membership(change, None).await;
+        self.change_membership(change).await;
+        self.get_layout().find_node(name).is_none_or(|(_, node)| node.state == NodeState::Dead)
     }
 
     /// Makes one attempt, which fails while a node of `site` is unreachable.
     pub async fn rebalance_site(&self, site: &Name) {
         let change = MembershipChange::Rebalance { site: site.clone() };
-        let machine = draw_item(&self.list_machines(|state| state == SiteState::Active));
-        let request = async |node: Arc<Node>| node.change_membership(change.clone()).await;
-        if let Ok(layout) = machine.send_request(("membership", 0), request).await {
+        if self.send_membership_change(&self.draw_any_machine(), &change).await.is_ok() {
             count_event("sites rebalanced");
-            self.record_layout(layout);
         }
     }
 
     pub async fn add_site(&self, node_count: usize) {
         count_event("sites added");
-        let name = create_site_name(self.get_layout().sites.len());
+        let mut names = (0..).map(create_site_name);
+        let machines = self.list_all_machines();
+        let name = names.find(|name| machines.iter().all(|machine| machine.site != *name));
+        let name = name.expect("the names do not end");
         let machines: Vec<_> = (0..node_count).map(|_| self.add_machine(&name)).collect();
         let nodes = machines.iter().map(|machine| machine.create_entry()).collect();
-        let layout = self.change_membership(MembershipChange::AddSite { name, nodes }, None).await;
+        let layout = self.change_membership(MembershipChange::AddSite { name, nodes }).await;
+        let layout = layout.expect("the site is new");
         machines.iter().for_each(|machine| machine.install_node(&layout));
     }
 
     /// Returns when `site` has the state `Lost`.
     pub async fn mark_site_lost(&self, site: &str) {
         count_event("sites marked lost");
-        let change = MembershipChange::MarkLost { site: site.into(), force: true };
-        self.change_membership(change, Some(&site.into())).await;
+        let change = MembershipChange::MarkLost { site: site.into(), force: false };
+        self.change_membership(change).await.expect("another site is active");
         self.wait_until_clear(|| {
             let state = self.get_layout().find_site(site)?.state;
             (state != SiteState::Lost).then(|| format!("site={site} stays {state:?}"))
@@ -88,40 +105,99 @@ impl World {
 
     pub async fn rejoin_site(&self, site: &str) {
         count_event("sites rejoined");
-        let change = MembershipChange::Rejoin { site: site.into() };
-        self.change_membership(change, Some(&site.into())).await;
+        self.change_membership(MembershipChange::Rejoin { site: site.into() }).await;
     }
 
-    /// Repeats `change` at random nodes outside `excluded_site` until one confirms it.
-    pub(crate) async fn change_membership(
+    /// Lets a lost site join again, and starts it before or after the command.
+    pub(crate) async fn bring_site_back(&self, site: &str) {
+        let start = async {
+            sleep(draw_duration()).await;
+            self.list_site_machines(site).iter().for_each(|machine| machine.switch_on());
+        };
+        let rejoin = async {
+            sleep(draw_duration()).await;
+            self.rejoin_site(site).await;
+        };
+        tokio::join!(biased; start, rejoin);
+    }
+
+    async fn rejoin_abandoned_site(&self) {
+        let site = self.operator.lock().abandoned_sites.pop();
+        if let Some(site) = site {
+            self.bring_site_back(&site).await;
+        }
+    }
+
+    /// Returns the layout that `cluster refresh` writes through a random node of a site other than
+    /// `site` that is not lost, if that succeeds.
+    pub(crate) async fn refresh_layout(&self, site: &str) -> Option<Layout> {
+        let mut machines = self.list_machines(|state| state == SiteState::Active);
+        machines.retain(|machine| *machine.site != *site);
+        let machine = try_draw_item(&machines)?;
+        let request = async |node: Arc<Node>| {
+            let statuses = node.get_cluster_status().await.into_iter();
+            let reports = statuses.map(|(name, status)| NodeReport {
+                name,
+                status: status.ok(),
+                failure: None,
+            });
+            Ok(ClusterReply { nodes: reports.collect(), layout: (*node.get_layout()).clone() })
+        };
+        let reply = machine.send_request(("cluster status", 0), request).await.ok()?;
+        reply.is_confirmed_by(&machine.site).then_some(reply.layout)
+    }
+
+    /// Returns a machine of any site, also one that is lost, erased or returning.
+    fn draw_any_machine(&self) -> Arc<Machine> {
+        draw_item(&self.list_machines(|_| true))
+    }
+
+    /// Sends `change` once.
+    pub async fn send_membership_change(
         &self,
-        change: MembershipChange,
-        excluded_site: Option<&Name>,
-    ) -> Arc<Layout> {
+        machine: &Machine,
+        change: &MembershipChange,
+    ) -> Result<Arc<Layout>> {
+        tracing::info!("{change:?} is sent to {}", machine.name);
+        let request = async |node: Arc<Node>| node.change_membership(change.clone()).await;
+        let outcome = machine.send_request(("membership", 0), request).await;
+        outcome.inspect(|layout| self.record_layout(layout.clone()))
+    }
+
+    /// Repeats `change` at random nodes until one confirms it. Returns `None` if a node with the
+    /// latest layout refuses it.
+    async fn change_membership(&self, mut change: MembershipChange) -> Option<Arc<Layout>> {
         let (deadline, first_epoch) = (Instant::now() + RECOVERY_TIMEOUT, self.get_layout().epoch);
+        let is_addition =
+            matches!(change, MembershipChange::AddSite { .. } | MembershipChange::AddNode { .. });
         loop {
             sleep(POLL_INTERVAL).await;
-            let machine = draw_item(&self.list_machines(|state| state == SiteState::Active));
-            if Some(&machine.site) == excluded_site {
-                continue;
+            let (machine, latest) = (self.draw_any_machine(), self.get_layout());
+            let is_current =
+                machine.get_status().is_some_and(|status| status.epoch >= latest.epoch);
+            let mut may_need_force = false;
+            if let MembershipChange::MarkLost { site, force } = &mut change {
+                // The manual allows `--force` only at the survivor of two sites.
+                let voters = self
+                    .list_sites(|state| matches!(state, SiteState::Active | SiteState::Joining));
+                *force =
+                    voters.len() == 2 && voters.contains(&machine.site) && machine.site != *site;
+                may_need_force = true;
             }
-            tracing::info!("{change:?} is sent to {}", machine.name);
-            let request = async |node: Arc<Node>| node.change_membership(change.clone()).await;
-            match machine.send_request(("membership", 0), request).await {
+            match self.send_membership_change(&machine, &change).await {
                 Ok(layout) if layout.epoch <= first_epoch => {
                     let message =
                         format!("{change:?} was confirmed by the old epoch={}", layout.epoch);
                     report_violation(Checker::Agreement, message);
                 }
-                Ok(layout) => {
-                    self.record_layout(layout.clone());
-                    return layout;
-                }
-                // An earlier attempt with an unknown outcome has removed the node.
+                // An operator who missed the reply runs the command again. A new node cannot wait
+                // for that, because its vote may be needed.
+                Ok(_) if !is_addition && draw_bool(0.1) => {}
+                Ok(layout) => return Some(layout),
                 Err(error)
-                    if error.code == ErrorCode::InvalidRequest && self.is_removed(&change) =>
+                    if error.code == ErrorCode::InvalidRequest && is_current && !may_need_force =>
                 {
-                    return self.get_layout();
+                    return None;
                 }
                 Err(error) if Instant::now() > deadline => {
                     report_violation(Checker::Convergence, format!("{change:?} fails: {error}"));
@@ -129,9 +205,5 @@ impl World {
                 Err(_) => {}
             }
         }
-    }
-
-    fn is_removed(&self, change: &MembershipChange) -> bool {
-        matches!(change, MembershipChange::RemoveNode { name, .. } if self.get_layout().find_node(name).is_none())
     }
 }

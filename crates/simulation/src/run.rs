@@ -81,7 +81,10 @@ pub fn run_seed(seed: u64) -> Report {
 }
 
 async fn run_random_scenario(world: Arc<World>) {
-    let (workload, end_time) = (Workload::draw(), Instant::now() + draw_ms(5000..20_000));
+    // These runs are longer, so that a fault can follow a site's loss and its replacement.
+    let stresses_membership = draw_bool(0.25);
+    let duration = draw_ms(if stresses_membership { 15_000..50_000 } else { 5000..20_000 });
+    let (workload, end_time) = (Workload::draw(), Instant::now() + duration);
     tracing::info!(?workload);
     world.history.lock().are_records_stable = true;
     if draw_bool(0.4) {
@@ -100,16 +103,21 @@ async fn run_random_scenario(world: Arc<World>) {
         let client = Client { world: world.clone(), workload, site };
         actors.spawn_local(LogClient::run_operations(client, end_time));
     }
-    actors.spawn_local(world.clone().inject_faults(end_time));
-    if draw_bool(0.35) {
+    if !stresses_membership || draw_bool(0.5) {
+        actors.spawn_local(world.clone().inject_faults(end_time));
+    }
+    if stresses_membership {
+        actors.spawn_local(world.clone().inject_outages(end_time));
+    }
+    if draw_bool(if stresses_membership { 0.8 } else { 0.35 }) {
         actors.spawn_local(world.clone().change_topology(end_time));
     }
-    if draw_bool(0.7) {
-        world.clone().inject_disk_faults(end_time).await;
+    if stresses_membership || draw_bool(0.7) {
+        let script_probability = if stresses_membership { 0.8 } else { 0.2 };
+        world.clone().inject_disk_faults(end_time, script_probability).await;
     } else if draw_bool(0.7) {
         // The site is destroyed under load and never returns.
         sleep(end_time.saturating_duration_since(Instant::now() + draw_ms(0..2000))).await;
-        let _operator = world.operator_lock.lock().await;
         let site = draw_item(&world.list_sites(|state| state == SiteState::Active));
         count_event("sites destroyed");
         world.mark_disk_fault();

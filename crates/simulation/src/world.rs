@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::content_disks::Volume;
 use crate::history::History;
 use crate::network::{Links, SimulatedNetwork};
+use crate::operator::OperatorState;
 use crate::process::{Process, SimulatedHost};
 use crate::random::{draw_bool, draw_in, draw_item, draw_number};
 use crate::verdict::{Checker, report_violation};
@@ -37,8 +38,8 @@ pub struct Machine {
     pub disk: MemoryDisk,
     pub(crate) volumes: Mutex<Vec<Arc<Volume>>>,
     pub(crate) clock_offset_us: Arc<AtomicI64>,
-    /// The layout in the node's configuration file, which is never updated.
-    initial_layout: Mutex<Option<Layout>>,
+    /// The node's `layout_file`, which is outside its disks. `None` until the node is installed.
+    pub(crate) layout_file: Arc<Mutex<Option<Layout>>>,
     power: Mutex<Power>,
 }
 
@@ -116,8 +117,8 @@ impl Machine {
     }
 
     /// Writes the node's configuration and switches the machine on.
-    pub(crate) fn install_node(&self, layout: &Layout) {
-        *self.initial_layout.lock() = Some(layout.clone());
+    pub fn install_node(&self, layout: &Layout) {
+        *self.layout_file.lock() = Some(layout.clone());
         self.switch_on();
     }
 }
@@ -127,8 +128,7 @@ pub struct World {
     pub(crate) history: Mutex<History>,
     /// Increases when a disk fault begins and when it ends, so it is odd during one.
     pub(crate) disk_fault_count: AtomicU64,
-    /// Held while a membership change is chosen and agreed.
-    pub(crate) operator_lock: tokio::sync::Mutex<()>,
+    pub(crate) operator: Mutex<OperatorState>,
     /// Of opening copies of all disks at an acknowledgement, which is slow.
     pub(crate) inspection_probability: f64,
     machines: Mutex<BTreeMap<Name, Arc<Machine>>>,
@@ -161,7 +161,7 @@ impl World {
             links: Mutex::default(),
             history: Mutex::default(),
             disk_fault_count: AtomicU64::new(0),
-            operator_lock: tokio::sync::Mutex::default(),
+            operator: Mutex::default(),
             inspection_probability: draw_item(&[0.05, 0.05, 0.2, 1.0]),
             machines: Mutex::default(),
             layouts: Mutex::default(),
@@ -191,7 +191,7 @@ impl World {
             disk: MemoryDisk::new(draw_number()),
             volumes: Mutex::default(),
             clock_offset_us: Arc::default(),
-            initial_layout: Mutex::default(),
+            layout_file: Arc::default(),
             power: Mutex::default(),
         });
         machines.insert(machine.name.clone(), machine.clone());
@@ -267,16 +267,24 @@ impl World {
     }
 
     fn start_node(self: &Arc<Self>, machine: &Machine) {
-        let Some(initial_layout) = machine.initial_layout.lock().clone() else { return };
+        let Some(initial_layout) = machine.layout_file.lock().clone() else { return };
         let name = machine.name.clone();
         let process = Process::new(&name, machine.disk.clone(), machine.clock_offset_us.clone());
         let host = Arc::new(SimulatedHost(process.clone()));
         let (world, settings) = (Arc::downgrade(self), self.settings.clone());
         let network =
             Arc::new(SimulatedNetwork { world, name: name.clone(), process: process.clone() });
+        let (file, writer) = (machine.layout_file.clone(), process.clone());
+        let write_layout = move |layout: &Layout| {
+            if writer.is_alive() {
+                *file.lock() = Some(layout.clone());
+            }
+            Ok(())
+        };
         let options = NodeOptions {
             name,
             initial_layout,
+            write_layout: Arc::new(write_layout),
             secret: [0; 32],
             settings,
             content_directories: machine.list_content_directories(),

@@ -1,4 +1,4 @@
-//! `deltastore cluster init|renew|status`.
+//! `deltastore cluster init|renew|refresh|status`.
 
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use deltastore_client::Method;
-use deltastore_model::api::ClusterReply;
+use deltastore_model::api::{ClusterReply, LayoutReply};
 use deltastore_server::provision::ClusterDirectory;
 use deltastore_server::read_text_file;
 use serde_json::json;
@@ -31,6 +31,8 @@ pub enum ClusterCommand {
     },
     /// Write new certificates, which running nodes load on SIGHUP
     Renew(DirectoryArgument),
+    /// Write the current layout into the node directories, before a node is installed again
+    Refresh(DirectoryArgument),
     /// Show every site and node, and what is degraded or in progress
     Status {
         /// Wait up to this long until nothing is degraded or in progress, and fail otherwise
@@ -83,6 +85,23 @@ fn renew_certificates(directory: &Path, context: &Context) -> anyhow::Result<()>
     })
 }
 
+fn refresh_layouts(directory: &Path, context: &Context) -> anyhow::Result<()> {
+    let (cluster, client) = (ClusterDirectory::open(directory)?, context.create_client()?);
+    let LayoutReply { site, .. } =
+        context.block_on(client.call_json(Method::GET, "/v1/layout", None::<&()>))?;
+    let reply: ClusterReply =
+        context.block_on(client.call_json(Method::GET, "/v1/cluster", None::<&()>))?;
+    ensure!(
+        reply.is_confirmed_by(&site),
+        "site={site} is not active or most of its nodes are down, so it may have missed a change; \
+         use the URL of another site"
+    );
+    let (epoch, directories) = (reply.layout.epoch, cluster.refresh_layouts(&reply.layout)?);
+    context.print(&json!({"epoch": epoch, "directories": directories}), |text| {
+        let _ = writeln!(text, "Wrote epoch {epoch} into {} node directories.", directories.len());
+    })
+}
+
 fn show_status(wait_s: Option<u64>, context: &Context) -> anyhow::Result<()> {
     let (client, start_time) = (context.create_client()?, Instant::now());
     let mut report_time = start_time;
@@ -114,6 +133,7 @@ pub fn run_command(command: ClusterCommand, context: &Context) -> anyhow::Result
             initialize_cluster(&topology, &directory, context)
         }
         ClusterCommand::Renew(cluster) => renew_certificates(&cluster.directory, context),
+        ClusterCommand::Refresh(cluster) => refresh_layouts(&cluster.directory, context),
         ClusterCommand::Status { wait } => show_status(wait, context),
     }
 }

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use deltastore_client::Method;
-use deltastore_model::api::{LayoutReply, MembershipChange};
-use deltastore_model::{Layout, Name};
+use deltastore_model::api::{ClusterReply, LayoutReply, MembershipChange, StatusReply};
+use deltastore_model::{Layout, Name, NodeState, Site, SiteState};
 use deltastore_server::provision::{ClusterDirectory, NodeSpecification};
 use serde_json::json;
 
 use crate::context::Context;
+use crate::output::{ask_question, print_warning};
 
 #[derive(clap::Args)]
 pub struct DirectoryArgument {
@@ -50,6 +51,9 @@ pub enum SiteCommand {
         /// Decide without a majority of sites; only for the survivor of two sites
         #[arg(long)]
         force: bool,
+        /// Do not ask, although a node of a surviving site is not ready and data may be lost
+        #[arg(long)]
+        yes: bool,
     },
     /// Let a site that was marked lost join again, with or without its old disks
     Rejoin { name: String },
@@ -80,6 +84,44 @@ fn print_change(layout: &Layout, configs: &[PathBuf], context: &Context) -> anyh
 
 fn change_membership(request: MembershipChange, context: &Context) -> anyhow::Result<()> {
     print_change(&send_request(&request, context)?, &[], context)
+}
+
+/// Returns the nodes of the other active sites that are not ready, if `site` is not yet marked lost.
+fn list_unready_survivors<'a>(reply: &'a ClusterReply, site: &str) -> Vec<&'a str> {
+    if !reply.layout.find_site(site).is_some_and(Site::is_voter) {
+        return Vec::new();
+    }
+    let sites = reply.layout.sites.iter();
+    let survivors = sites.filter(|other| *other.name != *site && other.state == SiteState::Active);
+    let nodes = survivors.flat_map(|site| &site.nodes).filter(|node| node.state != NodeState::Dead);
+    let names = nodes.map(|node| &*node.name);
+    names.filter(|name| !reply.find_status(name).is_some_and(StatusReply::is_ready)).collect()
+}
+
+/// Says what marking `site` lost can lose, and fails unless the operator accepts that.
+fn confirm_loss(site: &str, is_accepted: bool, context: &Context) -> anyhow::Result<()> {
+    let client = context.create_client()?;
+    let reply = context.block_on(client.call_json(Method::GET, "/v1/cluster", None::<&()>))?;
+    let names = list_unready_survivors(&reply, site);
+    if names.is_empty() {
+        return Ok(());
+    }
+    let warning = format!(
+        "these nodes of the surviving sites are not ready: {}. If they were only restarted, nothing \
+         is lost. If one had its disks erased, rolled back or damaged, site={site} may hold the only \
+         copy of acknowledged versions, change numbers, tags and locks. Those versions are then \
+         missing until it rejoins, and the numbers, tag names and locks are given out again. Start \
+         site={site} instead if you can.",
+        names.join(", ")
+    );
+    print_warning(&warning);
+    ensure!(
+        is_accepted || ask_question("Mark it lost anyway?")?,
+        "site={site} was not marked lost, because data may be lost while nodes are not ready ({}); add \
+         --yes to accept that",
+        names.join(", ")
+    );
+    Ok(())
 }
 
 /// Adds the nodes of the topology that satisfy `is_selected`, and writes their directories.
@@ -136,10 +178,10 @@ pub fn run_site_command(command: SiteCommand, context: &Context) -> anyhow::Resu
             },
             context,
         ),
-        SiteCommand::MarkLost { name, force } => change_membership(
-            MembershipChange::MarkLost { site: Name::from(&*name), force },
-            context,
-        ),
+        SiteCommand::MarkLost { name, force, yes } => {
+            confirm_loss(&name, yes, context)?;
+            change_membership(MembershipChange::MarkLost { site: name.into(), force }, context)
+        }
         SiteCommand::Rebalance { name } => {
             change_membership(MembershipChange::Rebalance { site: Name::from(&*name) }, context)
         }

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use deltastore_model::api::{ClusterReply, DiskState, DiskStatus, Readiness, StatusReply};
-use deltastore_model::{NodeEntry, NodeState, Site, SiteState};
+use deltastore_model::{Name, NodeEntry, NodeState, Site, SiteState};
 use jiff::{SignedDuration, Timestamp};
 
 use crate::output::{escape_text, format_bytes};
@@ -24,10 +24,6 @@ const COLUMNS: [&str; 10] = [
 
 fn format_duration(duration_s: u64) -> String {
     format!("{:#}", SignedDuration::from_secs(duration_s as i64))
-}
-
-fn find_status<'a>(reply: &'a ClusterReply, node: &NodeEntry) -> Option<&'a StatusReply> {
-    reply.nodes.iter().find(|report| report.name == node.name)?.status.as_ref()
 }
 
 fn describe_rebuild(status: &StatusReply) -> String {
@@ -58,12 +54,35 @@ fn describe_disk_problem(disk: &DiskStatus, is_node_full: bool) -> Option<String
     }
 }
 
-fn list_status_problems(status: &StatusReply) -> Vec<String> {
+fn describe_divergence(reply: &ClusterReply, status: &StatusReply) -> String {
+    let is_ready = |name: &Name| reply.find_status(name).is_some_and(StatusReply::is_ready);
+    let remedy = if status.diverged_from.iter().any(is_ready) {
+        "wait until the other sites show PENDING 0 and so have its versions; then stop every node \
+         that has this line, empty its data_directory, and start it"
+    } else {
+        "stop the nodes of the site that was marked lost, or that stems from another backup; move \
+         their data directories aside, and start them"
+    };
+    format!(
+        "has a depot log that has diverged from that of {}, and answers nothing from it; {remedy}",
+        status.diverged_from.join(", ")
+    )
+}
+
+fn list_status_problems(reply: &ClusterReply, status: &StatusReply) -> Vec<String> {
     let mut problems = Vec::new();
-    if !status.blocked_on.is_empty() {
+    if let Some(error) = &status.layout_file_error {
         problems.push(format!(
-            "cannot finish catching up without {}; start them, or run `site mark-lost` if their \
-             site is destroyed",
+            "cannot vote on membership changes ({error}); let it write the directory of its \
+             layout_file"
+        ));
+    }
+    if !status.diverged_from.is_empty() {
+        problems.push(describe_divergence(reply, status));
+    } else if !status.blocked_on.is_empty() {
+        problems.push(format!(
+            "cannot finish catching up without {}; start them, or run `site mark-lost` only if \
+             their site is destroyed, since it may hold what this node has lost",
             status.blocked_on.join(", ")
         ));
     } else if status.state != Readiness::Ready {
@@ -95,8 +114,9 @@ fn list_status_problems(status: &StatusReply) -> Vec<String> {
 }
 
 fn list_node_problems(reply: &ClusterReply, node: &NodeEntry) -> Vec<String> {
-    let status = find_status(reply, node);
-    let mut problems = status.map_or(vec!["is unreachable".into()], list_status_problems);
+    let status = reply.find_status(&node.name);
+    let mut problems =
+        status.map_or(vec!["is unreachable".into()], |status| list_status_problems(reply, status));
     if node.state != NodeState::Active {
         problems.push("is being removed".into());
     }
@@ -114,7 +134,7 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
             SiteState::Active => {}
         }
         if site.state == SiteState::Active
-            && site.nodes.iter().all(|node| find_status(reply, node).is_none())
+            && site.nodes.iter().all(|node| reply.find_status(&node.name).is_none())
         {
             problems.push(format!(
                 "site {0} is unreachable; if it stays away, run `deltastore site mark-lost {0}`, \
@@ -122,8 +142,13 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
                 site.name
             ));
         }
-        if !site.is_placed() {
+        if site.next_replicas.is_some() {
             problems.push(format!("site {} is moving catalog replicas", site.name));
+        } else if !site.is_placed() {
+            problems.push(format!(
+                "site {} moves catalog replicas once their nodes and all active sites are up",
+                site.name
+            ));
         }
         problems.extend(site.nodes.iter().flat_map(|node| list_node_problems(reply, node)));
     }
@@ -165,7 +190,7 @@ fn write_table(rows: &[Vec<String>], text: &mut String) {
 }
 
 fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {
-    let statuses = || site.nodes.iter().filter_map(|node| find_status(reply, node));
+    let statuses = || site.nodes.iter().filter_map(|node| reply.find_status(&node.name));
     let sum_bytes =
         |get_bytes: fn(&StatusReply) -> u64| format_bytes(statuses().map(get_bytes).sum());
     let _ = writeln!(
@@ -181,7 +206,9 @@ fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {
     );
     let mut rows = vec![COLUMNS.map(String::from).to_vec()];
     let now = Timestamp::now();
-    rows.extend(site.nodes.iter().map(|node| describe_node(node, find_status(reply, node), now)));
+    rows.extend(
+        site.nodes.iter().map(|node| describe_node(node, reply.find_status(&node.name), now)),
+    );
     write_table(&rows, text);
 }
 

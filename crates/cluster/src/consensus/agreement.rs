@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::acceptor::{Acceptor, Ballot, Motion, StoredMembership};
+use super::layout_file::LayoutFile;
 use super::proposer::{Proposer, Vote};
 use super::rule::VotingRule;
 use crate::executor::Executor;
@@ -44,7 +45,7 @@ impl StoredMembership {
     }
 }
 
-/// Every vote stores the current epoch.
+/// Every vote stores the current epoch, also outside the data directory.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CastVote(Motion<Arc<Layout>>);
 
@@ -54,6 +55,7 @@ impl Request for CastVote {
     const IS_EPOCH_BOUND: bool = true;
 
     async fn serve(self, consensus: &Arc<Consensus>, view: &Arc<View>) -> Outcome<Self::Reply> {
+        consensus.layout_file.store_epoch(view).await?;
         let start_id = consensus.replica.get_start_id();
         let (is_in_favor, acceptor, written) = {
             let mut state = consensus.lock_state(view)?;
@@ -82,6 +84,7 @@ pub(crate) struct Consensus {
     catalog: Arc<Storage<Catalog>>,
     replica: Arc<Replica>,
     proposer: Arc<Proposer>,
+    pub layout_file: Arc<LayoutFile>,
     #[new(into)]
     state: Mutex<StoredMembership>,
 }
@@ -145,6 +148,16 @@ impl Consensus {
             Some((_, layout)) => self.agree_on_epoch(view, Layout::clone(&layout)).await,
             None => Ok(view.layout.clone()),
         }
+    }
+
+    /// Fails unless the ready replicas from before the moves of `view` show that no later epoch
+    /// has been chosen.
+    pub(crate) async fn check_latest_epoch(self: &Arc<Self>, view: &Arc<View>) -> Outcome<()> {
+        let layout = view.layout.strip_moves();
+        let rule = VotingRule::create_majority(&layout, &layout);
+        let votes = self.proposer.collect_votes(view, &rule, CastVote(Motion::Poll)).await?;
+        let is_latest = votes.iter().all(|(_, vote)| vote.state.accepted.is_none());
+        is_latest.then_some(()).ok_or(Failure::NotReady)
     }
 
     /// Agrees on the epoch after that of `view`, adopts it and returns it. It is `proposal` unless

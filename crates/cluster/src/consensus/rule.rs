@@ -25,17 +25,16 @@ fn has_leaving_site(layout: &Layout) -> bool {
 }
 
 impl<'a> VotingRule<'a> {
-    /// A majority of the sites of `layout`. Of two sites, one that `proposal` marks lost does not
-    /// count; only a forced change proposes that.
+    /// A majority of the sites of `layout`. A site that `proposal` marks lost may have lost its
+    /// earlier votes, so it has none, but it counts toward the threshold. Of two sites the survivor
+    /// decides alone; only a forced change proposes that.
     pub(super) fn create_majority(layout: &'a Layout, proposal: &Layout) -> Self {
-        let is_voter = |site: &&Site| matches!(site.state, SiteState::Active | SiteState::Joining);
-        let mut sites: Vec<_> = layout.sites.iter().filter(is_voter).collect();
-        if sites.len() == 2 {
-            sites.retain(|site| proposal.find_site(&site.name).is_some_and(|site| is_voter(&site)));
-        }
+        let mut sites: Vec<_> = layout.sites.iter().filter(|site| site.is_voter()).collect();
+        let voter_count = sites.len();
+        sites.retain(|site| proposal.find_site(&site.name).is_some_and(Site::is_voter));
+        let site_count = if voter_count == 2 { sites.len() } else { voter_count / 2 + 1 };
         let needs_ready = !has_leaving_site(layout) && !has_leaving_site(proposal);
-        let partitions = vec![LAYOUT_PARTITION];
-        Self { site_count: sites.len() / 2 + 1, sites, partitions, needs_ready }
+        Self { site_count, sites, partitions: vec![LAYOUT_PARTITION], needs_ready }
     }
 
     /// Every partition at every active site.

@@ -86,6 +86,13 @@ fn list_joiners(site: &Site) -> BTreeSet<&Name> {
     added.map(|&index| &site.nodes[usize::from(index)].name).collect()
 }
 
+/// Returns the nodes of the sets in `site.next_replicas` that differ from the current ones.
+fn list_next_replicas(site: &Site) -> BTreeSet<&Name> {
+    let pairs = site.replicas.iter().zip(site.next_replicas.iter().flatten());
+    let indexes = pairs.filter(|(current, next)| current != next).flat_map(|(_, next)| next);
+    indexes.map(|&index| &site.nodes[usize::from(index)].name).collect()
+}
+
 /// Plans the epochs that `Consensus` agrees on.
 #[derive(new)]
 pub(crate) struct Membership {
@@ -199,16 +206,18 @@ impl Membership {
             return Ok(plan_completion(layout));
         }
         if let Some(mut next) = plan_replica_moves(layout) {
+            // During a move a quorum is a majority of both sets. So it begins only if that costs no
+            // quorum, and if it can end, which takes every active site.
             for site in &mut next.sites {
-                // A joining replica is part of quorums at once. If it never starts, a site with one
-                // replica could not even vote to remove it.
-                let joiners = view.get_peers(list_joiners(site));
-                let pings = joiners.iter().map(|peer| self.rpc.call_peer(view, peer, Ping));
+                let members = view.get_peers(list_next_replicas(site));
+                let pings = members.iter().map(|peer| self.rpc.call_peer(view, peer, Ping));
                 if try_join_all(pings).await.is_err() {
                     site.next_replicas = None;
                 }
             }
-            if next.sites.iter().any(is_in_transition) {
+            if next.sites.iter().any(is_in_transition)
+                && self.consensus.fence_epoch(view).await.is_ok()
+            {
                 return Ok(next);
             }
         }

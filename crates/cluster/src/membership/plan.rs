@@ -18,18 +18,10 @@ fn find_site<'a>(layout: &'a mut Layout, name: &str) -> Result<&'a mut Site> {
     })
 }
 
-fn count_voting_sites(layout: &Layout) -> usize {
-    layout
-        .sites
-        .iter()
-        .filter(|site| matches!(site.state, SiteState::Active | SiteState::Joining))
-        .count()
-}
-
-/// Returns whether the dead nodes of an active site leave a partition without a majority.
+/// Returns whether the dead nodes of an active or joining site leave a partition without a majority.
 fn lacks_live_majority(site: &Site) -> bool {
     let is_live = |index: &&u16| site.nodes[usize::from(**index)].state != NodeState::Dead;
-    site.state == SiteState::Active
+    site.is_voter()
         && site.replicas.iter().any(|set| 2 * set.iter().filter(is_live).count() <= set.len())
 }
 
@@ -81,9 +73,9 @@ pub(super) fn plan_epoch(
             if !next.sites.iter().any(|site| site.state == SiteState::Active) {
                 return Err(create_error(format!("site={site} is the last active site")));
             }
-            if count_voting_sites(layout) == 2 && !force {
+            if layout.sites.iter().filter(|site| site.is_voter()).count() == 2 && !force {
                 return Err(create_error(format!(
-                    "without site={site} there is no majority of sites; add --force, at the surviving site only"
+                    "without site={site} there is no majority of sites; add --force, at the surviving site only, and never at a site that was marked lost itself"
                 )));
             }
         }
@@ -119,12 +111,15 @@ fn finish_epoch(mut layout: Layout) -> Layout {
     layout.epoch += 1;
     for site in &mut layout.sites {
         let target = site.plan_replicas();
-        let is_active = |index: &u16| site.nodes[usize::from(*index)].state == NodeState::Active;
         if site.state == SiteState::Lost {
             (site.replicas, site.next_replicas) = (target, None);
         } else if let Some(next) = &site.next_replicas {
             let can_finish = |(current, next): (&Vec<u16>, &Vec<u16>)| {
-                next.iter().all(|index| current.contains(index) || is_active(index))
+                next.iter().all(|index| match site.nodes[usize::from(*index)].state {
+                    NodeState::Active => true,
+                    NodeState::Draining => current.contains(index),
+                    NodeState::Dead => false,
+                })
             };
             if !site.replicas.iter().zip(next).all(can_finish) {
                 site.next_replicas = None;

@@ -9,7 +9,7 @@ use deltastore_store::{Catalog, CatalogOptions, ContentStore};
 
 use crate::audit::Audit;
 use crate::catalog::CatalogReader;
-use crate::consensus::{Consensus, Proposer, StoredMembership};
+use crate::consensus::{Consensus, LayoutFile, Proposer, StoredMembership, WriteLayout};
 use crate::content::{
     ContentReader, Exporter, Fallback, Fetcher, ForeignSlots, Holder, Payloads, Pushes,
     SecondCopies, UploadRelay, Uploads, create_part_cache,
@@ -34,6 +34,7 @@ pub struct NodeOptions {
     pub name: Name,
     /// A layout that includes this node. A later epoch on disk or at a peer replaces it.
     pub initial_layout: Layout,
+    pub write_layout: WriteLayout,
     /// The key that authenticates cursors; the same on all nodes.
     pub secret: [u8; 32],
     pub settings: Settings,
@@ -91,8 +92,9 @@ impl CoreComponents {
             create_component!(Rpc, [executor], network, name.clone(), site_name, view.clone());
         let replica = create_component!(Replica, [executor, catalog], view);
         let proposer = create_component!(Proposer, [executor, rpc]);
+        let file = create_component!(LayoutFile, [executor], options.write_layout.clone());
         let consensus =
-            create_component!(Consensus, [executor, rpc, catalog, replica, proposer], stored);
+            create_component!(Consensus, [executor, rpc, catalog, replica, proposer, file], stored);
         let audit = create_component!(Audit, [executor, rpc, replica]);
         let terms = create_component!(Terms, [executor, rpc]);
         Ok(Self { disk, executor, catalog, store, rpc, replica, proposer, consensus, audit, terms })

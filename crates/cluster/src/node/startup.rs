@@ -11,6 +11,7 @@ use super::components::{
 };
 use super::disks::{create_supervisor, start_disk_workers};
 use crate::audit::PassKind;
+use crate::consensus::LayoutFileWorker;
 use crate::content::ExpiryWorker;
 use crate::depot_log::NumberingWorker;
 use crate::disks::DiskSupervisor;
@@ -139,7 +140,7 @@ impl Node {
     }
 
     fn start_peer_workers(&self) {
-        let CoreComponents { executor, rpc, replica, terms, .. } = &self.core;
+        let CoreComponents { executor, rpc, replica, consensus, terms, .. } = &self.core;
         let (workers, changes) = (&self.workers, replica.subscribe_to_changes());
         workers.start_worker(WarmUpWorker::new(
             executor.clone(),
@@ -147,6 +148,8 @@ impl Node {
             terms.clone(),
             changes.clone(),
         ));
+        let layout_file = consensus.layout_file.clone();
+        workers.start_worker(LayoutFileWorker::new(layout_file, rpc.clone(), changes.clone()));
         workers.start_worker(MembershipWorker::new(self.services.membership.clone(), changes));
     }
 }

@@ -30,8 +30,10 @@ impl Replicator {
         let future_us = now_us.saturating_add(4 * IN_FLIGHT_MARGIN_US)..u64::MAX;
         let position = self.catalog.get_position();
         self.pull_changes(view, (peer, &roots), &partitions, &[past_us, future_us], true).await?;
-        for &(partition, head) in &roots.log_heads {
-            self.learn_log(view, partition, head, peer).await?;
+        for &(partition, head) in roots.log_heads.iter().filter(|(index, _)| roots.is_ready(*index))
+        {
+            let transfer = self.learn_log(view, partition, head, peer).await;
+            self.check_log_transfer(partition, (peer, &roots), transfer)?;
         }
         if self.catalog.get_position().sequence != position.sequence {
             self.catalog.sync_store().await?;

@@ -23,9 +23,9 @@ struct CoveringRule<'a> {
 }
 
 impl CoveringRule<'_> {
-    /// A quorum of ready local replicas other than this one.
-    fn create_local(view: &View) -> CoveringRule<'_> {
-        CoveringRule { sites: vec![view.get_site()], needs_ready: true }
+    /// A quorum of ready replicas other than this one at `site`, which is this node's.
+    fn create_local(site: &Site) -> CoveringRule<'_> {
+        CoveringRule { sites: vec![site], needs_ready: true }
     }
 
     /// A quorum, ready or not, at every other site that is not marked lost. Without another active
@@ -56,7 +56,7 @@ impl CoveringRule<'_> {
             let mut candidates = (0..replies.len()).filter(|&index| {
                 let (peer, roots) = &replies[index];
                 site.is_replica(partition, &peer.name)
-                    && !(self.needs_ready && roots.unready_partitions.contains(&partition))
+                    && (!self.needs_ready || roots.is_ready(partition))
             });
             while !has_quorum(&indexes) {
                 indexes.push(candidates.next()?);
@@ -82,7 +82,13 @@ impl Replicator {
             return Err(Failure::NotReady);
         }
         let mut blocked_on = BTreeSet::new();
-        for rule in [CoveringRule::create_local(view), CoveringRule::create_remote(view)] {
+        let mut site = view.get_site().clone();
+        // The old replicas of a move have every commit up to its epoch. Only a later epoch can have
+        // committed on this node without a majority of them.
+        if site.next_replicas.is_some() && self.consensus.check_latest_epoch(view).await.is_ok() {
+            site.next_replicas = None;
+        }
+        for rule in [CoveringRule::create_local(&site), CoveringRule::create_remote(view)] {
             let covered =
                 self.reconcile_with(view, start_id, &rule, &partitions, &mut blocked_on).await?;
             if !covered.is_empty() {
@@ -170,13 +176,13 @@ impl Replicator {
             self.blocked_on.lock().clear();
         }
         self.copy_partitions(view, &replies, &sources).await?;
-        self.merge_log_states(view, &replies, &sources).await?;
+        let merged = self.merge_log_states(view, &replies, &sources).await?;
         self.consensus.merge_acceptors(
             view,
             replies.iter().filter_map(|(_, roots)| roots.acceptor.as_ref()),
         )?;
         self.catalog.sync_store().await?;
-        Ok(sources.into_keys().collect())
+        Ok(merged)
     }
 }
 
@@ -194,7 +200,9 @@ impl Worker for CatchUpWorker {
         self.changes.mark_unchanged();
         let (view, start_id, partitions) = {
             let state = self.replicator.replica.read_state();
-            (state.view.clone(), state.start_id, state.get_unready_partitions())
+            let mut partitions = state.get_unready_partitions();
+            partitions.retain(|&partition| !state.is_diverged(partition));
+            (state.view.clone(), state.start_id, partitions)
         };
         if partitions.is_empty() {
             self.replicator.blocked_on.lock().clear();

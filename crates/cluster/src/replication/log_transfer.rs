@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ChangeId, LogEntry, LogHead, LogOperation, Name, Partition};
-use deltastore_store::AppliedEntry;
+use deltastore_store::{AppliedEntry, Catalog};
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,9 @@ impl Request for FetchLogEntries {
     }
 
     async fn serve(self, replicator: &Arc<Replicator>, _: &Arc<View>) -> Outcome<Vec<LogEntry>> {
+        if replicator.replica.read_state().is_diverged(self.partition) {
+            return Err(Failure::Absent);
+        }
         let entries = replicator.catalog.run_job(false, move |catalog| {
             catalog.list_log_entries(self.partition, self.start_index, PAGE_BYTES)
         });
@@ -88,15 +91,7 @@ impl Replicator {
         });
         match applied.await? {
             None => Ok(()),
-            Some(AppliedEntry::Diverged) => {
-                let message = format!(
-                    "node={} has another depot log of partition={partition} than its peer; \
-                     empty the data directories that do not stem from the same backup",
-                    self.rpc.name
-                );
-                tracing::error!(message);
-                Err(Failure::Storage(message))
-            }
+            Some(AppliedEntry::Diverged) => Err(Failure::DivergedLog),
             Some(_) => Err(Failure::Restarted),
         }
     }
@@ -147,7 +142,8 @@ impl Replicator {
     }
 
     /// Applies the chosen log `head`: from the accepted entries if they lead to it, else from the
-    /// local replicas or `source`. Does not sync.
+    /// local replicas or `source`. Does not sync. The failure is `DivergedLog` if neither of `head`
+    /// and this replica's log is a prefix of the other.
     pub async fn learn_log(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -164,7 +160,33 @@ impl Replicator {
             }
             self.apply_log_entries(partition, suffix.entries).await?;
         }
-        Ok(())
+        if head.length == 0 {
+            return Ok(());
+        }
+        let mut prefix = self.get_log_head(partition)?;
+        if prefix.length != head.length {
+            let list_next =
+                move |catalog: &Catalog| catalog.list_log_entries(partition, head.length, 0);
+            let entries = self.catalog.run_job(false, list_next).await?;
+            let next = entries.first().filter(|entry| entry.previous.length == head.length);
+            prefix = next.ok_or(Failure::Restarted)?.previous;
+        }
+        if prefix == head { Ok(()) } else { Err(Failure::DivergedLog) }
+    }
+
+    /// Returns whether `transfer`, from the peer that replied `roots`, found the logs of
+    /// `partition` compatible, and else records the conflict.
+    pub(super) fn check_log_transfer(
+        &self,
+        partition: Partition,
+        (peer, roots): (&Peer, &Roots),
+        transfer: Outcome<()>,
+    ) -> Outcome<bool> {
+        if let Err(Failure::DivergedLog) = transfer {
+            self.replica.record_log_conflict(partition, &peer.name, roots.is_ready(partition));
+            return Ok(false);
+        }
+        transfer.map(|()| true)
     }
 
     /// Returns chosen entries that follow `base`, and applies their changes.
@@ -181,7 +203,15 @@ impl Replicator {
         let request = FetchLogEntries { partition, start_index: base.length };
         let fetch = |peer: Arc<Peer>| {
             let call = self.rpc.call_peer(view, &peer, request.clone());
-            async move { Ok((call.await?, peer)) }
+            async move {
+                let entries = call.await?;
+                // Only the log of `source` can show that this replica has diverged from it.
+                let extends_base = entries.first().is_some_and(|entry| entry.previous == base);
+                if extends_base || peer.name == source.name {
+                    return Ok((entries, peer));
+                }
+                Err(Failure::Absent)
+            }
         };
         let (entries, peer) = self.rpc.try_in_order(peers, fetch).await?;
         let suffix = LogSuffix { base, entries: entries.into_iter().map(Arc::new).collect() };
@@ -203,37 +233,43 @@ impl Replicator {
         self.update_acceptor(partition, start_id, |acceptor| acceptor.merge_state(&state.acceptor))
     }
 
-    /// Merges the log states of `sources`, which index `replies`. The caller syncs.
+    /// Merges the log states of `sources`, which index `replies`, and returns the partitions whose
+    /// logs had no conflict. The caller syncs.
     pub(super) async fn merge_log_states(
         self: &Arc<Self>,
         view: &Arc<View>,
         replies: &Replies<Roots>,
         sources: &Sources,
-    ) -> Outcome<()> {
+    ) -> Outcome<Vec<Partition>> {
         let mut merges = Vec::new();
         for (&partition, indexes) in sources {
+            let mut replies: Vec<_> = indexes.iter().map(|&index| &replies[index]).collect();
+            // An unready peer may not know yet that it has diverged.
+            replies.sort_by_key(|(_, roots)| !roots.is_ready(partition));
             merges.push(async move {
-                for &index in indexes {
-                    let (peer, roots) = &replies[index];
-                    if let Some(state) = roots.log_states.get(&partition) {
-                        self.merge_log_state(view, partition, state, peer).await?;
+                for (peer, roots) in replies {
+                    let Some(state) = roots.log_states.get(&partition) else { continue };
+                    let transfer = self.merge_log_state(view, partition, state, peer).await;
+                    if !self.check_log_transfer(partition, (peer, roots), transfer)? {
+                        return Ok(None);
                     }
                 }
-                Ok(())
+                Ok(Some(partition))
             });
         }
         let outcomes = stream::iter(merges).buffer_unordered(COPY_CONCURRENCY);
-        outcomes.collect::<Vec<_>>().await.into_iter().collect()
+        outcomes.collect::<Vec<_>>().await.into_iter().filter_map(Outcome::transpose).collect()
     }
 
-    /// Returns the heads of those logs of `partitions` that are not empty.
+    /// Returns the heads of those logs of `partitions` that are neither empty nor diverged.
     pub(super) fn list_log_heads(
         &self,
         partitions: &[Partition],
     ) -> Outcome<Vec<(Partition, LogHead)>> {
         let read_head = |&partition: &Partition| Ok((partition, self.get_log_head(partition)?));
         let mut heads = partitions.iter().map(read_head).collect::<Outcome<Vec<_>>>()?;
-        heads.retain(|(_, head)| head.length > 0);
+        let state = self.replica.read_state();
+        heads.retain(|&(partition, head)| head.length > 0 && !state.is_diverged(partition));
         Ok(heads)
     }
 }

@@ -134,7 +134,8 @@ impl Replicator {
         self.catalog.access_store(|catalog| catalog.get_log_head(partition))
     }
 
-    /// Returns the states of those of `partitions` that have an entry or a promise.
+    /// Returns the states of those of `partitions` that have an entry or a promise, and have not
+    /// diverged.
     pub(super) fn list_log_states(
         &self,
         partitions: &[Partition],
@@ -142,6 +143,8 @@ impl Replicator {
         let read_state = |&partition: &Partition| Ok((partition, self.get_log_state(partition)?));
         let mut states = partitions.iter().map(read_state).collect::<Outcome<BTreeMap<_, _>>>()?;
         states.retain(|_, state| state.head.length > 0 || state.acceptor.promised.0 > 0);
+        let replica = self.replica.read_state();
+        states.retain(|&partition, _| !replica.is_diverged(partition));
         Ok(states)
     }
 

@@ -60,6 +60,10 @@ pub(crate) struct Roots {
 }
 
 impl Roots {
+    pub fn is_ready(&self, partition: Partition) -> bool {
+        !self.unready_partitions.contains(&partition)
+    }
+
     /// Returns the number of changes in `partition`, or 0 if the caller holds the same ones.
     pub fn get_change_count(&self, partition: Partition) -> u64 {
         let found = self.summaries.iter().find(|(index, _)| *index == partition);

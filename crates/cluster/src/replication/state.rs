@@ -36,7 +36,7 @@ pub(crate) struct Replicator {
     pub(super) catalog: Arc<Storage<Catalog>>,
     pub(super) version_cache: Arc<VersionCache>,
     pub(super) replica: Arc<Replica>,
-    pub(super) consensus: Arc<Consensus>,
+    pub consensus: Arc<Consensus>,
     pub(super) terms: Arc<Terms>,
     /// See `Settings`.
     pub(super) overlapped_change_count: u64,

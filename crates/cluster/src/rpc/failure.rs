@@ -38,6 +38,8 @@ pub(crate) enum Failure {
     Storage(String),
     #[error("a site lacks the base of a content while its owner is down")]
     OwnerDown,
+    #[error("two nodes have different depot logs")]
+    DivergedLog,
     /// A final answer, which another node or a later attempt would repeat.
     #[error("{0}")]
     Refused(Error),

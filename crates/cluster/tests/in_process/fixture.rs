@@ -65,6 +65,7 @@ impl Fixture {
         let options = NodeOptions {
             name: name.into(),
             initial_layout,
+            write_layout: Arc::new(|_| Ok(())),
             secret: [0; 32],
             settings,
             content_directories: Vec::new(),

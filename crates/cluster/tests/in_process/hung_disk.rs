@@ -64,6 +64,7 @@ async fn start_nodes(disks: &[MemoryDisk], disk_timeout_s: u64) -> Arc<Node> {
         let options = NodeOptions {
             name: name.into(),
             initial_layout: layout.clone(),
+            write_layout: Arc::new(|_| Ok(())),
             secret: [0; 32],
             settings: Settings {
                 inline_bytes_max: 1 << 20,

@@ -5,7 +5,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{ErrorReply, VersionReference};
-use crate::{ContentHash, Layout, Name, NodeEntry, VersionId};
+use crate::{ContentHash, Layout, Name, NodeEntry, SiteState, VersionId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
@@ -46,6 +46,12 @@ pub struct StatusReply {
     pub release: String,
     /// The nodes that catch-up waits for.
     pub blocked_on: Vec<Name>,
+    /// The nodes whose depot log contradicts this node's. It answers nothing from that log.
+    #[serde(default)]
+    pub diverged_from: Vec<Name>,
+    /// Why the node cannot write its `layout_file`. Until it can, it votes on no membership change.
+    #[serde(default)]
+    pub layout_file_error: Option<String>,
     pub content_bytes: u64,
     pub metadata_bytes: u64,
     /// The size of the stored contents as full copies.
@@ -114,6 +120,22 @@ pub struct ClusterReply {
     #[schemars(extend("type" = "object"), with = "serde_json::Value")]
     pub layout: Layout,
     pub nodes: Vec<NodeReport>,
+}
+
+impl ClusterReply {
+    /// Returns `None` for a node that did not answer.
+    pub fn find_status(&self, name: &str) -> Option<&StatusReply> {
+        self.nodes.iter().find(|report| *report.name == *name)?.status.as_ref()
+    }
+
+    /// Returns whether `site` is active and a quorum of it has answered. Then `layout` is at least
+    /// as new as every epoch that a node must not forget.
+    pub fn is_confirmed_by(&self, site: &str) -> bool {
+        self.layout.find_site(site).is_some_and(|site| {
+            site.state == SiteState::Active
+                && site.has_quorum(0, |name| self.find_status(name).is_some())
+        })
+    }
 }
 
 /// A node's status, or the reason why it gave none.

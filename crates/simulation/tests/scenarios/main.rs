@@ -6,6 +6,7 @@ mod compressed;
 mod dead_node;
 mod depot_log;
 mod disks;
+mod membership;
 mod repair;
 mod support;
 

@@ -1,0 +1,183 @@
+//! Membership changes that meet other faults.
+
+use std::time::Duration;
+
+use deltastore_model::api::MembershipChange;
+use deltastore_model::{ErrorCode, FilePath, NumberQuery, Version};
+use deltastore_simulation::random::draw_bytes;
+use deltastore_simulation::request_kind::GET_ROOTS;
+use deltastore_simulation::{IntentEntry, World};
+
+use crate::support::*;
+
+/// Saves through `node` in enough depots to use every partition.
+async fn save_in_all_partitions(world: &World, node: &str) -> Vec<Version> {
+    let mut versions = Vec::new();
+    for index in 0..24 {
+        let path = FilePath::parse(&format!("depot{index}/file")).unwrap();
+        let content = Some(draw_bytes(200).into());
+        let entry = IntentEntry { path, parents: Vec::new(), content, copied_from: None };
+        versions.push(retry_save(world, node, &world.create_intent(vec![entry])).await);
+    }
+    versions
+}
+
+fn switch_site_off(world: &World, site: &str) {
+    world.list_site_machines(site).iter().for_each(|machine| machine.switch_off());
+}
+
+fn switch_site_on(world: &World, site: &str) {
+    world.list_site_machines(site).iter().for_each(|machine| machine.switch_on());
+}
+
+async fn check_loss_is_not_agreed(world: &World, node: &str, site: &str) {
+    let change = MembershipChange::MarkLost { site: site.into(), force: false };
+    let outcome = world.send_membership_change(&world.get_machine(node), &change).await;
+    assert_eq!(outcome.map_err(|error| error.code).err(), Some(ErrorCode::OutcomeUnknown));
+}
+
+/// Sites a and b agree on an epoch without c. Then b is erased, and c reaches only b.
+#[test]
+fn erased_site_does_not_vote_on_its_own_loss() {
+    for node_counts in [[1, 1, 1], [3, 3, 3]] {
+        check_scenario(&node_counts, async |world| {
+            let first_layout = world.get_layout();
+            let partition_of_c = isolate_site(world, "c");
+            world.add_node("a").await;
+            save_in_all_partitions(world, "a1").await;
+            world.mark_disk_fault();
+            switch_site_off(world, "b");
+            sleep_ms(6000).await;
+            let _partition_of_a = isolate_site(world, "a");
+            drop(partition_of_c);
+            for machine in world.list_site_machines("b") {
+                machine.replace_disk();
+                machine.install_node(&first_layout);
+            }
+            check_loss_is_not_agreed(world, "c1", "b").await;
+        });
+    }
+}
+
+#[test]
+fn half_of_four_sites_marks_no_site_lost() {
+    check_scenario(&[1, 1, 1, 1], async |world| {
+        let _partition = world.block_messages(|message| {
+            (*message.sender.site < *"c") != (*message.receiver.site < *"c")
+        });
+        check_loss_is_not_agreed(world, "a1", "c").await;
+        check_loss_is_not_agreed(world, "c1", "a").await;
+    });
+}
+
+/// Site b is marked lost by force and replaced by c. Then a is erased and reaches only b, which
+/// starts with its old disks.
+#[test]
+fn erased_site_forms_no_cluster_with_a_lost_site() {
+    for node_counts in [[1, 1], [3, 3]] {
+        check_scenario(&node_counts, async |world| {
+            world.mark_disk_fault();
+            switch_site_off(world, "b");
+            world.mark_site_lost("b").await;
+            world.add_site(1).await;
+            world.wait_until_settled().await;
+            save_history(world, "a1", 1).await;
+            let _partition = isolate_site(world, "c");
+            world.list_site_machines("a").iter().for_each(|machine| machine.replace_disk());
+            switch_site_on(world, "b");
+            sleep_ms(8000).await;
+            for node in ["a1", "b1"] {
+                let intent = create_intent(world, None, draw_bytes(50));
+                assert!(attempt_save(world, node, &intent).await.is_err(), "node={node}");
+            }
+            assert!(!world.get_machine("a1").is_ready());
+        });
+    }
+}
+
+#[test]
+fn node_is_added_while_a_site_and_a_local_node_are_down() {
+    check_scenario(&[3, 3, 3], async |world| {
+        switch_site_off(world, "c");
+        world.get_machine("a1").switch_off();
+        world.add_node("a").await;
+        sleep_ms(10_000).await;
+        save_in_all_partitions(world, "a2").await;
+        world.get_machine("a1").switch_on();
+        wait_until_ready(world, &["a1", "a4"]).await;
+        save_in_all_partitions(world, "b1").await;
+        switch_site_on(world, "c");
+    });
+}
+
+#[test]
+fn joining_replica_becomes_ready_after_a_site_and_a_local_node_fail() {
+    check_scenario(&[3, 3, 3], async |world| {
+        let slow_copy = world.block_messages(|message| {
+            *message.sender.name == *"a4" && message.request_kind == GET_ROOTS
+        });
+        world.add_node("a").await;
+        let has_moves = || world.get_layout().sites[0].next_replicas.is_some();
+        let is_stable = || world.get_layout().sites[0].is_placed();
+        world.wait_until_clear(|| (!has_moves() && !is_stable()).then(|| "no move".into())).await;
+        switch_site_off(world, "c");
+        world.get_machine("a1").switch_off();
+        drop(slow_copy);
+        wait_until_ready(world, &["a4"]).await;
+        save_in_all_partitions(world, "a2").await;
+        world.get_machine("a1").switch_on();
+        wait_until_ready(world, &["a1"]).await;
+        switch_site_on(world, "c");
+    });
+}
+
+/// Site a is rolled back and b is marked lost, which exceeds the fault model. So a and c decide
+/// number 1 again.
+#[test]
+fn site_that_rejoins_with_a_diverged_log_answers_nothing_and_hands_over_its_versions() {
+    for (node_counts, earlier_count, later_count) in
+        [([1, 1, 1], 1, 1), ([1, 1, 1], 1, 3), ([3, 3, 3], 3, 1)]
+    {
+        check_scenario(&node_counts, async |world| {
+            let save_numbered = async |count| {
+                for _ in 0..count {
+                    retry_save(world, "a1", &create_intent(world, None, draw_bytes(50))).await;
+                    sleep_ms(3000).await;
+                }
+            };
+            switch_site_off(world, "c");
+            save_numbered(earlier_count).await;
+            for machine in world.list_site_machines("b") {
+                machine.flush_stores().await;
+            }
+            world.mark_disk_fault();
+            switch_site_off(world, "b");
+            world.list_site_machines("a").iter().for_each(|machine| machine.replace_disk());
+            sleep_ms(6000).await;
+            switch_site_on(world, "c");
+            world.mark_site_lost("b").await;
+            save_numbered(later_count).await;
+            switch_site_on(world, "b");
+            world.rejoin_site("b").await;
+            sleep_ms(10_000).await;
+            for machine in list_replicas(world, "b") {
+                let status = machine.get_status().unwrap();
+                assert!(!status.is_ready() && !status.diverged_from.is_empty(), "{status:?}");
+                assert!(world.read_heads(&machine, &get_path()).await.is_err());
+                assert!(world.find_number(&machine, "depot", NumberQuery::Last).await.is_err());
+            }
+            world.list_site_machines("a").iter().for_each(|machine| {
+                machine.disk.crash();
+                machine.schedule_restart(Duration::ZERO);
+            });
+            world.wait_until_repaired("a").await;
+            world.wait_until_repaired("c").await;
+            erase_site(world, "b").await;
+        });
+    }
+}
+
+async fn wait_until_ready(world: &World, nodes: &[&str]) {
+    let find_unready = || nodes.iter().find(|node| !world.get_machine(node).is_ready());
+    world.wait_until_clear(|| find_unready().map(|node| format!("node={node} is not ready"))).await;
+}
