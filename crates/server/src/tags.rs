@@ -4,6 +4,7 @@
 mod expansion;
 mod manifest;
 mod owner;
+mod visibility;
 
 pub use expansion::ConflictPolicy;
 pub use manifest::{BaseTree, Manifest, ManifestLine, ManifestWriter, TagHasher};

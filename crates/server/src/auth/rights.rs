@@ -65,7 +65,7 @@ impl Principal {
         &self.identity.grant.user
     }
 
-    fn list_read_rights(&self) -> impl Iterator<Item = &PathPrefix> {
+    pub fn list_read_rights(&self) -> impl Iterator<Item = &PathPrefix> {
         self.read.iter().chain(&self.write)
     }
 

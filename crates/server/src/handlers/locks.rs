@@ -75,7 +75,8 @@ async fn submit_action(
         }
         LockOutcome::Released { released_count: ended_count, broken }
         | LockOutcome::Broken { broken_count: ended_count, broken } => {
-            let broken = broken.into_iter().map(describe_lock).collect();
+            let broken = broken.into_iter().map(describe_lock);
+            let broken = broken.filter(|lock| call.principal.can_read(&lock.path)).collect();
             reply_json(&EndedLocksReply { ended_count, broken })
         }
     }

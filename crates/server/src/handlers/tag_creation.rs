@@ -222,15 +222,17 @@ impl PreparedTag {
     }
 
     /// Fails unless `owner` is an attempt of this request, or has its prefix and versions.
-    fn check_equal(&self, owner: &StoredTag) -> Result<()> {
+    async fn check_equal(&self, call: &Call, owner: &StoredTag) -> Result<()> {
         let TagDocument { name, manifest, author, site, time, .. } = owner.to_document();
         if manifest == self.manifest_hash || owner.get_request_id() == self.request_id {
             return Ok(());
         }
-        Err(ErrorCode::MultipleHeads.with_message(format!(
-            "tag={name:?} already names manifest={manifest} by {author:?} at site={site} on \
-             {time}, which has other versions; use another name"
-        )))
+        let mut subject = "other versions".to_owned();
+        if owner.is_visible(&call.service.node, &call.principal).await? {
+            subject += &format!(", in manifest={manifest} by {author:?} at site={site} on {time}");
+        }
+        let message = format!("tag={name:?} already names {subject}; use another name");
+        Err(ErrorCode::MultipleHeads.with_message(message))
     }
 }
 
@@ -266,7 +268,7 @@ pub async fn create_tag(call: &mut Call) -> HandlerResult {
                 Some(owner) => owner,
                 None => prepared.claim_name(node, &name).await?,
             };
-            prepared.check_equal(&owner)?;
+            prepared.check_equal(call, &owner).await?;
             owner
         }
     };

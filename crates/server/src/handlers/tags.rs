@@ -19,6 +19,7 @@ use crate::tags::{ConflictPolicy, Manifest, StoredTag, TagName};
 /// One page of versions, and the manifest's writer or stream.
 pub const TAG_MEMORY_BYTES: usize = 16 << 20;
 const ENTRY_MEMORY_BYTES: usize = 2048;
+const CHECK_CONCURRENCY: usize = 8;
 const CHUNK_BYTES: usize = 128 << 10;
 /// The JSON of a `TagReply` up to its first entry.
 const REPLY_START: &[u8] = br#"{"entries":["#;
@@ -77,8 +78,14 @@ async fn select_tag(
     let owner = name.select_owner(node, &candidates).await?;
     // The others were refused, so they are no tags.
     candidates.retain(StoredTag::precedes_log);
+    let mut candidates = select_visible(call, candidates).await?;
+    if !candidates.iter().any(|tag| Some(tag.get_manifest_hash()) == manifest) {
+        owner.check_visible(node, &call.principal).await?;
+    }
     let hash = manifest.unwrap_or(owner.get_manifest_hash());
-    candidates.insert(0, owner);
+    if manifest.is_none() || owner.is_visible(node, &call.principal).await? {
+        candidates.insert(0, owner);
+    }
     let hashes = candidates.iter().map(StoredTag::get_manifest_hash).filter(|other| *other != hash);
     let other_hashes = std::collections::BTreeSet::from_iter(hashes).into_iter().collect();
     let tag =
@@ -89,16 +96,21 @@ async fn select_tag(
     Ok((tag, other_hashes))
 }
 
-fn check_visible(call: &Call, tag: &TagDocument) -> Result<()> {
-    call.principal.narrow_prefix(&PathPrefix::parse(&tag.prefix)?).map(drop)
+async fn select_visible(call: &Call, tags: Vec<StoredTag>) -> Result<Vec<StoredTag>> {
+    let check_tag = |tag: StoredTag| async move {
+        Ok(tag.is_visible(&call.service.node, &call.principal).await?.then_some(tag))
+    };
+    let checked = stream::iter(tags).map(check_tag).buffered(CHECK_CONCURRENCY);
+    checked.try_filter_map(|tag| std::future::ready(Ok(tag))).try_collect().await
 }
 
 pub async fn get_tag(call: &mut Call) -> HandlerResult {
     let query: TagQuery = call.parse_query()?;
     let prefix = PathPrefix::parse(&query.prefix)?;
+    // Otherwise `hidden_count` would tell the names of hidden files.
+    call.principal.narrow_prefix(&prefix)?;
     let (stored, other_manifests) = select_tag(call, query.manifest).await?;
     let (node, tag) = (&call.service.node, stored.to_document());
-    check_visible(call, &tag)?;
     let line_count = (tag.entry_count + tag.difference_count) as usize;
     call.permit.reserve_memory((line_count * ENTRY_MEMORY_BYTES).min(TAG_MEMORY_BYTES))?;
     let entries =
@@ -123,11 +135,11 @@ pub async fn list_tags(call: &mut Call) -> HandlerResult {
     let page = node.list_files(request).await?;
     for file in page.files {
         let name = TagName(file.get_path().clone());
-        let tag = match &Vec::from_iter(file.0.into_iter().map(StoredTag))[..] {
-            [only] => only.to_document(),
-            candidates => name.select_owner(node, candidates).await?.to_document(),
-        };
-        tags.extend(check_visible(call, &tag).is_ok().then_some(tag));
+        tags.push(match &Vec::from_iter(file.0.into_iter().map(StoredTag))[..] {
+            [only] => only.clone(),
+            candidates => name.select_owner(node, candidates).await?,
+        });
     }
+    let tags = select_visible(call, tags).await?.iter().map(StoredTag::to_document).collect();
     reply_json(&TagListReply { tags, next_cursor: cursor.seal_next(call, page.next_cursor, 1) })
 }

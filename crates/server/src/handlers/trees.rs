@@ -114,8 +114,8 @@ impl Side {
 
     async fn load_tag(call: &mut Call, scope: &DepotPrefix, name: &str) -> Result<Self> {
         let tag = TagName::parse(name)?.find_owner(&call.service.node).await?;
+        tag.check_visible(&call.service.node, &call.principal).await?;
         let Manifest { base, mut lines } = Manifest::open(&call.service.node, &tag).await?;
-        call.principal.narrow_prefix(&base.prefix)?;
         if base.prefix.intersect(&scope.prefix).is_none() {
             return Err(create_request_error(format!(
                 "tag={name:?} has prefix={:?}, which is outside prefix={:?}",

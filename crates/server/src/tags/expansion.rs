@@ -14,6 +14,9 @@ use futures::{Stream, StreamExt, TryStreamExt};
 
 use super::{Manifest, ManifestLine};
 
+/// A check of rights needs only one file.
+const FIRST_PAGE_ENTRY_COUNT: usize = 64;
+
 /// What to do with a file of the base tree whose heads differ in content.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ConflictPolicy {
@@ -44,7 +47,9 @@ fn stream_tree(
     number: ChangeNumber,
 ) -> impl Stream<Item = Result<Vec<TreeHead>>> {
     let read_page = move |selection: Option<FileSelection>| {
-        let (node, prefix, limit) = (node.clone(), prefix.clone(), PAGE_ENTRY_COUNT_MAX);
+        let is_first = matches!(selection, Some(FileSelection::Changed(None)));
+        let limit = if is_first { FIRST_PAGE_ENTRY_COUNT } else { PAGE_ENTRY_COUNT_MAX };
+        let (node, prefix) = (node.clone(), prefix.clone());
         async move {
             let Some(selection) = selection else { return Result::Ok(None) };
             let query = ComparisonQuery { prefix, numbers: [0, number], selection, limit };

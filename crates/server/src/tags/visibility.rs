@@ -1,0 +1,39 @@
+//! A token sees a tag only if it may read one of the tag's files.
+
+use std::sync::Arc;
+
+use deltastore_cluster::Node;
+use deltastore_model::{ErrorCode, Result};
+use futures::TryStreamExt;
+
+use super::{ConflictPolicy, Manifest, StoredTag, TagName};
+use crate::auth::Principal;
+
+impl StoredTag {
+    pub async fn is_visible(&self, node: &Arc<Node>, principal: &Principal) -> Result<bool> {
+        let prefix = self.get_base()?.prefix;
+        // A tag has at least one file.
+        if principal.can_read_all(&prefix) {
+            return Ok(true);
+        }
+        for readable in principal.list_read_rights().filter_map(|right| right.intersect(&prefix)) {
+            let manifest = Manifest::open(node, self).await?;
+            let entries = manifest.expand(node, readable.clone(), ConflictPolicy::TakeNewest);
+            if entries.try_any(|entry| std::future::ready(principal.can_read(&entry.path))).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub async fn check_visible(&self, node: &Arc<Node>, principal: &Principal) -> Result<()> {
+        if self.is_visible(node, principal).await? {
+            return Ok(());
+        }
+        Err(ErrorCode::Forbidden.with_message(format!(
+            "user={:?} may read no file of tag={:?}; ask an operator for a token with that right",
+            principal.get_user(),
+            TagName(self.0.entry.path.clone()).as_str()
+        )))
+    }
+}
