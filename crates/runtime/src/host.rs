@@ -11,4 +11,8 @@ pub trait Host: Send + Sync + 'static {
     fn spawn_task(&self, task: BoxFuture<'static, ()>);
     /// Runs `job` where it may block.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// Returns whether a job may start threads of its own, which a simulation could not replay.
+    fn has_threads(&self) -> bool {
+        false
+    }
 }

@@ -38,4 +38,8 @@ impl Host for SystemHost {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         self.runtime.spawn_blocking(job);
     }
+
+    fn has_threads(&self) -> bool {
+        true
+    }
 }

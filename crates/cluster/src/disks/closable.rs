@@ -3,50 +3,57 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_runtime::{Disk, DiskFile};
 use derive_new::new;
 
-use crate::executor::release_job_permit;
+use super::watchdog::Watchdog;
+use crate::executor::get_job_permit;
 
-/// Fails every call once `is_closed` is set, so that the jobs of a store that was given up cannot
-/// change the files of its successor.
-#[derive(new)]
-pub(super) struct Closable<T: ?Sized> {
-    inner: Arc<T>,
-    is_closed: Arc<AtomicBool>,
-}
+/// An abandoned call must not use its caller's buffer, so bytes are copied, this many at a time.
+const CALL_BYTES_MAX: usize = 4 << 20;
 
-impl<T: ?Sized> Closable<T> {
-    fn get_inner(&self) -> io::Result<&T> {
-        match self.is_closed.load(Ordering::SeqCst) {
-            true => Err(io::Error::new(io::ErrorKind::ResourceBusy, "the disk is out of service")),
-            false => Ok(&self.inner),
-        }
-    }
-}
-
-#[derive(new)]
+/// Fails every call once the content disk is closed.
+#[derive(Clone, new)]
 pub(super) struct ClosableDisk {
-    disk: Closable<dyn Disk>,
+    disk: Arc<dyn Disk>,
     /// Takes the temporary files, so that they cost no seeks and a full disk can still export.
     data_disk: Arc<dyn Disk>,
+    watchdog: Arc<Watchdog>,
 }
 
 impl ClosableDisk {
+    /// The index of a content disk is on the data disk, whose calls need no helper thread.
+    fn is_data_disk(&self) -> bool {
+        Arc::ptr_eq(&self.disk, &self.data_disk)
+    }
+
+    /// An abandoned call keeps the directory locked, so no successor opens it before that ends.
+    fn run_call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        if self.is_data_disk() {
+            return self.watchdog.check_open().and_then(|()| call(&*self.disk));
+        }
+        let disk = self.disk.clone();
+        self.watchdog.run_call(move || call(&*disk))
+    }
+
     fn wrap_file(&self, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
-        Arc::new(Closable::new(file, self.disk.is_closed.clone()))
+        Arc::new(ClosableFile { file, directory: self.clone() })
     }
 }
 
 impl Disk for ClosableDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.wrap_file(self.disk.get_inner()?.open_file(name)?))
+        let name = name.to_owned();
+        Ok(self.wrap_file(self.run_call(move |disk| disk.open_file(&name))?))
     }
 
     fn open_existing_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.wrap_file(self.disk.get_inner()?.open_existing_file(name)?))
+        let name = name.to_owned();
+        Ok(self.wrap_file(self.run_call(move |disk| disk.open_existing_file(&name))?))
     }
 
     fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>> {
@@ -54,50 +61,87 @@ impl Disk for ClosableDisk {
     }
 
     fn list_directory(&self, directory: &str) -> io::Result<Vec<String>> {
-        self.disk.get_inner()?.list_directory(directory)
+        let directory = directory.to_owned();
+        self.run_call(move |disk| disk.list_directory(&directory))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.disk.get_inner()?.remove_file(name)
+        let name = name.to_owned();
+        self.run_call(move |disk| disk.remove_file(&name))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        self.disk.get_inner()?.rename_file(from, to)
+        let (from, to) = (from.to_owned(), to.to_owned());
+        self.run_call(move |disk| disk.rename_file(&from, &to))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.disk.get_inner()?.sync_directory()
+        self.run_call(|disk| disk.sync_directory())
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
-        self.disk.get_inner()?.get_free_bytes()
+        self.run_call(|disk| disk.get_free_bytes())
     }
 }
 
-impl DiskFile for Closable<dyn DiskFile> {
+struct ClosableFile {
+    file: Arc<dyn DiskFile>,
+    directory: ClosableDisk,
+}
+
+impl ClosableFile {
+    fn run_call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&dyn DiskFile) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let file = self.file.clone();
+        self.directory.run_call(move |_| call(&*file))
+    }
+}
+
+impl DiskFile for ClosableFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.get_inner()?.read_exact_at(buffer, offset)
+        self.directory.watchdog.check_open()?;
+        if self.directory.is_data_disk() {
+            return self.file.read_exact_at(buffer, offset);
+        }
+        for (part, offset) in
+            buffer.chunks_mut(CALL_BYTES_MAX).zip((offset..).step_by(CALL_BYTES_MAX))
+        {
+            let mut bytes = vec![0; part.len()];
+            let read =
+                move |file: &dyn DiskFile| file.read_exact_at(&mut bytes, offset).map(|()| bytes);
+            part.copy_from_slice(&self.run_call(read)?);
+        }
+        Ok(())
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.get_inner()?.write_all_at(bytes, offset)
+        for (part, offset) in bytes.chunks(CALL_BYTES_MAX).zip((offset..).step_by(CALL_BYTES_MAX)) {
+            let bytes = part.to_vec();
+            self.run_call(move |file| file.write_all_at(&bytes, offset))?;
+        }
+        Ok(())
     }
 
     /// A job that waits for this disk must not keep those of other disks in their queue.
     fn sync(&self) -> io::Result<()> {
-        release_job_permit();
-        self.get_inner()?.sync()
+        get_job_permit().inspect(|permit| permit.release());
+        self.run_call(|file| file.sync())
     }
 
     fn start_writeback(&self, range: Range<u64>) {
-        self.inner.start_writeback(range);
+        let _ = self.run_call(move |file| {
+            file.start_writeback(range);
+            Ok(())
+        });
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        self.get_inner()?.get_length()
+        self.run_call(|file| file.get_length())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.get_inner()?.set_length(length)
+        self.run_call(move |file| file.set_length(length))
     }
 }

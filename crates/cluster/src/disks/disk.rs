@@ -8,6 +8,7 @@ use deltastore_runtime::watch;
 use deltastore_store::ContentStore;
 use derive_new::new;
 
+use super::watchdog::Watchdog;
 use crate::rpc::{Failure, Outcome};
 use crate::storage::Storage;
 
@@ -25,6 +26,8 @@ pub(crate) struct ContentDisk {
     pub last_scrub_time_us: AtomicU64,
     #[new(default)]
     is_closed: watch::Sender<bool>,
+    #[new(default)]
+    pub(super) watchdog: Arc<Watchdog>,
 }
 
 impl ContentDisk {
@@ -34,6 +37,18 @@ impl ContentDisk {
 
     pub fn is_full(&self) -> bool {
         self.get_free_bytes() < self.free_bytes_min
+    }
+
+    /// Runs an `operation` of a request that reads or writes contents, on this thread. It fails at
+    /// once if many such operations wait for a disk that does not answer.
+    pub fn access_contents<T>(
+        &self,
+        operation: impl FnOnce(&ContentStore) -> deltastore_store::Result<T>,
+    ) -> Outcome<T> {
+        self.store.access_store(|store| {
+            let _job = self.watchdog.begin_job()?;
+            operation(store)
+        })
     }
 
     pub fn has_content(&self, key: StorageKey, hash: ContentHash) -> bool {

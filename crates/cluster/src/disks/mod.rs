@@ -7,6 +7,7 @@ mod placement;
 mod registry;
 mod set;
 mod supervisor;
+mod watchdog;
 
 pub(crate) use disk::ContentDisk;
 pub use label::is_disk_label;

@@ -61,8 +61,12 @@ impl DiskSet {
         for disk in &self.disks {
             let affinity = target.compute_affinity(disk);
             let lacks_space = disk.is_full() && affinity > Affinity::DamagedContent;
+            let is_stalled = affinity == Affinity::Nothing && disk.watchdog.is_stalled();
             if disk.id.is_some() || affinity != Affinity::Nothing {
-                candidates.push(((lacks_space, affinity, target.compute_distance(disk)), disk));
+                candidates.push((
+                    (lacks_space, affinity, is_stalled, target.compute_distance(disk)),
+                    disk,
+                ));
             }
         }
         candidates.sort_by_key(|(rank, _)| *rank);
@@ -74,14 +78,14 @@ impl DiskSet {
         if self.disks.len() == 1 || disk.has_content(key, base) {
             return Ok(());
         }
-        let source = &self.find_disk(key, base).store;
+        let source = self.find_disk(key, base);
         // Without the base, the insert stores a snapshot or reports `MissingBase`.
-        let Ok(snapshot) = source.access_store(|store| store.export(key, base, &[])) else {
+        let Ok(snapshot) = source.access_contents(|store| store.export(key, base, &[])) else {
             return Ok(());
         };
         let input = ContentInput::Encoded(snapshot);
         let request = InsertRequest { key, parent: None, expected_hash: Some(base), input };
-        match disk.store.access_store(|store| store.insert_replicated(request)) {
+        match disk.access_contents(|store| store.insert_replicated(request)) {
             // The copy on the source disk is damaged.
             Err(Failure::Refused(_)) => Ok(()),
             outcome => outcome.map(drop),
@@ -104,7 +108,7 @@ impl ContentDisks {
         for disk in set.rank_disks(Target { key, hash: request.expected_hash, base }) {
             let outcome = base
                 .map_or(Ok(()), |base| set.copy_base(disk, key, base))
-                .and_then(|()| disk.store.access_store(|store| insert(store, request.clone())));
+                .and_then(|()| disk.access_contents(|store| insert(store, request.clone())));
             match outcome {
                 Err(full @ Failure::Full(_)) => failure = Some(full),
                 outcome => return outcome,
@@ -122,7 +126,7 @@ impl ContentDisks {
     ) -> Outcome<T> {
         let set = self.get_set();
         let disks = set.rank_disks(Target { key, hash: None, base });
-        disks.first().ok_or_else(|| self.create_no_disk_failure())?.store.access_store(operation)
+        disks.first().ok_or_else(|| self.create_no_disk_failure())?.access_contents(operation)
     }
 
     fn create_no_disk_failure(&self) -> Failure {

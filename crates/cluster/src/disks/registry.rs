@@ -71,7 +71,7 @@ impl ContentDisks {
         (key, hash): (StorageKey, ContentHash),
         operation: impl FnOnce(&ContentStore) -> Result<T>,
     ) -> Outcome<T> {
-        self.get_set().find_disk(key, hash).store.access_store(operation)
+        self.get_set().find_disk(key, hash).access_contents(operation)
     }
 
     /// Converts the result of an operation on a blob or a spool, which uses no index.

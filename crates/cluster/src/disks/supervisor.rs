@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,10 +12,11 @@ use deltastore_store::{ContentOptions, ContentStore};
 use derive_new::new;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::closable::{Closable, ClosableDisk};
+use super::closable::ClosableDisk;
 use super::disk::ContentDisk;
 use super::label::{Label, remove_other_indexes};
 use super::registry::{ContentDisks, Phase};
+use super::watchdog::{Watchdog, create_timeout_error};
 use crate::executor::Executor;
 use crate::settings::Settings;
 use crate::storage::Storage;
@@ -44,11 +45,10 @@ pub struct ContentDirectory {
 struct Volume {
     disk: Arc<dyn Disk>,
     label: Label,
+    watchdog: Arc<Watchdog>,
     /// The result of the last probe.
     #[new(default)]
     free_bytes: Arc<AtomicU64>,
-    #[new(default)]
-    is_closed: Arc<AtomicBool>,
     #[new(default)]
     content_disk: OnceLock<Arc<ContentDisk>>,
 }
@@ -56,7 +56,10 @@ struct Volume {
 impl Volume {
     /// Fails if the volume was unmounted, erased or replaced, or its device does not answer.
     fn probe_disk(&self) -> io::Result<()> {
-        self.disk.open_existing_file(&self.label.get_file_name())?.sync()?;
+        let label = self.disk.open_existing_file(&self.label.get_file_name())?;
+        // The label is empty. A frozen file system blocks this, but not the sync of a clean file.
+        label.set_length(0)?;
+        label.sync()?;
         self.free_bytes.store(self.disk.get_free_bytes()?, Ordering::Relaxed);
         Ok(())
     }
@@ -111,7 +114,7 @@ impl DiskSupervisor {
             result = self.probe_volume(name, &volume) => result,
             result = self.serve_store(name, &volume, options) => result,
         };
-        volume.is_closed.store(true, Ordering::SeqCst);
+        volume.watchdog.close_disk();
         record_failure(error.to_string());
         volume.content_disk.get().inspect(|disk| disk.mark_closed());
     }
@@ -124,11 +127,12 @@ impl DiskSupervisor {
             session: self.executor.generate_random(),
         };
         let (open_disk, data_disk) = (directory.open_disk.clone(), self.data_disk.clone());
+        let timeout_s = self.executor.has_threads().then_some(self.settings.disk_timeout_s);
         let identify = move || {
             let disk = open_disk()?;
             let previous = label.read_previous(&*disk, &*data_disk)?;
             label.disk_id = previous.as_ref().unwrap_or(&label).disk_id;
-            Ok((Arc::new(Volume::new(disk, label)), previous))
+            Ok((Arc::new(Volume::new(disk, label, Watchdog::new(timeout_s).into())), previous))
         };
         let (volume, previous) = self.run_disk_job(identify).await?;
         self.disks
@@ -155,8 +159,7 @@ impl DiskSupervisor {
                 return result;
             }
         }
-        let message = format!("it did not answer within disk_timeout_s={timeout_s}");
-        Err(io::Error::new(io::ErrorKind::TimedOut, message))
+        Err(create_timeout_error(timeout_s))
     }
 
     async fn probe_volume(&self, name: &str, volume: &Arc<Volume>) -> io::Result<Infallible> {
@@ -196,6 +199,9 @@ impl DiskSupervisor {
         (self.start_workers)(disk);
         let (mut is_online, mut window_start) = (false, (Instant::now(), 0));
         loop {
+            if volume.watchdog.check_open().is_err() {
+                return Err(create_timeout_error(self.settings.disk_timeout_s));
+            }
             let recovery_count = disk.store.get_recovery_count();
             if recovery_count - window_start.1 > RECOVERY_COUNT_MAX {
                 return Err(io::Error::other("its writes or its recoveries keep failing"));
@@ -221,8 +227,11 @@ impl DiskSupervisor {
         options: ContentOptions,
     ) -> io::Result<Arc<ContentDisk>> {
         let [log_disk, index_disk] = [&volume.disk, &self.data_disk].map(|disk| {
-            let disk = Closable::new(disk.clone(), volume.is_closed.clone());
-            Arc::new(ClosableDisk::new(disk, self.data_disk.clone()))
+            Arc::new(ClosableDisk::new(
+                disk.clone(),
+                self.data_disk.clone(),
+                volume.watchdog.clone(),
+            ))
         });
         let (prefix, free_bytes_min) =
             (volume.label.get_index_prefix(), options.reserved_free_bytes);
@@ -232,7 +241,9 @@ impl DiskSupervisor {
         store.set_observers(vec![Arc::downgrade(&self.disks) as _]);
         let (id, free_bytes) = (Some(volume.label.disk_id), volume.free_bytes.clone());
         let read_free_bytes = Box::new(move || free_bytes.load(Ordering::Relaxed));
-        Ok(Arc::new(ContentDisk::new(id, Arc::new(store), read_free_bytes, free_bytes_min)))
+        let mut disk = ContentDisk::new(id, Arc::new(store), read_free_bytes, free_bytes_min);
+        disk.watchdog = volume.watchdog.clone();
+        Ok(Arc::new(disk))
     }
 
     /// Removes the indexes of replaced disks, unless one may be that of a disk out of service.

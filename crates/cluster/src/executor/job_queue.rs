@@ -3,10 +3,11 @@
 //! Jobs that all share the processor under overload all time out, and each holds tens of MiB. A job
 //! that waits holds nothing, and leaves the queue with its request. See `journal/large-save-load.md`.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use deltastore_model::{ErrorCode, Result};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::gauge::Gauge;
@@ -23,24 +24,34 @@ pub(crate) enum SaveStep {
     Insert = 64,
 }
 
+/// The permit of a running job, which any thread may release early.
+pub(crate) struct JobPermit(Mutex<Option<OwnedSemaphorePermit>>);
+
+impl JobPermit {
+    /// Lets the next job of the queue start.
+    pub fn release(&self) {
+        self.0.lock().take();
+    }
+}
+
 thread_local! {
     /// The permit of the job that runs on this thread.
-    static JOB_PERMIT: Cell<Option<OwnedSemaphorePermit>> = const { Cell::new(None) };
+    static JOB_PERMIT: RefCell<Option<Arc<JobPermit>>> = const { RefCell::new(None) };
 }
 
 pub(super) fn run_with_permit<T>(
     permit: Option<OwnedSemaphorePermit>,
     job: impl FnOnce() -> T,
 ) -> T {
-    JOB_PERMIT.set(permit);
+    JOB_PERMIT.set(permit.map(|permit| Arc::new(JobPermit(Mutex::new(Some(permit))))));
     let result = job();
-    release_job_permit();
+    JOB_PERMIT.set(None);
     result
 }
 
-/// Lets the next job of the queue start, if this thread runs a queued job.
-pub(crate) fn release_job_permit() {
-    JOB_PERMIT.set(None);
+/// Returns `None` unless this thread runs a queued job.
+pub(crate) fn get_job_permit() -> Option<Arc<JobPermit>> {
+    JOB_PERMIT.with_borrow(Clone::clone)
 }
 
 struct JobQueue {

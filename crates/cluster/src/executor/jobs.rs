@@ -53,6 +53,10 @@ impl Executor {
         self.host.get_time_us()
     }
 
+    pub fn has_threads(&self) -> bool {
+        self.host.has_threads()
+    }
+
     pub fn spawn_blocking(&self, job: impl FnOnce() + Send + 'static) {
         self.host.spawn_blocking(Box::new(job));
     }

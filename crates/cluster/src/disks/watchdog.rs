@@ -1,0 +1,126 @@
+//! Keeps a content disk that hangs from holding the node's threads, locks and permits.
+//!
+//! A blocked system call cannot be cancelled, but it can be abandoned. So each call runs on a helper
+//! thread, and its caller waits only until the disk is closed. See `journal/hung-disks.md`.
+
+use std::cell::RefCell;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak, mpsc};
+use std::time::Duration;
+
+use derive_new::new;
+use parking_lot::Mutex;
+
+use crate::executor::{JobPermit, get_job_permit};
+
+/// A disk is stalled while one of its calls has taken longer than this.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The jobs that may wait for a stalled disk, each on a thread of its own.
+const STALLED_JOB_COUNT_MAX: usize = 32;
+
+type Call = Box<dyn FnOnce() + Send>;
+
+thread_local! {
+    /// The queue of this thread's helper thread, which ends when the queue is dropped.
+    static HELPER: RefCell<Option<mpsc::Sender<Call>>> = const { RefCell::new(None) };
+}
+
+fn spawn_helper() -> io::Result<mpsc::Sender<Call>> {
+    let (sender, receiver) = mpsc::channel::<Call>();
+    let run_calls = move || receiver.into_iter().for_each(|call| call());
+    std::thread::Builder::new().name("content-disk".into()).spawn(run_calls)?;
+    Ok(sender)
+}
+
+pub(super) fn create_timeout_error(timeout_s: u64) -> io::Error {
+    let message = format!("it did not answer within disk_timeout_s={timeout_s}");
+    io::Error::new(io::ErrorKind::TimedOut, message)
+}
+
+/// The default value is that of a disk whose calls run on the caller's thread.
+#[derive(Default, new)]
+pub(crate) struct Watchdog {
+    /// `None` if there are no helper threads.
+    timeout_s: Option<u64>,
+    #[new(default)]
+    is_closed: AtomicBool,
+    #[new(default)]
+    stalled_count: AtomicUsize,
+    /// One element for each job that uses the disk, with its permit.
+    #[new(default)]
+    jobs: Mutex<Vec<Weak<Option<Arc<JobPermit>>>>>,
+}
+
+impl Watchdog {
+    /// Makes every call fail, so that the jobs of a store that was given up cannot change the files
+    /// of its successor.
+    pub fn close_disk(&self) {
+        self.is_closed.store(true, Ordering::SeqCst);
+    }
+
+    pub fn check_open(&self) -> io::Result<()> {
+        match self.is_closed.load(Ordering::SeqCst) {
+            true => Err(io::Error::new(io::ErrorKind::ResourceBusy, "the disk is out of service")),
+            false => Ok(()),
+        }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_count.load(Ordering::SeqCst) > 0
+    }
+
+    /// Counts this thread's job until the result is dropped. While the disk is stalled, its jobs
+    /// leave their queues to those of the other disks, and their number is limited instead.
+    pub fn begin_job(&self) -> io::Result<Option<impl Sized + use<>>> {
+        if self.timeout_s.is_none() {
+            return Ok(None);
+        }
+        let (job, mut jobs) = (Arc::new(get_job_permit()), self.jobs.lock());
+        jobs.retain(|job| job.strong_count() > 0);
+        if self.is_stalled() {
+            if jobs.len() >= STALLED_JOB_COUNT_MAX {
+                let message = "a content disk does not answer";
+                return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
+            }
+            job.iter().for_each(|permit| permit.release());
+        }
+        jobs.push(Arc::downgrade(&job));
+        Ok(Some(job))
+    }
+
+    /// Runs `call`, and closes the disk if that exceeds the timeout.
+    pub fn run_call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.check_open()?;
+        let Some(timeout_s) = self.timeout_s else { return call() };
+        let helper = HELPER.take().map_or_else(spawn_helper, Ok)?;
+        let (sender, receiver) = mpsc::sync_channel(1);
+        helper.send(Box::new(move || drop(sender.send(call())))).expect("the helper thread runs");
+        let result = match receiver.recv_timeout(STALL_TIMEOUT) {
+            Ok(result) => result,
+            Err(_) => self.wait_while_stalled(&receiver, timeout_s)?,
+        };
+        HELPER.set(Some(helper));
+        result
+    }
+
+    /// The timeout counts wake-ups, so a pause of the process fails no disk.
+    fn wait_while_stalled<T>(&self, receiver: &mpsc::Receiver<T>, timeout_s: u64) -> io::Result<T> {
+        self.stalled_count.fetch_add(1, Ordering::SeqCst);
+        for job in self.jobs.lock().iter().filter_map(Weak::upgrade) {
+            job.iter().for_each(|permit| permit.release());
+        }
+        for _ in 1..timeout_s.max(2) {
+            self.check_open()?;
+            if let Ok(result) = receiver.recv_timeout(STALL_TIMEOUT) {
+                self.stalled_count.fetch_sub(1, Ordering::SeqCst);
+                return Ok(result);
+            }
+        }
+        self.close_disk();
+        Err(self.check_open().expect_err("the disk is closed"))
+    }
+}
