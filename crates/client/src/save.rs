@@ -60,6 +60,8 @@ pub struct CommitOptions {
     pub is_forced: bool,
     /// The user's locks by folded path. Each overrides an older lock that the site still knows.
     pub grants: HashMap<String, LockRequestId>,
+    /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
+    pub workspace: Option<String>,
 }
 
 /// The state that the attempts to commit one change share.
@@ -315,9 +317,11 @@ impl Client {
         endpoint: Arc<Endpoint>,
         request: &Request,
     ) -> Result<T> {
-        let is_forced = commit.is_forced.load(Ordering::Relaxed);
-        let forced = is_forced.then(|| request.clone().with_query(&CommitQuery { force: true }));
-        let result = self.send_for_json(endpoint, forced.as_ref().unwrap_or(request)).await;
+        let (force, workspace) =
+            (commit.is_forced.load(Ordering::Relaxed), commit.options.workspace.clone());
+        let extended = (force || workspace.is_some())
+            .then(|| request.clone().with_query(&CommitQuery { force, workspace }));
+        let result = self.send_for_json(endpoint, extended.as_ref().unwrap_or(request)).await;
         result.inspect_err(|error| {
             if error.get_code() == Some(ErrorCode::OutcomeUnknown) {
                 commit.is_forced.store(true, Ordering::Relaxed);
@@ -348,8 +352,8 @@ impl Client {
                 upload,
                 author: request.author.clone(),
                 time: request.time,
-                force: false,
                 grant: commit.get_grant(entry),
+                ..SaveQuery::default()
             };
             let put_request = Request::for_path(Method::PUT, "files", entry.path.as_str());
             add_save_headers(put_request, commit)

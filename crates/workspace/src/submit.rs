@@ -150,8 +150,12 @@ impl Workspace {
             let grant = grants.iter().rfind(|grant| !grant.is_shared)?;
             Some(([&*fold_path(&self.prefix), &key].concat(), grant.id))
         });
-        let options =
-            CommitOptions { predecessors, is_forced: save.is_forced, grants: grants.collect() };
+        let options = CommitOptions {
+            predecessors,
+            is_forced: save.is_forced,
+            grants: grants.collect(),
+            workspace: Some(self.get_holder_name()),
+        };
         client.save_change_with(request, &options, &(remote.start_progress)(total_bytes)).await
     }
 

@@ -72,7 +72,12 @@ async fn lock_check_adds_no_round_trip_and_yields_to_a_newer_grant() {
     let path = FilePath::parse("game/levels/0/0.umap").unwrap();
     let save = async |node: &str, user: &str, grant: Option<u128>| {
         let grant = grant.map(|index| LockRequestId(index.to_le_bytes()));
-        let check = LockCheck { user: user.into(), files: vec![(path.clone(), grant)] };
+        let mut names = user.split('@').map(String::from);
+        let check = LockCheck {
+            user: names.next().unwrap(),
+            workspace: names.next(),
+            files: vec![(path.clone(), grant)],
+        };
         let (path, source) = (path.clone(), EntrySource::Deletion);
         let entry = EntryRequest { path, parents: vec![], attributes: Default::default(), source };
         let header = ChangeHeader { message: format!("{node} {user}").into(), ..create_header() };
@@ -84,6 +89,9 @@ async fn lock_check_adds_no_round_trip_and_yields_to_a_newer_grant() {
         assert_eq!(save(node, "other", None).await, (false, 0));
         assert_eq!(save(node, "other", Some(0)).await, (false, 0));
         assert_eq!(save(node, "other", Some(1)).await, (true, 1));
+        assert_eq!(save(node, "artist@laptop", None).await, (false, 0));
+        assert_eq!(save(node, "artist@laptop", Some(0)).await, (true, 1));
+        assert_eq!(save(node, "artist@workspace", None).await, (true, 1));
         assert_eq!(save(node, "artist", None).await, (true, 1));
     }
 }

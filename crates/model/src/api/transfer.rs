@@ -97,7 +97,10 @@ pub enum StageResult {
 #[serde(default)]
 pub struct CommitQuery {
     /// Saves the files even if other users have locked them. It is not part of the change's id.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
+    /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
+    pub workspace: Option<String>,
 }
 
 /// The body of `POST /v1/changes`: an atomic save in one depot. Optional header:

@@ -194,10 +194,15 @@ fn describe_saved(saved: SavedVersion) -> SavedDocument {
 fn create_lock_check(
     call: &Call,
     is_forced: bool,
+    workspace: Option<String>,
     files: impl IntoIterator<Item = (FilePath, Option<LockRequestId>)>,
 ) -> Option<LockCheck> {
     let user = call.principal.get_user();
-    (!is_forced).then(|| LockCheck { user: user.into(), files: files.into_iter().collect() })
+    (!is_forced).then(|| LockCheck {
+        user: user.into(),
+        workspace,
+        files: files.into_iter().collect(),
+    })
 }
 
 fn create_locked_response(locks: Vec<Lock>) -> Response {
@@ -212,7 +217,12 @@ async fn commit_entry(
     header: ChangeHeader,
     entry: EntryRequest,
 ) -> HandlerResult {
-    let lock_check = create_lock_check(call, query.force, [(entry.path.clone(), query.grant)]);
+    let lock_check = create_lock_check(
+        call,
+        query.force,
+        query.workspace.clone(),
+        [(entry.path.clone(), query.grant)],
+    );
     let (node, predecessors) = (&call.service.node, parse_predecessors(call)?);
     Ok(match node.save_unless_locked(header, predecessors, vec![entry], lock_check).await? {
         Ok(mut saved) => {
@@ -303,7 +313,7 @@ fn parse_entry(call: &Call, entry: ChangeEntry) -> Result<EntryRequest> {
 }
 
 pub async fn save_change(call: &mut Call) -> HandlerResult {
-    let CommitQuery { force } = call.parse_query()?;
+    let CommitQuery { force, workspace } = call.parse_query()?;
     let request: ChangeRequest = call.read_json(JSON_BODY_BYTES_MAX).await?;
     let entry_count = request.entries.len();
     check_limit("entry_count", entry_count as u64, CHANGE_ENTRY_COUNT_MAX as u64)?;
@@ -316,7 +326,7 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
         request.entries.into_iter().map(|entry| parse_entry(call, entry)).collect::<Result<_>>()
     })?;
     let paths = entries.iter().map(|entry| entry.path.clone());
-    let lock_check = create_lock_check(call, force, paths.zip(grants));
+    let lock_check = create_lock_check(call, force, workspace, paths.zip(grants));
     let (node, predecessors) = (&call.service.node, parse_predecessors(call)?);
     let saved = match node.save_unless_locked(header, predecessors, entries, lock_check).await? {
         Ok(saved) => saved,

@@ -28,6 +28,8 @@ pub struct LockQuery {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockCheck {
     pub user: String,
+    /// If present, the user's locks in other workspaces block too, unless `files` names their grants.
+    pub workspace: Option<String>,
     pub files: Vec<(FilePath, Option<LockRequestId>)>,
 }
 
@@ -138,13 +140,17 @@ impl Catalog {
         self.tables.get_value(&keys::create_outcome_key(depot, id))
     }
 
-    /// Returns the first locks of other users on `check.files`. A grant that no applied entry holds
+    /// Returns the first locks of other holders on `check.files`. A grant that no applied entry holds
     /// is newer than every known lock, and so overrides that of its file.
     pub fn find_blocking_locks(&self, check: &LockCheck) -> Result<Vec<Lock>> {
         let _session = self.enter_session()?;
         let find_lock = |(path, grant): &(FilePath, Option<LockRequestId>)| {
             let lock = self.tables.get_value::<Lock>(&keys::create_lock_key(path.get_folded()))?;
-            let lock = lock.filter(|lock| *lock.owner.user != check.user);
+            let lock = lock.filter(|Lock { owner, grant: held_grant, .. }| {
+                let is_elsewhere =
+                    check.workspace.as_ref().is_some_and(|name| *owner.workspace != *name);
+                *owner.user != check.user || is_elsewhere && *grant != Some(*held_grant)
+            });
             let (Some(_), Some(grant)) = (&lock, grant) else { return Ok(lock) };
             let outcome_key = keys::create_outcome_key(path.get_depot(), *grant);
             Ok(self.tables.get_value::<LockOutcome>(&outcome_key)?.and(lock))
