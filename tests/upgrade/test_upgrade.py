@@ -187,7 +187,7 @@ def test_release_refuses_upgraded_data_and_leaves_it_whole(release, current):
     for name in ("a1", "b1", "c1"):
         refusal = release.run_process("node", "--config", f"cluster/{name}/node.toml")
         assert refusal.returncode == 1
-        assert "has format_version=2, and this release reads 1" in refusal.stderr
+        assert "has format_version=3, and this release reads 1" in refusal.stderr
     current.start_nodes()
     current.run_command("verify")
     check_history(current, "clone", times)

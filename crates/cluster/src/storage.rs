@@ -179,6 +179,11 @@ impl<S: Store> Storage<S> {
         match error {
             StoreError::NotFound => Failure::Absent,
             StoreError::MissingBase => Failure::MissingBase,
+            StoreError::Purged => {
+                let message =
+                    "the content is purged, and cannot be saved again; save other content";
+                ErrorCode::Purged.with_message(message).into()
+            }
             StoreError::Full => Failure::Full(self.node_name.to_string()),
             StoreError::InvalidInput(cause) => ErrorCode::InvalidRequest.with_message(cause).into(),
             StoreError::HashMismatch { actual } => {

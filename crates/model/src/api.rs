@@ -15,11 +15,13 @@
 //! | `GET /v1/openapi.json` | the OpenAPI document |
 
 mod administration;
+mod backups;
 mod changes;
 mod files;
 mod frame;
 mod locks;
 mod polls;
+mod purges;
 mod reads;
 mod schema;
 mod tags;
@@ -27,11 +29,13 @@ mod transfer;
 mod trees;
 
 pub use administration::*;
+pub use backups::*;
 pub use changes::*;
 pub use files::*;
 pub use frame::*;
 pub use locks::*;
 pub use polls::*;
+pub use purges::*;
 pub use reads::*;
 pub use tags::*;
 pub use transfer::*;

@@ -27,6 +27,8 @@ pub enum ErrorCode {
     ReceiptExpired,
     /// Another holder has a lock on the file.
     Locked,
+    /// The content of the version was erased on purpose, and cannot be read or saved again.
+    Purged,
 }
 
 impl ErrorCode {
@@ -37,7 +39,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::MultipleHeads => 409,
-            Self::CursorExpired => 410,
+            Self::CursorExpired | Self::Purged => 410,
             Self::TooLarge => 413,
             Self::UnknownParent => 422,
             Self::Locked => 423,

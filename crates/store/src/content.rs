@@ -16,6 +16,7 @@ mod insert;
 mod inventory;
 mod links;
 mod policy;
+mod purge;
 mod read;
 mod read_ahead;
 mod recompress;

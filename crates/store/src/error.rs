@@ -12,6 +12,8 @@ pub enum StoreError {
     NotFound,
     #[error("the base of the delta is absent or damaged on this node")]
     MissingBase,
+    #[error("the content is purged")]
+    Purged,
     #[error("the content has hash={actual}, which is not the expected hash")]
     HashMismatch { actual: ContentHash },
     #[error("{0}")]

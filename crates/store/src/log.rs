@@ -34,7 +34,7 @@ use crate::error::is_medium_error;
 use crate::{Result, StoreError};
 
 pub const RECORD_BYTES_MAX: usize = 64 << 20;
-const FORMAT_VERSION: u64 = 2;
+const FORMAT_VERSION: u64 = 3;
 /// Covers a typical catalog record, so that it takes one read.
 const RECORD_BYTES_HINT: usize = 320;
 pub const PADDING_BYTES_MAX: usize = 128 << 10;
@@ -420,6 +420,11 @@ impl Log {
         let mut ranges = self.segments.list_ranges();
         ranges.retain(|range| range.end != u64::MAX);
         ranges
+    }
+
+    /// Makes the earlier removals of segments and attachments durable.
+    pub fn sync_removals(&self) -> Result<()> {
+        self.store_watermark().map(drop)
     }
 
     /// Syncs the log and the directory, so that relocated records and earlier removals are durable,

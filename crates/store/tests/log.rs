@@ -288,13 +288,13 @@ fn encode_segment_start(address: u64, format_version: u8) -> Vec<u8> {
 #[test]
 fn newer_segment_version_is_refused() {
     let disk = MemoryDisk::new(0).mount();
-    disk.open_file(FIRST_SEGMENT).unwrap().write_all_at(&encode_segment_start(0, 3), 0).unwrap();
+    disk.open_file(FIRST_SEGMENT).unwrap().write_all_at(&encode_segment_start(0, 4), 0).unwrap();
     let error = Log::open(disk, "test", SEGMENT_BYTES, 0).err().unwrap();
-    assert!(error.to_string().contains("format_version=3"), "{error}");
+    assert!(error.to_string().contains("format_version=4"), "{error}");
 }
 
 #[test]
-fn first_append_to_a_version_1_log_starts_a_version_2_segment() {
+fn first_append_to_a_version_1_log_starts_a_segment_of_the_current_version() {
     let disk = MemoryDisk::new(0);
     let file = disk.mount().open_file(FIRST_SEGMENT).unwrap();
     file.write_all_at(&encode_segment_start(0, 1), 0).unwrap();
@@ -304,7 +304,7 @@ fn first_append_to_a_version_1_log_starts_a_version_2_segment() {
         log.sync().unwrap();
         assert_eq!(log.list_sealed_segments().len(), 1);
         let location = log.locate(address).unwrap();
-        let expected = encode_segment_start(address - location.offset, 2);
+        let expected = encode_segment_start(address - location.offset, 3);
         let mut actual = vec![0; expected.len()];
         location.file.read_exact_at(&mut actual, 0).unwrap();
         assert_eq!(actual, expected);

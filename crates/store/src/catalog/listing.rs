@@ -1,9 +1,10 @@
 //! Queries that return pages: histories, listings, the change feed and the content scan.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use deltastore_model::{
-    Content, FileHeads, FilePath, PageBudget, Partition, PathPrefix, StorageKey, Version, VersionId,
+    Content, Entry, FileHeads, FilePath, PageBudget, Partition, PathPrefix, StorageKey, Version,
+    VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -198,6 +199,27 @@ impl Catalog {
             Ok(break_if(is_full || scanned_count >= limit.max(FEED_SCAN_COUNT_MAX)))
         })?;
         Ok((files, if next == end { as_of } else { next }))
+    }
+
+    /// Returns the versions among the first `limit` in `sequences` whose entries `is_selected`
+    /// accepts, in applied order, and the sequence to continue from.
+    pub fn scan_versions(
+        &self,
+        sequences: Range<u64>,
+        limit: usize,
+        is_selected: &dyn Fn(&Entry) -> bool,
+    ) -> Result<(Vec<Version>, u64)> {
+        let (_session, tables) = (self.enter_session()?, &self.tables);
+        let (mut versions, mut scanned_count) = (Vec::new(), 0);
+        let next = tables.scan_entries(sequences, |address, entry| {
+            let entry = tables.require(entry.to_entry(None))?;
+            if is_selected(&entry) {
+                versions.push(tables.read_version(address, Some(&entry.path))?);
+            }
+            scanned_count += 1;
+            Ok(break_if(scanned_count >= limit))
+        })?;
+        Ok((versions, next))
     }
 
     /// Returns the selected contents among the next `limit` versions in applied order, the next

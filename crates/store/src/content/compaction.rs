@@ -3,6 +3,8 @@
 //! Compaction appends the live records of a segment to the log again and then removes the segment.
 //! A read that loses the race for the old address finds the new one in the index (`use_chain`).
 
+mod erasure;
+
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
@@ -23,6 +25,7 @@ const ATTACHMENT_STEP_COUNT: usize = 64;
 pub struct Compaction {
     /// The segment in progress and the address of its next record.
     current: Option<(Range<u64>, u64)>,
+    erasure: erasure::ErasureCursor,
 }
 
 impl ContentStore {
@@ -154,7 +157,7 @@ impl ContentStore {
                 let oldest_start = self.storage.log.find_oldest_segment(segment.start);
                 checkpoint < stored.end || oldest_start.is_some_and(|start| start < before)
             }
-            LogRecord::Damage => true,
+            LogRecord::Damage | LogRecord::Tombstone { .. } => true,
         };
         if is_live {
             writer.append(&record, body)?;

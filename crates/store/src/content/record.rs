@@ -6,10 +6,12 @@
 //! |-----------------------------|---------------------------------------------------|
 //! | `C` storage key             | `KeyState`                                        |
 //! | `C` storage key hash prefix | `IndexValue`                                      |
+//! | `E`                         | the address of the last tombstone, until erasure  |
 //! | `G` segment start           | the number of garbage bytes in that segment       |
 //! | `L`                         | empty: the replay in progress has skipped damage  |
 //! | `M` name                    | `Metadata`                                        |
 //! | `O` attachment id           | empty: the attachment is obsolete                 |
+//! | `P` storage key hash prefix | empty: the content is purged                      |
 //! | `R`                         | the address up to which recompression has run     |
 //! | `S` slot                    | `SlotSummary`                                     |
 //! | `T`                         | `Totals`                                          |
@@ -24,10 +26,12 @@ use crate::log::Appended;
 use crate::{Result, StoreError};
 
 pub const CONTENT_TAG: u8 = b'C';
+pub const ERASURE_KEY: &[u8] = b"E";
 pub const GARBAGE_TAG: u8 = b'G';
 pub const LOSS_KEY: &[u8] = b"L";
 pub const METADATA_TAG: u8 = b'M';
 pub const OBSOLETE_TAG: u8 = b'O';
+const TOMBSTONE_TAG: u8 = b'P';
 pub const RECOMPRESSION_KEY: &[u8] = b"R";
 pub const SLOT_TAG: u8 = b'S';
 pub const TOTALS_KEY: &[u8] = b"T";
@@ -56,6 +60,12 @@ impl ContentId {
         let mut index_key = [0; CONTENT_KEY_BYTES];
         index_key[..9].copy_from_slice(&encode_state_key(self.key));
         index_key[9..].copy_from_slice(&self.prefix);
+        index_key
+    }
+
+    pub fn encode_tombstone_key(self) -> [u8; CONTENT_KEY_BYTES] {
+        let mut index_key = self.encode_index_key();
+        index_key[0] = TOMBSTONE_TAG;
         index_key
     }
 
@@ -156,6 +166,8 @@ pub enum LogRecord<'a> {
     Metadata { name: &'a str },
     /// Stands for damaged records in a segment that compaction has removed.
     Damage,
+    /// Removes a purged content, and refuses it from then on.
+    Tombstone { id: ContentId },
 }
 
 impl<'a> LogRecord<'a> {

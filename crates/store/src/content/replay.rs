@@ -26,12 +26,16 @@ pub struct Update<'a> {
     garbage_bytes: BTreeMap<u64, u64>,
     /// The attachment of a record that is being replaced.
     replaced_attachment: Option<Attachment>,
+    /// False for a tombstone that compaction has moved.
+    is_new_tombstone: bool,
 }
 
 impl<'a> Update<'a> {
     pub fn prepare(storage: &'a Storage, record: &LogRecord) -> Result<Self> {
         let slot = match *record {
-            LogRecord::Content { id: ContentId { key, .. }, .. } | LogRecord::Drop { key, .. } => {
+            LogRecord::Content { id: ContentId { key, .. }, .. }
+            | LogRecord::Tombstone { id: ContentId { key, .. } }
+            | LogRecord::Drop { key, .. } => {
                 let summary = read_value(&storage.index, &encode_slot_key(key.get_slot()))?;
                 Some((key.get_slot(), summary.unwrap_or_default()))
             }
@@ -44,12 +48,14 @@ impl<'a> Update<'a> {
             slot,
             garbage_bytes: BTreeMap::new(),
             replaced_attachment: None,
+            is_new_tombstone: false,
         };
         match *record {
             LogRecord::Content { id, header } => update.prepare_content(id, &header)?,
             LogRecord::Drop { key, before } => update.prepare_drop(key, before)?,
             LogRecord::Metadata { name } => update.discard_metadata(&encode_metadata_key(name))?,
             LogRecord::Damage => {}
+            LogRecord::Tombstone { id } => update.prepare_tombstone(id)?,
         }
         Ok(update)
     }
@@ -70,7 +76,11 @@ impl<'a> Update<'a> {
                 let metadata = Metadata { address, record_bytes, value: body.to_vec() };
                 self.batch.put(&encode_metadata_key(name), &encode_value(&metadata));
             }
-            LogRecord::Drop { .. } | LogRecord::Damage => {}
+            LogRecord::Tombstone { id } if self.is_new_tombstone => {
+                self.batch.put(&id.encode_tombstone_key(), &[]);
+                self.batch.put(ERASURE_KEY, &encode_value(&address));
+            }
+            LogRecord::Drop { .. } | LogRecord::Damage | LogRecord::Tombstone { .. } => {}
         }
         self.write_index(at.end);
     }
@@ -126,6 +136,18 @@ impl<'a> Update<'a> {
         }
         if !has_survivor {
             self.batch.delete(&encode_state_key(key));
+        }
+        Ok(())
+    }
+
+    fn prepare_tombstone(&mut self, id: ContentId) -> Result<()> {
+        let (index, index_key) = (&self.storage.index, id.encode_index_key());
+        self.is_new_tombstone = index.get(&id.encode_tombstone_key())?.is_none();
+        let Some(value) = read_value::<IndexValue>(index, &index_key)? else { return Ok(()) };
+        self.batch.delete(&index_key);
+        if let Some(entry) = value.into_entry(id) {
+            self.discard_entry(&entry)?;
+            self.discard_attachment(entry.header.attachment);
         }
         Ok(())
     }

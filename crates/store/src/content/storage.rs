@@ -108,6 +108,10 @@ impl Storage {
         Ok(self.get_index_value(id)?.and_then(|value| value.into_entry(id)))
     }
 
+    pub fn has_tombstone(&self, id: ContentId) -> Result<bool> {
+        Ok(self.get_value::<()>(&id.encode_tombstone_key())?.is_some())
+    }
+
     pub fn get_key_state(&self, key: StorageKey) -> Result<KeyState> {
         Ok(self.get_value(&encode_state_key(key))?.unwrap_or_default())
     }
@@ -216,7 +220,21 @@ impl Writer<'_> {
         Ok(appended)
     }
 
+    /// Refuses a purged content, and a delta whose base was purged while it was encoded.
+    fn check_tombstones(&self, id: ContentId, header: &Header) -> Result<()> {
+        if self.storage.has_tombstone(id)? {
+            return Err(StoreError::Purged);
+        }
+        match header.base {
+            Some(prefix) if self.storage.has_tombstone(ContentId { prefix, ..id })? => {
+                Err(StoreError::MissingBase)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn append_inline(&self, id: ContentId, header: Header, body: &[u8]) -> Result<Entry> {
+        self.check_tombstones(id, &header)?;
         let appended = self.append(&LogRecord::Content { id, header }, body)?;
         Ok(Entry::new(id, header, appended))
     }
@@ -229,6 +247,7 @@ impl Writer<'_> {
         attachment: SyncedAttachment,
         checksum: [u8; 8],
     ) -> Result<Entry> {
+        self.check_tombstones(id, &header)?;
         let create_header = |id| header.with_attachment(Attachment { id, checksum });
         let update = Update::prepare(self.storage, &LogRecord::Content { id, header })?;
         let encode_record = |attachment_id| {

@@ -9,6 +9,7 @@ mod handoff;
 mod inputs;
 mod large_inputs;
 mod model;
+mod purge;
 mod recovery;
 mod scale;
 mod support;

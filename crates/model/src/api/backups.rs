@@ -1,0 +1,79 @@
+//! The requests of `deltastore backup`. They need the admin right and carry stored formats, in
+//! postcard, so the command and the nodes must be of one release.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ChangeId, ChangeRecord, Content, ContentHash, LogEntry, LogHead, Name, Partition, StorageKey,
+    Version, VersionId,
+};
+
+/// The body of `POST /v1/backup/log`. The reply is a `LogExport`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LogExportRequest {
+    pub partition: Partition,
+    pub start_index: u64,
+}
+
+/// A page of one partition's depot log. The entries up to the last page, and that page's
+/// `unnumbered_ids`, name every save that the sites which answered had acknowledged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogExport {
+    pub entries: Vec<LogEntry>,
+    /// The end of the longest log that was read. The last page reaches it.
+    pub head: LogHead,
+    pub unnumbered_ids: Vec<ChangeId>,
+    pub unreachable_sites: Vec<Name>,
+}
+
+/// The body of `POST /v1/backup/changes`. The reply is the `ChangeRecord`s of some of the versions,
+/// at least one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeExportRequest {
+    pub partition: Partition,
+    pub version_ids: Vec<VersionId>,
+}
+
+/// The body of `POST /v1/backup/content`. The reply is a snapshot, or a delta against `base`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ContentExportRequest {
+    pub version: Version,
+    pub base: Option<Version>,
+}
+
+/// The query of `PUT /v1/restore/content`, whose body is a snapshot, or a delta against `base`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestoredContent {
+    pub storage_key: StorageKey,
+    pub hash: ContentHash,
+    pub size: u64,
+    pub base: Option<ContentHash>,
+}
+
+impl RestoredContent {
+    pub fn get_content(&self) -> Content {
+        Content { hash: self.hash, size: self.size }
+    }
+}
+
+/// The body of `POST /v1/restore`. The reply is the `progress` that every node has stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreRequest {
+    /// Identifies what is restored, so that only the same restore continues an interrupted one.
+    pub id: [u8; 16],
+    pub step: RestoreStep,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Makes an empty cluster refuse saves and stop numbering, until `Finish`.
+    Begin,
+    /// Stores changes, parents first, and then entries that name only stored changes.
+    Apply {
+        changes: Vec<ChangeRecord>,
+        entries: Vec<(Partition, LogEntry)>,
+        progress: u64,
+    },
+    Finish,
+}
