@@ -238,25 +238,10 @@ impl Client {
     ) -> Result<T> {
         let tracker =
             Arc::new(ProgressTracker { progress: progress.clone(), reported_bytes: 0.into() });
-        let run_upload = |id, base: Option<_>| {
+        let create_stream = |id, base: Option<_>| {
             let (query, source) = (transfer.create_query(base.is_none()), transfer.source.clone());
-            let (tracker, hash, finish) = (tracker.clone(), OnceLock::new(), &finish);
-            let stream = Arc::new(UploadStream { id, query, source, base, tracker, hash });
-            self.run_attempts(Route::Content(transfer.storage_key), policy, move |endpoint| {
-                let stream = stream.clone();
-                async move {
-                    if let Some(delta) = stream.get_short_delta() {
-                        stream.tracker.report_offset(stream.source.get_size());
-                        return finish(endpoint, delta).await;
-                    }
-                    let upload = self.complete_upload(&endpoint, &stream).await?;
-                    let result = finish(endpoint.clone(), upload).await;
-                    if result.is_ok() {
-                        self.discard_upload(endpoint, &stream);
-                    }
-                    result.map_err(retry_if_upload_is_lost)
-                }
-            })
+            let (tracker, hash) = (tracker.clone(), OnceLock::new());
+            Arc::new(UploadStream { id, query, source, base, tracker, hash })
         };
         let base = self.select_delta_source(transfer).await?;
         let identify_encoding = |(base_hash, source): &(_, _)| match source {
@@ -264,18 +249,42 @@ impl Client {
             DeltaSource::Encoded { bytes, .. } => ContentHash::compute(bytes),
         };
         let id = derive_upload_id(transfer, base.as_ref().map(identify_encoding));
+        let (first, whole) =
+            (&create_stream(id, base), &create_stream(create_idempotency_key(), None));
+        let finish = &finish;
+        // A refusal concerns one attempt. Another may still wait at a hung node that has the base.
+        let attempt = |endpoint: Arc<Endpoint>| async move {
+            match self.send_stream(endpoint.clone(), first, finish).await {
+                Err(error) if refuses_encoding(&error) => {
+                    self.send_stream(endpoint, whole, finish).await
+                }
+                result => result,
+            }
+        };
+        let upload = self.run_attempts(Route::Content(transfer.storage_key), policy, attempt);
         // Of many new files, few are edited soon.
         let keeps_copy = transfer.base.is_some() || transfer.is_only_entry;
         let replace_copy = OptionFuture::from(keeps_copy.then(|| self.replace_base_copy(transfer)));
-        match tokio::join!(run_upload(id, base), replace_copy).0 {
-            // Block hashes collided, the node lost the base, or the resumed bytes were not ours.
-            Err(Error::Api(error))
-                if matches!(error.code, ErrorCode::HashMismatch | ErrorCode::InvalidRequest) =>
-            {
-                run_upload(create_idempotency_key(), None).await
-            }
-            result => result,
+        tokio::join!(upload, replace_copy).0
+    }
+
+    /// Makes one attempt to upload `stream` and to `finish` it.
+    async fn send_stream<T, F: Future<Output = Result<T>>>(
+        &self,
+        endpoint: Arc<Endpoint>,
+        stream: &Arc<UploadStream>,
+        finish: impl Fn(Arc<Endpoint>, CompleteUpload) -> F,
+    ) -> Result<T> {
+        if let Some(delta) = stream.get_short_delta() {
+            stream.tracker.report_offset(stream.source.get_size());
+            return finish(endpoint, delta).await;
         }
+        let upload = self.complete_upload(&endpoint, stream).await?;
+        let result = finish(endpoint.clone(), upload).await;
+        if result.is_ok() {
+            self.discard_upload(endpoint, stream);
+        }
+        result.map_err(retry_if_upload_is_lost)
     }
 
     /// Returns the hash of the base and the source of the delta, or `None` to send the raw input.
@@ -447,6 +456,12 @@ impl Client {
             hash = &mut writing => sending.await.and(hash),
         }
     }
+}
+
+/// Returns whether the whole content may succeed after `error`: block hashes collided, the node
+/// lacks the base, or the resumed bytes were not ours.
+fn refuses_encoding(error: &Error) -> bool {
+    matches!(error.get_code(), Some(ErrorCode::HashMismatch | ErrorCode::InvalidRequest))
 }
 
 /// A node that restarts discards its uploads, and the next attempt creates this one again.

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, StageRequest, Upload};
-use deltastore_delta::{EncodeOptions, encode_delta};
+use deltastore_delta::{
+    EncodeOptions, Signature, encode_delta, encode_from_signature, write_signature,
+};
 use deltastore_model::{
     ChangeHeader, ContentHash, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result,
     Version, VersionId,
@@ -54,29 +56,43 @@ impl Checkout {
     }
 }
 
-/// Uploads `content` whole or, sometimes, as a delta against `parent`.
+/// Uploads `content` whole or, sometimes, as a delta against `parent`: from its bytes or, like a
+/// workspace, from its signature.
 fn create_upload(content: &Bytes, parent: Option<Bytes>) -> Upload {
-    let expected_hash = draw_bool(0.5).then(|| ContentHash::compute(content));
-    let input = match parent.filter(|_| draw_bool(0.3)) {
+    let mut expected_hash = draw_bool(0.5).then(|| ContentHash::compute(content));
+    let (options, mut can_resend) = (EncodeOptions::default(), false);
+    let input = match parent.filter(|_| draw_bool(0.5)) {
         None => ContentInput::Raw(content.clone().into()),
         Some(base) => {
-            let mut delta = Vec::new();
-            encode_delta(&base, content, &EncodeOptions::default(), &mut delta)
-                .expect("memory cannot fail");
-            ContentInput::Encoded(Encoded {
-                base: Some(ContentHash::compute(&base)),
-                blob: delta.into(),
-            })
+            let (mut delta, mut signature) = (Vec::new(), Vec::new());
+            can_resend = draw_bool(0.6);
+            if can_resend {
+                write_signature(&base, &mut signature).expect("memory cannot fail");
+                let signature = Signature::parse(&signature).expect("the signature is intact");
+                let result = encode_from_signature(&signature, content, &options, &mut delta);
+                expected_hash = Some(result.expect("memory cannot fail").1.into());
+            } else {
+                encode_delta(&base, content, &options, &mut delta).expect("memory cannot fail");
+            }
+            let base = Some(ContentHash::compute(&base));
+            ContentInput::Encoded(Encoded { base, blob: delta.into() })
         }
     };
-    Upload { input, expected_hash, copied_from: None, stream: None, can_resend: false }
+    Upload { input, expected_hash, copied_from: None, stream: None, can_resend }
 }
 
-fn create_request(history: &History, entry: &IntentEntry) -> EntryRequest {
+/// Returns whether a node may refuse the delta of `request` and ask for the whole content.
+fn can_resend(request: &EntryRequest) -> bool {
+    matches!(&request.source, EntrySource::Upload(upload) if upload.can_resend)
+}
+
+fn create_request(history: &History, entry: &IntentEntry, is_whole: bool) -> EntryRequest {
     let parent = entry.parents.first().and_then(|&id| history.get_entry(id).content.clone());
     let source = match (&entry.copied_from, &entry.content) {
         (Some(source), _) => EntrySource::Copy(source.clone()),
-        (None, Some(content)) => EntrySource::Upload(create_upload(content, parent)),
+        (None, Some(content)) => {
+            EntrySource::Upload(create_upload(content, parent.filter(|_| !is_whole)))
+        }
         (None, None) => EntrySource::Deletion,
     };
     let (path, parents) = (entry.path.clone(), entry.parents.clone());
@@ -170,20 +186,23 @@ impl World {
             machine.name,
             Vec::from_iter(hashes)
         );
-        let requests = intent
-            .entries
-            .iter()
-            .map(|entry| create_request(&self.history.lock(), entry))
-            .collect();
-        let result = async {
-            send_change(
-                machine,
-                intent,
-                self.stage_requests(machine, intent, requests, staging).await?,
-            )
-            .await
-        }
-        .await;
+        let create_requests = |is_whole| {
+            let create = |entry| create_request(&self.history.lock(), entry, is_whole);
+            Vec::from_iter(intent.entries.iter().map(create))
+        };
+        let send = async |requests| {
+            let requests = self.stage_requests(machine, intent, requests, staging).await?;
+            send_change(machine, intent, requests).await
+        };
+        let requests = create_requests(false);
+        let can_resend = requests.iter().any(can_resend);
+        let result = match send(requests).await {
+            Err(error) if can_resend && error.code == ErrorCode::InvalidRequest => {
+                count_event("deltas refused");
+                send(create_requests(true)).await
+            }
+            result => result,
+        };
         let summarize = |version: &Version| {
             let entry = &version.entry;
             (

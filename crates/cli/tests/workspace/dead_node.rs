@@ -5,6 +5,7 @@ use std::fs;
 use deltastore_client::{Client, ClientOptions, Method};
 use deltastore_model::FilePath;
 use deltastore_model::api::StatusReply;
+use rustix::process::Signal;
 
 use crate::common::{DevCluster, create_content};
 use crate::user::User;
@@ -55,4 +56,19 @@ async fn saves_and_syncs_send_only_deltas_over_the_wan() {
     exchange_files(&[1, 2], b"edit");
     let wan_bytes = count_wan_bytes(&cluster, "a1").await - start_bytes;
     assert!(wan_bytes < SIZE as u64 / 4, "wan_bytes={wan_bytes}");
+}
+
+#[test]
+fn a_save_finishes_by_itself_while_the_holder_of_its_base_hangs() {
+    let cluster = DevCluster::start(2, 3);
+    let author = User::create_clone(&cluster, "a");
+    let create_file = |edit: &str| [&create_content(0, SIZE), edit.as_bytes()].concat();
+    author.save_file("asset", create_file(""), 0);
+    // One of the three holds the base, and the next node refuses the delta.
+    for node in ["a1", "a2", "a3"] {
+        cluster.signal_node(node, Signal::STOP);
+        author.save_file("asset", create_file(node), 0);
+        cluster.signal_node(node, Signal::CONT);
+    }
+    assert_eq!((author.get_heads("asset").len(), author.get_log("asset").len()), (1, 4));
 }

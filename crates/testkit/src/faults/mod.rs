@@ -1,6 +1,7 @@
 //! The fault harness: it records the `studio` load while nodes fail, reads everything back, and
 //! checks the record against the promises.
 
+mod artists;
 mod audit;
 mod checker;
 mod injector;
@@ -9,12 +10,15 @@ mod numbers;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use fastrand::Rng;
+use futures::future::try_join_all;
 
+use artists::{Artist, FaultState};
 pub use checker::{Promise, Violation, check_history};
 use injector::{FaultKind, Injector};
 pub use injector::{change_layout, remove_node};
@@ -218,21 +222,33 @@ async fn inject_and_check(
         recovery_timeout,
         rng,
     };
+    let (target, faults) = (&*cluster.target, &FaultState::default());
+    let create_artist = |index| Artist::create(target, index, bench.seed + index as u64);
+    let artists = try_join_all((0..target.sites.len()).map(create_artist)).await?;
     let (plan, start) = (load.create_plan(bench.seed), Instant::now());
     let inject_faults = async {
         let mut fault_count = 0;
         while fault_count == 0 || start.elapsed() < plan.duration {
             injector.rng.shuffle(&mut kinds);
             for kind in &kinds {
+                // The recovery from a pause may stop two more nodes.
+                let is_outage = *kind != FaultKind::Pause || target.sites[0].len() < 3;
+                faults.outage_count.fetch_add(is_outage.into(), Relaxed);
                 injector.inject_fault(*kind).await?;
+                faults.outage_count.fetch_add(is_outage.into(), Relaxed);
                 fault_count += 1;
             }
         }
+        faults.is_finished.store(true, Relaxed);
         Ok(fault_count)
     };
+    let save_edits = |artist: Artist| artist.save_edits(target, faults, recovery_timeout);
+    let inject_faults =
+        futures::future::try_join(inject_faults, try_join_all(artists.into_iter().map(save_edits)));
     let outcome = observe_during(&driver, driver.run_load_during(plan, inject_faults)).await;
     recorder.flush_events()?;
-    let (_, fault_count) = outcome?;
+    let (_, (fault_count, save_counts)) = outcome?;
+    bench.results.add_figure("workspace saves", f64::from(save_counts.iter().sum::<u32>()));
     bench.results.add_figure("faults", f64::from(fault_count));
     let audit_path = directory.join("audit.jsonl");
     audit_and_check(&mut bench.results, cluster, &[history_path], &audit_path, recovery_timeout)

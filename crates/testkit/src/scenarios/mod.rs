@@ -1,6 +1,6 @@
 //! The benchmarks. Each prints its figures beside their goals.
 
-mod assets;
+pub(crate) mod assets;
 mod day;
 mod disturbance;
 mod end_to_end;
