@@ -1,12 +1,13 @@
 //! Branches: copies of a tree under another prefix, which store no content.
 //!
 //! A large branch takes several changes. The first records the source and its revision, so a later
-//! run completes the same tree, however far the source has moved on.
+//! run completes the same tree, however far the source has moved on. All but the last are marked as
+//! incomplete.
 
 use std::collections::HashMap;
 
 use deltastore_model::api::{TagEntry, TreeQuery, TreeReply};
-use deltastore_model::{ContentHash, CopySource, ErrorCode, FilePath};
+use deltastore_model::{ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
@@ -152,10 +153,16 @@ impl Branch<'_> {
     }
 
     /// The same entries are the same change, so a request of a killed run adds no second head.
-    async fn save_entries(&self, revision: &Revision, entries: Vec<SaveEntry>) -> Result<usize> {
+    async fn save_entries(
+        &self,
+        revision: &Revision,
+        entries: Vec<SaveEntry>,
+        is_last: bool,
+    ) -> Result<usize> {
         let message = format!("Branch {} from {} at {revision}", self.destination, self.source);
-        let (idempotency_key, entry_count) =
-            (ContentHash::compute(message.as_bytes()).to_string(), entries.len());
+        let key_prefix = if is_last { "" } else { IdempotencyKey::INCOMPLETE_PREFIX };
+        let idempotency_key = format!("{key_prefix}{}", ContentHash::compute(message.as_bytes()));
+        let entry_count = entries.len();
         let request = SaveRequest { idempotency_key, message, author: None, time: None, entries };
         self.client.save_change(request, &Progress::default()).await?;
         Ok(entry_count)
@@ -184,7 +191,9 @@ impl Branch<'_> {
         let entries = self.plan_entries(revision).await?;
         self.client.check_unlocked(&self.destination, entries.iter().map(|e| &e.path)).await?;
         let first_entries = entries.iter().take(FIRST_CHANGE_ENTRY_COUNT).cloned().collect();
-        let copied_count = self.save_entries(revision, first_entries).await?;
+        let copied_count = self
+            .save_entries(revision, first_entries, entries.len() <= FIRST_CHANGE_ENTRY_COUNT)
+            .await?;
         if self.find_origin().await?.as_ref() != Some(revision) {
             return refuse_request(format!(
                 "a concurrent run began destination={:?} at another revision; run the command \
@@ -218,11 +227,18 @@ impl Client {
             Some(origin) if origin == revision => (0, branch.plan_entries(&revision).await?),
             Some(_) => return branch.refuse_destination(),
         };
-        let counts: Vec<usize> = stream::iter(branch.list_missing_changes(&entries).await?)
-            .map(|entries| branch.save_entries(&revision, entries))
+        let mut changes = branch.list_missing_changes(&entries).await?;
+        let last_change = changes.pop();
+        let mut counts: Vec<usize> = stream::iter(changes)
+            .map(|entries| branch.save_entries(&revision, entries, false))
             .buffer_unordered(CONCURRENT_CHANGE_COUNT)
             .try_collect()
             .await?;
+        if let Some(entries) = last_change {
+            // This numbers the other changes, so the last one gets the highest number.
+            self.get_current_position(&branch.destination).await?;
+            counts.push(branch.save_entries(&revision, entries, true).await?);
+        }
         let (file_count, copied_count) =
             (entries.len(), first_count + counts.iter().sum::<usize>());
         let Branch { source, destination, .. } = branch;

@@ -72,6 +72,18 @@ impl Client {
         self.query_depot("/v1/changes", &query.prefix, query).await
     }
 
+    /// Returns the last change under `prefix` up to `number`, if it is marked as incomplete. The tree
+    /// at `number` then has only a part of a branch or of a save.
+    pub async fn find_incomplete_change(
+        &self,
+        prefix: &str,
+        number: u64,
+    ) -> Result<Option<ChangeDocument>> {
+        let (prefix, before) = (prefix.into(), Some(number.saturating_add(1)));
+        let query = ChangesQuery { prefix, before, limit: Some(1), ..Default::default() };
+        Ok(self.find_changes(query).await?.pop().filter(|change| change.is_incomplete))
+    }
+
     /// Returns the first `query.limit` selected changes, or all of them.
     pub async fn find_changes(&self, mut query: ChangesQuery) -> Result<Vec<ChangeDocument>> {
         let (limit, mut changes) = (query.limit.unwrap_or(usize::MAX), Vec::new());
@@ -89,11 +101,12 @@ impl Client {
     }
 
     /// Waits for selected changes after `query.after`, returns them oldest first, and advances
-    /// `query.after` past them. Repeated calls skip nothing, even after an error.
+    /// `query.after` past them. Repeated calls skip only incomplete changes, even after an error.
     pub async fn wait_for_changes(&self, query: &mut ChangesQuery) -> Result<Vec<ChangeDocument>> {
         (query.oldest_first, query.wait_ms) = (true, Some(WAIT_MS_MAX));
         loop {
-            let page = self.get_changes_page(query).await?;
+            let mut page = self.get_changes_page(query).await?;
+            page.changes.retain(|change| !change.is_incomplete);
             query.after = query.after.max(page.next.or(Some(page.last_number)));
             if !page.changes.is_empty() {
                 return Ok(page.changes);

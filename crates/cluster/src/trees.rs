@@ -138,7 +138,7 @@ impl Request for HasUnnumbered {
 }
 
 impl Trees {
-    pub async fn find_recent_number(&self, depot: &str) -> Result<NumberedChange> {
+    pub async fn find_recent_number(&self, depot: &str) -> Result<(NumberedChange, bool)> {
         let view = self.rpc.get_view();
         let partition = view.layout.get_partition(depot);
         let number_changes = async {
@@ -148,12 +148,14 @@ impl Trees {
                 .gather_quorum(&view, (view.get_site(), partition), FanOut::Minimal, ask)
                 .await
                 .ok()?;
-            replies.iter().find(|(_, has_unnumbered)| *has_unnumbered)?;
-            self.log.number_saved_changes(depot).await.ok()
+            match replies.iter().any(|(_, has_unnumbered)| *has_unnumbered) {
+                true => self.log.number_saved_changes(depot).await.ok(),
+                false => Some(self.log.locate_number(depot, NumberQuery::Last).await.ok()?.1),
+            }
         };
         match timeout(NUMBERING_TIMEOUT, number_changes).await {
-            Ok(Some(last)) => Ok(last),
-            _ => Ok(self.log.locate_number(depot, NumberQuery::Last).await?.1),
+            Ok(Some(last)) => Ok((last, false)),
+            _ => Ok((self.log.locate_number(depot, NumberQuery::Last).await?.1, true)),
         }
     }
 

@@ -112,8 +112,22 @@ impl ContentHash {
 }
 
 impl IdempotencyKey {
+    /// A key whose text starts with this marks its change as incomplete: the tree is usable only after
+    /// a later change of the same operation.
+    pub const INCOMPLETE_PREFIX: &str = "incomplete:";
+    /// The first bytes of such a key. Unlike an attribute, they are never copied to a later version.
+    const INCOMPLETE_MARK: [u8; 6] = *b"\0incpl";
+
     pub fn compute(text: &[u8]) -> Self {
-        blake3::hash(text).into()
+        let mut key = Self::from(blake3::hash(text));
+        if text.starts_with(Self::INCOMPLETE_PREFIX.as_bytes()) {
+            key.0[..Self::INCOMPLETE_MARK.len()].copy_from_slice(&Self::INCOMPLETE_MARK);
+        }
+        key
+    }
+
+    pub fn marks_incomplete_change(self) -> bool {
+        self.0.starts_with(&Self::INCOMPLETE_MARK)
     }
 }
 

@@ -352,14 +352,15 @@ class Client:
         return list(map(records.parse_change, islice(read_changes(last_number + 1), limit)))
 
     def follow_changes(self, prefix: str, *, after: int) -> Iterator[Change]:
-        """Yield every change under prefix with a number above after, in order, without end."""
+        """Yield each complete change under prefix with a number above after, without end."""
         query: Json = _build_path_query(prefix) | {
             "oldest_first": "true",
             "wait_ms": _FOLLOW_WAIT_MS,
         }
         while True:
             page = self._get_json("changes", after=after, **query)
-            yield from map(records.parse_change, page["changes"])
+            changes = map(records.parse_change, page["changes"])
+            yield from (change for change in changes if not change.is_incomplete)
             after = page["next"] or max(after, page["last_number"])
 
     def get_change_versions(self, prefix: str, change: int | str) -> list[Version]:

@@ -83,6 +83,8 @@ class Change:
     message: str
     site: str
     time: datetime
+    is_incomplete: bool
+    """Whether a later change completes the branch or the save that this one is a part of."""
 
 
 @dataclass(frozen=True)

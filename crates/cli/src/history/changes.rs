@@ -23,7 +23,7 @@ pub struct ChangesArguments {
     /// List only the changes after this number or change id
     #[arg(long, value_name = "N")]
     after: Option<ChangeSelector>,
-    /// Print new changes as they arrive, oldest first, one on each line
+    /// Print new changes as they arrive, oldest first, one on each line, without the incomplete ones
     #[arg(long, conflicts_with = "until")]
     follow: bool,
     /// List only the changes of this user
@@ -53,7 +53,8 @@ pub struct ShowArguments {
 fn write_change(text: &mut String, change: &ChangeDocument) {
     let ChangeDocument { number, id, author, site, .. } = change;
     let (time, subject) = (change.time.strftime(TIME_FORMAT), change.message.lines().next());
-    let subject = subject.unwrap_or("");
+    let mark = if change.is_incomplete { "(incomplete) " } else { "" };
+    let subject = format!("{mark}{}", subject.unwrap_or(""));
     write_line(
         text,
         &format!("{number}  {id:.SHORT_ID_DIGITS$}  {time}  {author} at {site}  {subject}"),
@@ -67,23 +68,35 @@ fn print_changes(context: &Context, changes: &[ChangeDocument]) -> anyhow::Resul
     })
 }
 
-/// Prints each page when it arrives, so that the start of a long history appears at once.
+/// Prints each page of text when it arrives, so that the start of a long history appears at once.
 async fn print_pages(
     context: &Context,
     client: &Client,
     mut query: ChangesQuery,
 ) -> anyhow::Result<()> {
-    let mut remaining_count = query.limit.unwrap_or(usize::MAX);
+    let (mut remaining_count, mut changes) = (query.limit.unwrap_or(usize::MAX), Vec::new());
     while remaining_count > 0 {
         query.limit = Some(remaining_count.min(PAGE_ENTRY_COUNT_DEFAULT));
         let page = client.get_changes_page(&query).await?;
+        if page.is_numbering_behind {
+            print_warning(&format!(
+                "changes after number={} may be saved but have no number yet, so they are not \
+                 listed; numbering needs a majority of the sites",
+                page.last_number
+            ));
+        }
         remaining_count = remaining_count.saturating_sub(page.changes.len());
         query.before = page.next;
-        if !print_changes(context, &page.changes)? || page.next.is_none() {
+        if context.json {
+            changes.extend(page.changes);
+        } else if !print_changes(context, &page.changes)? {
+            break;
+        }
+        if page.next.is_none() {
             break;
         }
     }
-    Ok(())
+    if context.json { print_changes(context, &changes).map(drop) } else { Ok(()) }
 }
 
 async fn follow_changes(
@@ -137,9 +150,6 @@ pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Re
         };
         if follow {
             return follow_changes(context, &client, query).await;
-        }
-        if context.json {
-            return print_changes(context, &client.find_changes(query).await?).map(drop);
         }
         print_pages(context, &client, query).await
     })

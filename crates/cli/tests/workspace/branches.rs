@@ -70,6 +70,10 @@ fn a_killed_branch_continues_with_its_first_tree() {
     ann.save_file("d/999", "2", 0);
     assert_eq!(ann.run_json(&["branch", "create", "game", "release"], 0)["copied_count"], 100);
     assert_eq!(create_release(&cluster, &[]).take_snapshot(), bob.take_snapshot());
+    let changes = ann.run_json(&["changes", "release"], 0)["changes"].clone();
+    assert_eq!([&changes[0]["is_incomplete"], &changes[1]["is_incomplete"]], [false, true]);
+    let followed = ann.run_json(&["changes", "release", "--follow", "--after", "0", "-n", "1"], 0);
+    assert_eq!(followed["changes"][0], changes[0]);
 }
 
 #[test]

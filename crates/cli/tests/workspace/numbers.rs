@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use deltastore_client::{Client, ClientOptions};
 use serde_json::Value;
 
+use crate::common::DevCluster;
 use crate::common::proxy::{Proxy, Verdict};
 use crate::faults::FaultyCluster;
 use crate::user::{User, list_fields, start_pair};
@@ -165,4 +166,17 @@ fn a_save_prints_its_number_if_the_site_has_it() {
         let text = ann.use_proxy(&proxy).run_text(&["save", "-m", "edit"], 0);
         text.contains(&format!(", number {number}."))
     });
+}
+
+#[test]
+fn changes_warns_of_a_save_that_has_no_number() {
+    let cluster = DevCluster::start(4, 1);
+    let ann = User::create_clone(&cluster, "a");
+    ann.save_file("a", "1", 0);
+    assert!(!ann.run_text(&["changes"], 0).contains("no number yet"));
+    // Two of four sites can save, but they are no majority.
+    cluster.kill_node("c1");
+    cluster.kill_node("d1");
+    ann.save_file("a", "2", 0);
+    assert!(ann.run_text(&["changes"], 0).contains("changes after number=1 may be saved"));
 }

@@ -60,9 +60,9 @@ impl Node {
         self.records.trees.find_change_by_id_prefix(depot, ids).await
     }
 
-    /// Returns a last number that includes this site's acknowledged saves, unless the other sites
-    /// do not answer soon. It asks them only if this site holds a change without a number.
-    pub async fn find_recent_number(&self, depot: &str) -> Result<NumberedChange> {
+    /// Returns a last number, and whether it may omit saves that this site has acknowledged because
+    /// the other sites did not answer soon. It asks them only if a change here has no number.
+    pub async fn find_recent_number(&self, depot: &str) -> Result<(NumberedChange, bool)> {
         self.records.trees.find_recent_number(depot).await
     }
 }

@@ -117,6 +117,9 @@ pub struct ChangeDocument {
     pub author: Arc<str>,
     pub message: Arc<str>,
     pub site: Name,
+    /// A later change completes the branch or the save that this one is a part of.
+    #[serde(default)]
+    pub is_incomplete: bool,
 }
 
 /// The query of `GET /v1/changes`: the changes with a readable file under `prefix`.
@@ -151,6 +154,10 @@ pub struct ChangesReply {
     pub next: Option<u64>,
     /// The last number at this site. To follow the log, use it as `after` when `next` is null.
     pub last_number: u64,
+    /// This site may have acknowledged changes that have no number yet, and so are not listed. It is
+    /// only set without `before` and `wait_ms`.
+    #[serde(default)]
+    pub is_numbering_behind: bool,
 }
 
 /// The query of `GET /v1/changes/{change}`.

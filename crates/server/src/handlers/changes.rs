@@ -90,11 +90,19 @@ pub async fn get_position(call: &mut Call) -> HandlerResult {
     reply_json(&DepotPosition { number: change.number, digest: change.digest.to_string() })
 }
 
-/// Returns the last number at this site, after the wait that `query` allows.
-async fn find_last_number(call: &mut Call, depot: &str, query: &ChangesQuery) -> Result<u64> {
+/// Returns the last number at this site after the wait that `query` allows, and whether numbering
+/// was found to be behind the acknowledged saves.
+async fn find_last_number(
+    call: &mut Call,
+    depot: &str,
+    query: &ChangesQuery,
+) -> Result<(u64, bool)> {
     let node = &call.service.node;
     let last = match query.wait_ms {
-        None if query.before.is_none() => node.find_recent_number(depot).await?,
+        None if query.before.is_none() => {
+            let (last, is_behind) = node.find_recent_number(depot).await?;
+            return Ok((last.number, is_behind));
+        }
         None => match node.find_numbered_change(depot, NumberQuery::Last).await? {
             // The caller may know a number that this site has not applied yet.
             last if Some(last.number + 1) < query.before => {
@@ -114,13 +122,13 @@ async fn find_last_number(call: &mut Call, depot: &str, query: &ChangesQuery) ->
             last
         }
     };
-    Ok(last.number)
+    Ok((last.number, false))
 }
 
 pub async fn search_changes(call: &mut Call) -> HandlerResult {
     let query: ChangesQuery = call.parse_query()?;
     let scope = DepotPrefix::parse(call, &query.prefix)?;
-    let last_number = find_last_number(call, &scope.depot, &query).await?;
+    let (last_number, is_numbering_behind) = find_last_number(call, &scope.depot, &query).await?;
     let start = query.after.unwrap_or(0).saturating_add(1);
     let end = query.before.unwrap_or(u64::MAX).min(last_number + 1);
     let get_time_us = |time: Option<_>, default| time.map_or(default, Timestamp::as_microsecond);
@@ -136,12 +144,17 @@ pub async fn search_changes(call: &mut Call) -> HandlerResult {
             call.principal.narrow_ranges(&PathRange::for_segments(scope.prefix.as_str()));
     }
     if filter.numbers.is_empty() {
-        return reply_json(&ChangesReply { changes: Vec::new(), next: None, last_number });
+        return reply_json(&ChangesReply {
+            changes: Vec::new(),
+            next: None,
+            last_number,
+            is_numbering_behind,
+        });
     }
     let page = call.service.node.search_changes(filter).await?;
     let next = Some(page.remaining).filter(|numbers| !numbers.is_empty());
     let next = next.map(|numbers| if query.oldest_first { numbers.start - 1 } else { numbers.end });
-    reply_json(&ChangesReply { changes: page.changes, next, last_number })
+    reply_json(&ChangesReply { changes: page.changes, next, last_number, is_numbering_behind })
 }
 
 pub async fn get_change(call: &mut Call) -> HandlerResult {

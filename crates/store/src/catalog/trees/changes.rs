@@ -58,7 +58,8 @@ impl Tables {
     fn describe_change(&self, row: &NumberRow, first: &StoredVersion) -> Result<ChangeDocument> {
         let SharedFields { author, message, site, .. } = self.read_shared_fields(first)?;
         let (number, id, time) = (row.number, first.header.id, convert_time(row.time_us));
-        Ok(ChangeDocument { number, id, time, author, message, site })
+        let is_incomplete = first.header.idempotency_key.marks_incomplete_change();
+        Ok(ChangeDocument { number, id, time, author, message, site, is_incomplete })
     }
 }
 
