@@ -29,13 +29,6 @@ pub struct Settings {
     pub disk_timeout_s: u64,
     /// Whether cold content is compressed again while the rate of requests is low.
     pub recompresses: bool,
-    /// How long the first fallback holder keeps a second local copy of saved content; 0 is off.
-    ///
-    /// It keeps a dead node's recent content off the WAN: those reads stay local, and its saves
-    /// still find their bases. It is off because it doubles the inserts of every save and stores a
-    /// snapshot of each recently edited file twice. Turn it on where the WAN is slow for the size
-    /// of the files. See `journal/second-local-copy.md`.
-    pub second_copy_retention_s: u64,
     /// The number of contents that one request of an audit compares with another site.
     pub inventory_page_length: usize,
     /// The contents of a site follow its catalog over the WAN, and start when at most this many
@@ -66,12 +59,6 @@ impl Settings {
     pub(crate) fn get_reserved_free_bytes(&self) -> u64 {
         16 * self.inline_bytes_max as u64
     }
-
-    /// Returns the share of `content_cache_bytes` for the parts of other nodes' and large contents.
-    /// The rest is for the store, whose misses cost a rebuild.
-    pub(crate) fn get_part_cache_bytes(&self) -> usize {
-        self.content_cache_bytes / 16
-    }
 }
 
 impl Default for Settings {
@@ -88,7 +75,6 @@ impl Default for Settings {
             scrub_interval_s: 24 * 3600,
             disk_timeout_s: 60,
             recompresses: true,
-            second_copy_retention_s: 0,
             inventory_page_length: 16_384,
             overlapped_change_count: 100_000,
         }

@@ -147,7 +147,6 @@ fn draw_settings() -> Settings {
         segment_bytes: draw_item(&[4 << 10, 32 << 10, 1 << 20]),
         inline_bytes_max: draw_item(&[64, 700, 4 << 20]),
         scrub_interval_s: draw_in(3..10) as u64,
-        second_copy_retention_s: draw_item(&[0, 0, 3, 3600]),
         inventory_page_length: draw_item(&[7, 16_384]),
         overlapped_change_count: draw_item(&[0, 100_000]),
         ..Settings::default()

@@ -1,7 +1,6 @@
 //! The slots in which this node may hold keys of another owner, until they are handed off.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use deltastore_model::StorageKey;
 use parking_lot::Mutex;
@@ -11,8 +10,6 @@ use tokio::time::Instant;
 pub(crate) struct ForeignSlots {
     /// The slots to hand off, with the time of their last insert.
     slots: Mutex<BTreeMap<u16, Instant>>,
-    /// The slots with second copies, and the time of their first.
-    cached_slots: Mutex<BTreeMap<u16, Instant>>,
 }
 
 impl ForeignSlots {
@@ -34,19 +31,5 @@ impl ForeignSlots {
         if slots.get(&slot) == Some(&insert_time) {
             slots.remove(&slot);
         }
-    }
-
-    pub fn schedule_eviction(&self, key: StorageKey) {
-        self.cached_slots.lock().entry(key.get_slot()).or_insert_with(Instant::now);
-    }
-
-    pub fn has_second_copies(&self, key: StorageKey) -> bool {
-        self.cached_slots.lock().contains_key(&key.get_slot())
-    }
-
-    pub fn queue_evictions(&self, retention: Duration) {
-        let mut cached_slots = self.cached_slots.lock();
-        let expired = cached_slots.extract_if(.., |_, time| time.elapsed() >= retention);
-        self.slots.lock().extend(expired);
     }
 }

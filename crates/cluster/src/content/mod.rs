@@ -13,7 +13,6 @@ mod push;
 mod read;
 mod registry;
 mod relay;
-mod second_copy;
 mod upload;
 
 pub use chunks::Chunk;
@@ -28,11 +27,10 @@ pub(crate) use name::{BULK_BYTES_MIN, ContentId, ContentName, INTERACTIVE_SAVE_B
 pub(crate) use payload::{Payload, PayloadLease, Payloads, ReadPayload, ReleasePayload, Transfer};
 pub(crate) use push::{CancelPush, PushChunk, Pushes};
 pub use read::ContentStream;
-pub(crate) use read::{ContentReader, ReadPart, create_part_cache};
+pub(crate) use read::{ContentReader, ReadPart};
 pub(crate) use relay::RelayUpload;
 pub use relay::{
     SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadRelay, UploadResult,
 };
-pub(crate) use second_copy::{KeepSecondCopy, SecondCopies};
 pub use upload::UploadStream;
 pub(crate) use upload::{CancelEncoding, StartEncoding, StreamedUpload, UploadShape, Uploads};

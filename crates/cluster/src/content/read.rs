@@ -53,10 +53,6 @@ impl CachedValue for Part {
     }
 }
 
-pub(crate) fn create_part_cache(capacity_bytes: usize) -> ContentCache {
-    ContentCache::new(capacity_bytes)
-}
-
 /// Returns one part of a content, and the depth of its stored form.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadPart {
@@ -120,14 +116,15 @@ fn slice_part(bytes: Bytes, index: u64, range: &Range<u64>) -> Bytes {
 /// Serves users' reads of contents, deltas and block signatures.
 #[derive(new)]
 pub(crate) struct ContentReader {
+    /// Lets every node serve a popular content, after one transfer from its holder.
+    #[new(value = "store.get_cache().create_scope()")]
+    pub(super) cache: ContentCache,
     pub(super) executor: Arc<Executor>,
     pub(super) rpc: Arc<Rpc>,
     pub(super) store: Arc<ContentDisks>,
     payloads: Arc<Payloads>,
     exporter: Arc<Exporter>,
     fallback: Arc<Fallback>,
-    /// Lets every node serve a popular content, after one transfer from its holder.
-    pub(super) cache: ContentCache,
 }
 
 impl ContentReader {

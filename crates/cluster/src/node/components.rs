@@ -12,7 +12,7 @@ use crate::catalog::CatalogReader;
 use crate::consensus::{Consensus, LayoutFile, Proposer, StoredMembership, WriteLayout};
 use crate::content::{
     ContentReader, Exporter, Fallback, Fetcher, ForeignSlots, Holder, Payloads, Pushes,
-    SecondCopies, UploadRelay, Uploads, create_part_cache,
+    UploadRelay, Uploads,
 };
 use crate::depot_log::DepotLog;
 use crate::disks::{ContentDirectory, ContentDisk, ContentDisks};
@@ -146,12 +146,11 @@ pub(super) struct ContentComponents {
     pub fallback: Arc<Fallback>,
     pub uploads: Arc<Uploads>,
     pub upload_relay: Arc<UploadRelay>,
-    pub second_copies: Arc<SecondCopies>,
     pub content_reader: Arc<ContentReader>,
 }
 
 impl ContentComponents {
-    pub fn new(core: &CoreComponents, settings: &Settings) -> Self {
+    pub fn new(core: &CoreComponents) -> Self {
         let CoreComponents { executor, store, rpc, terms, .. } = core;
         let foreign_slots = Arc::new(ForeignSlots::default());
         let holder = create_component!(Holder, [executor, rpc, store, foreign_slots, terms]);
@@ -162,16 +161,8 @@ impl ContentComponents {
             create_component!(Fetcher, [executor, rpc, store, holder, payloads, exporter, pushes]);
         let fallback = create_component!(Fallback, [executor, rpc, store, holder, fetcher]);
         let uploads = create_component!(Uploads, [executor, rpc, store, holder, payloads, pushes]);
-        let second_copies = create_component!(
-            SecondCopies,
-            [executor, rpc, foreign_slots, holder, fetcher],
-            settings.second_copy_retention_s
-        );
-        let content_reader = create_component!(
-            ContentReader,
-            [executor, rpc, store, payloads, exporter, fallback],
-            create_part_cache(settings.get_part_cache_bytes())
-        );
+        let content_reader =
+            create_component!(ContentReader, [executor, rpc, store, payloads, exporter, fallback]);
         Self {
             upload_relay: create_component!(UploadRelay, [rpc, payloads]),
             foreign_slots,
@@ -182,7 +173,6 @@ impl ContentComponents {
             fetcher,
             fallback,
             uploads,
-            second_copies,
             content_reader,
         }
     }
@@ -217,8 +207,7 @@ impl RepairComponents {
             create_component!(Follower, [executor, rpc, store, missing, audit, replicator, holder]);
         let handoff = create_component!(
             Handoff,
-            [executor, rpc, store, foreign_slots, terms, holder, fetcher, follower],
-            settings.second_copy_retention_s
+            [executor, rpc, store, foreign_slots, terms, holder, fetcher, follower]
         );
         let inventory = create_component!(
             Inventory,
@@ -258,25 +247,14 @@ impl ServiceComponents {
             fetcher,
             fallback,
             uploads,
-            second_copies,
             ..
         } = content;
         let RepairComponents { missing, follower, handoff, damage, .. } = repairs;
         let participant = create_component!(
             SaveParticipant,
             [
-                executor,
-                rpc,
-                store,
-                replicator,
-                holder,
-                payloads,
-                exporter,
-                pushes,
-                fetcher,
-                fallback,
-                uploads,
-                second_copies
+                executor, rpc, store, replicator, holder, payloads, exporter, pushes, fetcher,
+                fallback, uploads,
             ],
             settings.inline_bytes_max
         );

@@ -14,8 +14,8 @@ use crate::catalog::{
 use crate::consensus::CastVote;
 use crate::content::{
     CancelEncoding, CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature,
-    KeepSecondCopy, PreloadBase, PushChunk, ReadLinks, ReadPart, ReadPayload, RelayUpload,
-    ReleasePayload, StartEncoding,
+    PreloadBase, PushChunk, ReadLinks, ReadPart, ReadPayload, RelayUpload, ReleasePayload,
+    StartEncoding,
 };
 use crate::depot_log::{FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand};
 use crate::inspect::{ListContents, VerifyContent};
@@ -97,7 +97,6 @@ define_request_kinds! {
     39 => AcceptHandoff at repairs.handoff,
     40 => Replicate at services.participant,
     41 => CommitAtSite at services.participant,
-    42 => KeepSecondCopy at content.second_copies,
     43 => ReadLinks at content.content_reader,
     44 => AcknowledgeCopies at services.participant,
     45 => AnnounceTerm at core.terms,

@@ -49,7 +49,7 @@ impl Node {
         let NodeOptions { settings, secret, .. } = &options;
         let core = CoreComponents::new(&options, host, disk, network)?;
         let records = CatalogComponents::new(&core, settings, secret);
-        let content = ContentComponents::new(&core, settings);
+        let content = ContentComponents::new(&core);
         let repairs = RepairComponents::new(&core, &records, &content, settings);
         let services = ServiceComponents::new(&core, &records, &content, &repairs, settings);
         let workers = Arc::new(Workers::new(core.executor.clone()));

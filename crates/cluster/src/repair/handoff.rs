@@ -83,7 +83,6 @@ pub(crate) struct Handoff {
     holder: Arc<Holder>,
     fetcher: Arc<Fetcher>,
     follower: Arc<Follower>,
-    second_copy_retention_s: u64,
     #[new(value = "Instant::now()")]
     start_time: Instant,
     /// The epoch and the incarnation in which the slots were last computed from the store.
@@ -117,8 +116,6 @@ impl Handoff {
                 *self.scanned.lock() = state;
             }
         }
-        let retention_s = if view.accepts_content() { self.second_copy_retention_s } else { 0 };
-        self.foreign_slots.queue_evictions(Duration::from_secs(retention_s));
         let slots = self.foreign_slots.list_slots();
         let hand_off = |(slot, insert_time): (u16, Instant)| async move {
             if insert_time.elapsed() >= QUIET_DELAY && self.hand_off_slot(view, slot).await.is_ok()
@@ -190,10 +187,6 @@ impl Handoff {
                 names: batch.iter().map(create_name).collect(),
             };
             self.rpc.call_peer(view, &owner, request).await?;
-        }
-        // The key also has second copies, and their eviction hands it off again.
-        if self.foreign_slots.has_second_copies(key) {
-            return Ok(());
         }
         let view = view.clone();
         let drop_key = move |handoff: &Handoff| {

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 
 use crate::content::{
     AcknowledgementStart, BULK_BYTES_MIN, ContentId, ContentName, Exporter, Fallback, Fetcher,
-    Holder, INTERACTIVE_SAVE_BYTES_MAX, Payload, PayloadLease, Payloads, Pushes, SecondCopies,
-    StreamedUpload, Transfer, UploadShape, Uploads,
+    Holder, INTERACTIVE_SAVE_BYTES_MAX, Payload, PayloadLease, Payloads, Pushes, StreamedUpload,
+    Transfer, UploadShape, Uploads,
 };
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge, SaveStep};
@@ -85,8 +85,7 @@ impl Request for StoreContent {
         participant.check_site_contact(view, self.partition, self.returns_transfer).await?;
         let start = participant.holder.begin_acknowledgement()?;
         if let Some(handle) = self.stream_handle
-            && let Some(stored) =
-                Box::pin(self.store_streamed(participant, view, handle, start)).await?
+            && let Some(stored) = Box::pin(self.store_streamed(participant, handle, start)).await?
         {
             return Ok(stored);
         }
@@ -131,14 +130,13 @@ impl Request for StoreContent {
         let content = inserted.content;
         let name = ContentName { key, content, parent: parent.map(|parent| parent.hash) };
         if let Some(pushed) = pushed {
-            return participant.acknowledge_pushed(view, start, name, pushed).await;
+            return participant.acknowledge_pushed(start, name, pushed).await;
         }
         let is_usable = participant.is_usable_at_other_sites(&inserted, key, name.parent);
         let receipt = participant.holder.acknowledge_contents(start, [key]).await?;
         let transfer = (self.returns_transfer && is_usable)
             .then(|| participant.exporter.publish_encoding(inserted.transfer));
         let transfer = transfer.transpose()?;
-        participant.second_copies.send_second_copy(view, name, transfer.as_ref());
         Ok(StoredContent { content, receipt, transfer })
     }
 }
@@ -149,7 +147,6 @@ impl StoreContent {
     async fn store_streamed(
         &self,
         participant: &Arc<SaveParticipant>,
-        view: &Arc<View>,
         handle: u64,
         start: AcknowledgementStart,
     ) -> Outcome<Option<StoredContent>> {
@@ -167,7 +164,7 @@ impl StoreContent {
             tracing::debug!(%failure, "a streamed encoding was not stored");
             return Ok(None);
         }
-        participant.acknowledge_pushed(view, start, name, (transfer, lease)).await.map(Some)
+        participant.acknowledge_pushed(start, name, (transfer, lease)).await.map(Some)
     }
 }
 
@@ -237,7 +234,6 @@ impl Request for Replicate {
         let source = self.source.as_ref().map(|receipt| &receipt.node);
         participant.fetcher.obtain_content(self.name, source, self.transfer.clone()).await?;
         let receipt = participant.holder.acknowledge_contents(start, [self.name.key]).await?;
-        participant.second_copies.send_second_copy(view, self.name, self.transfer.as_ref());
         if let Some(record) = self.record {
             let receipts = vec![(receipt.clone(), self.name.get_id())];
             let origin_receipts = Vec::from_iter(self.source);
@@ -344,7 +340,6 @@ pub(crate) struct SaveParticipant {
     fetcher: Arc<Fetcher>,
     fallback: Arc<Fallback>,
     uploads: Arc<Uploads>,
-    second_copies: Arc<SecondCopies>,
     inline_bytes_max: usize,
     #[new(default)]
     incoming_count: Gauge,
@@ -456,13 +451,11 @@ impl SaveParticipant {
 
     async fn acknowledge_pushed(
         self: &Arc<Self>,
-        view: &Arc<View>,
         start: AcknowledgementStart,
         name: ContentName,
         (transfer, lease): (Transfer, PayloadLease),
     ) -> Outcome<StoredContent> {
         let receipt = self.holder.acknowledge_contents(start, [name.key]).await?;
-        self.second_copies.send_second_copy(view, name, None);
         lease.hand_over();
         Ok(StoredContent { content: name.content, receipt, transfer: Some(transfer) })
     }

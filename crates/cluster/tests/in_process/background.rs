@@ -83,24 +83,6 @@ async fn repair_of_an_old_delta_sends_only_a_delta_over_the_wan() {
     assert!(fixture.wan_bytes.lock()[&EXPORT_CONTENTS] < 1_000);
 }
 
-#[tokio::test(start_paused = true)]
-async fn second_copies_outlast_a_handoff_but_not_their_retention() {
-    let settings = Settings { second_copy_retention_s: 100, ..Settings::default() };
-    let fixture = start_configured_cluster(&["a", "b"], settings).await;
-    let (origin, path) = (fixture.get_node("a1"), FilePath::parse("depot/a").unwrap());
-    let holders = list_holders(&fixture, &path);
-    let first = [save_content(&origin, &path, &[], create_text(100)).await.unwrap()];
-    sleep(Duration::from_secs(1)).await;
-    let save = save_content(&origin, &path, &first, create_text(200));
-    fixture.run_without_node(&holders[0], save).await.unwrap();
-    let fallback = fixture.get_node(&holders[1]);
-    for (delay_s, expects_content) in [(30, true), (100, false)] {
-        sleep(Duration::from_secs(delay_s)).await;
-        let status = fallback.get_status();
-        assert_eq!((status.content_bytes > 0, status.pending_replication), (expects_content, 0));
-    }
-}
-
 const SCRUBBED_BYTES: u64 = 4_000_000;
 
 /// Returns a cluster, and a node of it whose scrub cycle takes over 200 s.

@@ -16,7 +16,7 @@ use crate::fixture::{
 const FETCH_CHANGES: u8 = 21;
 pub const EXPORT_CONTENTS: u8 = 33;
 /// Every kind of request whose reply or body can hold content.
-pub const CONTENT_KINDS: [u8; 9] = [30, 32, EXPORT_CONTENTS, 34, 35, 36, 40, 42, 62];
+pub const CONTENT_KINDS: [u8; 9] = [30, 32, EXPORT_CONTENTS, 34, 35, 36, 40, 43, 62];
 const SITE_B: [&str; 5] = ["b1", "b2", "b3", "b4", "b5"];
 
 fn create_content(index: usize) -> Vec<u8> {

@@ -54,16 +54,13 @@ fn content_crosses_the_wan_once_until_its_owner_has_returned() {
     check_scenario(&[3, 1, 1], async |world| {
         let mut file = EditedFile::save_and_stop_owner(world).await;
         let holders = list_holders(world, "a");
-        // Some seeds turn `second_copy_retention_s` on.
-        let fetch_percent =
-            if holders[1].get_status().unwrap().content_bytes > 0 { 0 } else { 100 };
         let restart = async {
             holders[0].switch_on();
             world.wait_until_settled().await;
         };
         let percents = [
             measure_wan_percent(world, file.save_edit(world, "b1")).await,
-            measure_wan_percent(world, file.check_reads(world)).await.abs_diff(fetch_percent),
+            measure_wan_percent(world, file.check_reads(world)).await.abs_diff(100),
             measure_wan_percent(world, file.check_reads(world)).await,
             measure_wan_percent(world, file.save_edit(world, &holders[2].name)).await,
             measure_wan_percent(world, file.check_reads(world)).await,
