@@ -2,17 +2,20 @@
 
 import json
 import os
+import re
 import shutil
+import signal
 import struct
 import subprocess
 import urllib.error
 import urllib.request
 import zlib
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta, timezone
 from urllib.parse import urlencode
 
 import pytest
 from cluster import find_binary
-from operations import TopologyWriter
 from playwright.sync_api import expect, sync_playwright
 
 from deltastore import ChangeEntry, Client
@@ -69,7 +72,7 @@ def sign_in(page, token):
 
 def download_content(page, row_text):
     with page.expect_download() as download:
-        page.get_by_role("row").filter(has_text=row_text).get_by_text("Download").click()
+        page.get_by_role("row").filter(has_text=row_text).get_by_text("Download").first.click()
     # Firefox chooses another name in that directory.
     [path] = download.value.path().parent.iterdir()
     content = path.read_bytes()
@@ -125,11 +128,14 @@ def test_paths_messages_and_contents_stay_text(page, client, url, token, depot):
 
 def test_depot_shows_changes_conflicts_locks_and_renames(page, client, token, depot):
     old = client.save_file(f"{depot}/old.txt", b"1", parents=[], message="before the rename")
+    source = {"copy": {"path": old.path, "id": old.id}}
     rename = [
-        {"path": f"{depot}/new.txt", "source": {"copy": {"path": old.path, "id": old.id}}},
+        {"path": f"{depot}/new.txt", "source": source},
         {"path": old.path, "parents": [old.id], "source": "deletion"},
     ]
     client._send_json("POST", "/v1/changes", {"message": "Rename it", "entries": rename})
+    copy = [{"path": f"{depot}/copy.txt", "source": source}]
+    client._send_json("POST", "/v1/changes", {"message": "Copy it", "entries": copy})
     for name, content in [("equal", b"1"), ("equal", b"1"), ("split", b"1"), ("split", b"2")]:
         client.save_file(f"{depot}/{name}", content, parents=[])
     client.lock_files(f"{depot}/split", workspace="desk-7")
@@ -145,7 +151,13 @@ def test_depot_shows_changes_conflicts_locks_and_renames(page, client, token, de
     expect(page.locator("tbody tr")).to_contain_text(["old.txtdeleted"])
     page.get_by_role("link", name="Changes").click()
     page.get_by_role("row").filter(has_text="Rename it").get_by_role("link").click()
-    page.get_by_role("link", name="new.txt").click()
+    expect(page.locator("tbody tr")).to_have_text([f"{depot}/new.txt (from {old.path})renamed1 B"])
+    open_view(page, view="history", path=f"{depot}/copy.txt")
+    expect(page.get_by_text(f"copied from {old.path}")).to_be_visible()
+    open_view(page, view="history", path=old.path)
+    expect(page.get_by_text("no longer at this path")).to_be_visible()
+    page.get_by_text("renamed to").first.get_by_role("link", name="new.txt").click()
+    expect(page.get_by_text(f"renamed from {old.path}")).to_be_visible()
     expect(page.locator("td .message")).to_have_text(["Rename it", "before the rename"])
     expect(page.locator("time").last).to_contain_text(f"{(old.time.hour + 9) % 24}:{old.time:%M}")
 
@@ -184,30 +196,147 @@ def test_back_restores_the_list_and_errors_leave_a_form(page, client, url, token
     expect(page.get_by_label("Token")).to_be_in_viewport()
 
 
-def test_cluster_view_follows_a_stopped_node_over_https(page, tmp_path):
-    topology, writer = tmp_path / "input.toml", TopologyWriter()
-    for name in ("a1", "b1"):
-        writer.append_node(topology, name, "https = true")
-    created = run_cli("cluster", "init", topology, "--dir", tmp_path)
-    url, token = created["nodes"][0]["url"], (tmp_path / "admin.token").read_text().strip()
-    nodes = [
-        subprocess.Popen([find_binary(), "node", "--config", n["config"]]) for n in created["nodes"]
-    ]
-    try:
-        Client(url, token, ca_file=created["ca_file"]).save_file(
-            "a/b", b"1", parents=[], message="first"
-        )
-        page.goto(f"{url}/#view=history&path=a/b")
-        sign_in(page, token)
-        assert download_content(page, "first") == b"1"
-        page.get_by_role("link", name="Cluster").click()
-        expect(page.get_by_role("cell", name="ready", exact=True)).to_have_count(2)
-        nodes[1].kill()
-        expect(page.get_by_text("partial: 0 of 1 nodes")).to_be_visible()
-    finally:
-        for node in nodes:
-            node.kill()
-            node.wait()
+def test_more_continues_after_a_restart_over_https(page, https_cluster):
+    client, parents = https_cluster.client, []
+    for index in range(1, 451):
+        parents = [client.save_file("a/b", b"%d" % index, parents=parents, message=f"edit {index}")]
+    page.goto(f"{https_cluster.url}/#view=history&path=a/b")
+    sign_in(page, https_cluster.token)
+    assert download_content(page, "edit 450") == b"450"
+    more, messages = page.get_by_role("button", name="More"), page.locator("td .message")
+    https_cluster.kill_node(0)
+    more.click()
+    expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    expect(page.get_by_role("status")).to_contain_text("Showing 200 versions")
+    https_cluster.start_node(0)
+    more.click()
+    expect(messages).to_have_count(400)
+    expect(page.get_by_role("alert")).to_be_hidden()
+    more.click()
+    expect(messages).to_have_text([f"edit {index}" for index in range(450, 0, -1)])
+    expect(page.get_by_role("status")).to_have_text("450 versions in all.")
+    expect(more).to_be_hidden()
+
+
+def test_cluster_view_follows_paused_and_stopped_nodes_over_https(page, https_cluster):
+    page.goto(f"{https_cluster.url}/#view=cluster")
+    sign_in(page, https_cluster.token)
+    ready_cells = page.get_by_role("cell", name="ready", exact=True)
+    expect(ready_cells).to_have_count(2)
+    https_cluster.processes[0].send_signal(signal.SIGSTOP)
+    expect(page.get_by_text("Loading…")).to_be_visible()
+    expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    expect(ready_cells).to_have_count(0)
+    https_cluster.processes[0].send_signal(signal.SIGCONT)
+    expect(ready_cells).to_have_count(2)
+    expect(page.get_by_role("alert")).to_be_hidden()
+    https_cluster.kill_node(1)
+    expect(page.get_by_text("partial: 0 of 1 nodes")).to_be_visible()
+
+
+def test_locks_are_current_after_back_and_a_click_on_the_open_tab(page, client, token, depot):
+    path = client.save_file(f"{depot}/maps/Castle.umap", b"1", parents=[]).path
+    grant = client.lock_files(path.upper(), workspace="desk-1")
+    sign_in(page, token)
+    open_view(page, view="locks", prefix=f"{depot}/")
+    expect(page.get_by_text("desk-1")).to_be_visible()
+    page.get_by_role("link", name="castle.umap").click()
+    expect(page.get_by_text("locked by admin").locator("..")).to_contain_text("desk-1")
+    client.unlock_files(grant, saved=None)
+    grant = client.lock_files(path, workspace="desk-2")
+    page.evaluate("history.back()")
+    expect(page.get_by_role("cell", name="desk-")).to_be_visible()
+    assert page.get_by_role("cell", name="desk-").inner_text() == "desk-2"
+
+    page.get_by_role("link", name="maps", exact=True).click()
+    expect(page.locator("tbody tr")).to_contain_text(["Castle.umaplocked by admin"])
+    client.unlock_files(grant, saved=None)
+    page.get_by_role("link", name="Files").click()
+    expect(page.locator("tbody tr")).to_contain_text(["Castle.umap1 B"])
+    page.evaluate("() => { const time = Date.now() + 61_000; Date.now = () => time; }")
+    expect(page.get_by_text("may be outdated")).to_be_visible()
+    page.get_by_role("button", name="Refresh").click()
+    expect(page.get_by_text("may be outdated")).to_be_hidden()
+
+
+def test_path_that_is_a_file_and_a_directory_is_a_conflict(page, client, token, depot):
+    names = ["Notes", "notes.txt", "notes/a/todo.txt", "notes/b", "old/a"]
+    for name in names:
+        client.save_file(f"{depot}/{name}", b"1", parents=[])
+    client.delete_file(f"{depot}/old", parents=[client.save_file(f"{depot}/old", b"", parents=[])])
+    collisions, cursor = [], ""
+    while cursor is not None:
+        reply = client._get_json("list", prefix=depot, conflicts="true", limit=1, cursor=cursor)
+        collisions, cursor = collisions + reply.get("collisions", []), reply["next_cursor"]
+    assert collisions == [{"path": f"{depot}/notes", "nested_path": f"{depot}/{names[2]}"}]
+    sign_in(page, token)
+    open_view(page, view="conflicts", prefix=f"{depot}/")
+    expect(page.locator("td.wide")).to_have_text([f"{depot}/notes against {depot}/{names[2]}"])
+    page.get_by_role("link", name="Files").click()
+    expect(page.get_by_role("row").filter(has_text="also a file")).to_contain_text(["notes/"])
+
+
+def test_old_change_is_found_and_shows_its_own_images(page, client, url, token, depot):
+    path, parents = f"{depot}/wall.png", []
+    variables = {"DELTASTORE_URL": url, "DELTASTORE_TOKEN": token}
+    ada = Client(
+        url, run_cli("token", "create", "--user", "Ada", "--write", depot, **variables)["token"]
+    )
+    for width, author in ((10, client), (20, ada), (30, client)):
+        parents = [
+            author.save_file(path, create_png(width, 10), parents=parents, message=f"w{width}")
+        ]
+    client.list_changes(depot)
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda i: client.save_file(f"{depot}/{i}", b"", parents=[]), range(117)))
+    first = client.list_changes(depot)[-1]
+    sign_in(page, token)
+    open_view(page, view="changes", prefix=f"{depot}/")
+    status, numbers = page.get_by_role("status"), page.locator("td:first-child")
+    expect(status).to_have_text("Showing 100 of 120 changes.")
+
+    def submit_filter(**values):
+        for label in ("Number", "Date", "Author"):
+            page.get_by_label(label).fill(values.get(label, ""))
+        page.get_by_role("button", name="Go").click()
+
+    local_time = first.time.astimezone(timezone(timedelta(hours=9)))
+    submit_filter(Date=f"{local_time - timedelta(days=1):%Y-%m-%d}")
+    expect(status).to_have_text("No change matches.")
+    submit_filter(Date=f"{local_time + timedelta(hours=1):%Y-%m-%d}", Number="#3")
+    expect(numbers).to_have_text(["#3", "#2", "#1"])
+    submit_filter(Author="ada ")
+    expect(status).to_have_text("1 change in all.")
+    page.get_by_role("link", name="#2").click()
+    page.get_by_role("link", name="wall.png").click()
+    expect(page.locator("figcaption")).to_have_text(
+        [re.compile("^#2 .* 20 × 10$"), re.compile("^#1 .* 10 × 10$")]
+    )
+    expect(page.locator("table").last.locator("td:nth-child(2)")).to_have_text(["#3", "#2", "#1"])
+    assert download_content(page, "w20") == create_png(20, 10)
+    page.get_by_role("link", name="Show the newest").click()
+    expect(page.locator("figcaption").first).to_contain_text("30 × 10")
+
+
+def test_search_takes_paths_wildcards_and_pasted_text(page, client, token, depot):
+    wall, level = f"{depot}/env/wall.png", f"{depot}/maps/Castle.umap"
+    names = (wall, level, f"{level}.bak", f"{depot}/env/floor.png")
+    client.save_change(ChangeEntry(path, b"", []) for path in names)
+    sign_in(page, token)
+    for directory, text, expected in [
+        (depot, "env/wall", wall),
+        (depot, "*.UMAP", level),
+        (f" {depot} ", "wall ", wall),
+        (depot, "maps/c?stle*p", level),
+        (depot, '"D:\\work\\env\\wall.png"', wall),
+        (f"{depot}/env", level, level),
+        (wall, "", wall),
+    ]:
+        page.get_by_label("Directory").fill(directory)
+        page.get_by_label("Name contains").fill(text)
+        page.get_by_role("button", name="Search").click()
+        expect(page.locator("td.wide")).to_have_text([expected])
+        expect(page.locator("main")).to_have_attribute("aria-busy", "false")
 
 
 def test_tickets_and_shallow_listings_follow_the_rights(client, url, token, depot):

@@ -4,6 +4,7 @@ pub mod administration;
 pub mod batches;
 pub mod changes;
 pub mod downloads;
+mod listing_filters;
 pub mod listings;
 pub mod locks;
 pub mod past_listings;

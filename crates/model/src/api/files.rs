@@ -196,9 +196,10 @@ pub struct ListQuery {
     pub at: Option<Timestamp>,
     /// Lists the files of the prefix's directory, and at least one of each subdirectory.
     pub shallow: bool,
-    /// Keeps the files whose folded name contains this.
+    /// Keeps the files whose name contains this text, or matches it with the wildcards `*` and `?`.
+    /// A text with a `/` is compared with the path.
     pub name: Option<String>,
-    /// Keeps the files whose heads differ in content or mode.
+    /// Keeps the files whose heads differ in content or mode, and reports `collisions`.
     pub conflicts: bool,
 }
 
@@ -209,6 +210,16 @@ pub struct ListReply {
     pub next_cursor: Option<String>,
     /// The position of this state in `GET /v1/feed`, if the prefix lies in one depot.
     pub feed_cursor: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub collisions: Vec<Collision>,
+}
+
+/// A path that is both a file and a directory. A workspace can hold only one of the two.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Collision {
+    pub path: FilePath,
+    /// The first file in the directory.
+    pub nested_path: FilePath,
 }
 
 /// The query of `GET /v1/feed`. After `cursor_expired`, list the prefix again.

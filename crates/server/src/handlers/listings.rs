@@ -5,11 +5,12 @@ use std::collections::HashSet;
 use deltastore_cluster::ListRequest;
 use deltastore_model::api::*;
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
-use deltastore_model::{PathPrefix, Result, fold_path};
+use deltastore_model::{PathPrefix, Result};
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 
 use super::downloads::resolve_version;
+use super::listing_filters::{CollisionFinder, NameFilter, has_conflict};
 use super::past_listings::list_files_at;
 use crate::http::*;
 use crate::service::Call;
@@ -94,6 +95,7 @@ impl Call {
 pub struct ListCursor {
     pub prefix_index: usize,
     pub inner: Option<String>,
+    collision_finder: CollisionFinder,
 }
 
 impl ListCursor {
@@ -110,8 +112,9 @@ impl ListCursor {
         prefix_count: usize,
     ) -> Option<String> {
         let prefix_index = self.prefix_index + usize::from(next_inner.is_none());
+        let collision_finder = self.collision_finder.clone();
         (prefix_index < prefix_count)
-            .then(|| call.seal_cursor(&Self { prefix_index, inner: next_inner }))
+            .then(|| call.seal_cursor(&Self { prefix_index, inner: next_inner, collision_finder }))
     }
 }
 
@@ -129,18 +132,11 @@ fn create_files_response(
     create_array_response(StatusCode::OK, envelope, files)
 }
 
-fn has_conflict(file: &FileDocument) -> bool {
-    let get_value = |head: &VersionDocument| {
-        (head.hash, ["executable", "symbolic_link"].map(|name| head.attributes.contains_key(name)))
-    };
-    file.heads.iter().any(|head| get_value(head) != get_value(&file.heads[0]))
-}
-
 pub async fn list_files(call: &mut Call) -> HandlerResult {
     let query: ListQuery = call.parse_query()?;
     let prefix = PathPrefix::parse(&query.prefix)?;
     let prefixes = call.principal.narrow_prefix(&prefix)?;
-    let cursor = ListCursor::open(call, query.cursor.as_deref(), prefixes.len())?;
+    let mut cursor = ListCursor::open(call, query.cursor.as_deref(), prefixes.len())?;
     let request = ListRequest {
         prefix: prefixes[cursor.prefix_index].clone(),
         cursor: cursor.inner.clone(),
@@ -167,16 +163,21 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
             ((page.files.into_iter().map(Into::into).collect(), page.next_cursor), page.feed_cursor)
         }
     };
-    if let Some(name) = query.name.as_deref().map(fold_path) {
-        files.retain(|file| {
-            file.path.get_folded().rsplit('/').take(1).any(|last| last.contains(&name))
-        });
+    let mut collisions = Vec::new();
+    if query.conflicts {
+        let readable_files = files.iter().filter(|file| call.principal.can_read(&file.path));
+        collisions.extend(readable_files.filter_map(|file| cursor.collision_finder.add_file(file)));
+        files.retain(has_conflict);
     }
-    files.retain(|file| !query.conflicts || has_conflict(file));
+    if let Some(filter) = query.name.as_deref().map(NameFilter::new) {
+        files.retain(|file| filter.matches_path(&file.path));
+        collisions.retain(|collision| filter.matches_path(&collision.path));
+    }
     let envelope = ListReply {
         files: Vec::new(),
         next_cursor: cursor.seal_next(call, next_cursor, prefixes.len()),
         feed_cursor: feed_cursor.filter(|_| prefix.get_depot().is_some()),
+        collisions,
     };
     Ok(create_files_response(call, &envelope, files))
 }

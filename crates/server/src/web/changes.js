@@ -1,76 +1,115 @@
-// What a depot's log records: recent changes, the files of one change, and locks.
+// What a depot's log records: its changes, and the files of one change.
 
 import {
-  createBadge, createDirectoryHeader, createElement, createLink, createMessage, createPagedTable,
-  createPathLinks, createRow, createSize, createText, createTime, requestJson,
+  createBadge, createDirectoryHeader, createElement, createField, createForm, createLink, createMessage, createPathLinks,
+  createRow, createSize, createText, createTime, foldPath, formatCount, getDepotPrefix, openRoute,
 } from "./common.js";
+import { createDepotTables } from "./depots.js";
+import { PAGE_LENGTH_MAX, requestAllPages, requestJson } from "./requests.js";
+import { createPagedTable } from "./table.js";
 
-const PAGE_LENGTH = 100;
+const STEP_LENGTH = 100;
+/** The changes of one request, which are filtered and counted here. */
+const PAGE_LENGTH = 5000;
 
-/** Returns the table of `prefix`, or, since each depot has its own log, one for each depot in it. */
-async function createDepotTables(prefix, createTable) {
-  if (prefix.includes("/")) return createTable(prefix);
-  const depots = new Set();
-  let page = { next_cursor: null };
-  do {
-    page = await requestJson("list", null, { prefix, shallow: true, deleted: true, cursor: page.next_cursor });
-    for (const { path } of page.files) depots.add(path.slice(0, path.indexOf("/") + 1));
-  } while (page.next_cursor !== null);
-  depots.delete("");
-  const createSection = async (depot) => [createElement("h2", {}, createPathLinks(depot)), ...(await createTable(depot))];
-  return (await Promise.all([...depots].map(createSection))).flat();
+function createFilterForm(route, prefix) {
+  const getValue = (name) => route.get(name) ?? "";
+  const fields = [
+    createField("Number", { name: "number", value: getValue("number"), inputMode: "numeric", pattern: "\\s*#?[\\d,]+\\s*" }),
+    createField("Date", { name: "date", value: getValue("date"), type: "date" }),
+    createField("Author", { name: "author", value: getValue("author"), dir: "auto" }),
+  ];
+  return createForm(fields, "Go", ({ number, date, author }) =>
+    openRoute({ view: "changes", prefix, number: number.replace(/\D/g, ""), date, author: author.trim() }));
 }
 
-function createChangeTable(prefix) {
-  const createChangeRow = ({ number, message, author, site, time }) => {
-    const link = createLink({ view: "change", prefix, change: number }, `#${number}`);
-    return createRow([link, createMessage(message.split("\n")[0]), createText(author), site, createTime(time)], 1);
-  };
-  return createPagedTable(["Change", "Message", "Author", "Site", "Time"], "No changes.", async (before) => {
-    const page = await requestJson("changes", null, { prefix, before, limit: PAGE_LENGTH });
-    return [page.changes.map(createChangeRow), page.next];
+/** The list has only numbered changes, so this warns if the site has acknowledged a later one. */
+function createNumberingNote(prefix, lastNumber) {
+  const note = createElement("span");
+  requestJson("position", null, { prefix }).then(
+    ({ number }) => number > lastNumber && note.append(createBadge("newer changes have arrived; refresh to see them")),
+    (error) => note.append(Object.assign(createBadge("the newest changes may be missing"), { title: error.message })),
+  );
+  return note;
+}
+
+async function createChangeTable(view, prefix) {
+  const [number, date, author] = ["number", "date", "author"].map((name) => view.route.get(name) ?? "");
+  // A time without an offset is in the browser's time zone.
+  const until = date && new Date(`${date}T23:59:59.999`).toISOString().replace("Z", "999Z");
+  let lastNumber;
+  const table = await createPagedTable(view, {
+    name: prefix,
+    headings: ["Change", "Message", "Author", "Site", "Time"],
+    noun: "change",
+    emptyText: number || date || author ? "No change matches." : "No changes.",
+    stepLength: STEP_LENGTH,
+    loadPage: async (cursor) => {
+      const before = cursor ?? (number && Number(number) + 1);
+      const page = await requestJson("changes", null, { prefix, before, until, limit: PAGE_LENGTH });
+      lastNumber ??= page.last_number;
+      return [page.changes.filter((change) => foldPath(change.author).includes(foldPath(author))), page.next];
+    },
+    createItemRow: (change) => {
+      const link = createLink({ view: "change", prefix, change: change.number }, `#${change.number}`);
+      const message = createMessage(change.message.split("\n")[0]);
+      return createRow([link, message, createText(change.author), change.site, createTime(change.time)], 1);
+    },
   });
+  const total = `The depot has ${formatCount(lastNumber, "change")}. `;
+  const note = number || date ? "This list starts at the number or date above." : createNumberingNote(prefix, lastNumber);
+  return [createElement("p", {}, total, note), ...table];
 }
 
-export async function renderChanges(route) {
-  const prefix = route.get("prefix") ?? "";
-  return [...createDirectoryHeader(prefix, "changes"), ...(await createDepotTables(prefix, createChangeTable))];
+export async function renderChanges(view) {
+  const prefix = view.route.get("prefix") ?? "";
+  const tables = await createDepotTables(prefix, (depot) => createChangeTable(view, depot));
+  return [...createDirectoryHeader(prefix, "changes"), createFilterForm(view.route, prefix), ...tables];
 }
 
-function createVersionRow({ path, parents = [], hash, size, copied_from: source = null }) {
-  const action = source !== null ? "copied" : parents.length === 0 ? "added" : "modified";
-  const origin = source === null ? [] : [" (from ", ...createPathLinks(source.path), ")"];
+/**
+ * Returns a change, by number or id, with all its readable versions. `renames` has, by folded path,
+ * the new version of each file that it deletes and copies.
+ */
+export async function loadChange(depotPrefix, selector) {
+  const pages = await requestAllPages("changes", selector, { prefix: depotPrefix, limit: PAGE_LENGTH_MAX });
+  const versions = pages.flatMap((page) => page.versions);
+  const deletedPaths = new Set(versions.filter(({ hash }) => hash === null).map(({ path }) => foldPath(path)));
+  const renames = new Map();
+  for (const version of versions) {
+    const sourcePath = version.copied_from && foldPath(version.copied_from.path);
+    if (deletedPaths.delete(sourcePath)) renames.set(sourcePath, version);
+  }
+  return { ...pages[0].change, versions, renames, isPartial: pages.some((page) => page.is_partial) };
+}
+
+export const isRename = (change, { id, copied_from: source }) => change.renames.get(foldPath(source.path))?.id === id;
+
+function createVersionRow(change, version) {
+  const { id, path, parents = [], hash, copied_from: source = null } = version;
+  const origin = source === null ? [] : [" (from ", ...createPathLinks(source.path, source.id), ")"];
+  const action = source !== null ? (isRename(change, version) ? "renamed" : "copied") : parents.length === 0 ? "added" : "modified";
   const deleted = hash === null;
-  return createRow([[...createPathLinks(path), ...origin], deleted ? null : action, createSize({ deleted, size })], 0);
+  return createRow([[...createPathLinks(path, id), ...origin], deleted ? null : action, createSize({ ...version, deleted })], 0);
 }
 
-export async function renderChange(route) {
-  const prefix = `${(route.get("prefix") ?? "").split("/")[0]}/`;
-  let change;
-  const table = await createPagedTable(["Path", "", "Size"], "No file that you may read.", async (cursor) => {
-    const page = await requestJson("changes", route.get("change") ?? "", { prefix, limit: PAGE_LENGTH, cursor });
-    change ??= { ...page.change, isPartial: page.is_partial };
-    return [page.versions.map(createVersionRow), page.next_cursor];
+export async function renderChange(view) {
+  const prefix = getDepotPrefix(`${view.route.get("prefix") ?? ""}/`);
+  const change = await loadChange(prefix, view.route.get("change") ?? "");
+  const table = await createPagedTable(view, {
+    headings: ["Path", "", "Size"],
+    noun: "file",
+    emptyText: "No file that you may read.",
+    stepLength: STEP_LENGTH,
+    loadPage: () => [change.versions.filter(({ path }) => !change.renames.has(foldPath(path))), null],
+    createItemRow: (version) => createVersionRow(change, version),
   });
   const partialBadge = change.isPartial ? createBadge("your rights hide some files") : null;
+  const listLink = createLink({ view: "changes", prefix, number: change.number }, "Earlier changes");
   return [
     createElement("h1", {}, `Change ${change.number} of `, createPathLinks(prefix)),
-    createElement("p", {}, partialBadge, createText(change.author), ` at site ${change.site}, `, createTime(change.time)),
+    createElement("p", {}, partialBadge, createText(change.author), ` at site ${change.site}, `, createTime(change.time), " · ", listLink),
     createMessage(change.message),
     ...table,
   ];
-}
-
-function createLockTable(prefix) {
-  const createLockRow = ({ path, shared, user, workspace, time }) =>
-    createRow([createPathLinks(path), shared ? "open" : "locked", createText(user), createText(workspace), createTime(time)], 0);
-  return createPagedTable(["Path", "", "User", "Workspace", "Since"], "No locks.", async (cursor) => {
-    const page = await requestJson("locks", null, { prefix, limit: PAGE_LENGTH, cursor });
-    return [page.locks.map(createLockRow), page.next_cursor];
-  });
-}
-
-export async function renderLocks(route) {
-  const prefix = route.get("prefix") ?? "";
-  return [...createDirectoryHeader(prefix, "locks"), ...(await createDepotTables(prefix, createLockTable))];
 }

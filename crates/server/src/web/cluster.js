@@ -1,15 +1,19 @@
 // The cluster's health, which is refreshed while it is on the screen.
 
-import { createBadge, createElement, createRow, createTable, formatBytes, requestJson } from "./common.js";
+import { createBadge, createElement, createRow, createTable, formatBytes } from "./common.js";
+import { requestJson } from "./requests.js";
 
 function createNodeRow({ name, status, failure }) {
   if (status === null) {
     return createRow([name, [createBadge("unreachable"), failure.message], "", "", "", "", ""], 1);
   }
   const blockers = status.blocked_on.length > 0 ? `waits for ${status.blocked_on.join(", ")}` : "";
+  const describeDisk = ({ directory, state, error }) =>
+    Object.assign(createBadge(`${directory}: ${state}`), { title: error ?? "" });
+  const diskBadges = status.disks.filter((disk) => disk.state !== "online").map(describeDisk);
   const cells = [
     name,
-    status.state === "ready" ? "ready" : [createBadge("catching up"), blockers],
+    [...diskBadges, ...(status.state === "ready" ? ["ready"] : [createBadge("catching up"), blockers])],
     formatBytes(status.content_bytes),
     [status.is_disk_full ? createBadge("full") : null, formatBytes(status.free_bytes)],
     status.pending_replication,

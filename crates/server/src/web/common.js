@@ -1,37 +1,20 @@
-// API requests and element construction. Text enters the page only as text nodes.
+// Element construction and formatting. Text enters the page only as text nodes.
 
-const TOKEN_KEY = "deltastore-token";
-const LOADED_ROW_COUNT_MIN = 50;
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
-export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
-export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
-export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
+export const getDepotPrefix = (path) => path.slice(0, path.indexOf("/") + 1);
+/** Approximates the node's simple case folding, which JavaScript lacks. */
+export const foldPath = (path) => path.normalize().toLowerCase();
 
-export function buildUrl(resource, path, query = {}) {
-  const segments = path === null ? [] : path.split("/");
-  // The browser would resolve these, and so request another resource.
-  if (segments.some((segment) => segment === "." || segment === "..")) {
-    throw new Error(`path=${path} contains a "." or ".." segment`);
-  }
-  const target = ["/v1", resource, ...segments.map(encodeURIComponent)].join("/");
-  return `${target}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
+/** Opens the view of `route` without its empty values. The open view is loaded again. */
+export function openRoute(route) {
+  const hash = `#${new URLSearchParams(Object.entries(route).filter(([, value]) => value))}`;
+  if (hash === location.hash) dispatchEvent(new Event("hashchange"));
+  else location.hash = hash;
 }
-
-/** Sends `GET /v1/{resource}/{path}`, and throws an Error with a `code` unless it succeeds. */
-export async function sendRequest(...request) {
-  const headers = { Authorization: `Bearer ${getToken()}` };
-  const response = await fetch(buildUrl(...request), { headers, cache: "no-store" });
-  if (response.ok) return response;
-  const reply = await response.json().catch(() => ({ message: `status=${response.status}` }));
-  const error = Object.assign(new Error(reply.message), { code: reply.error });
-  if (response.status === 401) dispatchEvent(new CustomEvent("unauthenticated", { detail: error }));
-  throw error;
-}
-
-export const requestJson = async (...request) => (await sendRequest(...request)).json();
 
 export function showError(error) {
+  if (error?.name === "AbortError") return;
   const element = document.getElementById("error");
   element.textContent = error?.message ?? "";
   element.hidden = !error;
@@ -61,11 +44,12 @@ export function createForm(fields, buttonLabel, submitValues) {
   return createElement("form", { onsubmit }, fields, createElement("button", {}, buttonLabel));
 }
 
-/** Returns a button that is disabled while `action` runs, and shows its error. */
+/** Returns a button that is disabled while `action` runs, and shows its error in place of an earlier one. */
 export function createButton(label, action) {
   const button = createElement("button", { type: "button" }, label);
   button.onclick = async () => {
     button.disabled = true;
+    showError(null);
     await action().catch(showError);
     button.disabled = false;
   };
@@ -85,41 +69,11 @@ export function createTable(headings, rows = []) {
   return createElement("table", {}, sections);
 }
 
-/**
- * Returns a table that loads more rows on demand. `loadPage(cursor)` gives `[rows, nextCursor]`.
- * A filter can make pages short, so it loads them until it has enough rows or leaves the screen.
- */
-export async function createPagedTable(headings, emptyText, loadPage) {
-  const [table, status] = [createTable(headings), createElement("p", { role: "status" })];
-  let [cursor, rowCount] = [null, 0];
-  const appendPage = async () => {
-    let rows;
-    [rows, cursor] = await loadPage(cursor);
-    table.tBodies[0].append(...rows);
-    rowCount += rows.length;
-    [table.hidden, button.hidden] = [rowCount === 0, cursor === null];
-    if (cursor === null) status.textContent = rowCount === 0 ? emptyText : "";
-  };
-  const button = createButton("More", async () => {
-    const expectedCount = rowCount + LOADED_ROW_COUNT_MIN;
-    button.classList.remove("automatic");
-    status.textContent = "Searching…";
-    try {
-      while (cursor !== null && rowCount < expectedCount && table.isConnected) await appendPage();
-    } finally {
-      if (cursor !== null) status.textContent = "";
-    }
-  });
-  await appendPage();
-  button.classList.toggle("automatic", cursor !== null && rowCount < LOADED_ROW_COUNT_MIN);
-  return [table, status, button];
-}
-
-/** Returns `path` with a link for each directory, and one for the file unless it ends with `/`. */
-export function createPathLinks(path) {
+/** Returns `path` with a link for each directory, and one for the file or its `version`. */
+export function createPathLinks(path, version = null) {
   const segments = path.split("/");
   return segments.flatMap((segment, index) => {
-    if (index === segments.length - 1) return segment ? createLink({ view: "history", path }, segment) : [];
+    if (index === segments.length - 1) return segment ? createLink({ view: "history", path, ...(version && { version }) }, segment) : [];
     const prefix = `${segments.slice(0, index + 1).join("/")}/`;
     return [createLink({ view: "files", prefix }, segment), "/"];
   });
@@ -149,4 +103,8 @@ export function formatBytes(byteCount) {
 
 export const createTime = (time) =>
   createElement("time", { dateTime: time, title: time }, TIME_FORMAT.format(new Date(time)));
-export const createSize = (version) => (version.deleted ? createBadge("deleted") : formatBytes(version.size));
+export const hasContent = (version) => !version.deleted && !version.purged;
+export const createSize = (version) =>
+  hasContent(version) ? formatBytes(version.size) : createBadge(version.deleted ? "deleted" : "purged");
+export const formatNumber = (number) => number.toLocaleString();
+export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;

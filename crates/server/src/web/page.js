@@ -1,28 +1,41 @@
-// Routing by the URL's fragment, and sign-in.
+// Routing by the URL's fragment, sign-in, and the age of what is on the screen.
 
-import { renderChange, renderChanges, renderLocks } from "./changes.js";
+import { renderChange, renderChanges } from "./changes.js";
 import { renderCluster } from "./cluster.js";
-import { clearToken, createElement, createField, createForm, getToken, setToken, showError } from "./common.js";
+import { createElement, createField, createForm, showError } from "./common.js";
 import { createSearchForm, renderConflicts, renderFiles } from "./files.js";
 import { renderHistory } from "./history.js";
+import { renderLocks } from "./locks.js";
+import { cancelRequests, clearToken, getToken, setToken } from "./requests.js";
 
 const VIEWS = new Map(Object.entries({
   files: renderFiles, conflicts: renderConflicts, history: renderHistory, changes: renderChanges,
   change: renderChange, locks: renderLocks, cluster: renderCluster,
 }));
-const REFRESH_INTERVAL_MS = 2000;
-const CACHED_VIEW_COUNT_MAX = 20;
+/** The views that reload by themselves. */
+const REFRESH_INTERVALS_MS = new Map([["cluster", 2000], ["locks", 5000]]);
+/** Any other view is marked as old after this time. */
+const VIEW_AGE_MAX_MS = 60_000;
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
 
-const main = document.querySelector("main");
-/** The elements and scroll position of recent history entries, which Back and Forward restore. */
-const cachedViews = new Map();
-let [renderCount, currentView] = [0, null];
+const [main, age] = [document.querySelector("main"), document.getElementById("age")];
+/** What each history entry restores: its scroll position, row counts and previews, but no data. */
+const states = new Map();
+let [shownState, loadTime] = [null, null];
 
-function showContent(content, error) {
+function showAge() {
+  const isOld = loadTime !== null && Date.now() - loadTime > VIEW_AGE_MAX_MS;
+  age.classList.toggle("badge", isOld);
+  age.textContent = loadTime === null ? "" : `As of ${TIME_FORMAT.format(loadTime)}${isOld ? ", may be outdated" : ""}`;
+}
+
+function showContent(content, error, time) {
   showError(error);
-  document.getElementById("sign-out").hidden = getToken() === null;
-  main.replaceChildren(...content);
+  for (const button of document.querySelectorAll("nav button")) button.hidden = getToken() === null;
+  [main.ariaBusy, main.inert, loadTime] = ["false", false, time];
+  main.replaceChildren(...content.filter((element) => element !== null));
   main.querySelectorAll("button.automatic").forEach((button) => button.click());
+  showAge();
 }
 
 function showSignIn(error) {
@@ -31,42 +44,49 @@ function showSignIn(error) {
     renderPage();
   };
   const field = createField("Token", { name: "token", type: "password", required: true, pattern: "\\s*[!-~]+\\s*" });
-  renderCount += 1;
+  cancelRequests();
   clearToken();
-  cachedViews.clear();
+  states.clear();
   const hint = createElement("p", {}, "An operator creates one with `deltastore token create`.");
-  showContent([createElement("h1", {}, "Sign in"), createForm([field], "Sign in", signIn), hint], error);
+  showContent([createElement("h1", {}, "Sign in"), createForm([field], "Sign in", signIn), hint], error, null);
 }
 
-async function loadView(route) {
-  try {
-    return { content: await (VIEWS.get(route.get("view")) ?? renderFiles)(route), scrollY: 0 };
-  } catch (error) {
-    return { content: [createSearchForm(route)], scrollY: 0, error };
-  }
-}
-
-async function renderPage(isRefresh = false) {
+/** Loads the view of the URL. Until it arrives, the previous one is dimmed. */
+async function renderPage({ isPeriodic = false } = {}) {
   if (getToken() === null) return showSignIn(null);
-  const [renderNumber, route] = [++renderCount, new URLSearchParams(location.hash.slice(1))];
-  if (currentView !== null) currentView.scrollY = scrollY;
+  const [signal, route, startTime] = [cancelRequests(), new URLSearchParams(location.hash.slice(1)), Date.now()];
+  if (shownState !== null) shownState.scrollY = scrollY;
   if (history.state === null) history.replaceState(Math.random(), "");
-  const view = cachedViews.get(history.state) ?? (await loadView(route));
-  // The user has navigated again while this view loaded.
-  if (renderNumber !== renderCount) return;
-  [currentView, main.dataset.view] = [view, route.get("view")];
-  showContent(view.content, view.error);
-  if (!isRefresh) scrollTo(0, view.scrollY);
-  if (route.get("view") === "cluster") {
-    setTimeout(() => renderNumber === renderCount && renderPage(true), REFRESH_INTERVAL_MS);
-  } else if (!view.error) {
-    cachedViews.set(history.state, view);
-    if (cachedViews.size > CACHED_VIEW_COUNT_MAX) cachedViews.delete(cachedViews.keys().next().value);
+  if (!states.has(history.state)) states.set(history.state, { scrollY: 0, rowCounts: new Map() });
+  const [state, name] = [states.get(history.state), route.get("view")];
+  [main.ariaBusy, main.inert] = ["true", !isPeriodic];
+  document.body.classList.toggle("periodic", isPeriodic);
+  let [content, error] = [null, null];
+  try {
+    content = await (VIEWS.get(name) ?? renderFiles)({ route, state, reload: renderPage });
+  } catch (cause) {
+    [content, error] = [name === "cluster" ? [] : [createSearchForm(route)], cause];
+  }
+  if (signal.aborted) return;
+  const scrollTarget = state === shownState ? scrollY : state.scrollY;
+  // An error page is short, so it keeps the position for the next attempt.
+  [shownState, main.dataset.view] = [error ? null : state, name];
+  showContent(content, error, error ? null : startTime);
+  scrollTo(0, scrollTarget);
+  // A repetition would not help, and would erase what the user types into the form.
+  const isRefused = ["forbidden", "invalid_path"].includes(error?.code);
+  if (REFRESH_INTERVALS_MS.has(name) && !isRefused) {
+    setTimeout(() => signal.aborted || renderPage({ isPeriodic: true }), REFRESH_INTERVALS_MS.get(name));
   }
 }
 
 history.scrollRestoration = "manual";
 document.getElementById("sign-out").onclick = () => showSignIn(null);
+document.getElementById("refresh").onclick = () => renderPage();
 addEventListener("unauthenticated", (event) => showSignIn(event.detail));
 addEventListener("hashchange", () => renderPage());
+// Neither a link to the open view nor a return from another site changes the fragment.
+addEventListener("click", ({ target }) => target.closest("a")?.href === location.href && renderPage());
+addEventListener("pageshow", ({ persisted }) => persisted && renderPage());
+setInterval(showAge, 1000);
 renderPage();

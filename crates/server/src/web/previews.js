@@ -1,6 +1,7 @@
 // Image versions side by side, with a shared zoom and scroll position.
 
-import { createElement, createText, sendRequest } from "./common.js";
+import { createElement, createText, hasContent } from "./common.js";
+import { requestBlob } from "./requests.js";
 
 const PREVIEW_BYTES_MAX = 64 << 20;
 // Raster formats only: an SVG file can hold script.
@@ -8,22 +9,23 @@ const IMAGE_NAME = /\.(png|jpe?g|gif|webp|bmp|avif)$/i;
 const ZOOM_FACTORS = [0.25, 0.5, 1, 2, 4, 8];
 
 export const hasPreview = (version) =>
-  !version.deleted && version.size <= PREVIEW_BYTES_MAX && IMAGE_NAME.test(version.path);
+  hasContent(version) && version.size <= PREVIEW_BYTES_MAX && IMAGE_NAME.test(version.path);
 
-/** The type of the URL keeps a browser from rendering the content as a page. */
 async function loadImage(image, version) {
-  const blob = await (await sendRequest("files", version.path, { version: version.id })).blob();
-  image.src = URL.createObjectURL(blob.slice(0, blob.size, "application/octet-stream"));
+  image.src = URL.createObjectURL(await requestBlob("files", version.path, { version: version.id }));
   await image.decode().finally(() => URL.revokeObjectURL(image.src));
   image.style.setProperty("--width", `${image.naturalWidth}px`);
 }
 
-function createFigure(version, container) {
-  const image = createElement("img", { alt: `Version ${version.id}` });
-  const caption = createElement("figcaption", {}, `${version.id.slice(0, 12)} by `, createText(version.author));
+function createFigure(version, container, title) {
+  const [image, size] = [createElement("img", { alt: `Version ${version.id}`, hidden: true }), createElement("span", {}, ", loading…")];
+  const caption = createElement("figcaption", {}, title, ` ${version.id.slice(0, 12)} by `, createText(version.author), size);
   loadImage(image, version).then(
-    () => caption.append(`, ${image.naturalWidth} × ${image.naturalHeight}`),
-    (error) => image.replaceWith(error.message),
+    () => ([image.hidden, size.textContent] = [false, `, ${image.naturalWidth} × ${image.naturalHeight}`]),
+    (error) => {
+      size.remove();
+      image.replaceWith(error.message);
+    },
   );
   const onscroll = ({ target }) => {
     if (!target.matches(":hover")) return;
@@ -32,8 +34,11 @@ function createFigure(version, container) {
   return createElement("figure", {}, createElement("div", { className: "viewport", onscroll }, image), caption);
 }
 
-/** Returns the panel, and a function that returns the checkbox of a version's preview. */
-export function createPreviewPanel() {
+/**
+ * Returns the panel, and a function that returns a checkbox of a version's preview. `shownVersions`
+ * has the versions by id, and follows the checkboxes.
+ */
+export function createPreviewPanel(shownVersions, createTitle) {
   const container = createElement("div", { className: "previews" });
   const onchange = ({ target }) => {
     container.classList.toggle("zoomed", target.value !== "");
@@ -41,15 +46,22 @@ export function createPreviewPanel() {
   };
   const options = [new Option("Fit", ""), ...ZOOM_FACTORS.map((factor) => new Option(`${factor * 100}%`, factor))];
   const zoom = createElement("p", {}, createElement("label", {}, "Zoom ", createElement("select", { onchange }, options)));
-  const createToggle = (version, checked) => {
-    const checkbox = createElement("input", { type: "checkbox", checked });
-    let figure = null;
+  const [figures, checkboxes] = [new Map(), []];
+  const showFigure = (version) => {
+    figures.set(version.id, container.appendChild(createFigure(version, container, createTitle(version))));
+    shownVersions.set(version.id, version);
+  };
+  const createToggle = (version) => {
+    const checkbox = createElement("input", { type: "checkbox", value: version.id, checked: shownVersions.has(version.id) });
     checkbox.onchange = () => {
-      if (checkbox.checked) container.append((figure ??= createFigure(version, container)));
-      else figure?.remove();
+      if (shownVersions.delete(version.id)) figures.get(version.id).remove();
+      else showFigure(version);
+      // A version can have a row in two tables.
+      for (const other of checkboxes) other.checked = shownVersions.has(other.value);
     };
-    checkbox.onchange();
+    checkboxes.push(checkbox);
     return createElement("label", {}, checkbox, " Preview");
   };
+  shownVersions.forEach(showFigure);
   return [createElement("section", {}, zoom, container), createToggle];
 }
