@@ -3,6 +3,8 @@
 import asyncio
 import json
 import uuid
+from datetime import UTC, datetime
+from pathlib import Path
 
 from cluster import Client, Cluster, Json, build_target, gather_results
 from operations import create_user, get_reference, open_dev, run_cli, save_change, send_json
@@ -157,3 +159,47 @@ async def test_listing_of_several_depots_at_a_time_follows_the_numbers(cluster):
     await client.save_file("past-file", b"3")
     reply = await client.send_request("GET", "/v1/list?prefix=past-&at=2002-01-01T00:00:00Z")
     assert [file["path"] for file in reply.get_json()["files"]] == ["past-a/old", "past-c/old"]
+
+
+async def test_tag_and_change_without_a_readable_file_show_nothing(cluster: Cluster) -> None:
+    prefix, admin = f"{uuid.uuid4().hex}/", cluster.nodes[0].client
+    secret = await admin.save_file(f"{prefix}secret/1", b"x", message="confidential")
+    early, listed = f"{prefix}art/early", f"{prefix}art/listed"
+    for name, body in ((early, {}), (listed, {"entries": [get_reference(secret)]})):
+        target = f"/v1/tags/{name}"
+        reply = await send_json(admin, "PUT", target, prefix=prefix, message="confidential", **body)
+        assert reply.status == 201
+    user = await create_user(admin, write=[f"{prefix}art"])
+    await user.save_file(f"{prefix}art/1", b"x")
+    (await send_json(admin, "PUT", f"/v1/tags/{prefix}late", prefix=prefix)).get_json(201)
+
+    assert [tag["name"] for tag in (await get_json(user, "tags"))["tags"]] == [f"{prefix}late"]
+    for target in (
+        build_target("tags", early),
+        build_target("tags", listed),
+        build_target("tags", f"{prefix}late", prefix=f"{prefix}secret/"),
+        build_target("diff", prefix=prefix, to=0, from_tag=early),
+    ):
+        (await user.send_request("GET", target)).check_error(403, "forbidden")
+    taken = await send_json(user, "PUT", f"/v1/tags/{early}", prefix=f"{prefix}art/")
+    assert "admin" not in taken.get_json(409)["message"]
+
+
+async def test_reader_does_not_grow_the_depot_log() -> None:
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a", b"x")
+        user = await create_user(admin, read=[""])
+
+        async def read_depots(round_count: int) -> int:
+            for _ in range(round_count):
+                for depot, number in (("game", 1), (f"{uuid.uuid4().hex}{'x' * 900}", 0)):
+                    now = datetime.now(UTC).isoformat()
+                    position = await get_json(user, "position", prefix=f"{depot}/", at=now)
+                    assert position["number"] == number
+            files = Path(cluster.nodes[1].data_directory).rglob("catalog*.log")
+            return sum(len(file.read_bytes().rstrip(b"\0")) for file in files)
+
+        # The first read of each partition elects its leader.
+        initial_bytes = await read_depots(1)
+        assert 0 < initial_bytes <= await read_depots(100) < initial_bytes + 100 * 200

@@ -3,6 +3,8 @@
 //! The depots of one partition share one sequence of entries. Numbers, times and their digests
 //! belong to each depot.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::change::encode_fields;
@@ -40,6 +42,48 @@ impl LogDigest {
     }
 }
 
+/// For depots of one partition, a time that the times of all their later numbers exceed. Its
+/// postcard encoding is a stored format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClosedTimes(BTreeMap<String, i64>);
+
+impl ClosedTimes {
+    /// Closes `depot` through `time_us`. The depots without a change share a few keys, so that the
+    /// names in reads cannot grow this value.
+    pub fn for_depot(depot: &str, has_change: bool, time_us: i64) -> Self {
+        let key = if has_change { depot.into() } else { Self::compute_shared_key(depot) };
+        Self([(key, time_us)].into())
+    }
+
+    /// Returns one of four keys that are no depot's name.
+    fn compute_shared_key(depot: &str) -> String {
+        format!("/{}", blake3::hash(&[b"/", depot.as_bytes()].concat()).as_bytes()[0] % 4)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns the earliest time of the next number of `depot`. A shared key does not apply to an
+    /// imported change, so that a history imported into a new depot keeps its times.
+    pub fn get_open_time_us(&self, depot: &str, is_imported: bool) -> i64 {
+        let shared = self.0.get(&Self::compute_shared_key(depot)).filter(|_| !is_imported);
+        self.0.get(depot).max(shared).map_or(i64::MIN, |time_us| time_us.saturating_add(1))
+    }
+
+    /// Returns whether a time has risen.
+    pub fn merge_times(&mut self, other: &Self) -> bool {
+        let mut has_risen = false;
+        for (key, time_us) in &other.0 {
+            if self.0.get(key) < Some(time_us) {
+                self.0.insert(key.clone(), *time_us);
+                has_risen = true;
+            }
+        }
+        has_risen
+    }
+}
+
 /// Identifies the first `length` entries of a partition's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogHead {
@@ -51,7 +95,8 @@ pub struct LogHead {
 pub enum LogOperation {
     /// Gives a change the next number of its depot, and the earliest open time from `time_us` on.
     Number { id: ChangeId, time_us: i64 },
-    /// Makes the times of all later numbers of `depot` exceed `time_us`.
+    /// Makes the times of all later numbers of `depot` exceed `time_us`. Only earlier releases
+    /// append it; see `ClosedTimes`.
     Close { depot: String, time_us: i64 },
     /// Takes, releases or breaks locks. `time_us` is only shown to users.
     Lock { request: LockRequest, time_us: i64 },

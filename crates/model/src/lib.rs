@@ -16,7 +16,9 @@ pub use change::{
     Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, FileHeads,
     MERGE_TIME_ATTRIBUTE, Stamp, Version,
 };
-pub use depot_log::{ChangeNumber, LogEntry, LogHead, LogOperation, NumberQuery, NumberedChange};
+pub use depot_log::{
+    ChangeNumber, ClosedTimes, LogEntry, LogHead, LogOperation, NumberQuery, NumberedChange,
+};
 pub use error::{Error, ErrorCode, Result};
 pub use id::{
     ChangeId, ContentHash, IdempotencyKey, LockRequestId, LogDigest, ParseIdError, StorageKey,

@@ -3,6 +3,7 @@
 //! The log holds the records in the order in which they were applied, and the index is derived
 //! from it. A sequence is an address in the log.
 
+mod closed_times;
 mod depot_log;
 mod file_state;
 mod heads;
@@ -36,6 +37,7 @@ use crate::index::{Index, IndexOptions, compute_prefix_end};
 use crate::log::Log;
 use crate::replay::flush_index;
 use crate::{Result, StoreError};
+use closed_times::ClosedTimeFile;
 pub use depot_log::AppliedEntry;
 pub use listing::{ContentReference, ListQuery};
 pub use locks::{LockCheck, LockQuery};
@@ -92,6 +94,7 @@ pub struct Catalog {
     unlogged_session: Mutex<Option<u64>>,
     timelines: Vec<Mutex<Timeline>>,
     tables: Tables,
+    closed_times: ClosedTimeFile,
     /// By session and address. Every save reports the ids of all other heads of its file.
     head_ids: MemoryCache<(u64, u64), VersionId>,
 }
@@ -119,13 +122,14 @@ impl Catalog {
         let index_options =
             IndexOptions { cache_bytes, memtable_bytes, needs_filter: keys::needs_filter };
         let index = Index::open(disk.clone(), FILE_PREFIX, index_options)?;
-        let log = Log::open(disk, FILE_PREFIX, SEGMENT_BYTES, index.get_log_end())?;
+        let log = Log::open(disk.clone(), FILE_PREFIX, SEGMENT_BYTES, index.get_log_end())?;
         let catalog = Self {
             session: RwLock::new(None),
             unlogged_session: Mutex::new(None),
             timelines: (0..partition_count)
                 .map(|partition| Mutex::new(Timeline::new(partition)))
                 .collect(),
+            closed_times: ClosedTimeFile::open(disk)?,
             head_ids: create_cache(cache_bytes / 8, 1 << 20),
             tables: Tables {
                 log,

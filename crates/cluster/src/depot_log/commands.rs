@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use deltastore_model::api::convert_time;
 use deltastore_model::{
-    ChangeId, ErrorCode, LockAction, LockOutcome, LockRequest, LogHead, LogOperation, Name,
-    Partition, Site, SiteState, VersionId,
+    ChangeId, ClosedTimes, ErrorCode, LockAction, LockOutcome, LockRequest, LogHead, LogOperation,
+    Name, NumberQuery, Partition, Site, SiteState, VersionId,
 };
+use deltastore_store::Catalog;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -114,9 +115,6 @@ impl SubmitCommand {
         let start_id = log.replica.check_ready(view, partition)?;
         let required_ids = Box::pin(self.collect_required_changes(log, view)).await?;
         let operation = match self.command.clone() {
-            Command::NumberDepot { depot, close_time_us: Some(time_us) } => {
-                Some(LogOperation::Close { depot, time_us })
-            }
             Command::Lock(request) => {
                 let time_us = log.proposer.estimate_time_us(view);
                 let time_us = time_us.unwrap_or(log.executor.get_time_us() as i64);
@@ -124,8 +122,21 @@ impl SubmitCommand {
             }
             _ => None,
         };
-        let head = match log.propose_operation((partition, start_id), required_ids, operation).await
-        {
+        let decide = async {
+            let (target, open) = ((partition, start_id), ClosedTimes::default());
+            let Command::NumberDepot { depot, close_time_us: Some(time_us) } = &self.command else {
+                return log.propose_operation(target, required_ids, operation, open).await;
+            };
+            // A close can outlast the entries of a failed round, so these are chosen before it.
+            if !required_ids.is_empty() {
+                log.propose_operation(target, required_ids, None, open).await?;
+            }
+            let find = |catalog: &Catalog| catalog.find_numbered_change(depot, NumberQuery::Last);
+            let has_change = log.catalog.access_store(find)?.is_some_and(|last| last.number > 0);
+            let closed_times = ClosedTimes::for_depot(depot, has_change, *time_us);
+            log.propose_operation(target, Vec::new(), None, closed_times).await
+        };
+        let head = match decide.await {
             Err(Failure::Restarted) => return Ok(None),
             outcome => outcome?,
         };
@@ -256,13 +267,15 @@ impl DepotLog {
         (partition, start_id): (Partition, u64),
         required_ids: Vec<ChangeId>,
         operation: Option<LogOperation>,
+        closed_times: ClosedTimes,
     ) -> Outcome<LogHead> {
         for ballot_index in 0..BALLOT_COUNT_MAX {
             let (reply, receiver) = oneshot::channel();
             let (required_ids, operation) = (required_ids.clone(), operation.clone());
+            let closed_times = closed_times.clone();
             self.send_to_leader(
                 partition,
-                Some(Submission { start_id, required_ids, operation, reply }),
+                Some(Submission { start_id, required_ids, operation, closed_times, reply }),
             );
             let reply = timeout(SUBMISSION_TIMEOUT, receiver).await;
             if let Ok(head) = reply.map_err(|_| create_backlog_failure())? {

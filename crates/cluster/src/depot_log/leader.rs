@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{ChangeId, LogHead, LogOperation, Partition};
-use deltastore_store::{Dependency, NumberingQuery};
+use deltastore_model::{ChangeId, ClosedTimes, LogHead, LogOperation, Partition};
+use deltastore_store::{Catalog, Dependency, NumberingQuery, StoreError};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{mpsc, oneshot};
@@ -40,6 +40,20 @@ fn limit_time(change_time_us: i64, now_us: i64) -> i64 {
     change_time_us.min(now_us)
 }
 
+/// Returns the earliest time that `closed_times` leave for the stored change `id`.
+fn find_open_time_us(
+    catalog: &Catalog,
+    closed_times: &ClosedTimes,
+    id: ChangeId,
+) -> Result<i64, StoreError> {
+    if closed_times.is_empty() {
+        return Ok(i64::MIN);
+    }
+    let version = catalog.get_version(id.get_version_id(0))?.ok_or(StoreError::NotFound)?;
+    let is_imported = version.authored_time_us.is_some();
+    Ok(closed_times.get_open_time_us(version.entry.path.get_depot(), is_imported))
+}
+
 /// What all rounds of one leader share.
 #[derive(Clone)]
 struct LeaderContext {
@@ -60,6 +74,7 @@ impl LeaderContext {
     async fn collect_votes(
         &self,
         motion: Motion<LogSuffix>,
+        closed_times: ClosedTimes,
     ) -> Outcome<Replies<Vote<Option<LogState>>>> {
         self.check_validity()?;
         let rule = VotingRule::create_log_majority(&self.view, self.partition);
@@ -67,14 +82,16 @@ impl LeaderContext {
             return Err(Failure::NoReply("no majority of sites is reachable".into()));
         }
         let (partition, leader) = (self.partition, self.view.name.clone());
-        let request = CastLogVote { partition, leader, motion };
+        let request = CastLogVote { partition, leader, motion, closed_times };
         self.log.proposer.collect_votes(&self.view, &rule, request).await
     }
 
     /// Returns the entries that an earlier leader may have had chosen.
     async fn prepare_ballot(&self) -> Outcome<LogSuffix> {
         let replicator = &self.log.replicator;
-        for (peer, vote) in self.collect_votes(Motion::Prepare(self.ballot)).await? {
+        for (peer, vote) in
+            self.collect_votes(Motion::Prepare(self.ballot), ClosedTimes::default()).await?
+        {
             let state = vote.state.ok_or(Failure::Absent)?;
             replicator.merge_log_state(&self.view, self.partition, &state, &peer).await?;
         }
@@ -85,11 +102,12 @@ impl LeaderContext {
     async fn run_round(
         self,
         suffix: LogSuffix,
+        closed_times: ClosedTimes,
         replies: Vec<oneshot::Sender<LogHead>>,
     ) -> Outcome<LogHead> {
         let Self { log, view, partition, .. } = &self;
         let head = suffix.compute_head();
-        self.collect_votes(Motion::Accept(self.ballot, suffix.clone())).await?;
+        self.collect_votes(Motion::Accept(self.ballot, suffix.clone()), closed_times).await?;
         let has_entries = !suffix.entries.is_empty();
         log.replicator.apply_log_entries(*partition, suffix.entries).await?;
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, *partition));
@@ -121,6 +139,8 @@ struct Leader {
     context: LeaderContext,
     /// The proposed entries that are not known to be chosen.
     suffix: LogSuffix,
+    /// Those of the promises, and of this leader's rounds.
+    closed_times: ClosedTimes,
     /// Those that are in no round yet.
     submissions: Vec<Submission>,
     is_numbering_due: bool,
@@ -138,6 +158,7 @@ impl Leader {
     ) -> Outcome<std::convert::Infallible> {
         let mut leader = Self {
             suffix: context.prepare_ballot().await?,
+            closed_times: context.log.catalog.get_closed_times(context.partition),
             context,
             submissions: Vec::new(),
             is_numbering_due: true,
@@ -146,7 +167,7 @@ impl Leader {
             searches: FuturesUnordered::new(),
         };
         // This decides or replaces the entries that earlier leaders left on any voter.
-        leader.start_round(Vec::new());
+        leader.start_round(ClosedTimes::default(), Vec::new());
         let mut messages = Vec::new();
         loop {
             tokio::select! {
@@ -173,8 +194,9 @@ impl Leader {
         self.submissions.extend(message);
     }
 
-    fn start_round(&mut self, replies: Vec<oneshot::Sender<LogHead>>) {
-        let round = self.context.clone().run_round(self.suffix.clone(), replies);
+    fn start_round(&mut self, closed_times: ClosedTimes, replies: Vec<oneshot::Sender<LogHead>>) {
+        self.closed_times.merge_times(&closed_times);
+        let round = self.context.clone().run_round(self.suffix.clone(), closed_times, replies);
         self.rounds.push(Box::pin(self.context.log.executor.run_parallel(round)));
     }
 
@@ -191,13 +213,15 @@ impl Leader {
             needs_clocks = !self.push_numbers().await? && self.rounds.is_empty();
         }
         let (mut operations, mut replies) = (Vec::new(), Vec::new());
+        let mut closed_times = ClosedTimes::default();
         for submission in self.take_ready_submissions()? {
+            closed_times.merge_times(&submission.closed_times);
             operations.extend(submission.operation);
             replies.push(submission.reply);
         }
         self.push_operations(&operations);
         if self.suffix.entries.len() > entry_count || !replies.is_empty() || needs_clocks {
-            self.start_round(replies);
+            self.start_round(closed_times, replies);
         }
         Ok(())
     }
@@ -214,15 +238,21 @@ impl Leader {
         if query.proposed_ids.len() >= ROUND_CHANGE_COUNT_MAX {
             return Ok(true);
         }
-        let plan =
-            log.catalog.run_job(false, move |catalog| catalog.plan_numbering(partition, &query));
-        let plan = plan.await?;
-        let Some(now_us) = log.proposer.estimate_time_us(&view) else { return Ok(false) };
-        let create_operation = |&(id, time_us): &(ChangeId, i64)| LogOperation::Number {
-            id,
-            time_us: limit_time(time_us, now_us),
+        let closed_times = self.closed_times.clone();
+        let plan_numbers = move |catalog: &Catalog| {
+            let plan = catalog.plan_numbering(partition, &query)?;
+            let ids = plan.changes.iter().map(|(id, _)| *id);
+            let open_times_us = ids.map(|id| find_open_time_us(catalog, &closed_times, id));
+            Ok((open_times_us.collect::<Result<Vec<_>, _>>()?, plan))
         };
-        self.push_operations(&Vec::from_iter(plan.changes.iter().map(create_operation)));
+        let (open_times_us, plan) = log.catalog.run_job(false, plan_numbers).await?;
+        let Some(now_us) = log.proposer.estimate_time_us(&view) else { return Ok(false) };
+        let create_operation = |(&(id, time_us), open_time_us)| LogOperation::Number {
+            id,
+            time_us: limit_time(time_us, now_us).max(open_time_us),
+        };
+        let changes = plan.changes.iter().zip(open_times_us);
+        self.push_operations(&Vec::from_iter(changes.map(create_operation)));
         self.is_numbering_due = plan.has_more;
         let missing: Vec<_> =
             plan.missing_dependencies.into_iter().take(SEARCH_LENGTH_MAX).collect();

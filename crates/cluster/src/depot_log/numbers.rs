@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use deltastore_model::{ChangeNumber, ErrorCode, NumberQuery, NumberedChange, Result};
 use deltastore_runtime::Priority;
+use deltastore_store::Catalog;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -22,7 +23,7 @@ const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) struct FindNumber {
     depot: String,
     query: NumberQuery,
-    /// The log that the replica applies first.
+    /// The log that the replica applies first. It is closed through the time of `query`.
     announcement: Option<LearnLog>,
     /// Makes the request a long poll for an answer above this number.
     after: Option<ChangeNumber>,
@@ -40,8 +41,22 @@ impl Request for FindNumber {
     async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let Self { depot, query, announcement, after } = self;
         let start_id = log.replica.check_ready(view, view.layout.get_partition(&depot))?;
+        let is_decided = announcement.is_some();
         if let Some(announcement) = announcement {
             announcement.serve(&log.replicator, view).await?;
+        }
+        if let NumberQuery::Time(time_us) = query
+            && (is_decided || log.is_known_closed(&depot, start_id, time_us))
+        {
+            let find = |catalog: &Catalog| catalog.find_change_at_closed_time(&depot, time_us);
+            let found = log.catalog.access_store(find)?;
+            log.replica.check_start(start_id)?;
+            if found.is_some_and(|change| change.number > 0)
+                && !log.is_known_closed(&depot, start_id, time_us)
+            {
+                log.known_closes.lock().insert(depot, (start_id, time_us));
+            }
+            return Ok(found);
         }
         let deadline = Instant::now() + LONG_POLL_TIMEOUT;
         loop {
@@ -71,6 +86,11 @@ fn create_absence_failure(depot: &str, query: NumberQuery) -> Failure {
 }
 
 impl DepotLog {
+    fn is_known_closed(&self, depot: &str, start_id: u64, time_us: i64) -> bool {
+        let known = self.known_closes.lock().get(depot).copied();
+        known.is_some_and(|(id, closed_time_us)| id == start_id && closed_time_us >= time_us)
+    }
+
     /// Returns the highest answer of a quorum of this site.
     async fn read_local_quorum(
         self: &Arc<Self>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{ChangeId, LogHead, LogOperation, Partition};
+use deltastore_model::{ChangeId, ClosedTimes, LogHead, LogOperation, Partition};
 use deltastore_store::Catalog;
 use derive_new::new;
 use parking_lot::Mutex;
@@ -25,6 +25,8 @@ pub(super) struct Submission {
     /// Changes that this replica holds, as long as `start_id` is current.
     pub required_ids: Vec<ChangeId>,
     pub operation: Option<LogOperation>,
+    /// The round closes these times, as of the entries that it proposes.
+    pub closed_times: ClosedTimes,
     /// Receives the head that the round chose. It is dropped if the leader stops.
     pub reply: oneshot::Sender<LogHead>,
 }
@@ -59,6 +61,10 @@ pub(crate) struct DepotLog {
     pub(super) leaderships: Mutex<BTreeMap<Partition, Leadership>>,
     #[new(default)]
     pub(super) status: Mutex<NumberingStatus>,
+    /// By depot with a change: the id of a start, and a time that this replica's log was found to
+    /// be closed through in that start.
+    #[new(default)]
+    pub(super) known_closes: Mutex<BTreeMap<String, (u64, i64)>>,
 }
 
 impl DepotLog {

@@ -230,6 +230,7 @@ impl Replicator {
     ) -> Outcome<()> {
         let start_id = self.replica.get_start_id();
         self.ensure_suffix(view, partition, &state.clone().into_suffix(), source).await?;
+        self.merge_closed_times(partition, state.closed_times.clone()).await?;
         self.update_acceptor(partition, start_id, |acceptor| acceptor.merge_state(&state.acceptor))
     }
 

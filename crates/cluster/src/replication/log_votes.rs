@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use deltastore_model::{LogHead, Name, Partition};
+use deltastore_model::{ClosedTimes, LogHead, Name, Partition};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ use crate::rpc::{Failure, Outcome, Request, View, decode_value, encode_value};
 pub(crate) struct LogState {
     pub head: LogHead,
     pub acceptor: LogAcceptor,
+    pub closed_times: ClosedTimes,
 }
 
 impl LogState {
@@ -38,6 +39,8 @@ pub(crate) struct CastLogVote {
     pub partition: Partition,
     pub leader: Name,
     pub motion: Motion<LogSuffix>,
+    /// They are stored before the vote, so every later promise reports them.
+    pub closed_times: ClosedTimes,
 }
 
 impl Request for CastLogVote {
@@ -46,13 +49,14 @@ impl Request for CastLogVote {
     const IS_EPOCH_BOUND: bool = true;
 
     async fn serve(self, replicator: &Arc<Replicator>, view: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { partition, leader, motion } = self;
+        let Self { partition, leader, motion, closed_times } = self;
         let start_id = replicator.replica.check_ready(view, partition)?;
         let reports_state = matches!(motion, Motion::Prepare(_));
         if let Motion::Accept(_, suffix) = &motion {
             let leader = view.find_peer(&leader).ok_or(Failure::Absent)?;
             replicator.ensure_suffix(view, partition, suffix, &leader).await?;
         }
+        replicator.merge_closed_times(partition, closed_times).await?;
         let objection = replicator.update_acceptor(partition, start_id, |acceptor| {
             (!acceptor.apply_motion(motion)).then_some(acceptor.promised)
         })?;
@@ -130,6 +134,19 @@ impl Replicator {
         Ok(output)
     }
 
+    pub(super) async fn merge_closed_times(
+        &self,
+        partition: Partition,
+        times: ClosedTimes,
+    ) -> Outcome<()> {
+        if times.is_empty() {
+            return Ok(());
+        }
+        self.catalog
+            .run_job(false, move |catalog| catalog.merge_closed_times(partition, &times))
+            .await
+    }
+
     pub fn get_log_head(&self, partition: Partition) -> Outcome<LogHead> {
         self.catalog.access_store(|catalog| catalog.get_log_head(partition))
     }
@@ -154,6 +171,6 @@ impl Replicator {
         let head = self.get_log_head(partition)?;
         acceptor.accepted.iter_mut().for_each(|(_, suffix)| suffix.advance_base(head));
         self.replica.check_start(start_id)?;
-        Ok(LogState { head, acceptor })
+        Ok(LogState { head, acceptor, closed_times: self.catalog.get_closed_times(partition) })
     }
 }

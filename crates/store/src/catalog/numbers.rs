@@ -164,10 +164,15 @@ impl Tables {
         number.map_or(Ok(None), |number| self.get_number_row(depot, number))
     }
 
-    /// Returns `None` unless the depot is closed through `time_us`.
-    fn find_row_at_time(&self, depot: &str, time_us: i64) -> Result<Option<NumberRow>> {
+    /// Returns `None` unless `is_closed`, or the log closes the depot through `time_us`.
+    fn find_row_at_time(
+        &self,
+        depot: &str,
+        time_us: i64,
+        is_closed: bool,
+    ) -> Result<Option<NumberRow>> {
         let state = self.get_depot_state(depot)?;
-        if state.open_time_us <= Some(time_us) {
+        if !is_closed && state.open_time_us <= Some(time_us) {
             return Ok(None);
         }
         let (mut found, mut end) = (NumberRow::default(), state.last.number + 1);
@@ -205,9 +210,21 @@ impl Catalog {
             NumberQuery::Last => Some(tables.get_last_number_row(depot)?),
             NumberQuery::Number(number) => tables.get_number_row(depot, number)?,
             NumberQuery::Change(id) => tables.find_row_of_change(depot, id)?,
-            NumberQuery::Time(time_us) => tables.find_row_at_time(depot, time_us)?,
+            NumberQuery::Time(time_us) => tables.find_row_at_time(depot, time_us, false)?,
         };
         row.map(|row| tables.describe_row(row)).transpose()
+    }
+
+    /// Answers `NumberQuery::Time` for a time that the caller knows to be closed as of the applied
+    /// entries.
+    pub fn find_change_at_closed_time(
+        &self,
+        depot: &str,
+        time_us: i64,
+    ) -> Result<Option<NumberedChange>> {
+        let _session = self.enter_session()?;
+        let row = self.tables.find_row_at_time(depot, time_us, true)?;
+        row.map(|row| self.tables.describe_row(row)).transpose()
     }
 
     /// Returns the first `limit` of `numbers` that are applied, in ascending order.
