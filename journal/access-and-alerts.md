@@ -24,3 +24,15 @@ nothing pending. A scrape now pings each other site. Two more signals were invis
 first appears at 1, so `increase` misses the first refusal. Damage is usually repaired between two scrapes, so its gauge stays 0.
 Both have counters that exist from the start. The test runs a real Prometheus on the shipped rules with their `for` durations
 set to zero, and expects exactly the set of alerts for each fault. It simulates the full disk with a huge reserve.
+
+The first site alert took the minimum over all observers, so one isolated node accused every healthy site. The maximum is not
+enough either: a Prometheus inside a cut-off site scrapes only isolated nodes. So only nodes that reach some other site are
+witnesses, and the rest get an alert about themselves. In a cluster of two sites nobody is a witness, which is right, since
+neither side can tell who failed.
+
+The space alert compared free bytes with the node's own bytes, which misses a volume that something else fills. The data
+directory now reports its volume's size. That alert would follow the test machine's disk, so it and the partitions are tested
+with `promtool test rules` on given samples, with their real `for` durations.
+
+`[https]` certificates cannot be verified against an authority that the node knows, so only the validity periods of the chain
+are checked. A start up to five minutes ahead is allowed, for a certificate that was issued a moment ago.

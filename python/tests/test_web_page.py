@@ -318,6 +318,18 @@ def test_old_change_is_found_and_shows_its_own_images(page, client, url, token, 
     expect(page.locator("figcaption").first).to_contain_text("30 × 10")
 
 
+def test_changes_marks_what_is_incomplete(page, client, token, depot):
+    client.save_file(f"{depot}/a", b"", parents=[], idempotency_key=f"incomplete:{depot}")
+    reply = client._get_json("changes", prefix=f"{depot}/") | {"is_numbering_behind": True}
+    page.route(re.compile(r"/v1/changes\?"), lambda route: route.fulfill(json=reply))
+    sign_in(page, token)
+    open_view(page, view="changes", prefix=f"{depot}/")
+    expect(page.get_by_text("have no number yet")).to_be_visible()
+    page.get_by_role("row").filter(has_text="incomplete").get_by_role("link").click()
+    expect(page.get_by_role("heading", name="Change 1")).to_be_visible()
+    expect(page.get_by_text("incomplete")).to_be_visible()
+
+
 def test_search_takes_paths_wildcards_and_pasted_text(page, client, token, depot):
     wall, level = f"{depot}/env/wall.png", f"{depot}/maps/Castle.umap"
     names = (wall, level, f"{level}.bak", f"{depot}/env/floor.png")

@@ -6,9 +6,9 @@ use deltastore_client::{
     Client, Progress, Result, SaveEntry, SaveRequest, SaveSource, Upload, UploadInput,
     VersionReference,
 };
-use deltastore_model::MERGE_TIME_ATTRIBUTE;
 use deltastore_model::api::TagRequest;
 use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
+use deltastore_model::{IdempotencyKey, MERGE_TIME_ATTRIBUTE};
 use deltastore_system::run_blocking;
 use deltastore_workspace::{Failure, FileMode, create_copy_source};
 use futures::{StreamExt, stream};
@@ -139,8 +139,10 @@ impl Writer<'_> {
             let source = self.create_source(history, node, checkout);
             SaveEntry { path: node.path.clone(), parents, attributes, source }
         };
+        let is_last = change_index + 1 == step.changes.len();
+        let mark = if is_last { "" } else { IdempotencyKey::INCOMPLETE_PREFIX };
         SaveRequest {
-            idempotency_key: format!("git-{}-{change_index}-{prefix_hash}", commit.id),
+            idempotency_key: format!("{mark}git-{}-{change_index}-{prefix_hash}", commit.id),
             message: truncate_text(&commit.message, MESSAGE_BYTES_MAX),
             author: Some(truncate_text(&commit.author, AUTHOR_BYTES_MAX)),
             time: Some(convert_time(commit.time_s)),

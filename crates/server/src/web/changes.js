@@ -23,21 +23,13 @@ function createFilterForm(route, prefix) {
     openRoute({ view: "changes", prefix, number: number.replace(/\D/g, ""), date, author: author.trim() }));
 }
 
-/** The list has only numbered changes, so this warns if the site has acknowledged a later one. */
-function createNumberingNote(prefix, lastNumber) {
-  const note = createElement("span");
-  requestJson("position", null, { prefix }).then(
-    ({ number }) => number > lastNumber && note.append(createBadge("newer changes have arrived; refresh to see them")),
-    (error) => note.append(Object.assign(createBadge("the newest changes may be missing"), { title: error.message })),
-  );
-  return note;
-}
+const createIncompleteBadge = (change) => (change.is_incomplete ? createBadge("incomplete: a later change has the rest") : null);
 
 async function createChangeTable(view, prefix) {
   const [number, date, author] = ["number", "date", "author"].map((name) => view.route.get(name) ?? "");
   // A time without an offset is in the browser's time zone.
   const until = date && new Date(`${date}T23:59:59.999`).toISOString().replace("Z", "999Z");
-  let lastNumber;
+  let firstPage;
   const table = await createPagedTable(view, {
     name: prefix,
     headings: ["Change", "Message", "Author", "Site", "Time"],
@@ -47,18 +39,21 @@ async function createChangeTable(view, prefix) {
     loadPage: async (cursor) => {
       const before = cursor ?? (number && Number(number) + 1);
       const page = await requestJson("changes", null, { prefix, before, until, limit: PAGE_LENGTH });
-      lastNumber ??= page.last_number;
+      firstPage ??= page;
       return [page.changes.filter((change) => foldPath(change.author).includes(foldPath(author))), page.next];
     },
     createItemRow: (change) => {
       const link = createLink({ view: "change", prefix, change: change.number }, `#${change.number}`);
-      const message = createMessage(change.message.split("\n")[0]);
+      const message = [createIncompleteBadge(change), createMessage(change.message.split("\n")[0])];
       return createRow([link, message, createText(change.author), change.site, createTime(change.time)], 1);
     },
   });
-  const total = `The depot has ${formatCount(lastNumber, "change")}. `;
-  const note = number || date ? "This list starts at the number or date above." : createNumberingNote(prefix, lastNumber);
-  return [createElement("p", {}, total, note), ...table];
+  const notes = [
+    `The depot has ${formatCount(firstPage.last_number, "change")}. `,
+    number || date ? "This list starts at the number or date above. " : null,
+    firstPage.is_numbering_behind ? createBadge("the newest saves have no number yet, and are missing") : null,
+  ];
+  return [createElement("p", {}, notes), ...table];
 }
 
 export async function renderChanges(view) {
@@ -108,7 +103,7 @@ export async function renderChange(view) {
   const listLink = createLink({ view: "changes", prefix, number: change.number }, "Earlier changes");
   return [
     createElement("h1", {}, `Change ${change.number} of `, createPathLinks(prefix)),
-    createElement("p", {}, partialBadge, createText(change.author), ` at site ${change.site}, `, createTime(change.time), " · ", listLink),
+    createElement("p", {}, partialBadge, createIncompleteBadge(change), createText(change.author), ` at site ${change.site}, `, createTime(change.time), " · ", listLink),
     createMessage(change.message),
     ...table,
   ];
