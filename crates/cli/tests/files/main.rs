@@ -5,6 +5,7 @@
 mod common;
 
 mod commands;
+mod downloads;
 mod failover;
 mod login;
 mod networks;

@@ -19,6 +19,15 @@ const CODE_BYTES: usize = 16;
 pub(super) struct Pin {
     pub node: Name,
     pub position: LogPosition,
+    /// Other replicas that were found in the same state of the partition.
+    #[serde(skip)]
+    pub equals: Vec<Pin>,
+}
+
+impl Pin {
+    pub fn new(node: &Name, position: LogPosition) -> Self {
+        Self { node: node.clone(), position, equals: Vec::new() }
+    }
 }
 
 pub(super) fn create_expiry_error() -> Error {

@@ -1,8 +1,11 @@
 //! The change feed: the files whose heads changed between two states of one replica.
+//!
+//! A cursor also names the other replicas that were in the same state, so the feed continues at one of
+//! them if its replica fails. An older state would not do: it can survive a restore from a backup.
 
 use std::sync::Arc;
 
-use deltastore_model::{ErrorCode, FileHeads, PathPrefix, Result};
+use deltastore_model::{ErrorCode, FileHeads, Name, Partition, PathPrefix, Result};
 use deltastore_store::{Catalog, LogPosition};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -46,10 +49,8 @@ impl Request for ListChanges {
 
 impl CatalogReader {
     pub(super) fn create_feed_cursor(&self, prefix: &PathPrefix, pin: &Pin) -> String {
-        self.encode_cursor(
-            ("feed", prefix.as_str()),
-            &FeedCursor { after: pin.clone(), as_of: None },
-        )
+        let cursor = FeedCursor { after: pin.clone(), as_of: None };
+        self.encode_cursor(("feed", prefix.as_str()), &(cursor, &pin.equals))
     }
 
     /// Returns about `limit` of the files with `prefix` that changed after `cursor`, which comes
@@ -65,30 +66,46 @@ impl CatalogReader {
             ErrorCode::InvalidRequest.with_message(message)
         })?;
         let scope = ("feed", prefix.as_str());
-        let FeedCursor { after, as_of } = self.decode_cursor(scope, cursor)?;
-        let pin_replica = |_| async {
-            let view = self.rpc.get_view();
-            let partition = view.layout.get_partition(depot);
-            let pins = self
-                .pin_partitions(&view, view.get_site(), &[partition], Some(&after.node))
-                .await?;
-            let pin = pins.into_values().find(|pin| pin.node == after.node);
-            Ok(pin.ok_or_else(create_expiry_error)?.position)
-        };
+        let decode_single =
+            |_| self.decode_cursor(scope, cursor).map(|cursor| (cursor, Vec::new()));
+        let (FeedCursor { after, mut as_of }, others): (_, Vec<Pin>) =
+            self.decode_cursor(scope, cursor).or_else(decode_single)?;
+        let partition = self.rpc.get_view().layout.get_partition(depot);
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let as_of = match as_of {
-            Some(position) => position,
-            None => retry_until(deadline, pin_replica).await?,
-        };
-        let request = ListChanges { prefix: prefix.clone(), after: after.position, as_of, limit };
+        for after in [after].into_iter().chain(others) {
+            let pin = match as_of.take() {
+                Some(position) => Some(Pin::new(&after.node, position)),
+                None => retry_until(deadline, |_| self.pin_replica(partition, &after.node)).await?,
+            };
+            let Some(Pin { position: as_of, mut equals, .. }) = pin else { continue };
+            let request =
+                ListChanges { prefix: prefix.clone(), after: after.position, as_of, limit };
+            let view = self.rpc.get_view();
+            let outcome = timeout_at(deadline, self.call_pinned(&view, &after.node, request)).await;
+            let Ok((files, sequence)) = outcome.map_err(|_| Failure::from_timeout())? else {
+                continue;
+            };
+            let has_more = sequence < as_of.sequence;
+            equals.retain(|_| !has_more);
+            let after = Pin::new(&after.node, LogPosition { sequence, ..as_of });
+            let cursor = FeedCursor { after, as_of: has_more.then_some(as_of) };
+            return Ok(FeedPage {
+                files,
+                cursor: self.encode_cursor(scope, &(cursor, equals)),
+                has_more,
+            });
+        }
+        Err(create_expiry_error())
+    }
+
+    /// Returns the current state of the replica `name`, or `None` if a quorum answers without it.
+    async fn pin_replica(
+        self: &Arc<Self>,
+        partition: Partition,
+        name: &Name,
+    ) -> Outcome<Option<Pin>> {
         let view = self.rpc.get_view();
-        let outcome = timeout_at(deadline, self.call_pinned(&view, &after.node, request)).await;
-        let outcome = outcome.map_err(|_| Failure::from_timeout())?;
-        let (files, sequence) = outcome.map_err(|_| create_expiry_error())?;
-        let has_more = sequence < as_of.sequence;
-        let after = Pin { node: after.node, position: LogPosition { sequence, ..as_of } };
-        let cursor =
-            self.encode_cursor(scope, &FeedCursor { after, as_of: has_more.then_some(as_of) });
-        Ok(FeedPage { files, cursor, has_more })
+        let pins = self.pin_partitions(&view, view.get_site(), &[partition], Some(name)).await?;
+        Ok(pins.into_values().find(|pin| pin.node == *name))
     }
 }

@@ -154,7 +154,7 @@ impl CatalogReader {
         if heads.ids.is_empty() {
             return Err(create_unknown_file_error(path).into());
         }
-        let pin = Pin { node: peer.name.clone(), position: heads.position };
+        let pin = Pin::new(&peer.name, heads.position);
         Ok((heads, pin))
     }
 

@@ -170,7 +170,7 @@ impl CatalogReader {
                 holders.extend(repair(peer, candidate).await.ok().map(|_| peer.name.clone()));
             }
             if is_quorum(&holders) {
-                return Some(Pin { node: candidate.name.clone(), position });
+                return Some(Pin::new(&candidate.name, position));
             }
         }
         None
@@ -214,11 +214,10 @@ impl CatalogReader {
             let get_summary = |index: usize| replies[index].1.summaries[&partition];
             let first = get_summary(quorum[0]);
             if quorum[1..].iter().all(|&index| first.is_some() && get_summary(index) == first) {
-                let (peer, snapshot) = &replies[quorum[0]];
-                pins.insert(
-                    partition,
-                    Pin { node: peer.name.clone(), position: snapshot.position },
-                );
+                let create_pin =
+                    |&index: &usize| Pin::new(&replies[index].0.name, replies[index].1.position);
+                let equals = quorum[1..].iter().map(create_pin).collect();
+                pins.insert(partition, Pin { equals, ..create_pin(&quorum[0]) });
             } else {
                 repairs.entry(quorum).or_default().push(partition);
             }
@@ -249,7 +248,7 @@ impl CatalogReader {
         for peer in &peers[1..] {
             repair(peer, &peers[..1]).await?;
         }
-        let pin = Pin { node: peers[0].name.clone(), position };
+        let pin = Pin::new(&peers[0].name, position);
         Ok(partitions.into_iter().map(|partition| (partition, pin.clone())).collect())
     }
 }

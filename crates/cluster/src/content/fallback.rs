@@ -2,9 +2,11 @@
 //! again. What a fallback holder fetches stays in its store until the handoff to the owner.
 //! See `journal/dead-node.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_model::Name;
 use derive_new::new;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -13,7 +15,7 @@ use super::fetch::{FetchOptions, Fetcher, InsertGuard};
 use super::holder::Holder;
 use super::name::{BULK_BYTES_MIN, ContentName};
 use crate::disks::ContentDisks;
-use crate::executor::Executor;
+use crate::executor::{Executor, Gauge, GaugeGuard};
 use crate::rpc::{Ping, Rpc, View};
 
 /// Contents of other owners leave free at least the stored bytes divided by this, for saves.
@@ -30,6 +32,9 @@ pub(crate) struct Fallback {
     fetcher: Arc<Fetcher>,
     #[new(default)]
     failure_time: Mutex<Option<Instant>>,
+    /// The sizes of the contents that are being fetched, by site.
+    #[new(default)]
+    fetched_bytes: Mutex<BTreeMap<Name, Gauge>>,
 }
 
 impl Fallback {
@@ -55,9 +60,25 @@ impl Fallback {
         set.get_free_bytes().saturating_sub(size) > content_bytes / FREE_SPACE_DIVISOR
     }
 
+    /// Returns the holder at the other site from which this node is fetching the least, the nearest
+    /// first. The links to different sites have separate capacity.
+    fn select_remote_source(&self, name: ContentName) -> Option<(Name, GaugeGuard)> {
+        let (view, mut fetched_bytes) = (self.rpc.get_view(), self.fetched_bytes.lock());
+        let sites = view.get_other_active_sites().filter(|_| name.content.size >= BULK_BYTES_MIN);
+        let holders = sites.map(|site| (site, view.get_peer(site.get_owner(name.key))));
+        let (site, holder) = holders.min_by_key(|(site, holder)| {
+            let byte_count = fetched_bytes.get(&site.name).map_or(0, Gauge::get_sum);
+            (holder.get_health(), byte_count, holder.get_round_trip())
+        })?;
+        let guard =
+            fetched_bytes.entry(site.name.clone()).or_default().add_value(name.content.size);
+        Some((holder.name.clone(), guard))
+    }
+
     async fn fetch_content(self: Arc<Self>, name: ContentName, _guard: InsertGuard) {
+        let source = self.select_remote_source(name);
         let options = FetchOptions {
-            source: None,
+            source: source.as_ref().map(|(node, _)| node),
             is_background: false,
             is_exhaustive: false,
             accepts_own_copy: true,

@@ -98,6 +98,12 @@ pub(crate) struct FetchOptions<'a> {
     pub accepts_own_copy: bool,
 }
 
+impl FetchOptions<'_> {
+    fn is_for_reads(&self) -> bool {
+        self.accepts_own_copy && !self.is_background
+    }
+}
+
 /// Fetches contents, and orders the inserts of parents and children.
 #[derive(new)]
 pub(crate) struct Fetcher {
@@ -196,7 +202,11 @@ impl Fetcher {
                 let others = view.get_content_sources(name.key, options.is_exhaustive).into_iter();
                 peers.extend(others.filter(|peer| Some(&peer.name) != options.source));
                 peers.retain(|peer| !peer.is_self);
-                peers.sort_by_cached_key(|peer| peer.get_health() != Health::Healthy);
+                // Another site that merely has a free link does not precede the local holders.
+                let is_deferred = |peer: &Peer| peer.is_remote && options.is_for_reads();
+                peers.sort_by_cached_key(|peer| {
+                    (peer.get_health() != Health::Healthy, is_deferred(peer))
+                });
                 peers
             });
         }

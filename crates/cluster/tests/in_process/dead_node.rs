@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltastore_cluster::{EntrySource, Node, Settings, Upload};
+use deltastore_cluster::{EntrySource, ListRequest, Node, Settings, Upload};
 use deltastore_delta::{EncodeOptions, TokenForm, encode_token_delta};
-use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, Version};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, PathPrefix, Result, Version};
 use deltastore_store::{ContentInput, DeltaKinds, Encoded};
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -220,4 +220,56 @@ async fn save_without_a_delta_is_encoded_against_a_token_signature() {
         version
     };
     scenario.check_return(&scenario.run_without_owner(save).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_save_at_the_only_other_site_is_a_delta() {
+    let scenario = Scenario::start(&["a", "b"]).await;
+    let origin = scenario.fixture.get_node("b1");
+    let save = async {
+        let parents = [scenario.save_raw(&origin).await];
+        scenario.take_wan_percent().await;
+        save_content(&origin, &scenario.path, &parents, create_content(3).into()).await.unwrap();
+        let percent = scenario.take_wan_percent().await;
+        assert!(percent < 25, "percent={percent}");
+    };
+    scenario.run_without_owner(save).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_share_one_transfer_from_another_site() {
+    let scenario = Scenario::start(&["a", "b", "c"]).await;
+    let [base, version] = &scenario.versions[..] else { panic!() };
+    let download = async {
+        for (base, expected_percent) in [(Some(base), 0..25), (None, 95..105), (None, 0..1)] {
+            let read = |_| scenario.nodes[0].read_chunk(version, base, None, 0);
+            for chunk in join_all((0..20).map(read)).await {
+                assert_eq!(chunk.unwrap().representation.has_base, base.is_some());
+            }
+            let percent = scenario.take_wan_percent().await;
+            assert!(expected_percent.contains(&percent), "percent={percent}");
+        }
+    };
+    scenario.run_without_owner(download).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_continues_without_any_one_replica() {
+    let scenario = Scenario::start(&["a", "b"]).await;
+    let (fixture, prefix) = (&scenario.fixture, PathPrefix::parse("depot/").unwrap());
+    for (stopped_name, reader_name) in [("a1", "a2"), ("a2", "a3"), ("a3", "a1")] {
+        sleep(Duration::from_secs(10)).await;
+        let request =
+            ListRequest { prefix: prefix.clone(), cursor: None, limit: 10, includes_deleted: true };
+        let listing = fixture.get_node(stopped_name).list_files(request).await.unwrap();
+        let read_feed = async {
+            let reader = fixture.get_node(reader_name);
+            let path = FilePath::parse(&format!("depot/{stopped_name}")).unwrap();
+            let version = save_content(&reader, &path, &[], vec![1]).await.unwrap();
+            let page = reader.list_changes(&prefix, &listing.feed_cursor.unwrap(), 10).await;
+            let ids = page.unwrap().files.into_iter().map(|file| file.0[0].id);
+            assert_eq!(Vec::from_iter(ids), [version.id]);
+        };
+        fixture.run_without_node(stopped_name, read_feed).await;
+    }
 }
