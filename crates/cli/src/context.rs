@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use deltastore_client::Client;
+use deltastore_client::{Client, ClientOptions};
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
@@ -27,7 +27,9 @@ impl Context {
 
     /// Returns a client for the settings in the environment or of `deltastore login`.
     pub fn create_client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(login::load_client_options()?)?)
+        let layout_directory =
+            dirs::cache_dir().map(|path| path.join("deltastore").join("layouts"));
+        Ok(Client::new(ClientOptions { layout_directory, ..login::load_client_options()? })?)
     }
 
     /// Runs `future` to completion. The first call starts the runtime.

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::endpoint::Endpoint;
 use crate::failover::{Failover, Policy};
-use crate::routing::{Route, Topology};
+use crate::routing::{LayoutFile, Route, StoredLayout, Topology};
 use crate::transport::{Request, Transport};
 use crate::upload::DeltaCache;
 use crate::{ClientOptions, Error, Result};
@@ -30,6 +30,7 @@ pub struct Client {
     pub(crate) delta_cache: Option<Arc<DeltaCache>>,
     discovers_nodes: bool,
     topology: Arc<RwLock<Arc<Topology>>>,
+    layout_file: Option<Arc<LayoutFile>>,
     layout_refresh: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -49,9 +50,19 @@ pub(crate) async fn run_job<T: Send + 'static>(
 impl Client {
     /// Validates `options`. It does not connect.
     pub fn new(options: ClientOptions) -> Result<Self> {
+        let (mut topology, transport) = (Topology::new(&options.urls)?, Transport::new(&options)?);
+        let directory = options.layout_directory.as_ref().filter(|_| options.discovers_nodes);
+        let layout_file = directory.map(|directory| Arc::new(LayoutFile::new(directory, &options)));
+        if let Some((stored, age)) = layout_file.as_ref().and_then(|file| file.read_layout())
+            && let Ok(restored) = topology.with_layout(stored.reply, age)
+        {
+            transport.record_round_trip(stored.round_trip);
+            topology = restored;
+        }
         Ok(Self {
-            topology: Arc::new(RwLock::new(Arc::new(Topology::new(&options.urls)?))),
-            transport: Arc::new(Transport::new(&options)?),
+            topology: Arc::new(RwLock::new(Arc::new(topology))),
+            transport: Arc::new(transport),
+            layout_file,
             retry_timeout: options.retry_timeout,
             cache_directory: None,
             delta_cache: None,
@@ -102,7 +113,7 @@ impl Client {
         Ok(self.get_topology().await?.list_urls())
     }
 
-    /// Returns the known nodes. Only the first call waits for a layout.
+    /// Returns the known nodes. It waits only if no layout is known.
     pub(crate) async fn get_topology(&self) -> Result<Arc<Topology>> {
         let topology = self.topology.read().clone();
         if !self.discovers_nodes || !topology.is_expired() {
@@ -123,8 +134,15 @@ impl Client {
     async fn refresh_topology(&self) -> Result<Arc<Topology>> {
         let mut topology = self.topology.read().clone();
         if topology.is_expired() {
-            topology = Arc::new(topology.with_layout(self.get_layout().await?)?);
+            let reply = self.get_layout().await?;
+            topology = Arc::new(topology.with_layout(reply.clone(), Duration::ZERO)?);
             *self.topology.write() = topology.clone();
+            // Only a reply shows that a balancer is reachable, and the nodes behind it may not be.
+            if let Some(file) = self.layout_file.clone().filter(|_| !topology.has_balancer()) {
+                let stored = StoredLayout { reply, round_trip: self.transport.get_round_trip() };
+                // After a failure, the next process asks for the layout.
+                let _ = run_blocking(move || file.write_layout(&stored)).await;
+            }
         }
         Ok(topology)
     }

@@ -268,7 +268,7 @@ impl<'a> Failover<'a> {
     /// Fails once the retry timeout has passed, unless a live node is still working on an attempt.
     fn check_timeout(&mut self) -> Result<()> {
         let elapsed = self.first_failure_time.get_or_insert_with(Instant::now).elapsed();
-        let has_contact = !self.transport.get_round_trip().is_zero() || !self.running.is_empty();
+        let has_contact = self.transport.has_contact() || !self.running.is_empty();
         let timeout = match has_contact {
             true => self.retry_timeout,
             false => self.retry_timeout.min(FIRST_CONTACT_TIMEOUT),

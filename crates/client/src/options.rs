@@ -1,5 +1,6 @@
 //! Connection settings and progress callbacks.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +16,22 @@ pub struct ClientOptions {
     /// Whether to learn the site's other nodes and send each request straight to its holder. Turn
     /// it off when `urls` name a proxy that must not be bypassed.
     pub discovers_nodes: bool,
+    /// Where the discovered nodes are kept, so that a later process need not ask for them before its
+    /// first request. The token is sent to them, so only this user may be able to write to it.
+    pub layout_directory: Option<PathBuf>,
 }
 
 impl ClientOptions {
     pub fn new(urls: Vec<String>, token: String) -> Self {
         let retry_timeout = Duration::from_secs(15);
-        Self { urls, token, ca_certificate_pem: None, retry_timeout, discovers_nodes: true }
+        Self {
+            urls,
+            token,
+            ca_certificate_pem: None,
+            retry_timeout,
+            discovers_nodes: true,
+            layout_directory: None,
+        }
     }
 }
 

@@ -1,11 +1,14 @@
 //! The choice of nodes for a request, from the layout of the client's site.
 
+mod layout_file;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltastore_model::api::LayoutReply;
 use deltastore_model::{Layout, NodeEntry, NodeState, Site, StorageKey};
 
+pub(crate) use self::layout_file::{LayoutFile, StoredLayout};
 use crate::endpoint::Endpoint;
 use crate::transport::check_url;
 use crate::{Error, Result};
@@ -61,8 +64,15 @@ impl Topology {
         Instant::now() >= self.expiry_time
     }
 
-    /// Returns the topology of `reply`, which keeps what is known of each node's liveness.
-    pub fn with_layout(&self, reply: LayoutReply) -> Result<Self> {
+    /// Returns whether a configured URL is no node, but a proxy or a load balancer.
+    pub fn has_balancer(&self) -> bool {
+        let is_node = |seed| self.endpoints.iter().flatten().any(|node| Arc::ptr_eq(node, seed));
+        !self.seeds.iter().all(is_node)
+    }
+
+    /// Returns the topology of `reply`, which was received `age` ago. It keeps what is known of each
+    /// node's liveness.
+    pub fn with_layout(&self, reply: LayoutReply, age: Duration) -> Result<Self> {
         let refuse = |problem: String| Error::InvalidReply(format!("invalid layout: {problem}"));
         reply.layout.validate().map_err(|error| refuse(error.message))?;
         let site = reply.layout.sites.into_iter().find(|site| site.name == reply.site);
@@ -78,7 +88,7 @@ impl Topology {
             endpoints: site.nodes.iter().map(create_endpoint).collect(),
             site: Some(site),
             rotation: self.rotation,
-            expiry_time: Instant::now() + LAYOUT_LIFETIME,
+            expiry_time: Instant::now() + LAYOUT_LIFETIME.saturating_sub(age),
         })
     }
 
@@ -153,7 +163,7 @@ mod tests {
         let (site, partition) = (layout.sites[1].clone(), layout.get_partition("assets"));
         let seeds = Topology::new(&["https://b1.test/".into(), "https://proxy.test".into()]);
         let reply = LayoutReply { name: "b1".into(), site: "b".into(), layout };
-        let topology = seeds.unwrap().with_layout(reply).unwrap();
+        let topology = seeds.unwrap().with_layout(reply, Duration::ZERO).unwrap();
         let rank_urls = |route| -> Vec<String> {
             topology.rank_endpoints(route).iter().map(|endpoint| endpoint.url.clone()).collect()
         };

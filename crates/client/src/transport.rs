@@ -3,7 +3,7 @@
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -182,6 +182,7 @@ pub(crate) struct Transport {
     pool: hyper_util::client::legacy::Client<HttpsConnector<ProxyConnector>, Body>,
     authorization: HeaderValue,
     shortest_round_trip_us: AtomicU64,
+    has_contact: AtomicBool,
 }
 
 impl Transport {
@@ -205,15 +206,29 @@ impl Transport {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .build(connector);
-        Ok(Self { pool, authorization, shortest_round_trip_us: AtomicU64::new(u64::MAX) })
+        Ok(Self {
+            pool,
+            authorization,
+            shortest_round_trip_us: u64::MAX.into(),
+            has_contact: false.into(),
+        })
     }
 
-    /// Returns the shortest time to a reply so far, or zero before the first.
+    /// Returns whether any node has replied to this process.
+    pub fn has_contact(&self) -> bool {
+        self.has_contact.load(Ordering::Relaxed)
+    }
+
+    /// Returns the shortest known time to a reply, or zero.
     pub fn get_round_trip(&self) -> Duration {
         match self.shortest_round_trip_us.load(Ordering::Relaxed) {
             u64::MAX => Duration::ZERO,
             round_trip_us => Duration::from_micros(round_trip_us),
         }
+    }
+
+    pub fn record_round_trip(&self, duration: Duration) {
+        self.shortest_round_trip_us.fetch_min(duration.as_micros() as u64, Ordering::Relaxed);
     }
 
     /// Sends `request` once. A status other than 2xx is an error.
@@ -261,8 +276,8 @@ impl Transport {
             }
         })?;
         endpoint.record_reply(reply.status().is_success());
-        let elapsed_us = start_time.elapsed().as_micros() as u64;
-        self.shortest_round_trip_us.fetch_min(elapsed_us, Ordering::Relaxed);
+        self.record_round_trip(start_time.elapsed());
+        self.has_contact.store(true, Ordering::Relaxed);
         let (head, body) = reply.into_parts();
         let response = Response { status: head.status, body, endpoint: endpoint.clone() };
         if head.status.is_success() { Ok(response) } else { Err(response.read_error().await) }

@@ -17,6 +17,7 @@ use deltastore_delta::{
 };
 use deltastore_model::api::{
     AppendUploadQuery, BodyFormat, CreateUploadQuery, MISSING_UPLOAD_MESSAGE, UploadReply,
+    VersionQuery,
 };
 use deltastore_model::{ContentHash, CopySource, ErrorCode, FilePath, StorageKey, VersionId};
 use futures::future::OptionFuture;
@@ -37,6 +38,8 @@ use crate::{Client, Error, Progress, Result, VersionReference, create_idempotenc
 /// Up to this size a new input or a complete delta is the body of its request, since an upload only
 /// adds the ability to resume.
 pub(crate) const BODY_BYTES_MAX: u64 = 2 << 20;
+/// A smaller file is encoded before a connection could open.
+const PRELOADED_BYTES_MIN: u64 = 4 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
 const QUEUED_CHUNK_COUNT: usize = 4;
 const RESUME_DELAY: Duration = Duration::from_millis(20);
@@ -228,6 +231,25 @@ fn copy_raw(input: &dyn ReadAt, output: &mut dyn Write) -> io::Result<blake3::Ha
 }
 
 impl Client {
+    /// Tells the cluster that an edit of `base` is about to be saved, and returns at once. While the
+    /// caller reads its file, the connection is opened and every site loads the base.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn preload_base(&self, base: &VersionReference) {
+        if base.content.size < PRELOADED_BYTES_MIN {
+            return;
+        }
+        let (client, route) = (self.clone(), Route::Content(base.storage_key));
+        let request = Request::for_path(Method::POST, "preload", base.path.as_str())
+            .with_query(&VersionQuery { version: Some(base.id) });
+        tokio::spawn(async move {
+            let endpoints = client.get_topology().await.ok()?.rank_endpoints(route);
+            let endpoint = endpoints.iter().find(|endpoint| !endpoint.is_suspect())?;
+            client.transport.send(endpoint, &request).await.ok().map(drop)
+        });
+    }
+
     /// Uploads `transfer` to one node, then calls `finish` to save or stage it at that node.
     pub(crate) async fn upload_input<T, F: Future<Output = Result<T>>>(
         &self,
@@ -344,7 +366,10 @@ impl Client {
             Ok(signature) => Ok(Some((base.content.hash, signature))),
             // The full content needs no base, and the save reports a parent that does not exist.
             Err(Error::Api(error))
-                if matches!(error.code, ErrorCode::Unavailable | ErrorCode::NotFound) =>
+                if matches!(
+                    error.code,
+                    ErrorCode::Unavailable | ErrorCode::NotFound | ErrorCode::Purged
+                ) =>
             {
                 Ok(None)
             }
@@ -459,9 +484,12 @@ impl Client {
 }
 
 /// Returns whether the whole content may succeed after `error`: block hashes collided, the node
-/// lacks the base, or the resumed bytes were not ours.
+/// lacks or has purged the base, or the resumed bytes were not ours.
 fn refuses_encoding(error: &Error) -> bool {
-    matches!(error.get_code(), Some(ErrorCode::HashMismatch | ErrorCode::InvalidRequest))
+    matches!(
+        error.get_code(),
+        Some(ErrorCode::HashMismatch | ErrorCode::InvalidRequest | ErrorCode::Purged)
+    )
 }
 
 /// A node that restarts discards its uploads, and the next attempt creates this one again.

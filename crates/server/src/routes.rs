@@ -291,6 +291,9 @@ fn list_transfer_routes() -> Vec<Route> {
             .with_query::<VersionQuery>()
             .with_headers(DOWNLOAD_HEADERS)
             .with_reply(BINARY),
+        route!(POST "/v1/preload/{path}", Save, uploads::preload_base)
+            .with_summary("Make every site load a version whose edit is about to be saved")
+            .with_query::<VersionQuery>(),
         route!(PUT "/v1/uploads/{id}", Save, uploads::create_upload)
             .with_summary("Create a resumable upload at this node, or return the existing one")
             .with_query::<CreateUploadQuery>()

@@ -272,3 +272,16 @@ fn holder_that_fails_before_the_commit_causes_staging_instead_of_retries() {
         assert_eq!(requests[..2], ["POST /v1/changes", "POST /v1/stage"], "signal={signal:?}");
     }
 }
+
+#[test]
+fn a_later_command_knows_the_layout_and_needs_no_reply_from_its_configured_node() {
+    let cluster = DevCluster::start(2, 3);
+    let (url, directory) = (&cluster.get_node("a1").url, cluster.get_directory());
+    let list_files = || {
+        let command = crate::common::create_command(url, cluster.get_token(), directory);
+        run_command(command, &["ls", "art/"], 0);
+    };
+    list_files();
+    cluster.kill_node("a1");
+    list_files();
+}

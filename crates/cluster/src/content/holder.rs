@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use deltastore_model::{Content, ContentHash, StorageKey};
+use deltastore_model::{Content, ContentHash, Entry, Site, StorageKey, Version};
 use deltastore_store::{Blob, ContentInput, ContentStore, Encoded, InsertRequest, Inserted};
 use derive_new::new;
 use futures::future::join_all;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::foreign_slots::ForeignSlots;
 use super::name::{ContentId, ContentName};
 use crate::disks::ContentDisks;
-use crate::executor::Executor;
+use crate::executor::{Executor, Gauge};
 use crate::rpc::{Failure, Outcome, Request, Rpc, View};
 use crate::storage::StoreObserver;
 use crate::terms::{Receipt, Terms};
@@ -22,6 +22,8 @@ use crate::terms::{Receipt, Terms};
 /// The bases that are preloaded. A smaller one takes a few reads, and a larger one would displace
 /// much of the page cache.
 const PRELOAD_SIZES: RangeInclusive<u64> = 4 << 20..=1 << 30;
+/// The preloads that run at a time. A further one is left to the insert, so hints never queue up.
+const PRELOAD_COUNT_MAX: u64 = 4;
 
 /// The state of a holder before the inserts that it is about to acknowledge.
 #[derive(Clone, Copy)]
@@ -61,10 +63,14 @@ impl Request for PreloadBase {
     type Reply = ();
 
     async fn serve(self, holder: &Arc<Holder>, _: &Arc<View>) -> Outcome<()> {
-        let ((key, hash), store) = (self.0, holder.store.clone());
-        let preload =
-            move || drop(store.access_content((key, hash), |store| store.preload_base(key, hash)));
-        holder.executor.spawn_blocking(preload);
+        let guard = holder.preload_count.add_value(1);
+        if holder.preload_count.get_sum() <= PRELOAD_COUNT_MAX {
+            let ((key, hash), store) = (self.0, holder.store.clone());
+            holder.executor.spawn_blocking(move || {
+                let _ = store.access_content((key, hash), |store| store.preload_base(key, hash));
+                drop(guard);
+            });
+        }
         Ok(())
     }
 }
@@ -80,6 +86,8 @@ pub(crate) struct Holder {
     store: Arc<ContentDisks>,
     foreign_slots: Arc<ForeignSlots>,
     terms: Arc<Terms>,
+    #[new(default)]
+    preload_count: Gauge,
 }
 
 impl Holder {
@@ -144,12 +152,28 @@ impl Holder {
         join_all(checks).await.into_iter().flatten().collect()
     }
 
-    /// Tells the holder of `key` at each site to load `base` from its disk, without waiting.
+    /// Tells the holder of `key` at each other site to load `base` from its disk, without waiting.
     pub(crate) fn request_preloads(&self, view: &Arc<View>, key: StorageKey, base: Content) {
-        if !PRELOAD_SIZES.contains(&base.size) {
-            return;
+        self.request_preloads_at(view, view.get_other_active_sites(), key, base);
+    }
+
+    /// Like `request_preloads`, at every site, for a version that is about to be edited.
+    pub(crate) fn preload_version(&self, version: &Version) {
+        let (view, Entry { storage_key, content, .. }) = (&self.rpc.get_view(), &version.entry);
+        let sites = view.get_other_active_sites().chain([view.get_site()]);
+        if let Some(content) = content {
+            self.request_preloads_at(view, sites, *storage_key, *content);
         }
-        for site in view.get_other_active_sites().chain([view.get_site()]) {
+    }
+
+    fn request_preloads_at<'a>(
+        &self,
+        view: &Arc<View>,
+        sites: impl Iterator<Item = &'a Site>,
+        key: StorageKey,
+        base: Content,
+    ) {
+        for site in sites.filter(|_| PRELOAD_SIZES.contains(&base.size)) {
             if let Some(peer) = &view.find_acting_holder(site, key) {
                 let call = self.rpc.call_peer(view, peer, PreloadBase((key, base.hash)));
                 self.executor.spawn_task(async move { drop(call.await) });

@@ -190,6 +190,11 @@ impl Node {
         self.services.coordinator.begin_upload(plan)
     }
 
+    /// Makes every site load the content of `version`, which is about to be edited. It does not wait.
+    pub fn preload_version(&self, version: &Version) {
+        self.content.holder.preload_version(version);
+    }
+
     /// Stores contents at this site ahead of the change that will name them.
     pub async fn stage_contents(&self, requests: Vec<StageRequest>) -> Vec<Result<StagedContent>> {
         self.services.coordinator.stage_contents(requests).await

@@ -23,6 +23,8 @@ use crate::service::Call;
 const SHARED_INFIX: &str = "/.deltastore/";
 /// Allows for the other fields of each path, and for escapes.
 const BODY_BYTES_MAX: usize = 4 * PATH_BYTES_MAX * LOCK_PATH_COUNT_MAX;
+/// A lock is an early sign of an edit, so the sites load the heads of this many of its paths.
+const PRELOADED_PATH_COUNT_MAX: usize = 4;
 
 fn describe_lock(lock: Lock) -> LockDocument {
     let Lock { path, owner: LockOwner { user, workspace }, grant, number, time_us, broken_by } =
@@ -86,6 +88,12 @@ pub async fn acquire_locks(call: &mut Call) -> HandlerResult {
     call.principal.check_write_any()?;
     let (AcquireRequest { paths, workspace, shared }, id) = read_request(call).await?;
     let convert = |path: &String| get_logged_path(call.principal.parse_writable(path)?, id, shared);
+    for path in paths.iter().take(PRELOADED_PATH_COUNT_MAX) {
+        let (node, path) = (call.service.node.clone(), call.principal.parse_writable(path)?);
+        tokio::spawn(async move {
+            node.get_heads(&path).await.ok()?.first().map(|head| node.preload_version(head))
+        });
+    }
     let action = LockAction::Acquire(paths.iter().map(convert).collect::<Result<_>>()?);
     submit_action(call, id, &workspace, action).await
 }

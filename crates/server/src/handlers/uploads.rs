@@ -1,12 +1,19 @@
 //! The endpoints of resumable uploads.
 
 use deltastore_cluster::UploadPlan;
-use deltastore_model::api::{AppendUploadQuery, CreateUploadQuery};
+use deltastore_model::api::{AppendUploadQuery, CreateUploadQuery, VersionQuery};
 
+use super::downloads::resolve_version;
 use super::saves::{parse_copy_query, prepare_spooling};
 use crate::http::{HandlerResult, create_empty_response, reply_json};
 use crate::service::{Call, Service};
 use crate::uploads::{SiteUpload, create_key};
+
+pub async fn preload_base(call: &mut Call) -> HandlerResult {
+    let query: VersionQuery = call.parse_query()?;
+    call.service.node.preload_version(&resolve_version(call, query.version).await?);
+    Ok(create_empty_response())
+}
 
 pub async fn create_upload(call: &mut Call) -> HandlerResult {
     let query: CreateUploadQuery = call.parse_query()?;

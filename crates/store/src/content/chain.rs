@@ -10,7 +10,6 @@ use deltastore_delta::{Chain, DeltaError, Encoding, ReadAt, TokenForm, compute_h
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{Content, ContentHash, StorageKey};
 
-use super::cache::Part;
 use super::damage::is_damage;
 use super::record::{ContentId, Entry};
 use super::{ContentInfo, ContentStore};
@@ -310,15 +309,6 @@ impl ContentStore {
             return Ok(Arc::new(chain.rebuilt[link_index].get_or_init(|| bytes).clone()));
         }
         chain.open_view(link_index, u64::MAX)
-    }
-
-    /// Caches the content of a link, if `open_link_content` has rebuilt it whole.
-    pub(super) fn cache_rebuilt_link(&self, chain: &StoredChain, link_index: usize) {
-        if let Some(bytes) = chain.rebuilt[link_index].get().cloned() {
-            let (content, depth) = (chain.get_content(link_index), chain.get_depth());
-            let part = Part { content, depth: depth - link_index as u8, bytes };
-            self.caches.insert_whole(chain.entries[link_index].id, part);
-        }
     }
 
     /// Rebuilds the content of a link into memory and checks its hash.

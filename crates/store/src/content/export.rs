@@ -222,10 +222,10 @@ impl ContentStore {
         {
             return Ok(signature.into());
         }
+        // The save that follows needs the same bytes.
+        self.preload_base(key, hash)?;
         self.use_chain(key, hash, |chain| {
             let base = self.open_link_content(chain, 0)?;
-            // The save that follows needs the same bytes.
-            self.cache_rebuilt_link(chain, 0);
             Ok(self.write_blob(|output| write_signature(&base, output))?.0)
         })
     }
