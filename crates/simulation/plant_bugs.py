@@ -18,6 +18,23 @@ SEED_COUNT = 200
 # The file under `crates`, the old text and the new text.
 Edit = tuple[str, str, str]
 
+VOTE_ON_OWN_LOSS: list[Edit] = [
+    (
+        "cluster/src/consensus/rule.rs",
+        "sites.retain(|site| proposal",
+        "sites.retain(|site| voter_count != 2 || proposal",
+    )
+]
+FORGET_EPOCH: list[Edit] = [
+    ("cluster/src/consensus/layout_file.rs", "(file.write_layout)(&layout)", "Ok::<_, String>(())")
+]
+
+# Random seeds alone must find each of these, within the given number of seeds.
+RARE_BUGS: dict[str, tuple[int, list[Edit]]] = {
+    "seeds-vote-on-own-loss": (5000, VOTE_ON_OWN_LOSS),
+    "seeds-forget-epoch": (5000, FORGET_EPOCH),
+}
+
 # Each bug has the checker that must catch it, and its edits.
 BUGS: dict[str, tuple[str, list[Edit]]] = {
     "acknowledge-content-before-sync": (
@@ -391,6 +408,22 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         ["unreadable_sector_is_repaired_like_a_flipped_byte"],
         [("store/src/error.rs", "error.raw_os_error() == Some(deltastore_runtime::EIO)", "false")],
     ),
+    "vote-on-own-loss": (["erased_site_does_not_vote_on_its_own_loss"], VOTE_ON_OWN_LOSS),
+    "forget-epoch": (["erased_site_forms_no_cluster_with_a_lost_site"], FORGET_EPOCH),
+    "catch-up-from-both-sets": (
+        ["joining_replica_becomes_ready_after_a_site_and_a_local_node_fail"],
+        [
+            (
+                "cluster/src/replication/catch_up.rs",
+                "site.next_replicas = None;",
+                "site.nodes.reserve(0);",
+            )
+        ],
+    ),
+    "compare-no-log-prefix": (
+        ["site_that_rejoins_with_a_diverged_log_answers_nothing_and_hands_over_its_versions"],
+        [("cluster/src/replication/log_transfer.rs", "if prefix == head {", "if true {")],
+    ),
     "keep-blocked-on": (
         ["blocked_on_is_empty_during_the_transfer"],
         [
@@ -443,6 +476,19 @@ def check_bug(name: str) -> bool:
     return is_caught
 
 
+def check_rare_bug(name: str) -> bool:
+    """Returns whether any checker reports the bug in a random seed."""
+    seed_count, edits = RARE_BUGS[name]
+    copy_sources(edits)
+    arguments = ["--", "run", "--seed-count", str(seed_count)]
+    seeds = count_matches("run", arguments, r"^seed \d+: (\w+)")
+    print(
+        f"{name}: {'caught' if seeds else 'MISSED'} in {seed_count} seeds: {dict(seeds)}",
+        flush=True,
+    )
+    return bool(seeds)
+
+
 def check_reverted_fix(name: str) -> bool:
     """Returns whether every regression test of the fix fails without it."""
     test_names, edits = REVERTED_FIXES[name]
@@ -457,6 +503,7 @@ def check_reverted_fix(name: str) -> bool:
 
 def main() -> int:
     checks = dict.fromkeys(BUGS, check_bug) | dict.fromkeys(REVERTED_FIXES, check_reverted_fix)
+    checks |= dict.fromkeys(RARE_BUGS, check_rare_bug)
     names = sys.argv[1:] or list(checks)
     for name in names:
         if name not in checks:

@@ -166,7 +166,9 @@ async fn inject_at_machine(machine: &Machine, fault: Fault, duration: Duration) 
             count_event("full disks");
             let disk = machine.draw_disk();
             disk.set_capacity(Some(disk.get_used_bytes() + draw_in(0..1000) as u64));
+            machine.is_layout_file_read_only.store(draw_bool(0.5), Ordering::Relaxed);
             sleep(duration).await;
+            machine.is_layout_file_read_only.store(false, Ordering::Relaxed);
             disk.set_capacity(None);
         }
         Fault::FailedSync => {

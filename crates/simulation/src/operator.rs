@@ -8,8 +8,8 @@ use deltastore_model::{ErrorCode, Layout, Name, NodeState, Result, SiteState};
 use tokio::time::{Instant, sleep};
 
 use crate::faults::draw_duration;
-use crate::network::Block;
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms, try_draw_item};
+use crate::site_faults::Outage;
 use crate::verdict::{Checker, count_event, report_violation};
 use crate::world::{Machine, POLL_INTERVAL, RECOVERY_TIMEOUT, World, create_site_name};
 
@@ -20,8 +20,8 @@ const NODE_COUNT_MAX: usize = 5;
 pub(crate) struct OperatorState {
     /// The sites that are marked lost, and that nobody is bringing back.
     pub abandoned_sites: Vec<Name>,
-    /// Cuts off one site, or none, while `World::inject_outages` runs.
-    pub outage: Option<Block>,
+    /// Set while `World::inject_outages` runs.
+    pub outage: Option<Outage>,
 }
 
 impl World {
@@ -33,19 +33,29 @@ impl World {
             if Instant::now() > end_time {
                 return;
             }
-            let layout = self.get_layout();
-            let site = &layout.sites[draw_in(0..layout.sites.len())];
-            let mut nodes = site.nodes.clone();
-            nodes.retain(|node| node.state == NodeState::Active);
-            match draw_in(0..10) {
-                9 => self.rejoin_abandoned_site().await,
-                7..9 => self.rebalance_site(&site.name).await,
-                0 if layout.sites.len() < SITE_COUNT_MAX => self.add_site(draw_in(1..4)).await,
-                1..4 => self.drain_node(&draw_item(&nodes).name).await,
-                _ if nodes.len() < NODE_COUNT_MAX => self.add_node(&site.name).await,
-                _ => {}
-            }
+            self.run_topology_command().await;
         }
+    }
+
+    pub(crate) async fn run_topology_command(&self) {
+        let layout = self.get_layout();
+        let site = &layout.sites[draw_in(0..layout.sites.len())];
+        let active_count = site.nodes.iter().filter(|node| node.state == NodeState::Active).count();
+        match (draw_in(0..10), try_draw_item(&self.list_installed_machines(&site.name))) {
+            (9, _) => self.rejoin_abandoned_site().await,
+            (7..9, _) => self.rebalance_site(&site.name).await,
+            (0, _) if layout.sites.len() < SITE_COUNT_MAX => self.add_site(draw_in(1..4)).await,
+            (1..4, Some(machine)) => self.drain_node(&machine.name).await,
+            _ if active_count < NODE_COUNT_MAX => self.add_node(&site.name).await,
+            _ => {}
+        }
+    }
+
+    /// Omits the machines whose `node add` or `site add` has not returned.
+    pub(crate) fn list_installed_machines(&self, site: &str) -> Vec<Arc<Machine>> {
+        let mut machines = self.list_site_machines(site);
+        machines.retain(|machine| machine.layout_file.lock().is_some());
+        machines
     }
 
     pub async fn add_node(&self, site: &str) {
@@ -133,7 +143,7 @@ impl World {
     pub(crate) async fn refresh_layout(&self, site: &str) -> Option<Layout> {
         let mut machines = self.list_machines(|state| state == SiteState::Active);
         machines.retain(|machine| *machine.site != *site);
-        let machine = try_draw_item(&machines)?;
+        let machine = self.draw_operator_machine(machines)?;
         let request = async |node: Arc<Node>| {
             let statuses = node.get_cluster_status().await.into_iter();
             let reports = statuses.map(|(name, status)| NodeReport {
@@ -147,9 +157,19 @@ impl World {
         reply.is_confirmed_by(&machine.site).then_some(reply.layout)
     }
 
-    /// Returns a machine of any site, also one that is lost, erased or returning.
+    /// Returns a machine of any site, also one that is lost, erased, returning or removed.
     fn draw_any_machine(&self) -> Arc<Machine> {
-        draw_item(&self.list_machines(|_| true))
+        let mut machines = self.list_all_machines();
+        machines.retain(|machine| machine.get_process().is_some());
+        self.draw_operator_machine(machines).unwrap_or_else(|| self.get_machine("a1"))
+    }
+
+    /// The operator is usually outside the outage.
+    fn draw_operator_machine(&self, mut machines: Vec<Arc<Machine>>) -> Option<Arc<Machine>> {
+        if let Some(outage) = self.operator.lock().outage.as_ref().filter(|_| draw_bool(0.8)) {
+            machines.retain(|machine| outage.site.as_ref() != Some(&machine.site));
+        }
+        try_draw_item(&machines)
     }
 
     /// Sends `change` once.
@@ -168,6 +188,8 @@ impl World {
     /// latest layout refuses it.
     async fn change_membership(&self, mut change: MembershipChange) -> Option<Arc<Layout>> {
         let (deadline, first_epoch) = (Instant::now() + RECOVERY_TIMEOUT, self.get_layout().epoch);
+        // Two commands may remove the same node.
+        let is_new = !matches!(change, MembershipChange::RemoveNode { .. });
         let is_addition =
             matches!(change, MembershipChange::AddSite { .. } | MembershipChange::AddNode { .. });
         loop {
@@ -185,7 +207,7 @@ impl World {
                 may_need_force = true;
             }
             match self.send_membership_change(&machine, &change).await {
-                Ok(layout) if layout.epoch <= first_epoch => {
+                Ok(layout) if layout.epoch < first_epoch + u64::from(is_new) => {
                     let message =
                         format!("{change:?} was confirmed by the old epoch={}", layout.epoch);
                     report_violation(Checker::Agreement, message);

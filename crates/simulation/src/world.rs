@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltastore_cluster::{Node, NodeOptions, Settings};
@@ -40,6 +40,7 @@ pub struct Machine {
     pub(crate) clock_offset_us: Arc<AtomicI64>,
     /// The node's `layout_file`, which is outside its disks. `None` until the node is installed.
     pub(crate) layout_file: Arc<Mutex<Option<Layout>>>,
+    pub(crate) is_layout_file_read_only: Arc<AtomicBool>,
     power: Mutex<Power>,
 }
 
@@ -191,6 +192,7 @@ impl World {
             volumes: Mutex::default(),
             clock_offset_us: Arc::default(),
             layout_file: Arc::default(),
+            is_layout_file_read_only: Arc::default(),
             power: Mutex::default(),
         });
         machines.insert(machine.name.clone(), machine.clone());
@@ -254,7 +256,9 @@ impl World {
         for machine in self.list_all_machines() {
             machine.reap_process();
             let start_time = machine.power.lock().start_time;
-            if start_time.is_some() && latest.find_node(&machine.name).is_none() {
+            let is_removed = latest.find_node(&machine.name).is_none();
+            // The operator stops a removed node some time later.
+            if start_time.is_some() && is_removed && draw_bool(0.03) {
                 machine.switch_off();
             } else if let Some((_, node)) = machine.get_process() {
                 self.record_layout(node.get_layout());
@@ -274,10 +278,12 @@ impl World {
         let network =
             Arc::new(SimulatedNetwork { world, name: name.clone(), process: process.clone() });
         let (file, writer) = (machine.layout_file.clone(), process.clone());
+        let is_read_only = machine.is_layout_file_read_only.clone();
         let write_layout = move |layout: &Layout| {
-            if writer.is_alive() {
-                *file.lock() = Some(layout.clone());
+            if !writer.is_alive() || is_read_only.load(Ordering::Relaxed) {
+                return Err("simulated failure".into());
             }
+            *file.lock() = Some(layout.clone());
             Ok(())
         };
         let options = NodeOptions {

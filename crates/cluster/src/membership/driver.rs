@@ -93,6 +93,18 @@ fn list_next_replicas(site: &Site) -> BTreeSet<&Name> {
     indexes.map(|&index| &site.nodes[usize::from(index)].name).collect()
 }
 
+/// Returns whether votes may wait for the nodes that `change` has added to `layout`, which cannot be
+/// installed without a reply. Only an active site gives replicas solely to nodes that answer.
+fn may_block_votes(change: &MembershipChange, layout: &Layout) -> bool {
+    match change {
+        MembershipChange::AddSite { .. } => true,
+        MembershipChange::AddNode { site, .. } => {
+            layout.find_site(site).is_some_and(|site| site.state == SiteState::Joining)
+        }
+        _ => false,
+    }
+}
+
 /// Plans the epochs that `Consensus` agrees on.
 #[derive(new)]
 pub(crate) struct Membership {
@@ -124,10 +136,7 @@ impl Membership {
             let agreement = async {
                 match &proposal {
                     Some(proposal) => self.consensus.agree_on_epoch(&view, proposal.clone()).await,
-                    // No epoch removes a site, and votes may wait for its nodes, which need this reply.
-                    None if matches!(change, MembershipChange::AddSite { .. }) => {
-                        Ok(view.layout.clone())
-                    }
+                    None if may_block_votes(&change, &view.layout) => Ok(view.layout.clone()),
                     // A later epoch that this node has missed may have undone the change.
                     None => self.consensus.confirm_epoch(&view).await,
                 }
