@@ -35,7 +35,11 @@ async def open_dev(*options: str, sites: int = 2, nodes: int = 1) -> AsyncIterat
 
 
 async def run_cli(
-    client: Client | None, *arguments: str | Path, expected_status: int = 0, **variables: str
+    client: Client | None,
+    *arguments: str | Path,
+    expected_status: int = 0,
+    cwd: Path | None = None,
+    **variables: str,
 ) -> Json:
     """Run a command with --json against the node of client, and return its document."""
     if client is not None:
@@ -44,6 +48,7 @@ async def run_cli(
         find_binary(),
         "--json",
         *arguments,
+        cwd=cwd,
         env=os.environ | variables,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.PIPE,

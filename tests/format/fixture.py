@@ -26,6 +26,9 @@ START_TIMEOUT_S = 90
 PATHS = ("game/level.bin", "game/notes.txt", "game/renamed.txt")
 COMPRESSED_PATHS = ("art/scene.gz", "art/scene.zst")
 TEXTURE_PATH = "art/wall.raw"
+PURGED_PATH = "keys/config"
+PURGED_INDEXES = (0, 2)
+PURGED_SECRET = Random(4).randbytes(200)
 
 
 @dataclass
@@ -109,6 +112,19 @@ def save_assets(cluster: Cluster) -> None:
     cluster.run_command("lock", "wall.raw", cwd=cluster.directory / "art")
 
 
+def save_purge(cluster: Cluster) -> None:
+    """Purge the snapshot and a middle link of a chain, and wait until both sites have erased them."""
+    rng = Random(3)
+    content, ids = rng.randbytes(5000), []
+    for index in range(5):
+        secret = PURGED_SECRET if index in PURGED_INDEXES else b""
+        content += rng.randbytes(20)
+        ids.append(cluster.save_file(PURGED_PATH, secret + content, *ids[-1:]))
+    options = [f"--version={ids[index]}" for index in PURGED_INDEXES]
+    cluster.run_command("purge", PURGED_PATH, *options, "-m", "leaked key", "--yes")
+    cluster.run_command("cluster", "status", "--wait", str(START_TIMEOUT_S))
+
+
 def read_decisions(cluster: Cluster) -> list[Any]:
     """Return what the depot log has decided about the files of save_assets."""
     return [cluster.run_command(command, "art")[command] for command in ("changes", "locks")]
@@ -150,7 +166,8 @@ def create_fixture(binary: str, output_directory: Path) -> None:
             else:
                 save_history(cluster)
                 save_assets(cluster)
-                logs = read_logs(cluster, 0, (*PATHS, *COMPRESSED_PATHS, TEXTURE_PATH))
+                save_purge(cluster)
+                logs = read_logs(cluster, 0, (*PATHS, *COMPRESSED_PATHS, TEXTURE_PATH, PURGED_PATH))
                 for stem, value in (("versions", logs), ("decisions", read_decisions(cluster))):
                     text = json.dumps(value, separators=(",", ":"))
                     (output_directory / f"{stem}.json").write_text(text + "\n")

@@ -27,7 +27,10 @@ def test_released_data_opens_whole(tmp_path, fixture_name):
                 assert all(versions[id_].items() <= log[id_].items() for id_ in log)
         output = tmp_path / "output"
         for id_, version in versions.items():
-            if not version["deleted"]:
+            if version.get("purged"):
+                with pytest.raises(RuntimeError, match='"error":"purged"'):
+                    cluster.run_command("get", version["path"], "--version", id_, "-o", str(output))
+            elif not version["deleted"]:
                 cluster.run_command("get", version["path"], "--version", id_, "-o", str(output))
                 assert blake3(output.read_bytes()).hexdigest() == version["hash"]
         cluster.run_command("verify")

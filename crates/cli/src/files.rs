@@ -56,6 +56,6 @@ fn convert_separators(text: &str) -> String {
     text.replace(std::path::is_separator, "/")
 }
 
-fn parse_path(text: &str) -> deltastore_model::Result<deltastore_model::FilePath> {
+pub fn parse_path(text: &str) -> deltastore_model::Result<deltastore_model::FilePath> {
     deltastore_model::FilePath::parse(&convert_separators(text))
 }

@@ -1,10 +1,12 @@
 //! The commands that run and administer a cluster.
 
+mod backup;
 mod cluster;
 mod dev;
 mod membership;
 mod node;
 mod ports;
+mod purge;
 mod status;
 mod token;
 
@@ -26,6 +28,11 @@ pub enum Command {
     /// Create or revoke a token
     #[command(subcommand)]
     Token(token::TokenCommand),
+    /// Erase the contents of versions at every site, such as a leaked key
+    Purge(purge::PurgeArguments),
+    /// Back the cluster up into a directory, or restore it from one
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
 }
 
 pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
@@ -35,6 +42,8 @@ pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitSt
         Command::Cluster(command) => cluster::run_command(command, context),
         Command::Site(command) => membership::run_site_command(command, context),
         Command::Token(command) => token::run_command(command, context),
+        Command::Purge(arguments) => purge::run_purge(arguments, context),
+        Command::Backup(command) => return backup::run_command(command, context),
     }?;
     Ok(ExitStatus::Done)
 }

@@ -58,6 +58,7 @@ pub fn format_bytes(byte_count: u64) -> String {
 /// Returns one line with the id prefix, time, author, site, size and message of `version`.
 pub fn describe_version(version: &Version) -> String {
     let size = if version.deleted { "deleted".into() } else { format_bytes(version.size) };
+    let size = if version.purged { format!("{size} (purged)") } else { size };
     let line = format!(
         "{:.SHORT_ID_DIGITS$}  {}  {} at {}  {size}  {}",
         version.id,

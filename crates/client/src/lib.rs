@@ -2,6 +2,7 @@
 
 mod activity;
 mod batch;
+mod binary;
 mod branch;
 mod catalog;
 mod changes;
@@ -15,6 +16,7 @@ mod locks;
 mod options;
 mod polls;
 mod proxy;
+mod purges;
 mod receipts;
 mod routing;
 mod save;
@@ -33,8 +35,8 @@ pub use client::{Client, create_idempotency_key};
 pub use deltastore_model::api::{
     ChangeDocument, ChangeSelector, ChangesQuery, Continuity, DepotPosition, FeedPosition,
     FileDifference, FileDocument as ListedFile, LockDocument as Lock, PollRequest,
-    SavedDocument as SavedVersion, TagDocument as TagSummary, TagReply as Tag,
-    VersionDocument as Version,
+    PurgeDocument as Purge, PurgePreview, SavedDocument as SavedVersion, TagDocument as TagSummary,
+    TagReply as Tag, VersionDocument as Version,
 };
 pub use download::{Download, FinishDownload, LocalBase};
 pub use error::{Error, Result, describe_causes};

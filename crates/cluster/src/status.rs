@@ -15,6 +15,8 @@ use tokio::time::{Instant, timeout};
 use crate::audit::Audit;
 use crate::depot_log::DepotLog;
 use crate::disks::ContentDisks;
+use crate::purge::{Eraser, UnnamedContents};
+use crate::purged_contents::PurgedContents;
 use crate::repair::{DamageRepair, Follower, Handoff, MissingContents};
 use crate::replica::Replica;
 use crate::replication::Replicator;
@@ -52,6 +54,9 @@ pub(crate) struct StatusReporter {
     handoff: Arc<Handoff>,
     damage: Arc<DamageRepair>,
     coordinator: Arc<SaveCoordinator>,
+    purged: Arc<PurgedContents>,
+    eraser: Arc<Eraser>,
+    unnamed: Arc<UnnamedContents>,
     #[new(value = "Instant::now()")]
     start_time: Instant,
 }
@@ -66,8 +71,11 @@ impl StatusReporter {
         // A disk is reported as failed only together with the audit that follows.
         let disks = self.store.list_statuses();
         // The checks are read before the queues that they fill.
-        let check_count =
-            u64::from(self.audit.is_pending()) + u64::from(self.follower.is_behind(&view));
+        let check_count = u64::from(self.audit.is_pending())
+            + u64::from(self.follower.is_behind(&view))
+            + u64::from(!self.purged.is_settled());
+        let erased_count = self.eraser.get_erased_count() as u64;
+        let purged_count = self.purged.get_durable_count() as u64;
         let (set, missing) = (self.store.get_set(), &self.missing);
         let statistics: ContentStatistics =
             set.disks.iter().map(|disk| disk.store.get_statistics()).sum();
@@ -100,6 +108,7 @@ impl StatusReporter {
                 + self.replicator.get_missing_record_count()
                 + self.damage.get_requeue_count()
                 + self.coordinator.get_background_count()
+                + (purged_count - erased_count)
                 + self.handoff.get_pending_count(&view),
             epoch: view.get_epoch(),
             damaged_count: statistics.damaged_count,
@@ -117,6 +126,10 @@ impl StatusReporter {
             fetch_contents_per_s: missing.get_fetch_rate(),
             unnumbered_count: numbering.unnumbered_count,
             numbering_stall_ms: numbering.stall_duration.as_millis() as u64,
+            purged_count,
+            erased_count,
+            unnamed_bytes: self.unnamed.get_stored_bytes(),
+            is_restoring: self.replicator.logs.is_restoring(),
             uptime_ms: self.start_time.elapsed().as_millis() as u64,
         }
     }

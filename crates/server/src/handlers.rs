@@ -1,6 +1,7 @@
 //! The handlers of the routes. Each checks the rights to the paths that it touches.
 
 pub mod administration;
+pub mod backups;
 pub mod batches;
 pub mod changes;
 pub mod downloads;
@@ -9,6 +10,7 @@ pub mod listings;
 pub mod locks;
 pub mod past_listings;
 pub mod polls;
+pub mod purges;
 pub mod reads;
 pub mod saves;
 pub mod tag_creation;

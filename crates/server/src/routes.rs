@@ -11,8 +11,8 @@ use hyper::{Method, StatusCode};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 use crate::handlers::{
-    administration, batches, changes, downloads, listings, locks, polls, reads, saves,
-    tag_creation, tags, tickets, tokens, trees, uploads,
+    administration, backups, batches, changes, downloads, listings, locks, polls, purges, reads,
+    saves, tag_creation, tags, tickets, tokens, trees, uploads,
 };
 use crate::http::*;
 use crate::service::{Call, Service};
@@ -359,6 +359,42 @@ fn list_administration_routes() -> Vec<Route> {
     ]
 }
 
+fn list_purge_and_backup_routes() -> Vec<Route> {
+    vec![
+        route!(POST "/v1/purges/preview", Admin, purges::preview_purge)
+            .with_summary("List the versions of all depots that a purge would erase")
+            .with_request(describe_json::<PurgePreviewRequest>())
+            .with_reply(describe_json::<PurgePreview>()),
+        route!(POST "/v1/purges", Admin, purges::create_purge)
+            .with_summary("Erase the contents of versions at every site")
+            .with_request(describe_json::<PurgeRequest>())
+            .with_created::<PurgeDocument>(),
+        route!(GET "/v1/purges", Admin, purges::list_purges)
+            .with_summary("List the purges with their authors and reasons")
+            .with_reply(describe_json::<PurgeListReply>()),
+        route!(POST "/v1/backup/log", Admin, backups::export_log)
+            .with_summary("For `deltastore backup`: read a depot log")
+            .with_request(BINARY)
+            .with_reply(BINARY),
+        route!(POST "/v1/backup/changes", Admin, backups::export_changes)
+            .with_summary("For `deltastore backup`: read change records")
+            .with_request(BINARY)
+            .with_reply(BINARY),
+        route!(POST "/v1/backup/content", Admin, backups::export_content)
+            .with_summary("For `deltastore backup`: read the encoding of a content")
+            .with_request(BINARY)
+            .with_reply(BINARY),
+        route!(POST "/v1/restore", Admin, backups::run_restore_step)
+            .with_summary("For `deltastore backup`: begin, continue or finish a restore")
+            .with_request(BINARY)
+            .with_reply(BINARY),
+        route!(PUT "/v1/restore/content", Admin, backups::restore_content)
+            .with_summary("For `deltastore backup`: store the encoding of a content at every site")
+            .with_query::<RestoredContent>()
+            .with_request(BINARY),
+    ]
+}
+
 /// The most frequent requests come first.
 pub static ROUTES: LazyLock<Vec<Route>> = LazyLock::new(|| {
     [
@@ -367,6 +403,7 @@ pub static ROUTES: LazyLock<Vec<Route>> = LazyLock::new(|| {
         list_history_routes,
         list_lock_routes,
         list_administration_routes,
+        list_purge_and_backup_routes,
     ]
     .into_iter()
     .flat_map(|list_routes| list_routes())

@@ -179,6 +179,7 @@ impl Service {
                 permit.admit_request(access == Access::Save)?;
                 self.node.record_request();
                 self.revocations.wait_until_loaded().await?;
+                self.node.wait_until_purges_loaded().await?;
             }
         }
         self.revocations.check_token(principal)?;

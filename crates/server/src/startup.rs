@@ -91,7 +91,10 @@ fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Resul
     tokio::spawn(async move {
         let Service { revocations, uploads, node, limits, .. } = &*background;
         let interval = Duration::from_millis(limits.revocation_interval_ms);
-        tokio::join!(revocations.poll_forever(node, interval), uploads.expire_forever());
+        tokio::join!(
+            revocations.poll_forever(node, interval),
+            uploads.expire_forever(|| node.get_purged_count())
+        );
     });
     Ok(service)
 }

@@ -23,6 +23,7 @@ pub use site::SiteUpload;
 const ID_BYTES_MAX: usize = 128;
 /// How long an upload stays after it was stored, for a retry whose reply was lost.
 const STORED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
 /// An upload that has been idle for this long may be evicted for any other.
 const ABANDONED_IDLE_DURATION: Duration = Duration::from_secs(10);
 
@@ -246,11 +247,16 @@ impl Uploads {
         get_idle_duration(upload) > timeout
     }
 
-    pub async fn expire_forever(&self) {
+    /// Also discards the finished uploads when `get_purged_count` rises: any may be of that content.
+    pub async fn expire_forever(&self, get_purged_count: impl Fn() -> usize) {
+        let mut purged_count = 0;
         loop {
-            tokio::time::sleep(self.idle_timeout.min(STORED_IDLE_TIMEOUT) / 4).await;
+            tokio::time::sleep(EXPIRY_INTERVAL.min(self.idle_timeout / 4)).await;
+            let has_purge = std::mem::replace(&mut purged_count, get_purged_count()) < purged_count;
             let mut entries = self.entries.lock();
-            let expired = entries.extract_if(|_, upload| self.is_expired(upload));
+            let expired = entries.extract_if(|_, upload| {
+                self.is_expired(upload) || has_purge && upload.is_finished()
+            });
             discard_uploads(expired.map(|(_, upload)| upload).collect());
         }
     }

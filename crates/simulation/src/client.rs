@@ -228,7 +228,7 @@ impl World {
                 let were_disks_intact = disk_fault_count.is_multiple_of(2)
                     && disk_fault_count == self.disk_fault_count.load(Ordering::Relaxed);
                 if were_disks_intact && draw_bool(self.inspection_probability) {
-                    self.check_durable_copies(versions);
+                    self.check_durable_copies(versions, &history.purges);
                 }
             }
             Err(error) if error.code == ErrorCode::OutcomeUnknown => count_event("saves unknown"),
@@ -240,6 +240,7 @@ impl World {
         // A version that was never acknowledged may vanish with a disk.
         let mut expected = vec![ErrorCode::InsufficientStorage];
         for entry in &intent.entries {
+            expected.extend(history.list_purge_errors(entry));
             if entry.parents.iter().any(|&id| !history.was_acknowledged(id, moment)) {
                 expected.push(ErrorCode::UnknownParent);
             }
@@ -295,7 +296,8 @@ impl World {
             Ok((stream.depth, stream.parts.try_collect::<Vec<_>>().await?.concat()))
         };
         let result = machine.send_request(("read", expected.len()), read).await;
-        check_error(&result, &[]);
+        let may_be_purged = self.history.lock().purges.may_be_purged(&version);
+        check_error(&result, if may_be_purged { &[ErrorCode::Purged] } else { &[] });
         let (depth, actual) = result?;
         count_event("contents read");
         if actual != expected {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use deltastore_model::{ChangeId, ContentHash, CopySource, FilePath, Name, Version, VersionId};
 
 use crate::depot_log::LogHistory;
+use crate::purges::PurgeHistory;
 use crate::verdict::{Checker, report_violation};
 
 /// One version that a client means to save.
@@ -79,6 +80,7 @@ pub(crate) struct History {
     /// While no written record can have been lost, a site must keep showing a change that it has shown.
     pub are_records_stable: bool,
     pub log: LogHistory,
+    pub purges: PurgeHistory,
 }
 
 impl History {

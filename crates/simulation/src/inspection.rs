@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use deltastore_model::{ContentHash, Layout, Name, SiteState, StorageKey, Version, VersionId};
+use deltastore_model::{
+    ContentHash, ErrorCode, Layout, Name, SiteState, StorageKey, Version, VersionId,
+};
 use deltastore_runtime::MemoryDisk;
 use deltastore_store::cache::ContentCache;
 use deltastore_store::{Catalog, CatalogOptions, ContentOptions, ContentStore};
 use tokio::time::{Instant, sleep};
 
 use crate::client::DEPTH_MAX;
+use crate::purges::{ContentId, PurgeHistory, get_content_id};
 use crate::random::draw_item;
 use crate::verdict::{Checker, count_event, report_violation};
 use crate::world::{Machine, RECOVERY_TIMEOUT, World};
@@ -60,6 +63,15 @@ impl DurableStores {
         })
     }
 
+    fn has_erased(&self, (key, hash): ContentId) -> bool {
+        self.contents.iter().all(|store| {
+            matches!(
+                (store.has_tombstone(key, hash), store.has_record(key, hash)),
+                (Ok(true), Ok(false))
+            )
+        })
+    }
+
     /// Follows the bases of each content of `key` to a snapshot.
     fn check_depths(&self, key: StorageKey) {
         for store in &self.contents {
@@ -79,6 +91,10 @@ impl DurableStores {
 impl World {
     /// Returns the sites that have synced the records and contents of `versions`.
     pub fn find_durable_sites(&self, versions: &[Version]) -> Vec<Name> {
+        self.find_holding_sites(versions, &PurgeHistory::default())
+    }
+
+    fn find_holding_sites(&self, versions: &[Version], purges: &PurgeHistory) -> Vec<Name> {
         let layout = self.get_layout();
         let holds_change = |site: &Name| {
             let machines = self.list_site_machines(site);
@@ -86,15 +102,16 @@ impl World {
                 machines.iter().map(|machine| DurableStores::open(machine, &layout)).collect();
             versions.iter().all(|version| {
                 stores.iter().any(|stores| stores.has_record(version.id))
-                    && stores.iter().any(|stores| stores.has_content(version))
+                    && (purges.may_be_purged(version)
+                        || stores.iter().any(|stores| stores.has_content(version)))
             })
         };
         self.list_sites(|_| true).into_iter().filter(holds_change).collect()
     }
 
-    pub(crate) fn check_durable_copies(&self, versions: &[Version]) {
+    pub(crate) fn check_durable_copies(&self, versions: &[Version], purges: &PurgeHistory) {
         count_event("durability checks");
-        if self.find_durable_sites(versions).len() < 2 {
+        if self.find_holding_sites(versions, purges).len() < 2 {
             let message =
                 format!("intent={} is synced at fewer than two sites", versions[0].message);
             report_violation(Checker::Durability, message);
@@ -166,11 +183,20 @@ impl World {
         }
         let keys: BTreeSet<_> =
             versions.values().map(|version| version.entry.storage_key).collect();
+        let purged_ids = history.purges.list_recorded_ids(versions.values());
+        // One site alone numbers no record, and so erases nothing more.
+        for (name, stores) in stores.iter().filter(|_| sites().count() > 1) {
+            if let Some((_, hash)) = purged_ids.iter().find(|&&id| !stores.has_erased(id)) {
+                return Err((Checker::Purges, format!("node={name} has not erased hash={hash}")));
+            }
+        }
         for site in sites() {
             let get_owner = |key| &stores[&site.get_owner(key).name];
             keys.iter().for_each(|&key| get_owner(key).check_depths(key));
-            let is_missing =
-                |version: &&Version| !get_owner(version.entry.storage_key).has_content(version);
+            let is_missing = |version: &&Version| {
+                get_content_id(version).is_none_or(|id| !purged_ids.contains(&id))
+                    && !get_owner(version.entry.storage_key).has_content(version)
+            };
             if let Some(version) = versions.values().find(is_missing) {
                 let owner = &site.get_owner(version.entry.storage_key).name;
                 let message = format!("node={owner} lacks the content of version={}", version.id);
@@ -193,12 +219,21 @@ impl World {
             !ancestors.contains(id) && versions[id].entry.path.get_system_name().is_none()
         };
         let expected: BTreeSet<_> = ids.iter().copied().filter(is_listed).collect();
+        let purged_ids = self.history.lock().purges.list_recorded_ids(versions.values());
         for site in self.list_sites(|state| state == SiteState::Active) {
             let machines = self.list_site_machines(&site);
             let describe =
                 |error| (Checker::Durability, format!("site={site} fails a read: {error}"));
             for &id in &ids {
-                self.read_version(draw_item(&machines).as_ref(), id).await.map_err(describe)?;
+                let is_purged =
+                    get_content_id(&versions[&id]).is_some_and(|id| purged_ids.contains(&id));
+                match self.read_version(draw_item(&machines).as_ref(), id).await {
+                    Ok(_) if is_purged => {
+                        return Err((Checker::Purges, format!("site={site} serves version={id}")));
+                    }
+                    Err(error) if is_purged && error.code == ErrorCode::Purged => {}
+                    result => drop(result.map_err(describe)?),
+                }
             }
             let heads = self
                 .list_files(draw_item(&machines).as_ref(), "")

@@ -13,6 +13,7 @@ mod inspection;
 mod network;
 mod operator;
 mod process;
+mod purges;
 pub mod random;
 mod run;
 mod site_faults;

@@ -112,6 +112,9 @@ async fn run_random_scenario(world: Arc<World>) {
     if draw_bool(if stresses_membership { 0.8 } else { 0.35 }) {
         actors.spawn_local(world.clone().change_topology(end_time));
     }
+    if draw_bool(0.3) {
+        actors.spawn_local(world.clone().run_purges(end_time));
+    }
     if stresses_membership || draw_bool(0.7) {
         let script_probability = if stresses_membership { 0.8 } else { 0.2 };
         world.clone().inject_disk_faults(end_time, script_probability).await;

@@ -45,6 +45,8 @@ pub enum Checker {
     TagNames,
     /// A file has one lock holder, who gets the saves of the previous one.
     Locks,
+    /// A recorded purge erases its content on every node, and no other version is refused.
+    Purges,
     /// No code panics or spins.
     Panic,
 }

@@ -23,7 +23,19 @@ from ._login import read_login
 from ._source import CHUNK_BYTES, open_source
 from ._staging import stage_entries
 from ._transport import NETWORK_ERRORS, Transport, build_target
-from .records import Change, ChangeEntry, Json, ListedFile, Lock, LockGrant, Tag, TagEntry, Version
+from .records import (
+    Change,
+    ChangeEntry,
+    Json,
+    ListedFile,
+    Lock,
+    LockGrant,
+    Purge,
+    PurgePreview,
+    Tag,
+    TagEntry,
+    Version,
+)
 
 _PAGE_LENGTH = 10_000
 _FOLLOW_WAIT_MS = 5000
@@ -392,3 +404,24 @@ class Client:
         locks = self._read_pages("locks", "locks", prefix=_build_path_query(prefix)["prefix"])
         locks = [lock for lock in locks if _has_whole_segments(prefix, lock["path"])]
         return list(map(records.parse_lock, locks))
+
+    def preview_purge(self, path: str, versions: Iterable[Version | str]) -> PurgePreview:
+        """Search every depot for the versions that purge_versions would erase."""
+        request: Json = {"path": path, "versions": records.get_parent_ids(versions)}
+        erased: list[Version] = []
+        other_copies: list[Version] = []
+        while True:
+            page = self._send_json("POST", build_target("purges", "preview"), request)
+            erased += map(records.parse_version, page["versions"])
+            other_copies += map(records.parse_version, page["other_copies"])
+            request["cursor"] = page["next_cursor"]
+            if request["cursor"] is None:
+                return PurgePreview(tuple(erased), tuple(other_copies))
+
+    def purge_versions(self, path: str, versions: Iterable[Version | str], *, reason: str) -> Purge:
+        """Erase the contents of versions at every site, for good. It needs the admin right."""
+        request = {"path": path, "versions": records.get_parent_ids(versions), "reason": reason}
+        return records.parse_purge(self._send_json("POST", build_target("purges"), request))
+
+    def list_purges(self) -> list[Purge]:
+        return list(map(records.parse_purge, self._get_json("purges")["purges"]))

@@ -54,6 +54,12 @@ class LockedError(DeltastoreError):
         self.locks = tuple(locks)
 
 
+class PurgedError(DeltastoreError):
+    """The content was erased on purpose, and cannot be read or saved again."""
+
+    code = "purged"
+
+
 class CursorExpiredError(DeltastoreError):
     code = "cursor_expired"
 

@@ -35,6 +35,8 @@ class Version:
     attributes: Mapping[str, str] = field(hash=False)
     other_heads: tuple[str, ...] = field(default=(), compare=False)
     """In the result of a save, the ids of the file's other heads at this site."""
+    purged: bool = field(default=False, compare=False)
+    """Whether its content is erased, so that a read raises PurgedError."""
 
 
 @dataclass(frozen=True)
@@ -105,6 +107,24 @@ class LockGrant:
     """The tree at this change number includes the previous holder's save."""
 
 
+@dataclass(frozen=True)
+class Purge:
+    id: str
+    path: str
+    author: str
+    reason: str
+    time: datetime
+    hashes: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class PurgePreview:
+    versions: tuple[Version, ...]
+    """The versions of any path that the purge would erase."""
+    other_copies: tuple[Version, ...]
+    """The versions with the same bytes in a separate copy, which it would not erase."""
+
+
 def get_parent_ids(parents: Iterable[Version | str]) -> list[str]:
     if isinstance(parents, str):
         raise TypeError(f"parents={parents!r} must be a list of versions or ids")
@@ -169,3 +189,7 @@ def parse_change(document: Json) -> Change:
 
 def parse_lock(document: Json) -> Lock:
     return Lock(**_select_fields(Lock, document))
+
+
+def parse_purge(document: Json) -> Purge:
+    return Purge(**_select_fields(Purge, document) | {"hashes": tuple(document["hashes"])})

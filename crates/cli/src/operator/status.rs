@@ -6,7 +6,7 @@ use deltastore_model::api::{ClusterReply, DiskState, DiskStatus, Readiness, Stat
 use deltastore_model::{Name, NodeEntry, NodeState, Site, SiteState};
 use jiff::{SignedDuration, Timestamp};
 
-use crate::output::{escape_text, format_bytes};
+use crate::output::{escape_text, format_bytes, format_count};
 
 const NUMBERING_STALL_MS_MIN: u64 = 10_000;
 const COLUMNS: [&str; 10] = [
@@ -107,6 +107,13 @@ fn list_status_problems(reply: &ClusterReply, status: &StatusReply) -> Vec<Strin
     if status.damaged_count > 0 {
         problems.push(format!("is repairing {} damaged contents", status.damaged_count));
     }
+    if status.is_restoring {
+        problems.push("refuses saves until `deltastore backup restore` has finished".into());
+    }
+    if status.erased_count < status.purged_count {
+        let (erased_count, purged_count) = (status.erased_count, status.purged_count);
+        problems.push(format!("has erased {erased_count} of {purged_count} purged contents"));
+    }
     if problems.is_empty() && status.pending_replication > 0 {
         problems.push(format!("has pending_replication={}", status.pending_replication));
     }
@@ -189,6 +196,34 @@ fn write_table(rows: &[Vec<String>], text: &mut String) {
     }
 }
 
+/// A node that is unreachable, has a disk out of service or has not heard of a purge is not done.
+fn describe_erasure(reply: &ClusterReply, site: &Site) -> Option<String> {
+    let statuses = reply.nodes.iter().filter_map(|report| report.status.as_ref());
+    let purged_count =
+        statuses.map(|status| status.purged_count).max().filter(|&count| count > 0)?;
+    let is_done = |status: &StatusReply| {
+        status.erased_count == purged_count
+            && status
+                .disks
+                .iter()
+                .all(|disk| matches!(disk.state, DiskState::Online | DiskState::Full))
+    };
+    let nodes =
+        site.nodes.iter().filter(|node| !reply.find_status(&node.name).is_some_and(is_done));
+    let names = Vec::from_iter(nodes.map(|node| &*node.name));
+    let contents = format_count(purged_count as usize, "purged content");
+    Some(match names.len() {
+        0 => format!("{contents}: erased on every node"),
+        count => {
+            let (done_count, node_count) = (site.nodes.len() - count, site.nodes.len());
+            format!(
+                "{contents}: erased on {done_count} of {node_count} nodes, not yet on {}",
+                names.join(", ")
+            )
+        }
+    })
+}
+
 fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {
     let statuses = || site.nodes.iter().filter_map(|node| reply.find_status(&node.name));
     let sum_bytes =
@@ -210,6 +245,12 @@ fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {
         site.nodes.iter().map(|node| describe_node(node, reply.find_status(&node.name), now)),
     );
     write_table(&rows, text);
+    let unnamed_bytes: u64 = statuses().filter_map(|status| status.unnamed_bytes).sum();
+    let unnamed = format!("{} stored that no version names", format_bytes(unnamed_bytes));
+    let is_measured = statuses().any(|status| status.unnamed_bytes.is_some());
+    for line in is_measured.then_some(unnamed).into_iter().chain(describe_erasure(reply, site)) {
+        let _ = writeln!(text, "  {}", escape_text(&line));
+    }
 }
 
 pub fn describe_cluster(reply: &ClusterReply, problems: &[String], text: &mut String) {

@@ -2,15 +2,19 @@
 
 mod cursor;
 mod feed;
+mod hash_search;
 mod heads;
 mod listing;
+mod log_export;
 mod lookup;
 mod snapshot;
 mod state;
 
 pub(crate) use feed::ListChanges;
+pub(crate) use hash_search::SearchHashes;
 pub(crate) use heads::{GetHeads, GetLog};
 pub(crate) use listing::ListFiles;
+pub(crate) use log_export::ExportLog;
 pub(crate) use lookup::FindVersions;
 pub(crate) use snapshot::{GetSnapshot, RepairFrom};
 pub(crate) use state::CatalogReader;

@@ -1,6 +1,7 @@
 //! Drops the state of transfers whose other side has gone.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use derive_new::new;
 
@@ -21,17 +22,23 @@ pub(crate) struct ExpiryWorker {
     pushes: Arc<Pushes>,
 }
 
+impl ExpiryWorker {
+    pub async fn remove_idle_transfers(&self, idle_timeout: Duration) {
+        let expired = (
+            self.payloads.remove_expired(idle_timeout),
+            self.uploads.remove_expired(idle_timeout),
+            self.pushes.remove_expired(idle_timeout),
+        );
+        self.executor.run_blocking(move || drop(expired)).await;
+    }
+}
+
 impl Worker for ExpiryWorker {
     const NAME: &str = "transfer_expiry";
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
-        let expired = (
-            self.payloads.remove_expired(),
-            self.uploads.remove_expired(),
-            self.pushes.remove_expired(),
-        );
-        self.executor.run_blocking(move || drop(expired)).await;
+        self.remove_idle_transfers(IDLE_TIMEOUT).await;
         Ok(WorkerState::Idle)
     }
 

@@ -3,6 +3,7 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_delta::PART_BYTES;
@@ -279,8 +280,8 @@ impl Payloads {
         self.store.check_result(writer.finish().map_err(StoreError::from))
     }
 
-    pub(crate) fn remove_expired(&self) -> impl Send + use<> {
-        self.published.remove_expired()
+    pub(crate) fn remove_expired(&self, idle_timeout: Duration) -> impl Send + use<> {
+        self.published.remove_expired(idle_timeout)
     }
 
     /// Keeps a payload from expiring.

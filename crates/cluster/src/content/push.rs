@@ -441,7 +441,7 @@ impl Pushes {
         }
     }
 
-    pub(crate) fn remove_expired(&self) -> impl Send + use<> {
-        self.incoming.remove_expired()
+    pub(crate) fn remove_expired(&self, idle_timeout: Duration) -> impl Send + use<> {
+        self.incoming.remove_expired(idle_timeout)
     }
 }

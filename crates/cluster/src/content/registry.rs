@@ -42,9 +42,9 @@ impl<T> Registry<T> {
         self.0.lock().remove(&handle).map(|(entry, _)| entry)
     }
 
-    pub fn remove_expired(&self) -> Vec<T> {
+    pub fn remove_expired(&self, idle_timeout: Duration) -> Vec<T> {
         let mut entries = self.0.lock();
-        let expired = entries.extract_if(.., |_, (_, time)| time.elapsed() >= IDLE_TIMEOUT);
+        let expired = entries.extract_if(.., |_, (_, time)| time.elapsed() >= idle_timeout);
         expired.map(|(_, (entry, _))| entry).collect()
     }
 }

@@ -277,7 +277,7 @@ impl Uploads {
         Some(StreamedUpload { encoded, hash, transfer, lease })
     }
 
-    pub(crate) fn remove_expired(&self) -> impl Send + use<> {
-        self.encodings.remove_expired()
+    pub(crate) fn remove_expired(&self, idle_timeout: Duration) -> impl Send + use<> {
+        self.encodings.remove_expired(idle_timeout)
     }
 }

@@ -7,6 +7,7 @@ use deltastore_runtime::{Disk, Host, Network};
 use deltastore_store::cache::ContentCache;
 use deltastore_store::{Catalog, CatalogOptions, ContentStore};
 
+use super::operations::OperationComponents;
 use crate::audit::Audit;
 use crate::catalog::CatalogReader;
 use crate::consensus::{Consensus, LayoutFile, Proposer, StoredMembership, WriteLayout};
@@ -19,6 +20,7 @@ use crate::disks::{ContentDirectory, ContentDisk, ContentDisks};
 use crate::executor::Executor;
 use crate::inspect::Inspector;
 use crate::membership::Membership;
+use crate::purged_contents::PurgedContents;
 use crate::repair::{ContentRepair, DamageRepair, Follower, Handoff, Inventory, MissingContents};
 use crate::replica::Replica;
 use crate::replication::{LogReplicas, Replicator, VersionCache};
@@ -48,6 +50,7 @@ macro_rules! create_component {
         Arc::new(<$component>::new($($dependency.clone()),* $(, $argument)*))
     };
 }
+pub(super) use create_component;
 
 /// What every other component builds on: calls, stores, readiness and epochs.
 pub(super) struct CoreComponents {
@@ -55,6 +58,7 @@ pub(super) struct CoreComponents {
     pub executor: Arc<Executor>,
     pub catalog: Arc<Storage<Catalog>>,
     pub store: Arc<ContentDisks>,
+    pub purged: Arc<PurgedContents>,
     pub rpc: Arc<Rpc>,
     pub replica: Arc<Replica>,
     pub proposer: Arc<Proposer>,
@@ -97,7 +101,20 @@ impl CoreComponents {
             create_component!(Consensus, [executor, rpc, catalog, replica, proposer, file], stored);
         let audit = create_component!(Audit, [executor, rpc, replica]);
         let terms = create_component!(Terms, [executor, rpc]);
-        Ok(Self { disk, executor, catalog, store, rpc, replica, proposer, consensus, audit, terms })
+        let purged = Arc::default();
+        Ok(Self {
+            disk,
+            executor,
+            catalog,
+            store,
+            purged,
+            rpc,
+            replica,
+            proposer,
+            consensus,
+            audit,
+            terms,
+        })
     }
 }
 
@@ -195,13 +212,13 @@ impl RepairComponents {
         content: &ContentComponents,
         settings: &Settings,
     ) -> Self {
-        let CoreComponents { executor, store, rpc, audit, terms, .. } = core;
+        let CoreComponents { executor, store, purged, rpc, audit, terms, .. } = core;
         let CatalogComponents { replicator, catalog_reader, .. } = records;
         let ContentComponents { foreign_slots, holder, fetcher, .. } = content;
         let missing = Arc::new(MissingContents::default());
         let repair = create_component!(
             ContentRepair,
-            [executor, rpc, store, missing, catalog_reader, holder, fetcher]
+            [executor, rpc, store, missing, purged, catalog_reader, holder, fetcher]
         );
         let follower =
             create_component!(Follower, [executor, rpc, store, missing, audit, replicator, holder]);
@@ -225,6 +242,7 @@ pub(super) struct ServiceComponents {
     pub coordinator: Arc<SaveCoordinator>,
     pub membership: Arc<Membership>,
     pub inspector: Arc<Inspector>,
+    pub operations: OperationComponents,
     pub reporter: Arc<StatusReporter>,
 }
 
@@ -236,7 +254,9 @@ impl ServiceComponents {
         repairs: &RepairComponents,
         settings: &Settings,
     ) -> Self {
-        let CoreComponents { executor, catalog, store, rpc, replica, consensus, audit, .. } = core;
+        let CoreComponents {
+            executor, catalog, store, purged, rpc, replica, consensus, audit, ..
+        } = core;
         let CatalogComponents { version_cache, replicator, catalog_reader, depot_log, .. } =
             records;
         let ContentComponents {
@@ -268,6 +288,7 @@ impl ServiceComponents {
                 replicator,
                 catalog_reader,
                 depot_log,
+                purged,
                 holder,
                 payloads,
                 exporter,
@@ -278,6 +299,8 @@ impl ServiceComponents {
         let membership =
             create_component!(Membership, [executor, rpc, catalog, store, consensus, audit]);
         let inspector = create_component!(Inspector, [executor, rpc, store, catalog_reader]);
+        let operations = OperationComponents::new(core, records, content, &coordinator);
+        let OperationComponents { eraser, unnamed, .. } = &operations;
         let reporter = create_component!(
             StatusReporter,
             [
@@ -292,10 +315,13 @@ impl ServiceComponents {
                 follower,
                 handoff,
                 damage,
-                coordinator
+                coordinator,
+                purged,
+                eraser,
+                unnamed
             ]
         );
-        Self { participant, coordinator, membership, inspector, reporter }
+        Self { participant, coordinator, membership, inspector, operations, reporter }
     }
 }
 

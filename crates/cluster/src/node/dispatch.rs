@@ -9,7 +9,8 @@ use futures::future::BoxFuture;
 use super::startup::Node;
 use crate::audit::RunPass;
 use crate::catalog::{
-    FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListFiles, RepairFrom,
+    ExportLog, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListFiles, RepairFrom,
+    SearchHashes,
 };
 use crate::consensus::CastVote;
 use crate::content::{
@@ -20,12 +21,14 @@ use crate::content::{
 use crate::depot_log::{FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand};
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
+use crate::purge::AnnouncePurge;
 use crate::repair::{AcceptHandoff, CompareInventory, CompareSlots};
 use crate::replica::GetGeneration;
 use crate::replication::{
     CastLogVote, Commit, CompareRanges, FetchChanges, FetchLogEntries, GetRoots, LearnLog,
     ScanContents,
 };
+use crate::restore::{RestoreContent, RunRestoreAction};
 use crate::rpc::{
     Failure, InstallLayout, Outcome, Ping, Request, RequestKind, View, decode_value, encode_value,
 };
@@ -37,20 +40,20 @@ use crate::trees::{
 };
 
 macro_rules! define_request_kinds {
-    ($($kind:literal => $request:ident at $layer:ident.$handler:ident,)*) => {
+    ($($kind:literal => $request:ident at $($field:ident).+,)*) => {
         $(impl RequestKind for $request {
             const KIND: u8 = $kind;
         })*
 
         impl Node {
             pub(super) fn register_handlers(&self) {
-                $(self.core.rpc.set_handler::<$request>(&self.$layer.$handler);)*
+                $(self.core.rpc.set_handler::<$request>(&self.$($field).+);)*
             }
 
             fn dispatch_request(&self, message: &[u8]) -> Outcome<BoxFuture<'static, Bytes>> {
                 let (kind, body, view) = self.core.rpc.accept_request(message)?;
                 match kind {
-                    $($kind => serve_request::<$request>(body, &self.$layer.$handler, view),)*
+                    $($kind => serve_request::<$request>(body, &self.$($field).+, view),)*
                     _ => Err(Failure::Malformed(format!("request kind={kind} is unknown"))),
                 }
             }
@@ -118,6 +121,11 @@ define_request_kinds! {
     83 => FindChangesById at records.trees,
     84 => HasUnnumbered at records.trees,
     88 => SelectNumbered at records.trees,
+    100 => AnnouncePurge at services.operations.purges,
+    101 => SearchHashes at records.catalog_reader,
+    102 => ExportLog at records.catalog_reader,
+    103 => RunRestoreAction at services.operations.restorer,
+    104 => RestoreContent at services.operations.restorer,
 }
 
 fn serve_request<R: Request>(

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use deltastore_model::api::{MembershipChange, Representation, StatusReply};
 use deltastore_model::{
-    ChangeHeader, ChangeId, FileHeads, FilePath, Layout, Name, PathPrefix, Result, Version,
-    VersionId,
+    ChangeHeader, ChangeId, ErrorCode, FileHeads, FilePath, Layout, Name, PathPrefix, Result,
+    Version, VersionId,
 };
 use deltastore_store::{Blob, BlobWriter, Catalog, ContentStore, DeltaKinds, Encoded, LockCheck};
 use futures::Stream;
@@ -122,6 +122,7 @@ impl Node {
         version: &Version,
         range: Range<u64>,
     ) -> Result<ContentStream> {
+        self.core.purged.check_read(version).await?;
         self.content.content_reader.read_content(version, range).await
     }
 
@@ -134,6 +135,7 @@ impl Node {
         expected: Option<&Representation>,
         index: u32,
     ) -> Result<Chunk> {
+        self.core.purged.check_read(version).await?;
         self.content.content_reader.read_chunk(version, base, expected, index).await
     }
 
@@ -144,11 +146,17 @@ impl Node {
         base: Option<&Version>,
         kinds: DeltaKinds,
     ) -> Result<Encoded> {
+        self.core.purged.check_read(version).await?;
         self.content.content_reader.export_delta(version, base, kinds).await
     }
 
-    /// Returns the block signature of `version`, against which a client encodes its edit.
+    /// Returns the block signature of `version`, against which a client encodes its edit. A
+    /// purged base counts as missing, so that a client of any release sends the whole content.
     pub async fn get_signature(&self, version: &Version) -> Result<Blob> {
+        self.core.purged.check_read(version).await.map_err(|error| match error.code {
+            ErrorCode::Purged => ErrorCode::NotFound.with_message(error.message),
+            _ => error,
+        })?;
         self.content.content_reader.get_signature(version).await
     }
 
@@ -215,8 +223,12 @@ impl Node {
         self.services.inspector.inspect_file(path).await
     }
 
-    /// Rebuilds `version` from disk at each site that is not marked lost. A deletion has no checks.
+    /// Rebuilds `version` from disk at each site that is not marked lost. A deletion and a purged
+    /// version have no checks.
     pub async fn verify_version(&self, version: &Version) -> Vec<SiteCheck> {
+        if self.core.purged.contains_version(version) {
+            return Vec::new();
+        }
         self.services.inspector.verify_version(version).await
     }
 

@@ -5,6 +5,8 @@ mod disks;
 mod dispatch;
 mod log_methods;
 mod methods;
+mod operations;
+mod operator_methods;
 mod startup;
 mod tree_methods;
 

@@ -55,6 +55,7 @@ impl Node {
         let workers = Arc::new(Workers::new(core.executor.clone()));
         let disk_supervisor = create_supervisor(&core, &workers, &options);
         let node = Self { core, records, content, repairs, services, workers, disk_supervisor };
+        node.services.operations.restorer.load_mark();
         node.register_handlers();
         node.register_observers();
         node.set_content_directories(options.content_directories.clone());
@@ -62,6 +63,7 @@ impl Node {
         node.start_content_workers(settings);
         node.start_audit_workers();
         node.start_peer_workers();
+        node.services.operations.start_workers(&node.workers);
         Ok(Arc::new(node))
     }
 

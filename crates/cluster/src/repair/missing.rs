@@ -16,6 +16,7 @@ use crate::catalog::CatalogReader;
 use crate::content::{ContentId, ContentName, FetchOptions, Fetcher, Holder};
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
+use crate::purged_contents::PurgedContents;
 use crate::rpc::{Outcome, Rpc};
 use crate::worker::{Worker, WorkerState};
 
@@ -210,11 +211,13 @@ impl Queue {
 
 /// Fetches the contents of `MissingContents`.
 #[derive(new)]
+#[allow(clippy::too_many_arguments)]
 pub(crate) struct ContentRepair {
     executor: Arc<Executor>,
     rpc: Arc<Rpc>,
     store: Arc<ContentDisks>,
     missing: Arc<MissingContents>,
+    purged: Arc<PurgedContents>,
     catalog_reader: Arc<CatalogReader>,
     holder: Arc<Holder>,
     fetcher: Arc<Fetcher>,
@@ -254,7 +257,8 @@ impl ContentRepair {
         let mut results = BTreeMap::from_iter(batch.iter().map(|(number, _)| (*number, true)));
         let keys = Vec::from_iter(BTreeSet::from_iter(batch.iter().map(|(_, item)| item.name.key)));
         let is_absent = |repair: &ContentRepair, (_, item): &(u64, Item)| {
-            Outcome::Ok(!repair.holder.has_content(item.name.get_id()))
+            let id = item.name.get_id();
+            Outcome::Ok(!repair.purged.is_durable(id) && !repair.holder.has_content(id))
         };
         let Ok(absent) = self.executor.filter_in_steps(self, batch, true, is_absent).await else {
             return Vec::new();

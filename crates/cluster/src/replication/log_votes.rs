@@ -51,6 +51,9 @@ impl Request for CastLogVote {
     async fn serve(self, replicator: &Arc<Replicator>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let Self { partition, leader, motion, closed_times } = self;
         let start_id = replicator.replica.check_ready(view, partition)?;
+        if replicator.logs.is_restoring() {
+            return Err(Failure::NotReady);
+        }
         let reports_state = matches!(motion, Motion::Prepare(_));
         if let Motion::Accept(_, suffix) = &motion {
             let leader = view.find_peer(&leader).ok_or(Failure::Absent)?;

@@ -10,6 +10,7 @@ use crate::content::{ContentName, Exporter, Holder, PayloadLease, Payloads, Tran
 use crate::depot_log::DepotLog;
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge};
+use crate::purged_contents::PurgedContents;
 use crate::replication::{Replicator, VersionCache};
 use crate::rpc::Rpc;
 use crate::terms::Receipt;
@@ -40,6 +41,7 @@ pub(crate) struct SaveCoordinator {
     pub(super) replicator: Arc<Replicator>,
     pub(super) catalog_reader: Arc<CatalogReader>,
     pub(super) depot_log: Arc<DepotLog>,
+    pub(super) purged: Arc<PurgedContents>,
     pub(super) holder: Arc<Holder>,
     pub(super) payloads: Arc<Payloads>,
     pub(super) exporter: Arc<Exporter>,

@@ -112,6 +112,10 @@ impl SaveCoordinator {
     ) -> Result<SaveOutcome> {
         let start_time = Instant::now();
         let mut entries = check_requests(&header, &requests)?;
+        if self.replicator.logs.is_restoring() {
+            let message = "a backup is being restored; save when `backup restore` is done";
+            return Err(ErrorCode::Unavailable.with_message(message));
+        }
         self.check_writable(&entries[0].path)?;
         let create_references = |index: usize| {
             let EntryRequest { path, parents, source, .. } = &requests[index];
@@ -120,6 +124,11 @@ impl SaveCoordinator {
         let lineages =
             self.find_lineages((0..requests.len()).map(create_references).collect()).await;
         let lineages = lineages.into_iter().collect::<Result<Vec<_>>>()?;
+        for (request, Lineage { key, base, .. }) in requests.iter().zip(&lineages) {
+            if let (EntrySource::Copy(_), Some(content)) = (&request.source, base) {
+                self.purged.check_save(&request.path, (*key, content.hash))?;
+            }
+        }
         let sources =
             requests.into_iter().map(|request| request.source).zip(lineages.iter().copied());
         let prefetch = self.prefetch_generations(&entries[0].path).map(Ok);
@@ -136,6 +145,9 @@ impl SaveCoordinator {
         for ((entry, lineage), held) in entries.iter_mut().zip(lineages).zip(held_contents) {
             entry.storage_key = lineage.key;
             entry.content = held.as_ref().map(|held| held.name.content);
+            if let Some(held) = &held {
+                self.purged.check_save(&entry.path, held.name.get_id())?;
+            }
             contents.extend(held.filter(|held| content_ids.insert(held.name.get_id())));
         }
         let stamp = Stamp {
@@ -167,6 +179,7 @@ impl SaveCoordinator {
             let references = References { path: &path, parents, copied_from };
             let Lineage { key, base, .. } =
                 coordinator.find_lineages(vec![references]).await.pop()?.ok()?;
+            let base = base.filter(|base| !coordinator.purged.contains((key, base.hash)));
             Some(UploadShape { key, parent: base.map(|base| base.hash), size })
         };
         Some(self.uploads.open_upload_stream(find_shape, expected_hash))
@@ -300,7 +313,8 @@ impl SaveCoordinator {
         returns_transfer: bool,
         start_time: Instant,
     ) -> Result<(ContentName, StoredContent)> {
-        let Lineage { partition, key, base: parent } = lineage;
+        let Lineage { partition, key, base } = lineage;
+        let parent = base.filter(|base| !self.purged.contains((key, base.hash)));
         let size = self.store.check_result(upload.input.get_size())?;
         if size > CONTENT_BYTES_MAX {
             let message = format!("size={size} exceeds the limit of {CONTENT_BYTES_MAX} bytes");
@@ -310,6 +324,11 @@ impl SaveCoordinator {
             ContentInput::Raw(blob) => (blob, None),
             ContentInput::Encoded(encoded) => (encoded.blob, Some(encoded.base)),
         };
+        if let Some(base) =
+            encoding_base.flatten().filter(|&base| self.purged.contains((key, base)))
+        {
+            return refuse(format!("base={base} is purged; send the whole content"));
+        }
         let parent_hash = parent.map(|parent| parent.hash);
         if let Some(base) = encoding_base.flatten().filter(|&base| Some(base) != parent_hash) {
             return refuse(format!(

@@ -94,6 +94,19 @@ pub struct StatusReply {
     /// numbering has stalled.
     #[serde(default)]
     pub numbering_stall_ms: u64,
+    /// The purged contents that this node knows of.
+    #[serde(default)]
+    pub purged_count: u64,
+    /// Those of them of which no disk in service, spool or cache of this node has any byte.
+    #[serde(default)]
+    pub erased_count: u64,
+    /// The part of `content_bytes` that no version names, such as the contents of failed saves, as
+    /// last measured. Null before the first measurement.
+    #[serde(default)]
+    pub unnamed_bytes: Option<u64>,
+    /// Whether an unfinished restore of a backup makes the node refuse saves.
+    #[serde(default)]
+    pub is_restoring: bool,
     pub uptime_ms: u64,
 }
 
@@ -194,7 +207,7 @@ pub struct Grant {
     /// Allows setting the author and time of a save.
     #[serde(default)]
     pub import: bool,
-    /// Allows token and membership changes.
+    /// Allows token and membership changes, purges, backups and restores.
     #[serde(default)]
     pub admin: bool,
     /// Null for a token that does not expire.

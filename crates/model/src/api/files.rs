@@ -42,6 +42,9 @@ pub struct VersionDocument {
     pub hash: Option<ContentHash>,
     pub size: u64,
     pub deleted: bool,
+    /// Present and true if a purge has erased the content, so that a read gets 410.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub purged: bool,
     pub author: Arc<str>,
     #[serde(deserialize_with = "crate::message::deserialize_message")]
     pub message: Arc<str>,
@@ -65,6 +68,7 @@ impl From<Version> for VersionDocument {
             hash: entry.content.map(|content| content.hash),
             size: entry.content.map_or(0, |content| content.size),
             deleted: entry.content.is_none(),
+            purged: false,
             author,
             message,
             site: stamp.site,

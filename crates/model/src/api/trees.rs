@@ -21,6 +21,9 @@ pub struct TreeVersion {
     /// Null for a deletion.
     pub hash: Option<ContentHash>,
     pub size: u64,
+    /// See `VersionDocument`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub purged: bool,
     pub change: ChangeId,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub copied_from: Option<VersionReference>,
@@ -64,6 +67,7 @@ impl ChangeTable {
             hash: version.hash,
             size: version.size,
             deleted: version.hash.is_none(),
+            purged: version.purged,
             author,
             message,
             site,

@@ -176,7 +176,10 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
     let (readable, hidden): (Vec<_>, Vec<_>) =
         page.versions.into_iter().partition(|head| call.principal.can_read(&head.entry.path));
     reply_json(&ChangeFilesReply {
-        versions: readable.into_iter().map(describe_head).collect(),
+        versions: readable
+            .into_iter()
+            .map(|head| describe_head(&call.service.node, head))
+            .collect(),
         change: page.change,
         is_partial: !hidden.is_empty(),
         next_cursor: page.next_index.map(|index| call.seal_cursor(&index)),

@@ -176,7 +176,7 @@ async fn read_blob(blob: Blob, range: Range<u64>) -> Result<Bytes> {
 }
 
 /// The `ETag` is the hash of `blob`, because two encodings of one content may differ.
-async fn send_blob(call: &Call, version: &Version, blob: Blob) -> HandlerResult {
+pub async fn send_blob(call: &Call, version: &Version, blob: Blob) -> HandlerResult {
     let is_large = blob.get_length() > BLOB_CHUNK_BYTES;
     let hash = run_inline(is_large, || deltastore_delta::compute_hash(&blob));
     let download = Download::new(call, hash.map_err(convert_read_error)?, blob.get_length());
@@ -188,7 +188,7 @@ async fn send_blob(call: &Call, version: &Version, blob: Blob) -> HandlerResult 
     Ok(download.create_response(version, get_content(version)?, body))
 }
 
-fn reserve_encoding_memory(call: &mut Call, version: &Version) -> Result<()> {
+pub fn reserve_encoding_memory(call: &mut Call, version: &Version) -> Result<()> {
     let bytes_max = BLOB_MEMORY_BYTES_MAX as u64 + DOWNLOAD_MEMORY_BYTES_MAX;
     call.permit.reserve_memory((2 * get_content(version)?.size).min(bytes_max) as usize)
 }

@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use deltastore_cluster::ListRequest;
+use deltastore_cluster::{ListRequest, Node};
 use deltastore_model::api::*;
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
-use deltastore_model::{PathPrefix, Result};
+use deltastore_model::{PathPrefix, Result, Version};
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 
@@ -28,14 +28,21 @@ pub fn reserve_page(call: &mut Call, limit: Option<usize>) -> Result<usize> {
     Ok(limit)
 }
 
-/// Returns a function that applies the request's `MESSAGES_ONCE_PREFERENCE` to each version of a reply.
+fn describe_version(node: &Node, version: Version) -> VersionDocument {
+    let document = VersionDocument::from(version);
+    VersionDocument { purged: node.is_purged(document.storage_key, document.hash), ..document }
+}
+
+/// Returns a function that applies the request's `MESSAGES_ONCE_PREFERENCE` to each version of a
+/// reply, and marks the purged ones.
 pub fn create_message_filter(call: &Call) -> impl FnMut(&mut VersionDocument) + use<> {
     let values =
         call.parts.headers.get_all(header::PREFER).into_iter().flat_map(|value| value.to_str());
     let mut preferences = values.flat_map(|value| value.split(','));
     let omits_repeats = preferences.any(|text| text.trim() == MESSAGES_ONCE_PREFERENCE);
-    let mut change_ids = HashSet::new();
+    let (mut change_ids, node) = (HashSet::new(), call.service.node.clone());
     move |version| {
+        version.purged = node.is_purged(version.storage_key, version.hash);
         if omits_repeats && !change_ids.insert(version.change) {
             version.message = Default::default();
         }
@@ -44,7 +51,8 @@ pub fn create_message_filter(call: &Call) -> impl FnMut(&mut VersionDocument) + 
 
 pub async fn get_heads(call: &mut Call) -> HandlerResult {
     let heads = call.service.node.get_heads(&call.get_readable_path()?).await?;
-    reply_json(&HeadsReply { heads: heads.into_iter().map(Into::into).collect() })
+    let heads = heads.into_iter().map(|head| describe_version(&call.service.node, head));
+    reply_json(&HeadsReply { heads: heads.collect() })
 }
 
 pub async fn get_version(call: &mut Call) -> HandlerResult {
@@ -53,7 +61,7 @@ pub async fn get_version(call: &mut Call) -> HandlerResult {
         Some(id) => call.service.node.get_current_version(&call.get_readable_path()?, id).await?,
         None => resolve_version(call, None).await?,
     };
-    reply_json(&VersionDocument::from(version))
+    reply_json(&describe_version(&call.service.node, version))
 }
 
 pub async fn get_log(call: &mut Call) -> HandlerResult {
@@ -61,7 +69,10 @@ pub async fn get_log(call: &mut Call) -> HandlerResult {
     let limit = reserve_page(call, query.limit)?;
     let page = call.service.node.get_log(&path, query.cursor.as_deref(), limit).await?;
     let envelope = LogReply { versions: Vec::new(), next_cursor: page.next_cursor };
-    let versions = serialize_elements(page.versions.into_iter().map(VersionDocument::from));
+    let node = call.service.node.clone();
+    let versions = serialize_elements(
+        page.versions.into_iter().map(move |version| describe_version(&node, version)),
+    );
     Ok(create_array_response(StatusCode::OK, &envelope, versions))
 }
 

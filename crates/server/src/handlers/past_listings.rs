@@ -25,7 +25,7 @@ async fn read_files(
             ComparisonQuery { prefix: prefix.clone(), numbers: [0, number], selection, limit };
         let page = node.compare_trees(query).await?;
         paths = &paths[page.files.len()..];
-        for file in page.files.into_iter().filter_map(describe_file) {
+        for file in page.files.into_iter().filter_map(|file| describe_file(node, file)) {
             let heads = file.to.into_iter().filter_map(|head| page.changes.join_version(head));
             files.push(FileDocument { path: file.path, heads: heads.collect() });
         }

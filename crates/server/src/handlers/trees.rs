@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use deltastore_cluster::Node;
 use deltastore_model::api::*;
 use deltastore_model::{ChangeId, ChangeNumber, FilePath, PathPrefix, Result, VersionId};
 use deltastore_store::{
@@ -21,7 +22,7 @@ const REPLACEMENT_MEMORY_BYTES: usize = 256;
 /// Each version that a tag lists is looked up with its message, so a page has few of them.
 const PAGE_REPLACEMENT_COUNT_MAX: usize = 512;
 
-pub fn describe_head(head: TreeHead) -> TreeVersion {
+pub fn describe_head(node: &Node, head: TreeHead) -> TreeVersion {
     let TreeHead { id, change_id, entry } = head;
     TreeVersion {
         id,
@@ -29,6 +30,7 @@ pub fn describe_head(head: TreeHead) -> TreeVersion {
         parents: entry.parents,
         hash: entry.content.map(|content| content.hash),
         size: entry.content.map_or(0, |content| content.size),
+        purged: node.is_purged(entry.storage_key, entry.content.map(|content| content.hash)),
         change: change_id,
         copied_from: entry.copied_from.as_ref().map(Into::into),
         attributes: entry.attributes,
@@ -42,9 +44,10 @@ fn get_path(file: &ComparedFile) -> Option<&FilePath> {
     Some(&head.entry.path)
 }
 
-pub fn describe_file(file: ComparedFile) -> Option<FileDifference<TreeVersion>> {
+pub fn describe_file(node: &Node, file: ComparedFile) -> Option<FileDifference<TreeVersion>> {
     let path = get_path(&file)?.clone();
-    let [from, to] = file.map(|heads| heads.into_iter().map(describe_head).collect());
+    let [from, to] =
+        file.map(|heads| heads.into_iter().map(|head| describe_head(node, head)).collect());
     Some(FileDifference { path, from, to })
 }
 
@@ -68,7 +71,7 @@ async fn read_tree(call: &mut Call, query: TreeQuery) -> Result<TreeReply> {
     let has_content = |head: &TreeHead| head.entry.content.is_some();
     page.files.retain(|[_, heads]| query.deleted || heads.iter().any(has_content));
     retain_readable(call, &mut page);
-    let files = page.files.into_iter().filter_map(describe_file);
+    let files = page.files.into_iter().filter_map(|file| describe_file(&call.service.node, file));
     Ok(TreeReply {
         files: files.map(|file| TreeFile { path: file.path, heads: file.to }).collect(),
         changes: page.changes,
@@ -232,6 +235,9 @@ pub async fn compare_trees(call: &mut Call) -> HandlerResult {
     retain_readable(call, &mut page);
     let next_cursor = next_cursor.map(|cursor| call.seal_cursor(&cursor));
     let envelope = DiffReply { files: Vec::new(), changes: page.changes, next_cursor };
-    let files = serialize_elements(page.files.into_iter().filter_map(describe_file));
+    let node = call.service.node.clone();
+    let files = serialize_elements(
+        page.files.into_iter().filter_map(move |file| describe_file(&node, file)),
+    );
     Ok(create_array_response(StatusCode::OK, &envelope, files))
 }

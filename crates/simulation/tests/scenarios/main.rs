@@ -7,6 +7,7 @@ mod dead_node;
 mod depot_log;
 mod disks;
 mod membership;
+mod purges;
 mod repair;
 mod support;
 

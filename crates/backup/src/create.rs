@@ -1,0 +1,289 @@
+//! Copies what a cluster has and the backup lacks: the records, and then the contents that they name.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use deltastore_client::Client;
+use deltastore_model::api::{
+    ChangeExportRequest, ContentExportRequest, LogExport, LogExportRequest, create_purge_prefix,
+};
+use deltastore_model::{
+    ChangeId, ChangeRecord, ErrorCode, Layout, Name, Partition, StorageKey, Version, VersionId,
+};
+use deltastore_store::{Applied, AppliedEntry, ContentInput, Encoded, InsertRequest, LogPosition};
+use deltastore_system::run_blocking;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use jiff::Timestamp;
+use serde::Serialize;
+
+use crate::directory::{ContentId, PARTITIONS, get_content_id, write_manifest};
+use crate::remote::Remote;
+use crate::{Backup, ReportProgress};
+
+/// The content store's metadata with the position of the catalog up to which it has every content.
+/// The store removes it if it loses records.
+const POSITION_NAME: &str = "backup.1";
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+const REQUEST_ID_COUNT_MAX: usize = 1024;
+/// A run is repeated only if a purge began during it.
+const RUN_COUNT_MAX: usize = 8;
+
+#[derive(Debug, Serialize)]
+pub struct CreateReport {
+    /// The backup has every save that was acknowledged before this time, unless only
+    /// `unreachable_sites` hold it.
+    pub time: Timestamp,
+    pub new_content_count: u64,
+    pub content_count: u64,
+    pub stored_bytes: u64,
+    pub logical_bytes: u64,
+    /// The contents that the cluster has purged and the backup still holds.
+    pub unerased_count: usize,
+    pub unreachable_sites: BTreeSet<Name>,
+}
+
+enum Copied {
+    Present,
+    Fetched,
+    /// The cluster purged it after its records were copied.
+    Purged,
+}
+
+struct Run<'a> {
+    backup: &'a Arc<Backup>,
+    remote: Remote<'a>,
+    /// Whether stored contents are rebuilt, instead of looked up.
+    repairs: bool,
+}
+
+impl Run<'_> {
+    /// Returns the entries after those of the backup, if the cluster's log extends the backup's.
+    async fn fetch_log_page(&self, partition: Partition) -> Result<LogExport> {
+        let head = self.backup.catalog.get_log_head(partition)?;
+        let request = LogExportRequest { partition, start_index: head.length };
+        let page: LogExport = self.remote.fetch_value("/v1/backup/log", &request).await?;
+        ensure!(
+            page.entries.first().map_or(page.head, |entry| entry.previous) == head,
+            "the cluster's history does not continue the backup in directory={:?}: that is of \
+             another cluster, or the cluster was restored to another state. Use a new directory",
+            self.backup.path
+        );
+        Ok(page)
+    }
+
+    /// Copies the changes that hold `ids`, after those of their parents.
+    async fn copy_versions(&self, partition: Partition, ids: &[VersionId]) -> Result<()> {
+        let catalog = &self.backup.catalog;
+        let mut chunks = ids.chunks(REQUEST_ID_COUNT_MAX).peekable();
+        while let Some(&chunk) = chunks.peek() {
+            let mut version_ids = Vec::new();
+            for &id in chunk {
+                version_ids.extend(catalog.get_version(id)?.is_none().then_some(id));
+            }
+            if version_ids.is_empty() {
+                chunks.next();
+                continue;
+            }
+            let request = ChangeExportRequest { partition, version_ids };
+            let records: Vec<ChangeRecord> =
+                self.remote.fetch_value("/v1/backup/changes", &request).await?;
+            for record in records {
+                while let Applied::MissingParents(parents) = catalog.apply_change(&record)? {
+                    Box::pin(self.copy_versions(partition, &parents)).await?;
+                }
+            }
+            self.backup.maintain_stores()?;
+        }
+        Ok(())
+    }
+
+    async fn copy_changes(
+        &self,
+        partition: Partition,
+        ids: impl Iterator<Item = ChangeId>,
+    ) -> Result<()> {
+        self.copy_versions(partition, &Vec::from_iter(ids.map(|id| id.get_version_id(0)))).await
+    }
+
+    /// Returns the sites that did not answer.
+    async fn copy_partition(&self, partition: Partition) -> Result<Vec<Name>> {
+        let catalog = &self.backup.catalog;
+        loop {
+            let page = self.fetch_log_page(partition).await?;
+            let numbered_ids = page.entries.iter().flat_map(|entry| entry.list_change_ids());
+            self.copy_changes(partition, numbered_ids).await?;
+            for entry in &page.entries {
+                let applied = catalog.apply_log_entry(partition, entry)?;
+                ensure!(applied == AppliedEntry::Stored, "partition={partition}: {applied:?}");
+            }
+            if catalog.get_log_head(partition)?.length >= page.head.length {
+                self.copy_changes(partition, page.unnumbered_ids.into_iter()).await?;
+                return Ok(page.unreachable_sites);
+            }
+        }
+    }
+
+    /// Nothing is stored before every log of the backup is known to be a prefix of the cluster's.
+    async fn check_history(&self) -> Result<()> {
+        let check = |partition| async move {
+            match self.backup.catalog.get_log_head(partition)?.length {
+                0 => Ok(()),
+                _ => self.fetch_log_page(partition).await.map(drop),
+            }
+        };
+        stream::iter(PARTITIONS)
+            .map(check)
+            .buffer_unordered(CONCURRENT_REQUEST_COUNT)
+            .try_collect()
+            .await
+    }
+
+    /// The system depot comes first, so that whatever a tag names is copied too.
+    async fn copy_records(&self) -> Result<BTreeSet<Name>> {
+        let prefix = create_purge_prefix();
+        let first = Layout::compute_partition(prefix.get_depot().unwrap_or(""), PARTITIONS.len());
+        let mut unreachable_sites = BTreeSet::from_iter(self.copy_partition(first).await?);
+        let others = stream::iter(PARTITIONS.filter(|&partition| partition != first));
+        let copies = others.map(|partition| self.copy_partition(partition));
+        let sites: Vec<_> = copies.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_concat().await?;
+        unreachable_sites.extend(sites);
+        self.backup.catalog.sync()?;
+        Ok(unreachable_sites)
+    }
+
+    /// Returns the copy source or the first parent of `version`, if the backup has its content.
+    fn find_base(&self, Version { entry, .. }: &Version) -> Result<Option<Version>> {
+        let id =
+            entry.copied_from.as_ref().map(|source| source.id).or(entry.parents.first().copied());
+        let Some(base) = id.map(|id| self.backup.catalog.get_version(id)).transpose()?.flatten()
+        else {
+            return Ok(None);
+        };
+        match get_content_id(&base.entry) {
+            Some(id) if id.0 == entry.storage_key && self.backup.has_content(id)? => Ok(Some(base)),
+            _ => Ok(None),
+        }
+    }
+
+    async fn copy_content(&self, (key, hash): ContentId, version: &Version) -> Result<Copied> {
+        let backup = self.backup.clone();
+        let is_present = match self.repairs {
+            true => run_blocking(move || backup.contents.verify(key, hash).is_ok()).await,
+            false => backup.has_content((key, hash))?,
+        };
+        if is_present {
+            return Ok(Copied::Present);
+        }
+        let mut request =
+            ContentExportRequest { version: version.clone(), base: self.find_base(version)? };
+        loop {
+            let base = request.base.as_ref().and_then(|base| Some(base.entry.content?.hash));
+            let blob = match self.remote.fetch_blob("/v1/backup/content", &request).await {
+                Err(error) if error.get_code() == Some(ErrorCode::Purged) => {
+                    return Ok(Copied::Purged);
+                }
+                result => result?,
+            };
+            let (backup, input) =
+                (self.backup.clone(), ContentInput::Encoded(Encoded { base, blob }));
+            let insert = InsertRequest { key, parent: base, expected_hash: Some(hash), input };
+            match run_blocking(move || backup.contents.insert_replicated(insert)).await {
+                // The backup's copy of the base has turned out to be damaged.
+                Err(deltastore_store::StoreError::MissingBase) if request.base.take().is_some() => {
+                }
+                result => return Ok(result.map(|_| Copied::Fetched)?),
+            }
+        }
+    }
+
+    /// Copies the contents of one key in order, so that each can be a delta against its parent.
+    async fn copy_lineage(&self, versions: Vec<(ContentId, Version)>) -> Result<Vec<Copied>> {
+        let mut results = Vec::new();
+        for (id, version) in versions {
+            results.push(self.copy_content(id, &version).await.with_context(|| {
+                format!("cannot back up version={} of path={:?}", version.id, version.entry.path)
+            })?);
+        }
+        Ok(results)
+    }
+
+    /// Returns false if it met a purge whose record the backup lacks.
+    async fn copy_contents(
+        &self,
+        fetched_count: &mut u64,
+        report: ReportProgress<'_>,
+    ) -> Result<bool> {
+        let Backup { catalog, contents, .. } = &**self.backup;
+        let (end, stored) = (catalog.get_position(), contents.get_metadata(POSITION_NAME)?);
+        let stored = stored.filter(|_| !self.repairs).map(|bytes| postcard::from_bytes(&bytes));
+        let start = stored.transpose()?.map_or(0, |position| catalog.resolve_position(position));
+        let purged_ids = self.backup.list_purged_ids(end, |_| true)?;
+        let (mut sequences, mut is_complete) = (start..end.sequence, true);
+        while let Some(versions) = self.backup.take_versions(&mut sequences)? {
+            let mut lineages = BTreeMap::<StorageKey, Vec<_>>::new();
+            for version in versions {
+                if let Some(id) =
+                    get_content_id(&version.entry).filter(|id| !purged_ids.contains(id))
+                {
+                    lineages.entry(id.0).or_default().push((id, version));
+                }
+            }
+            let copies = stream::iter(lineages.into_values()).map(|list| self.copy_lineage(list));
+            let mut copies = copies.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+            while let Some(results) = copies.try_next().await? {
+                *fetched_count +=
+                    results.iter().filter(|r| matches!(r, Copied::Fetched)).count() as u64;
+                is_complete &= !results.iter().any(|result| matches!(result, Copied::Purged));
+                report(format!("copied {fetched_count} contents"));
+            }
+            if is_complete {
+                let position = LogPosition { sequence: sequences.start, ..end };
+                contents.put_metadata(POSITION_NAME, &postcard::to_stdvec(&position)?)?;
+            }
+            contents.sync()?;
+            self.backup.maintain_stores()?;
+        }
+        Ok(is_complete)
+    }
+}
+
+impl Backup {
+    /// Brings the backup up to date. With `repairs`, it also checks all that it holds, and fetches
+    /// again what is damaged. After a failure, the previous run is still what a restore uses.
+    pub async fn copy_cluster(
+        self: &Arc<Self>,
+        client: &Client,
+        repairs: bool,
+        report: ReportProgress<'_>,
+    ) -> Result<CreateReport> {
+        let run = Run { backup: self, remote: Remote { client, backup: self }, repairs };
+        if repairs {
+            self.check_catalog()?;
+        }
+        run.check_history().await?;
+        let mut new_content_count = 0;
+        for _ in 0..RUN_COUNT_MAX {
+            let time = Timestamp::now();
+            report("copying records".into());
+            let unreachable_sites = run.copy_records().await?;
+            if !run.copy_contents(&mut new_content_count, report).await? {
+                continue;
+            }
+            self.contents.write_checkpoint()?;
+            self.catalog.write_checkpoint()?;
+            write_manifest(&*self.disk, Some(self.create_snapshot(time)?))?;
+            let statistics = self.contents.get_statistics();
+            return Ok(CreateReport {
+                time,
+                new_content_count,
+                content_count: statistics.content_count,
+                stored_bytes: statistics.content_bytes,
+                logical_bytes: statistics.logical_bytes,
+                unerased_count: self.list_unerased_purges()?.iter().map(|p| p.hashes.len()).sum(),
+                unreachable_sites,
+            });
+        }
+        anyhow::bail!("contents were purged during each of {RUN_COUNT_MAX} attempts; run it again")
+    }
+}

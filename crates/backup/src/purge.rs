@@ -1,0 +1,88 @@
+//! The purges in a backup. It erases nothing unasked, because it is the remedy for a wrong purge.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use deltastore_model::api::{
+    PurgeDocument, create_purge_prefix, describe_purges, parse_purge_path,
+};
+use deltastore_model::{ChangeId, Version};
+use deltastore_store::{ListQuery, LogPosition};
+
+use crate::Backup;
+use crate::directory::ContentId;
+
+const PAGE_FILE_COUNT: usize = 1024;
+
+impl Backup {
+    fn list_purge_records(&self, position: LogPosition) -> Result<Vec<(ContentId, Version)>> {
+        let (prefix, limit) = (create_purge_prefix(), PAGE_FILE_COUNT);
+        let mut query = ListQuery { prefix, limit, includes_deleted: true, ..Default::default() };
+        let mut records = Vec::new();
+        loop {
+            let files = self.catalog.list_files(&query, &|_| Some(position.sequence))?;
+            let Some(last) = files.last() else { return Ok(records) };
+            query.after = Some(last.get_path().get_folded().into());
+            let heads = files.into_iter().flat_map(|file| file.0);
+            records
+                .extend(heads.filter_map(|head| Some((parse_purge_path(&head.entry.path)?, head))));
+        }
+    }
+
+    /// Returns the contents of those purges up to `position` that `is_selected` accepts.
+    pub(crate) fn list_purged_ids(
+        &self,
+        position: LogPosition,
+        is_selected: impl Fn(ChangeId) -> bool,
+    ) -> Result<BTreeSet<ContentId>> {
+        let records = self.list_purge_records(position)?.into_iter();
+        Ok(records.filter(|(_, record)| is_selected(record.change_id)).map(|(id, _)| id).collect())
+    }
+
+    /// Returns the contents of the purges `ids`, each of which must be in the backup.
+    pub(crate) fn resolve_purges(
+        &self,
+        position: LogPosition,
+        ids: &[ChangeId],
+    ) -> Result<BTreeSet<ContentId>> {
+        let mut content_ids = BTreeSet::new();
+        for &id in ids {
+            let found = self.list_purged_ids(position, |other| other == id)?;
+            ensure!(
+                !found.is_empty(),
+                "the backup has no purge={id}; `backup purge DIR` lists them"
+            );
+            content_ids.extend(found);
+        }
+        Ok(content_ids)
+    }
+
+    /// Returns the purges whose contents the backup still holds, with the hashes of only those.
+    pub fn list_unerased_purges(&self) -> Result<Vec<PurgeDocument>> {
+        let mut records = Vec::new();
+        for ((key, hash), record) in self.list_purge_records(self.read_snapshot()?.position)? {
+            records.extend(self.contents.has_record(key, hash)?.then_some(record));
+        }
+        Ok(describe_purges(records))
+    }
+
+    /// Erases the contents of the purges `ids` from every file of the backup, and finishes an
+    /// earlier erasure that was interrupted.
+    pub fn erase_purges(&self, ids: &[ChangeId]) -> Result<()> {
+        let mut hashes = BTreeMap::<_, Vec<_>>::new();
+        for (key, hash) in self.resolve_purges(self.read_snapshot()?.position, ids)? {
+            hashes.entry(key).or_default().push(hash);
+        }
+        for (&key, hashes) in &hashes {
+            self.contents.purge_contents(key, hashes)?;
+        }
+        while self.contents.erase_purged_bytes()? {
+            self.maintain_stores()?;
+        }
+        self.contents.write_checkpoint()?;
+        let damaged_count = self.contents.list_damaged(usize::MAX).len();
+        let remedy = crate::directory::DAMAGE_REMEDY;
+        ensure!(damaged_count == 0, "the contents are erased, but another is damaged; {remedy}");
+        Ok(())
+    }
+}

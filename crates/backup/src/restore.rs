@@ -1,0 +1,238 @@
+//! Sends a backup to an empty cluster: the contents, the changes, and then the depot logs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use deltastore_client::Client;
+use deltastore_model::api::{RestoreRequest, RestoreStep, RestoredContent, VersionReference};
+use deltastore_model::{
+    ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Partition, StorageKey, Version,
+};
+use deltastore_store::StoreError;
+use deltastore_system::run_blocking;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use jiff::Timestamp;
+use serde::Serialize;
+
+use crate::check::count_user_versions;
+use crate::directory::{ContentId, DAMAGE_REMEDY, PARTITIONS, Snapshot};
+use crate::remote::Remote;
+use crate::{Backup, ReportProgress};
+
+const CONCURRENT_KEY_COUNT: usize = 32;
+const REQUEST_BYTES: usize = 1 << 20;
+/// Progress below this is half of the next storage key. From it on, the rest is a sequence.
+const CHANGES_PROGRESS: u64 = 1 << 63;
+const DAMAGE_OPTION: &str = "or --allow-damage restores everything else";
+
+#[derive(Default)]
+pub struct RestoreOptions {
+    /// The purges to leave out, so that their contents return.
+    pub undone_purges: Vec<ChangeId>,
+    /// Whether to go on without damaged records and contents.
+    pub allows_damage: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RestoreReport {
+    /// When the backup was made.
+    pub time: Timestamp,
+    /// The versions that this call sent, which excludes those of an interrupted one.
+    pub version_count: u64,
+    pub has_lost_records: bool,
+    /// The versions that were restored without their contents.
+    pub damaged_versions: Vec<VersionReference>,
+}
+
+struct Restore<'a> {
+    backup: &'a Arc<Backup>,
+    remote: Remote<'a>,
+    options: &'a RestoreOptions,
+    snapshot: Snapshot,
+    id: [u8; 16],
+    purged_ids: BTreeSet<ContentId>,
+}
+
+impl Restore<'_> {
+    /// Returns the progress that the cluster has stored.
+    async fn run_step(&self, step: RestoreStep) -> Result<u64> {
+        self.remote.fetch_value("/v1/restore", &RestoreRequest { id: self.id, step }).await
+    }
+
+    async fn send_records(
+        &self,
+        changes: Vec<ChangeRecord>,
+        entries: Vec<(Partition, LogEntry)>,
+        progress: u64,
+    ) -> Result<()> {
+        self.run_step(RestoreStep::Apply { changes, entries, progress }).await.map(drop)
+    }
+
+    /// Sends the contents of `key` as they are stored, bases first. Returns the damaged ones.
+    async fn send_lineage(&self, key: StorageKey) -> Result<Vec<ContentId>> {
+        let (mut sent_hashes, mut last_hash, mut damaged_ids) = (BTreeSet::new(), None, Vec::new());
+        for info in self.backup.contents.list_contents(key)? {
+            let (hash, size) = (info.content.hash, info.content.size);
+            if self.purged_ids.contains(&(key, hash)) {
+                continue;
+            }
+            let base = info.base.and_then(|base| sent_hashes.get(&base).copied().or(last_hash));
+            let backup = self.backup.clone();
+            match run_blocking(move || backup.contents.export(key, hash, base.as_slice())).await {
+                Err(StoreError::Corrupt(_)) => damaged_ids.push((key, hash)),
+                result => {
+                    let encoded = result?;
+                    let content =
+                        RestoredContent { storage_key: key, hash, size, base: encoded.base };
+                    self.remote.send_content(content, encoded.blob).await?;
+                    sent_hashes.insert(hash);
+                    last_hash = Some(hash);
+                }
+            }
+        }
+        Ok(damaged_ids)
+    }
+
+    /// Progress is stored only up to the first damage, so that a later call meets it too.
+    async fn send_contents(
+        &self,
+        progress: u64,
+        report: ReportProgress<'_>,
+    ) -> Result<BTreeSet<ContentId>> {
+        let mut start = (progress < CHANGES_PROGRESS).then_some(progress << 1);
+        let (mut damaged_ids, mut key_count) = (BTreeSet::new(), 0);
+        while start.is_some() {
+            let sends =
+                stream::iter(self.backup.take_keys(&mut start)?).map(|key| self.send_lineage(key));
+            let mut sends = sends.buffer_unordered(CONCURRENT_KEY_COUNT);
+            while let Some(ids) = sends.try_next().await? {
+                damaged_ids.extend(ids);
+                key_count += 1;
+                report(format!("sent the histories of {key_count} files"));
+            }
+            if damaged_ids.is_empty() {
+                let progress = start.map_or(CHANGES_PROGRESS, |number| number >> 1);
+                self.send_records(Vec::new(), Vec::new(), progress).await?;
+            }
+        }
+        Ok(damaged_ids)
+    }
+
+    /// Sends the changes whose first versions are among `versions`.
+    async fn send_changes(&self, versions: &[Version], progress: u64) -> Result<()> {
+        let (mut changes, mut byte_count) = (Vec::new(), 0);
+        for &Version { id, change_id, .. } in versions {
+            if id != change_id.get_version_id(0) || self.options.undone_purges.contains(&change_id)
+            {
+                continue;
+            }
+            let record = self.backup.catalog.get_change(id)?.context(DAMAGE_REMEDY)?;
+            let record_bytes = postcard::to_stdvec(&record)?.len();
+            if byte_count > 0 && byte_count + record_bytes > REQUEST_BYTES {
+                self.send_records(std::mem::take(&mut changes), Vec::new(), 0).await?;
+                byte_count = 0;
+            }
+            changes.push(record);
+            byte_count += record_bytes;
+        }
+        self.send_records(changes, Vec::new(), progress).await
+    }
+
+    /// Sends the depot log of `partition` without the numbers of the undone purges. Those are in the
+    /// system depot, so the numbers, times and digests of users' depots stay the same.
+    async fn send_log(&self, partition: Partition) -> Result<()> {
+        let (mut head, length) =
+            (LogHead::default(), self.snapshot.log_lengths[usize::from(partition)]);
+        while head.length < length {
+            let mut entries =
+                self.backup.catalog.list_log_entries(partition, head.length, REQUEST_BYTES)?;
+            ensure!(!entries.is_empty(), "a depot log of the backup is damaged; {DAMAGE_REMEDY}");
+            entries.retain(|entry| entry.previous.length < length);
+            for entry in &mut entries {
+                entry.operations.retain(|operation| {
+                    !matches!(operation, LogOperation::Number { id, .. } if self.options.undone_purges.contains(id))
+                });
+                entry.previous = head;
+                head = entry.compute_head();
+            }
+            let entries = entries.into_iter().map(|entry| (partition, entry)).collect();
+            self.send_records(Vec::new(), entries, 0).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Backup {
+    /// Returns the contents that stay purged. Fails if an undone purge cannot be undone.
+    fn select_purged_ids(
+        &self,
+        snapshot: &Snapshot,
+        undone: &[ChangeId],
+    ) -> Result<BTreeSet<ContentId>> {
+        let purged_ids = self.list_purged_ids(snapshot.position, |id| !undone.contains(&id))?;
+        for id @ (_, hash) in self.resolve_purges(snapshot.position, undone)? {
+            ensure!(
+                !purged_ids.contains(&id),
+                "another purge also covers hash={hash}; undo that too (see `backup purge DIR`)"
+            );
+            ensure!(
+                self.has_content(id)?,
+                "the purge of hash={hash} cannot be undone: the backup never had it, or has erased it"
+            );
+        }
+        Ok(purged_ids)
+    }
+
+    /// Restores the last complete run into the empty cluster of `client`, or continues to.
+    pub async fn restore_cluster(
+        self: &Arc<Self>,
+        client: &Client,
+        options: &RestoreOptions,
+        report: ReportProgress<'_>,
+    ) -> Result<RestoreReport> {
+        let mut snapshot = self.read_snapshot()?;
+        let identity = (&snapshot, BTreeSet::from_iter(&options.undone_purges));
+        let id = ChangeId::from(blake3::hash(&postcard::to_stdvec(&identity)?)).0;
+        self.check_catalog()?;
+        let (time, has_lost_records) = (snapshot.time, !self.has_all_records(&snapshot));
+        if has_lost_records {
+            ensure!(
+                options.allows_damage,
+                "a record of the backup is damaged; {DAMAGE_REMEDY}, {DAMAGE_OPTION}"
+            );
+            snapshot = self.create_snapshot(time)?;
+        }
+        let purged_ids = self.select_purged_ids(&snapshot, &options.undone_purges)?;
+        let (remote, end) = (Remote { client, backup: self }, snapshot.position.sequence);
+        let restore = Restore { backup: self, remote, options, snapshot, id, purged_ids };
+        let progress = restore.run_step(RestoreStep::Begin).await?;
+        let damaged_ids = restore.send_contents(progress, report).await?;
+
+        let (mut version_count, mut damaged_versions) = (0, Vec::new());
+        let mut sequences = progress.saturating_sub(CHANGES_PROGRESS)..end;
+        while let Some(versions) = self.take_versions(&mut sequences)? {
+            damaged_versions.extend(self.find_damaged_versions(
+                &versions,
+                &damaged_ids,
+                &restore.purged_ids,
+            )?);
+            if let Some(VersionReference { path, id }) = damaged_versions.first() {
+                ensure!(
+                    options.allows_damage,
+                    "version={id} of path={path:?} is damaged in the backup; {DAMAGE_REMEDY}, {DAMAGE_OPTION}"
+                );
+            }
+            let is_intact = damaged_ids.is_empty() && damaged_versions.is_empty();
+            let progress = if is_intact { CHANGES_PROGRESS + sequences.start } else { 0 };
+            restore.send_changes(&versions, progress).await?;
+            version_count += count_user_versions(&versions);
+            report(format!("sent {version_count} versions"));
+        }
+        for partition in PARTITIONS {
+            restore.send_log(partition).await?;
+        }
+        restore.run_step(RestoreStep::Finish).await?;
+        Ok(RestoreReport { time, version_count, has_lost_records, damaged_versions })
+    }
+}

@@ -1,0 +1,234 @@
+//! `deltastore backup create|verify|restore|purge|get`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use deltastore_backup::{Backup, CreateReport, RestoreOptions};
+use deltastore_client::{Client, Method};
+use deltastore_model::ChangeId;
+use deltastore_model::api::{ClusterReply, NodeReport, VersionDocument, VersionReference};
+use serde_json::json;
+
+use super::purge::write_purges;
+use crate::context::Context;
+use crate::exit_status::ExitStatus;
+use crate::files::parse_path;
+use crate::output::{format_bytes, format_count, print_warning, write_line};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+const READY_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Subcommand)]
+pub enum BackupCommand {
+    /// Copy what the cluster has and DIR lacks, verifying each content
+    Create {
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// Also check all that DIR holds, and fetch again what is damaged
+        #[arg(long)]
+        repair: bool,
+    },
+    /// Rebuild everything in DIR and check its hash; needs no cluster
+    Verify {
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+    },
+    /// Restore DIR into a running, empty cluster of any shape, or continue to
+    Restore {
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// Leave this purge out, so that its contents return
+        #[arg(long = "undo-purge", value_name = "ID")]
+        undone_purges: Vec<ChangeId>,
+        /// Restore what is intact if DIR is damaged
+        #[arg(long)]
+        allow_damage: bool,
+    },
+    /// Erase from DIR the contents that the cluster has purged
+    Purge {
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// A purge to apply; by default, all
+        #[arg(long = "id", value_name = "ID")]
+        ids: Vec<ChangeId>,
+        /// Erase the contents; without it, only list the purges whose contents DIR holds
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Write one version from DIR to a new file, even if the cluster has purged it
+    Get {
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        path: String,
+        #[arg(long, value_name = "ID")]
+        version: String,
+        #[arg(short, long, value_name = "FILE")]
+        output: PathBuf,
+    },
+}
+
+/// Returns a function that prints a line of progress at most once in `REPORT_INTERVAL`.
+fn create_reporter() -> impl Fn(String) + Sync {
+    let last_time = Mutex::new(Instant::now());
+    move |line| {
+        if let Ok(mut time) = last_time.lock()
+            && time.elapsed() >= REPORT_INTERVAL
+        {
+            *time = Instant::now();
+            eprintln!("{line}");
+        }
+    }
+}
+
+fn describe_backup(report: &CreateReport, text: &mut String) {
+    *text += &format!(
+        "The backup is complete as of {:.0}: {} new, {} in all, {} stored for {} of full copies.\n",
+        report.time,
+        format_count(report.new_content_count as usize, "content"),
+        report.content_count,
+        format_bytes(report.stored_bytes),
+        format_bytes(report.logical_bytes),
+    );
+    if report.unerased_count > 0 {
+        let contents = format_count(report.unerased_count, "content");
+        *text += &format!("It holds {contents} that the cluster has purged; see `backup purge`.\n");
+    }
+}
+
+async fn create_backup(
+    directory: &Path,
+    repairs: bool,
+    context: &Context,
+) -> anyhow::Result<ExitStatus> {
+    let (client, backup) = (context.create_client()?, Backup::open_or_create(directory)?);
+    let report = backup.copy_cluster(&client, repairs, &create_reporter()).await?;
+    if report.unreachable_sites.len() > 1 {
+        let sites = Vec::from_iter(report.unreachable_sites.iter().cloned()).join(", ");
+        print_warning(&format!(
+            "sites {sites} did not answer; saves that only they hold are missing"
+        ));
+    }
+    context.print(&report, |text| describe_backup(&report, text))?;
+    Ok(ExitStatus::Done)
+}
+
+fn write_damage(versions: &[VersionReference], text: &mut String) {
+    for VersionReference { path, id } in versions {
+        write_line(text, &format!("DAMAGED {path} {id}"));
+    }
+}
+
+async fn verify_backup(directory: &Path, context: &Context) -> anyhow::Result<ExitStatus> {
+    let report = Backup::open(directory)?.check_files(&create_reporter()).await?;
+    let damaged_count = report.damaged_versions.len();
+    context.print(&report, |text| {
+        write_damage(&report.damaged_versions, text);
+        let versions = format_count(report.version_count as usize, "version");
+        *text +=
+            &format!("The backup of {:.0} has {versions}, {damaged_count} damaged.\n", report.time);
+        text.extend(
+            (damaged_count > 0).then_some("`backup create --repair` fetches them again.\n"),
+        );
+    })?;
+    Ok(if damaged_count == 0 { ExitStatus::Done } else { ExitStatus::Failed })
+}
+
+/// The nodes catch up once at the end of a restore, as after a restart.
+async fn wait_until_ready(client: &Client) {
+    let is_ready = |node: &NodeReport| node.status.as_ref().is_none_or(|status| status.is_ready());
+    let start_time = Instant::now();
+    while start_time.elapsed() < READY_TIMEOUT {
+        let reply = client.call_json::<ClusterReply>(Method::GET, "/v1/cluster", None::<&()>).await;
+        if reply.is_ok_and(|reply| reply.nodes.iter().all(is_ready)) {
+            return;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    print_warning("some nodes are still catching up; see `deltastore cluster status`");
+}
+
+async fn restore_backup(
+    directory: &Path,
+    options: RestoreOptions,
+    context: &Context,
+) -> anyhow::Result<ExitStatus> {
+    let (client, backup) = (context.create_client()?, Backup::open(directory)?);
+    let report = backup.restore_cluster(&client, &options, &create_reporter()).await?;
+    wait_until_ready(&client).await;
+    let is_intact = report.damaged_versions.is_empty() && !report.has_lost_records;
+    context.print(&report, |text| {
+        write_damage(&report.damaged_versions, text);
+        *text += &format!("Restored the backup of {:.0}.\n", report.time);
+        if report.has_lost_records {
+            *text += "Damaged records and their descendants are missing, and later numbers may differ.\n";
+        }
+        if !report.damaged_versions.is_empty() {
+            *text += "The damaged versions have no content; purge them, so that repair stops seeking it.\n";
+        }
+    })?;
+    Ok(if is_intact { ExitStatus::Done } else { ExitStatus::Failed })
+}
+
+fn purge_backup(
+    directory: &Path,
+    mut ids: Vec<ChangeId>,
+    erases: bool,
+    context: &Context,
+) -> anyhow::Result<ExitStatus> {
+    let backup = Backup::open(directory)?;
+    let mut purges = backup.list_unerased_purges()?;
+    if ids.is_empty() {
+        ids.extend(purges.iter().map(|purge| purge.id));
+    }
+    purges.retain(|purge| ids.contains(&purge.id));
+    if erases {
+        backup.erase_purges(&ids)?;
+    }
+    context.print(&json!({"purges": purges, "erased": erases}), |text| {
+        write_purges(&purges, text);
+        *text += match (purges.is_empty(), erases) {
+            (true, _) => "The backup holds no content of a purge that it knows. `backup create` copies later ones.\n",
+            (false, true) => "Their contents are erased from the backup.\n",
+            (false, false) => "Nothing was erased. Add --yes to erase their contents from the backup, for good.\n",
+        };
+    })?;
+    Ok(ExitStatus::Done)
+}
+
+fn extract_version(
+    directory: &Path,
+    path: &str,
+    id_prefix: &str,
+    output: &Path,
+    context: &Context,
+) -> anyhow::Result<ExitStatus> {
+    ensure!(!output.exists(), "file={output:?} exists; name a new one");
+    let backup = Backup::open(directory)?;
+    let version = backup.find_version(&parse_path(path)?, id_prefix)?;
+    let output = std::path::absolute(output)?;
+    let mut file = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(&output))?;
+    backup.read_content(&version, &mut file)?;
+    file.persist_noclobber(&output)?.sync_all()?;
+    context.print(&VersionDocument::from(version), |_| {})?;
+    Ok(ExitStatus::Done)
+}
+
+pub fn run_command(command: BackupCommand, context: &Context) -> anyhow::Result<ExitStatus> {
+    match command {
+        BackupCommand::Create { directory, repair } => {
+            context.block_on(create_backup(&directory, repair, context))
+        }
+        BackupCommand::Verify { directory } => context.block_on(verify_backup(&directory, context)),
+        BackupCommand::Restore { directory, undone_purges, allow_damage } => {
+            let options = RestoreOptions { undone_purges, allows_damage: allow_damage };
+            context.block_on(restore_backup(&directory, options, context))
+        }
+        BackupCommand::Purge { directory, ids, yes } => purge_backup(&directory, ids, yes, context),
+        BackupCommand::Get { directory, path, version, output } => {
+            extract_version(&directory, &path, &version, &output, context)
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! `deltastore purge`.
+
+use deltastore_client::{Client, Purge, PurgePreview, Version};
+use deltastore_model::{ErrorCode, FilePath, VersionId};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::files::parse_path;
+use crate::output::{describe_version, format_count, write_line};
+
+#[derive(clap::Args)]
+pub struct PurgeArguments {
+    /// The full path of the file, also inside a workspace
+    #[arg(required_unless_present = "list")]
+    path: Option<String>,
+    /// A version to purge; by default, every version of PATH
+    #[arg(long = "version", value_name = "ID")]
+    versions: Vec<String>,
+    /// Why, for the record
+    #[arg(short = 'm', long, visible_alias = "message", default_value = "")]
+    reason: String,
+    /// Erase the contents; without it, only list what would be erased
+    #[arg(long)]
+    yes: bool,
+    /// List the earlier purges, with their authors and reasons
+    #[arg(long, conflicts_with_all = ["path", "versions", "reason", "yes"])]
+    list: bool,
+}
+
+pub fn write_purges(purges: &[Purge], text: &mut String) {
+    for Purge { id, path, author, reason, time, hashes } in purges {
+        let contents = format_count(hashes.len(), "content");
+        write_line(
+            text,
+            format!("{id}  {time:.0}  {author}  {contents} of {path}  {reason}").trim_end(),
+        );
+    }
+}
+
+fn write_versions(versions: &[Version], text: &mut String) {
+    for version in versions {
+        write_line(text, &format!("  {}  {}", version.path, describe_version(version)));
+    }
+}
+
+fn describe_outcome(preview: &PurgePreview, purge: Option<&Purge>, text: &mut String) {
+    let verb = if purge.is_some() { "Purged" } else { "This would purge" };
+    let count = format_count(preview.versions.len(), "version");
+    *text +=
+        &format!("{verb} {count}. Equal contents are stored once, so they are purged together:\n");
+    write_versions(&preview.versions, text);
+    let other_copies = Vec::from_iter(preview.other_copies.iter().filter(|v| !v.purged).cloned());
+    if !other_copies.is_empty() {
+        *text += "These have the same bytes in a separate copy, and need a purge of their own:\n";
+        write_versions(&other_copies, text);
+    }
+    *text += &match purge {
+        None => "Nothing was erased. Add --yes to erase them at every site, for good.\n".into(),
+        Some(Purge { id, .. }) => format!(
+            "Purge {id} is recorded; `deltastore cluster status` shows its erasure at each site.\n\
+             Backups and workspaces keep their copies.\n"
+        ),
+    };
+}
+
+async fn select_versions(
+    client: &Client,
+    path: &FilePath,
+    id_prefixes: &[String],
+) -> anyhow::Result<Vec<VersionId>> {
+    let mut ids = Vec::new();
+    for id_prefix in id_prefixes {
+        let version = client.resolve_version(path, id_prefix).await?;
+        let (id, found_path) = (version.id, &version.path);
+        let message = format!("version={id} is of path={found_path:?}; name that path");
+        let is_own = found_path.get_folded() == path.get_folded();
+        anyhow::ensure!(is_own, ErrorCode::InvalidRequest.with_message(message));
+        ids.push(id);
+    }
+    if id_prefixes.is_empty() {
+        ids.extend(client.get_log(path, None).await?.iter().map(|version| version.id));
+    }
+    Ok(ids)
+}
+
+async fn purge_path(
+    path: &str,
+    arguments: &PurgeArguments,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let (client, path) = (context.create_client()?, parse_path(path)?);
+    let ids = select_versions(&client, &path, &arguments.versions).await?;
+    let preview = client.preview_purge(&path, &ids).await?;
+    let purge = match arguments.yes {
+        true => Some(client.purge_versions(&path, &ids, &arguments.reason).await?),
+        false => None,
+    };
+    let PurgePreview { versions, other_copies, .. } = &preview;
+    let document = json!({"versions": versions, "other_copies": other_copies, "purge": purge});
+    context.print(&document, |text| describe_outcome(&preview, purge.as_ref(), text))
+}
+
+pub fn run_purge(arguments: PurgeArguments, context: &Context) -> anyhow::Result<()> {
+    if let Some(path) = &arguments.path {
+        return context.block_on(purge_path(path, &arguments, context));
+    }
+    let purges = context.block_on(context.create_client()?.list_purges())?;
+    context.print(&json!({"purges": purges}), |text| write_purges(&purges, text))
+}

@@ -1,0 +1,129 @@
+//! Reads the depot log and the changes of a partition, for a backup.
+
+use std::sync::Arc;
+
+use deltastore_model::api::{ChangeExportRequest, LogExport, LogExportRequest};
+use deltastore_model::{ChangeRecord, ErrorCode, Partition, Result, Site};
+use deltastore_runtime::Priority;
+use deltastore_store::{Catalog, LogPosition};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use super::state::CatalogReader;
+use crate::replication::FetchChanges;
+use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, View, retry_until};
+
+const PAGE_BYTES: usize = 256 << 10;
+const UNNUMBERED_COUNT_MAX: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExportLog {
+    request: LogExportRequest,
+    /// A state of the receiver that includes every save that its site has acknowledged.
+    position: LogPosition,
+}
+
+impl Request for ExportLog {
+    type Handler = CatalogReader;
+    type Reply = LogExport;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Bulk
+    }
+
+    fn get_work_bytes(&self) -> u64 {
+        PAGE_BYTES as u64
+    }
+
+    async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<LogExport> {
+        let LogExportRequest { partition, start_index } = self.request;
+        let read = move |catalog: &Catalog| {
+            // In this order, a change that gets its number meanwhile is in the entries.
+            let unnumbered_ids =
+                catalog.list_unnumbered_changes(partition, None, UNNUMBERED_COUNT_MAX)?;
+            let head = catalog.get_log_head(partition)?;
+            let mut entries = catalog.list_log_entries(partition, start_index, PAGE_BYTES)?;
+            entries.retain(|entry| entry.previous.length < head.length);
+            Ok(LogExport { entries, head, unnumbered_ids, unreachable_sites: Vec::new() })
+        };
+        let export = reader.read_at_positions(vec![self.position], read).await?;
+        if export.unnumbered_ids.len() >= UNNUMBERED_COUNT_MAX {
+            let message = format!(
+                "partition={partition} has over {UNNUMBERED_COUNT_MAX} changes without a number; \
+                 retry when unnumbered_count has fallen"
+            );
+            return Err(ErrorCode::Unavailable.with_message(message).into());
+        }
+        Ok(export)
+    }
+}
+
+fn check_partition(view: &View, partition: Partition) -> Result<()> {
+    if usize::from(partition) < view.layout.get_partition_count() {
+        return Ok(());
+    }
+    Err(ErrorCode::InvalidRequest.with_message(format!("partition={partition} is unknown")))
+}
+
+impl CatalogReader {
+    async fn export_site_log(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        site: &Site,
+        request: LogExportRequest,
+    ) -> Outcome<LogExport> {
+        let pins = self.pin_partitions(view, site, &[request.partition], None).await?;
+        let pin = pins.into_values().next().ok_or(Failure::NotReady)?;
+        self.call_pinned(view, &pin.node, ExportLog { request, position: pin.position }).await
+    }
+
+    /// Reads this site's log, and at its end what the other sites have beyond it.
+    pub async fn export_log(self: &Arc<Self>, request: LogExportRequest) -> Result<LogExport> {
+        check_partition(&self.rpc.get_view(), request.partition)?;
+        let read_locally = |_| async {
+            let view = self.rpc.get_view();
+            self.export_site_log(&view, view.get_site(), request).await
+        };
+        let mut export = retry_until(Instant::now() + REQUEST_TIMEOUT, read_locally).await?;
+        let start_index = request.start_index + export.entries.len() as u64;
+        if start_index < export.head.length {
+            return Ok(export);
+        }
+        let (view, mut reads) = (self.rpc.get_view(), Vec::new());
+        for site in view.get_other_active_sites() {
+            let read =
+                self.export_site_log(&view, site, LogExportRequest { start_index, ..request });
+            reads.push(async move { (site, timeout(REQUEST_TIMEOUT / 2, read).await) });
+        }
+        let mut later_entries = Vec::new();
+        for (site, outcome) in join_all(reads).await {
+            let Ok(Ok(remote)) = outcome else {
+                export.unreachable_sites.push(site.name.clone());
+                continue;
+            };
+            export.unnumbered_ids.extend(remote.unnumbered_ids);
+            if remote.head.length > export.head.length {
+                (export.head, later_entries) = (remote.head, remote.entries);
+            }
+        }
+        export.entries.extend(later_entries);
+        Ok(export)
+    }
+
+    /// Returns the changes of some of the versions, from the nearest replica that has any.
+    pub async fn export_changes(
+        self: &Arc<Self>,
+        ChangeExportRequest { partition, version_ids }: ChangeExportRequest,
+    ) -> Result<Vec<ChangeRecord>> {
+        let view = self.rpc.get_view();
+        check_partition(&view, partition)?;
+        let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
+        let fetch = |peer| {
+            let version_ids = version_ids.clone();
+            let request = FetchChanges { version_ids, ancestor_count: 0, is_background: true };
+            self.rpc.call_peer(&view, &peer, request)
+        };
+        Ok(self.rpc.try_in_order(replicas.collect(), fetch).await?)
+    }
+}

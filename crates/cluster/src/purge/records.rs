@@ -1,0 +1,249 @@
+//! Recording a purge, and following the records of all purges.
+//!
+//! A node erases nothing before the record has a change number. A record that is only visible may
+//! be unacknowledged, and vanish with a disk; a numbered one is synced at two sites at least.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::api::{
+    PAGE_ENTRY_COUNT_DEFAULT, PURGE_PATH_ATTRIBUTE, PurgeDocument, PurgePreview, VersionDocument,
+    create_purge_path, create_purge_prefix, describe_purges, parse_purge_path,
+};
+use deltastore_model::{
+    ChangeHeader, ChangeId, ErrorCode, IdempotencyKey, NumberQuery, Result, Version,
+};
+use derive_new::new;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::api::{EntryRequest, EntrySource, ListRequest};
+use crate::catalog::CatalogReader;
+use crate::content::{ContentId, ContentName};
+use crate::depot_log::DepotLog;
+use crate::executor::Executor;
+use crate::purged_contents::PurgedContents;
+use crate::rpc::{Failure, Outcome, Request, Rpc, View};
+use crate::save::SaveCoordinator;
+use crate::worker::{Worker, WorkerState};
+
+/// Only a node that missed the announcement of a purge depends on the polls.
+const POLL_INTERVAL: Duration = Duration::from_secs(4);
+const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(20);
+const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// States that the record of a purge of these contents has a number.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AnnouncePurge(BTreeSet<ContentId>);
+
+impl Request for AnnouncePurge {
+    type Handler = Purges;
+    type Reply = ();
+
+    async fn serve(self, purges: &Arc<Purges>, _: &Arc<View>) -> Outcome<()> {
+        purges.purged.add_durable(self.0);
+        Ok(())
+    }
+}
+
+/// Writes and reads the records of purges.
+#[derive(new)]
+pub(crate) struct Purges {
+    executor: Arc<Executor>,
+    rpc: Arc<Rpc>,
+    purged: Arc<PurgedContents>,
+    catalog_reader: Arc<CatalogReader>,
+    depot_log: Arc<DepotLog>,
+    coordinator: Arc<SaveCoordinator>,
+}
+
+/// Returns the contents of `versions` that a purge erases, which excludes the empty one.
+fn list_content_ids(versions: &[Version]) -> Result<BTreeSet<ContentId>> {
+    let names = versions.iter().filter_map(ContentName::from_version);
+    let ids = BTreeSet::from_iter(names.filter(|name| name.content.size > 0).map(|n| n.get_id()));
+    if ids.is_empty() {
+        let message =
+            "versions names only deletions and empty contents, which have nothing to purge";
+        return Err(ErrorCode::InvalidRequest.with_message(message));
+    }
+    Ok(ids)
+}
+
+impl Purges {
+    pub async fn preview_purge(
+        &self,
+        versions: &[Version],
+        cursor: Option<&str>,
+    ) -> Result<PurgePreview> {
+        let ids = list_content_ids(versions)?;
+        let hashes = ids.iter().map(|&(_, hash)| hash).collect();
+        let (found, next_cursor) = self.catalog_reader.search_hashes(hashes, cursor).await?;
+        let mut preview = PurgePreview { next_cursor, ..Default::default() };
+        for version in found {
+            let name = ContentName::from_version(&version);
+            let list = match name.is_some_and(|name| ids.contains(&name.get_id())) {
+                true => &mut preview.versions,
+                false => &mut preview.other_copies,
+            };
+            let purged = self.purged.contains_version(&version);
+            list.push(VersionDocument { purged, ..version.into() });
+        }
+        Ok(preview)
+    }
+
+    /// Returns once the record has a number, and the nodes that answer refuse the contents.
+    pub async fn purge_versions(
+        &self,
+        versions: &[Version],
+        author: &str,
+        reason: &str,
+    ) -> Result<PurgeDocument> {
+        let ids = list_content_ids(versions)?;
+        let path = format!("{:.250}", versions[0].entry.path);
+        let create_entry = |&id: &ContentId| EntryRequest {
+            path: create_purge_path(id),
+            parents: Vec::new(),
+            attributes: [(PURGE_PATH_ATTRIBUTE.into(), path.clone())].into(),
+            source: EntrySource::Deletion,
+        };
+        let header = ChangeHeader {
+            idempotency_key: IdempotencyKey::default(),
+            author: author.into(),
+            message: reason.into(),
+            authored_time_us: None,
+        };
+        let entries = ids.iter().map(create_entry).collect();
+        let saved = self.coordinator.save_change(header, Vec::new(), entries, None).await?;
+        let saved = saved.expect("only a lock check refuses a save");
+        let record = &saved[0].version;
+        let query = NumberQuery::Change(record.change_id);
+        self.depot_log.locate_number(record.entry.path.get_depot(), query).await.map_err(
+            |failure| {
+                ErrorCode::OutcomeUnknown.with_message(format!(
+                "the purge is recorded, and erasure starts when a majority of sites has confirmed \
+                 it ({failure}); run it again to check"
+            ))
+            },
+        )?;
+        let (view, request) = (self.rpc.get_view(), AnnouncePurge(ids));
+        let mut calls = Vec::new();
+        for peer in view.get_all_peers() {
+            calls.push(timeout(
+                ANNOUNCEMENT_TIMEOUT,
+                self.rpc.call_peer(&view, &peer, request.clone()),
+            ));
+        }
+        join_all(calls).await;
+        Ok(describe_purges(saved.into_iter().map(|saved| saved.version)).swap_remove(0))
+    }
+
+    pub async fn list_purges(&self) -> Result<Vec<PurgeDocument>> {
+        Ok(describe_purges(self.list_records().await?.0))
+    }
+
+    /// Returns all records, and the cursor of later ones.
+    async fn list_records(&self) -> Result<(Vec<Version>, Option<String>)> {
+        let (prefix, limit) = (create_purge_prefix(), PAGE_ENTRY_COUNT_DEFAULT);
+        let mut request = ListRequest { prefix, cursor: None, limit, includes_deleted: true };
+        let mut records = Vec::new();
+        loop {
+            let page = self.catalog_reader.list_files(request.clone()).await?;
+            records.extend(page.files.into_iter().flat_map(|file| file.0));
+            request.cursor = page.next_cursor;
+            if request.cursor.is_none() {
+                return Ok((records, page.feed_cursor));
+            }
+        }
+    }
+
+    /// Returns the records after `cursor`, and the next cursor.
+    async fn list_new_records(&self, mut cursor: String) -> Result<(Vec<Version>, Option<String>)> {
+        let (prefix, mut records) = (create_purge_prefix(), Vec::new());
+        loop {
+            let page = self
+                .catalog_reader
+                .list_changes(&prefix, &cursor, PAGE_ENTRY_COUNT_DEFAULT)
+                .await?;
+            records.extend(page.files.into_iter().flat_map(|file| file.0));
+            cursor = page.cursor;
+            if !page.has_more {
+                return Ok((records, Some(cursor)));
+            }
+        }
+    }
+}
+
+/// A step brings `PurgedContents` up to date.
+#[derive(new)]
+pub(crate) struct PurgeLoader {
+    purges: Arc<Purges>,
+    #[new(default)]
+    cursor: Option<String>,
+    /// The purges that are not known to have a number.
+    #[new(default)]
+    unnumbered: BTreeMap<ChangeId, BTreeSet<ContentId>>,
+    #[new(value = "RETRY_INTERVAL_MIN")]
+    retry_interval: Duration,
+}
+
+impl PurgeLoader {
+    async fn read_records(&mut self) -> Result<Vec<Version>> {
+        if let Some(cursor) = self.cursor.take()
+            && let Ok((records, cursor)) = self.purges.list_new_records(cursor).await
+        {
+            self.cursor = cursor;
+            return Ok(records);
+        }
+        let (records, cursor) = self.purges.list_records().await?;
+        self.cursor = cursor;
+        // The replica of the cursor has restarted, and may have lost unacknowledged records.
+        self.unnumbered.clear();
+        Ok(records)
+    }
+}
+
+impl Worker for PurgeLoader {
+    const NAME: &str = "purge_records";
+
+    async fn run_step(&mut self) -> Outcome<WorkerState> {
+        let records = self.read_records().await.map_err(Failure::from)?;
+        let Purges { purged, depot_log, .. } = &*self.purges;
+        for record in records {
+            let id = parse_purge_path(&record.entry.path);
+            if let Some(id) = id.filter(|&id| !purged.is_durable(id)) {
+                self.unnumbered.entry(record.change_id).or_default().insert(id);
+            }
+        }
+        purged.set_requested(self.unnumbered.values().flatten().copied().collect());
+        let prefix = create_purge_prefix();
+        let depot = prefix.get_depot().unwrap_or_default();
+        for id in Vec::from_iter(self.unnumbered.keys().copied()) {
+            if depot_log.find_local_number(depot, NumberQuery::Change(id)).await?.is_some() {
+                purged.add_durable(self.unnumbered.remove(&id).unwrap_or_default());
+            }
+        }
+        Ok(WorkerState::Idle)
+    }
+
+    async fn wait_for_work(&mut self) {
+        let Purges { executor, purged, .. } = &*self.purges;
+        let interval = if self.unnumbered.is_empty() { POLL_INTERVAL } else { RETRY_INTERVAL_MAX };
+        tokio::select! {
+            biased;
+            () = purged.load_request.notified() => {}
+            () = executor.sleep_with_jitter(interval) => {}
+        }
+    }
+
+    async fn wait_to_retry(&mut self) {
+        if self.purges.purged.is_loaded() {
+            return self.wait_for_work().await;
+        }
+        sleep(RETRY_INTERVAL_MIN).await;
+        let _ = timeout(self.retry_interval, self.purges.purged.load_request.notified()).await;
+        self.retry_interval = RETRY_INTERVAL_MAX.min(2 * self.retry_interval);
+    }
+}

@@ -1,0 +1,300 @@
+//! Restores a backup into an empty cluster: contents, then changes, then the chosen log entries.
+//!
+//! The entries are applied without a vote, so nothing else may be numbered meanwhile. Every node
+//! stores a mark first, and while it has one, it refuses saves and casts no vote in a depot log.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use deltastore_model::api::{RestoreRequest, RestoreStep, RestoredContent};
+use deltastore_model::{ChangeRecord, Error, ErrorCode, LogEntry, Partition, Result, Site};
+use deltastore_runtime::Priority;
+use deltastore_store::{Applied, AppliedEntry, Blob, Catalog, Encoded};
+use derive_new::new;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::content::{ContentName, Exporter, Fetcher, Holder, Payloads, Transfer};
+use crate::purged_contents::PurgedContents;
+use crate::replication::{ENTRY_WORK_BYTES, Replicator};
+use crate::rpc::{
+    Failure, Outcome, Peer, REQUEST_TIMEOUT, Request, Rpc, View, compute_transfer_timeout,
+    decode_value, encode_value, retry_until,
+};
+use crate::storage::Storage;
+
+/// The catalog's metadata with the `Mark`, or with no bytes after a restore.
+const METADATA_NAME: &str = "restore.1";
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    id: [u8; 16],
+    progress: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Action {
+    Inspect,
+    Mark,
+    Apply {
+        changes: Vec<ChangeRecord>,
+        entries: Vec<(Partition, LogEntry)>,
+        progress: u64,
+    },
+    /// Ends the leaders, whose logs predate the restore, as a restart would.
+    Restart,
+    Unmark,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RunRestoreAction {
+    id: [u8; 16],
+    action: Action,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NodeState {
+    mark: Option<Mark>,
+    is_empty: bool,
+}
+
+impl Request for RunRestoreAction {
+    type Handler = Restorer;
+    type Reply = NodeState;
+    const IS_EPOCH_BOUND: bool = true;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Bulk
+    }
+
+    fn get_work_bytes(&self) -> u64 {
+        let Action::Apply { changes, entries, .. } = &self.action else { return 0 };
+        let version_counts = changes.iter().map(|record| record.change.get_entries().len());
+        let operation_counts = entries.iter().map(|(_, entry)| entry.operations.len());
+        version_counts.chain(operation_counts).sum::<usize>() as u64 * ENTRY_WORK_BYTES
+    }
+
+    async fn serve(self, restorer: &Arc<Restorer>, view: &Arc<View>) -> Outcome<NodeState> {
+        let Self { id, action } = self;
+        // A repeated action that arrives after `Unmark` must not mark the node again.
+        let _lock = restorer.action_lock.lock().await;
+        let state = restorer.read_state(view)?;
+        match (action, state.mark) {
+            (Action::Mark, None) => restorer.store_mark(Some(Mark { id, progress: 0 })).await?,
+            (Action::Apply { changes, entries, progress }, Some(mark)) if mark.id == id => {
+                let apply = |catalog: &Catalog| apply_records(catalog, changes, entries);
+                if !restorer.catalog.run_job(false, apply).await? {
+                    return Err(Failure::NotReady);
+                }
+                restorer
+                    .store_mark(Some(Mark { id, progress: progress.max(mark.progress) }))
+                    .await?
+            }
+            (Action::Apply { .. }, _) => {
+                let message = format!("node={} is not in this restore; run it again", view.name);
+                return Err(ErrorCode::InvalidRequest.with_message(message).into());
+            }
+            (Action::Restart, Some(mark)) if mark.id == id => {
+                restorer.catalog.invalidate_observers()
+            }
+            (Action::Unmark, Some(mark)) if mark.id == id => {
+                restorer.store_mark(None).await?;
+                restorer.purged.load_request.notify_one();
+            }
+            _ => {}
+        }
+        restorer.read_state(view)
+    }
+}
+
+/// Returns false if the catalog lacks earlier records, which it then copies from other replicas.
+fn apply_records(
+    catalog: &Catalog,
+    changes: Vec<ChangeRecord>,
+    entries: Vec<(Partition, LogEntry)>,
+) -> deltastore_store::Result<bool> {
+    for record in &changes {
+        if let Applied::MissingParents(_) = catalog.apply_change(record)? {
+            return Ok(false);
+        }
+    }
+    for (partition, entry) in &entries {
+        match catalog.apply_log_entry(*partition, entry)? {
+            AppliedEntry::Stored => {}
+            AppliedEntry::MissingEntries | AppliedEntry::MissingChanges(_) => return Ok(false),
+            AppliedEntry::Diverged => {
+                return Err(deltastore_store::StoreError::InvalidInput(format!(
+                    "partition={partition} has another depot log than the backup; empty the data \
+                     directories and restore again"
+                )));
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// Makes a holder verify and sync a content.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RestoreContent {
+    name: ContentName,
+    transfer: Transfer,
+}
+
+impl Request for RestoreContent {
+    type Handler = Restorer;
+    type Reply = ();
+
+    fn get_priority(&self) -> Priority {
+        Priority::Bulk
+    }
+
+    fn get_work_bytes(&self) -> u64 {
+        self.name.content.size
+    }
+
+    async fn serve(self, restorer: &Arc<Restorer>, _: &Arc<View>) -> Outcome<()> {
+        let start = restorer.holder.begin_acknowledgement()?;
+        restorer.fetcher.obtain_content(self.name, None, Some(self.transfer)).await?;
+        restorer.holder.acknowledge_contents(start, [self.name.key]).await.map(drop)
+    }
+}
+
+#[derive(new)]
+#[allow(clippy::too_many_arguments)]
+pub(crate) struct Restorer {
+    rpc: Arc<Rpc>,
+    catalog: Arc<Storage<Catalog>>,
+    purged: Arc<PurgedContents>,
+    replicator: Arc<Replicator>,
+    holder: Arc<Holder>,
+    payloads: Arc<Payloads>,
+    exporter: Arc<Exporter>,
+    fetcher: Arc<Fetcher>,
+    #[new(default)]
+    action_lock: tokio::sync::Mutex<()>,
+}
+
+fn refuse<T>(message: &str) -> Result<T> {
+    Err(ErrorCode::InvalidRequest.with_message(message))
+}
+
+impl Restorer {
+    /// Continues to refuse saves and votes after a restart during a restore.
+    pub fn load_mark(&self) {
+        let is_restoring = matches!(self.read_mark(), Ok(Some(_)));
+        self.replicator.logs.is_restoring.store(is_restoring, Ordering::SeqCst);
+    }
+
+    fn read_mark(&self) -> Outcome<Option<Mark>> {
+        let bytes = self.catalog.access_store(|catalog| catalog.get_metadata(METADATA_NAME))?;
+        bytes.filter(|bytes| !bytes.is_empty()).map(|bytes| decode_value(&bytes)).transpose()
+    }
+
+    async fn store_mark(&self, mark: Option<Mark>) -> Outcome<()> {
+        let bytes = mark.map(|mark| encode_value(&mark)).unwrap_or_default();
+        self.catalog.access_store(|catalog| catalog.put_metadata(METADATA_NAME, &bytes))?;
+        self.replicator.logs.is_restoring.store(mark.is_some(), Ordering::SeqCst);
+        self.catalog.sync_store().await
+    }
+
+    fn read_state(&self, view: &View) -> Outcome<NodeState> {
+        let mut is_empty = true;
+        for partition in view.get_own_partitions() {
+            is_empty &= self.catalog.access_store(|catalog| {
+                Ok(catalog.get_log_head(partition)?.length == 0
+                    && catalog.count_unnumbered_changes(partition)? == 0)
+            })?;
+        }
+        Ok(NodeState { mark: self.read_mark()?, is_empty })
+    }
+
+    /// Runs an action on every node of the active sites, all of which must answer.
+    async fn run_actions(
+        &self,
+        id: [u8; 16],
+        create_action: impl Fn(&View, &Site, &Peer) -> Action,
+    ) -> Result<Vec<NodeState>> {
+        let (view, mut calls) = (self.rpc.get_view(), Vec::new());
+        for site in view.get_active_sites() {
+            for peer in view.get_site_peers(site) {
+                let request = RunRestoreAction { id, action: create_action(&view, site, &peer) };
+                let call = self.rpc.call_peer(&view, &peer, request);
+                calls.push(async move {
+                    call.await.map_err(Error::from).map_err(|Error { code, message }| {
+                        code.with_message(format!(
+                            "the restore needs node={}: {message}",
+                            peer.name
+                        ))
+                    })
+                });
+            }
+        }
+        try_join_all(calls).await
+    }
+
+    async fn begin_restore(&self, id: [u8; 16]) -> Result<Vec<NodeState>> {
+        let states = self.run_actions(id, |_, _, _| Action::Inspect).await?;
+        let marks = Vec::from_iter(states.iter().filter_map(|state| state.mark));
+        if marks.iter().any(|mark| mark.id != id) {
+            return refuse(
+                "the cluster holds a part of another restore; repeat that one with the same backup \
+                 and options, or empty the data directories",
+            );
+        }
+        if marks.is_empty() && states.iter().any(|state| !state.is_empty) {
+            return refuse(
+                "the cluster already holds versions, tags, tokens or locks; restore into a new \
+                 cluster, or one whose data directories are all empty",
+            );
+        }
+        self.run_actions(id, |_, _, _| Action::Mark).await
+    }
+
+    /// Returns the progress that every node has stored.
+    pub async fn run_restore_step(
+        &self,
+        RestoreRequest { id, step }: RestoreRequest,
+    ) -> Result<u64> {
+        let states = match step {
+            RestoreStep::Begin => self.begin_restore(id).await?,
+            RestoreStep::Apply { changes, entries, progress } => {
+                let create_action = |view: &View, site: &Site, peer: &Peer| {
+                    let is_replica = |partition: Partition| {
+                        usize::from(partition) < view.layout.get_partition_count()
+                            && site.is_replica(partition, &peer.name)
+                    };
+                    let (mut changes, mut entries) = (changes.clone(), entries.clone());
+                    changes.retain(|r| is_replica(view.layout.get_partition(r.change.get_depot())));
+                    entries.retain(|&(partition, _)| is_replica(partition));
+                    Action::Apply { changes, entries, progress }
+                };
+                self.run_actions(id, create_action).await?
+            }
+            RestoreStep::Finish => {
+                self.run_actions(id, |_, _, _| Action::Restart).await?;
+                self.run_actions(id, |_, _, _| Action::Unmark).await?
+            }
+        };
+        Ok(states.iter().map(|state| state.mark.map_or(0, |mark| mark.progress)).min().unwrap_or(0))
+    }
+
+    /// Returns once every active site has verified and synced a content.
+    pub async fn restore_content(&self, restored: RestoredContent, blob: Blob) -> Result<()> {
+        let RestoredContent { storage_key: key, size, base, .. } = restored;
+        let name = ContentName { key, content: restored.get_content(), parent: base };
+        let transfer = self.exporter.publish_encoding(Encoded { base, blob })?;
+        let _lease = self.payloads.lease_payload(&transfer.payload);
+        let request = &RestoreContent { name, transfer };
+        let send = |_| async {
+            let (view, mut calls) = (&self.rpc.get_view(), Vec::new());
+            for site in view.get_active_sites() {
+                let call = |peer| self.rpc.call_peer(view, &peer, request.clone());
+                calls.push(self.rpc.try_holders(view.get_holders(site, key), size, call));
+            }
+            try_join_all(calls).await.map(drop)
+        };
+        let deadline = Instant::now() + REQUEST_TIMEOUT + compute_transfer_timeout(size);
+        Ok(retry_until(deadline, send).await?)
+    }
+}

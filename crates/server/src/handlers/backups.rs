@@ -1,0 +1,63 @@
+//! The requests of `deltastore backup`, whose bodies are in postcard.
+
+use bytes::Bytes;
+use deltastore_model::Result;
+use deltastore_model::api::{ContentExportRequest, JSON_BODY_BYTES_MAX, RestoredContent};
+use deltastore_store::DeltaKinds;
+use hyper::StatusCode;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::downloads::{reserve_encoding_memory, send_blob};
+use crate::http::*;
+use crate::service::Call;
+
+/// The memory of the decoded records and of their messages, for each byte of a body.
+const MEMORY_FACTOR: usize = 8;
+
+async fn read_request<T: DeserializeOwned>(call: &mut Call) -> Result<T> {
+    let body = call.body.read_all(JSON_BODY_BYTES_MAX, MEMORY_FACTOR, &mut call.permit).await?;
+    postcard::from_bytes(&body).map_err(|error| {
+        let release = env!("CARGO_PKG_VERSION");
+        create_request_error(format!("the body is invalid ({error}); use deltastore {release}"))
+    })
+}
+
+fn reply_binary(reply: &impl Serialize) -> HandlerResult {
+    let body = Bytes::from(postcard::to_stdvec(reply).expect("a reply is serializable"));
+    Ok(create_response(StatusCode::OK, BINARY_CONTENT_TYPE, body))
+}
+
+pub async fn export_log(call: &mut Call) -> HandlerResult {
+    let request = read_request(call).await?;
+    reply_binary(&call.service.node.export_log(request).await?)
+}
+
+pub async fn export_changes(call: &mut Call) -> HandlerResult {
+    let request = read_request(call).await?;
+    reply_binary(&call.service.node.export_changes(request).await?)
+}
+
+pub async fn export_content(call: &mut Call) -> HandlerResult {
+    let ContentExportRequest { version, base } = read_request(call).await?;
+    reserve_encoding_memory(call, &version)?;
+    let export = call.service.node.export_delta(&version, base.as_ref(), DeltaKinds::PlainOrToken);
+    send_blob(call, &version, export.await?.blob).await
+}
+
+pub async fn run_restore_step(call: &mut Call) -> HandlerResult {
+    let request = read_request(call).await?;
+    reply_binary(&call.service.node.run_restore_step(request).await?)
+}
+
+pub async fn restore_content(call: &mut Call) -> HandlerResult {
+    let content: RestoredContent = call.parse_query()?;
+    call.permit.reserve_memory(SPOOL_MEMORY_BYTES)?;
+    call.permit.begin_transfer();
+    let writer = call.service.node.create_blob_writer();
+    let (writer, result) = call.body.spool_into(writer, 0, std::future::pending(), |_| ()).await?;
+    result?;
+    let encoding = run_blocking(|| writer.finish()).await.map_err(convert_io_error)?;
+    call.service.node.restore_content(content, encoding).await?;
+    Ok(create_empty_response())
+}

@@ -1,0 +1,239 @@
+"""`deltastore backup` on real processes: under load, with kills, with purges and with damage."""
+
+import asyncio
+import os
+import subprocess
+from contextlib import contextmanager
+from itertools import count
+from random import Random
+
+from cluster import build_target, find_binary, gather_results, wait_until
+from operations import MIB, create_user, open_dev, run_cli, save_change
+from test_purge import SECRET, list_files_with
+
+DEPOTS = ("game", "art", "release")
+
+
+async def read_history(client, depots=DEPOTS):
+    """Return all that users can see, after checking every content by its hash."""
+    paths = (await run_cli(client, "ls", "--deleted"))["files"]
+    logs = await gather_results(client.get_log(file["path"]) for file in paths)
+    versions = {version["id"]: version for log in logs for version in log}
+    for version in versions.values():
+        if not version["deleted"] and not version.get("purged"):
+            await client.check_version(version)
+    history = {"versions": versions, "tags": await run_cli(client, "tag", "list")}
+    for depot in depots:
+        position = await client.send_request("GET", build_target("position", prefix=f"{depot}/"))
+        locks = await run_cli(client, "locks", depot)
+        history[depot] = (position.get_json(), await run_cli(client, "changes", depot), locks)
+    return history
+
+
+async def save_edits(client, path, size, version_count):
+    rng, parents = Random(path), []
+    content = bytearray(rng.randbytes(size))
+    for _ in range(version_count):
+        offset = rng.randrange(size)
+        content[offset : offset + 20] = rng.randbytes(20)
+        parents = [await client.save_file(path, bytes(content), parents)]
+    return parents[0]
+
+
+@contextmanager
+def start_cli(client, *arguments):
+    """Run a command in the background, and kill it on exit."""
+    environment = os.environ | {"DELTASTORE_URL": client.url, "DELTASTORE_TOKEN": client.token}
+    with subprocess.Popen([find_binary(), *arguments], env=environment) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+async def test_restore_into_another_shape_keeps_ids_numbers_times_tags_and_locks(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev(sites=3) as source, open_dev(sites=2, nodes=4) as target:
+        admin, restored = source.nodes[0].client, target.nodes[0].client
+        head = await save_edits(admin, "game/level", 100_000, 40)
+        await save_edits(source.nodes[1].client, "art/model", 9 * MIB, 3)
+        await save_change(admin, {f"game/many/{index}": b"%d" % index for index in range(300)})
+        await admin.save_file("game/empty", b"")
+        await admin.save_file("game/imported", b"old", author="ada", time="2001-02-03T04:05:06Z")
+        await source.wait_until_converged()
+        await run_cli(admin, "tag", "create", "build-1", "--prefix", "game/")
+        first = await run_cli(admin, "backup", "create", backup)
+        assert first["stored_bytes"] < first["logical_bytes"] / 3
+
+        await run_cli(admin, "branch", "create", "game/", "release/")
+        await run_cli(admin, "clone", "art", workspace)
+        await run_cli(admin, "lock", "model", cwd=workspace)
+        for text in (b"left", b"right"):
+            await admin.save_file("game/level", text, [head])
+        user = await create_user(admin, write=[""])
+        refusal = await run_cli(user, "backup", "create", tmp_path / "denied", expected_status=1)
+        assert refusal["error"] == "forbidden"
+        expected = await read_history(admin)
+        assert (await run_cli(admin, "backup", "create", backup))["new_content_count"] == 3
+        assert (await run_cli(None, "backup", "verify", backup))["damaged_versions"] == []
+
+        refusal = await run_cli(admin, "backup", "restore", backup, expected_status=1)
+        assert "already holds" in refusal["message"]
+        await run_cli(restored, "backup", "restore", backup)
+        source.kill_nodes(source.nodes)
+        for site in target.sites:
+            assert await read_history(site[-1].client) == expected
+        assert (await run_cli(restored, "verify"))["failures"] == []
+        await run_cli(restored, "clone", "game", tmp_path / "tagged", "--tag", "build-1")
+        assert (tmp_path / "tagged/level").stat().st_size == head["size"]
+        assert len((await run_cli(restored, "token", "list"))["tokens"]) == 1
+
+        await restored.save_file("game/later", b"later")
+        (latest, *_) = (await run_cli(restored, "changes", "game"))["changes"]
+        assert latest["number"] == expected["game"][0]["number"] + 1
+        assert (await run_cli(restored, "backup", "create", backup))["new_content_count"] == 1
+        await target.wait_until_converged()
+
+
+async def test_backups_under_load_and_kills_hold_every_acknowledged_save(tmp_path):
+    backup, acknowledged = tmp_path / "backup", []
+    async with open_dev(sites=3, nodes=3) as source, open_dev(sites=3, nodes=1) as target:
+
+        async def save_forever(index):
+            client, rng, parents = source.sites[index % 3][0].client, Random(index), []
+            path, content = f"{DEPOTS[index % 2]}/{index}", rng.randbytes(200_000)
+            for number in count():
+                content = content[30:] + rng.randbytes(30)
+                parents = [await client.save_file(path, content, parents)]
+                acknowledged.extend(parents)
+                acknowledged.append(await client.save_file(f"{path}-{number}", rng.randbytes(99)))
+                await asyncio.sleep(0.02)
+
+        async def wait_for_saves(save_count):
+            expected_count = len(acknowledged) + save_count
+
+            async def find_problem():
+                assert not any(task.done() for task in load), [t for t in load if t.done()]
+                return None if len(acknowledged) >= expected_count else "too few saves"
+
+            await wait_until(find_problem)
+
+        load = [asyncio.create_task(save_forever(index)) for index in range(6)]
+        admin = source.sites[0][0].client
+        try:
+            for round_index in range(5):
+                await wait_for_saves(100)
+                victim = [source.sites[round_index % 2][1 + round_index % 2]]
+                with start_cli(admin, "backup", "create", backup):
+                    await asyncio.sleep(0.05 * 2**round_index)
+                    source.kill_nodes(victim)
+                source.restart_nodes(victim)
+                await source.wait_until_ready()
+            expected = list(acknowledged)
+            source.kill_nodes(source.sites[0][2:])
+            await run_cli(admin, "backup", "create", backup)
+        finally:
+            for task in load:
+                task.cancel()
+        numbered = {
+            depot: (await run_cli(admin, "changes", depot))["changes"] for depot in DEPOTS[:2]
+        }
+
+        restored, victim = target.nodes[0].client, target.nodes[1:2]
+        with start_cli(restored, "backup", "restore", backup):
+            await wait_until(lambda: target.find_status_problem(target.nodes, is_restoring=True))
+            target.kill_nodes(victim)
+        target.restart_nodes(victim)
+        await target.wait_until_ready()
+        refusal = await victim[0].client.send_once("PUT", "/v1/files/game/early", b"early")
+        refusal.check_error(503, "unavailable")
+        await run_cli(restored, "backup", "restore", backup)
+        history = await read_history(victim[0].client, DEPOTS[:2])
+        for version in expected:
+            assert history["versions"][version["id"]].items() <= version.items()
+        for depot, changes in numbered.items():
+            restored_changes = history[depot][1]["changes"]
+            assert {change["id"] for change in restored_changes} >= {
+                version["change"] for version in expected if version["path"].startswith(depot)
+            }
+            assert restored_changes[-100:] == changes[-100:]
+        await target.wait_until_converged()
+
+
+async def test_backup_undoes_a_wrong_purge_and_can_lose_a_leaked_key(tmp_path):
+    backup = tmp_path / "backup"
+    async with open_dev() as source, open_dev() as target:
+        admin, restored = source.nodes[0].client, target.nodes[0].client
+        content = Random(1).randbytes(50_000)
+        leak = await admin.save_file("game/config", SECRET + content)
+        fixed = await admin.save_file("game/config", content, [leak])
+        needed = await admin.save_file("game/needed", b"needed")
+        await run_cli(admin, "backup", "create", backup)
+        late = await admin.save_file("game/late", b"never in the backup")
+        ids = [
+            (await run_cli(admin, "purge", v["path"], "--version", v["id"], "--yes"))["purge"]["id"]
+            for v in (leak, needed, late)
+        ]
+        await run_cli(admin, "tag", "create", "after-purges", "--prefix", "game/")
+        assert (await run_cli(admin, "backup", "create", backup))["unerased_count"] == 2
+        extract = ("backup", "get", backup, "game/needed", "--version", needed["id"][:8], "-o")
+        await run_cli(None, *extract, tmp_path / "needed")
+        assert (tmp_path / "needed").read_bytes() == b"needed"
+
+        listed = (await run_cli(None, "backup", "purge", backup))["purges"]
+        assert [purge["id"] for purge in listed] == ids[:2]
+        assert list_files_with(SECRET[100:200], backup)
+        await run_cli(None, "backup", "purge", backup, "--id", ids[0], "--yes")
+        await run_cli(admin, "backup", "create", backup, "--repair")
+        assert list_files_with(SECRET[100:200], backup) == []
+        assert (await run_cli(None, "backup", "verify", backup))["damaged_versions"] == []
+
+        restore = ("backup", "restore", backup, "--undo-purge")
+        for id_ in (ids[0], ids[2]):
+            refusal = await run_cli(restored, *restore, id_, expected_status=1)
+            assert "cannot be undone" in refusal["message"]
+        await run_cli(restored, *restore, ids[1])
+        for version in (leak, late):
+            (await restored.read_file(version["path"], version["id"])).check_error(410, "purged")
+        await target.wait_until_converged()
+        for version in (needed, fixed):
+            await target.nodes[1].client.check_version(version)
+        for arguments in (("tag", "list"), ("changes", "game")):
+            assert await run_cli(restored, *arguments) == await run_cli(admin, *arguments)
+        refusal = await run_cli(restored, "backup", "create", backup, expected_status=1)
+        assert "Use a new directory" in refusal["message"]
+
+
+def flip_byte(directory, pattern, file_pattern):
+    (path,) = (path for path in directory.glob(file_pattern) if pattern in path.read_bytes())
+    data = bytearray(path.read_bytes())
+    data[data.rindex(pattern)] ^= 1
+    path.write_bytes(data)
+
+
+async def test_damage_in_a_backup_is_found_repaired_or_left_out(tmp_path):
+    backup = tmp_path / "backup"
+    async with open_dev() as source, open_dev() as target:
+        admin, restored = source.nodes[0].client, target.nodes[0].client
+        damaged = await admin.save_file("game/damaged", SECRET)
+        intact = await admin.save_file("game/intact", b"intact", message="a message to damage")
+        (tmp_path / "notes.txt").touch()
+        refusal = await run_cli(admin, "backup", "create", tmp_path, expected_status=1)
+        assert 'holds "notes.txt" and no backup' in refusal["message"]
+        await run_cli(admin, "backup", "create", backup)
+        for pattern, file_pattern in ((b"a message", "catalog-*.log"), (SECRET, "content-*.log")):
+            flip_byte(backup, pattern, file_pattern)
+            await run_cli(None, "backup", "verify", backup, expected_status=1)
+            await run_cli(admin, "backup", "create", backup, "--repair")
+            assert (await run_cli(None, "backup", "verify", backup))["version_count"] == 2
+
+        flip_byte(backup, SECRET, "content-*.log")
+        refusal = await run_cli(restored, "backup", "restore", backup, expected_status=1)
+        assert "game/damaged" in refusal["message"] and "--allow-damage" in refusal["message"]
+        report = await run_cli(
+            restored, "backup", "restore", backup, "--allow-damage", expected_status=1
+        )
+        assert report["damaged_versions"] == [{"path": "game/damaged", "id": damaged["id"]}]
+        await restored.check_version(intact)
+        await run_cli(restored, "purge", "game/damaged", "--yes")
+        await target.wait_until_converged()

@@ -1,0 +1,163 @@
+"""`deltastore purge` on real processes: the bytes leave every file, and the rest stays usable."""
+
+import asyncio
+import os
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+from cluster import build_target, wait_until
+from operations import (
+    MIB,
+    create_user,
+    open_dev,
+    read_batch,
+    run_cli,
+    send_json,
+    stage_contents,
+)
+
+SECRET = Random(0).randbytes(300)
+
+
+def list_files_with(pattern, directory, processes=()):
+    """Search the files under directory, and the unnamed ones that processes have open."""
+    paths = [path for path in Path(directory).rglob("*") if path.is_file()]
+    found = []
+    for path in [*paths, *(path for p in processes for path in (p.directory / "fd").iterdir())]:
+        with suppress(OSError):
+            if path.is_file() and pattern in path.read_bytes():
+                found.append(os.path.realpath(path))
+    return found
+
+
+async def wait_until_erased(cluster, purged_count):
+    expected = {"purged_count": purged_count, "erased_count": purged_count}
+    await wait_until(lambda: cluster.find_status_problem(cluster.nodes, **expected))
+    await cluster.wait_until_converged()
+    processes = [node.process for node in cluster.nodes]
+    assert list_files_with(SECRET[100:200], cluster.directory / "cluster", processes) == []
+
+
+async def test_purge_erases_shared_contents_from_every_file_and_harms_no_other(tmp_path):
+    async with open_dev(sites=3, nodes=2) as cluster:
+        admin, rng = cluster.nodes[0].client, Random(1)
+        kept, leaks = [], []
+        for path, size in (("game/small", 20_000), ("game/large", 9 * MIB)):
+            content = rng.randbytes(size)
+            # In the large file, the secret is in the snapshot on which all versions depend.
+            parents = [] if size > MIB else [await admin.save_file(path, content)]
+            leaks.append(await admin.save_file(path, SECRET + content, parents))
+            kept += parents
+            parents = leaks[-1:]
+            for _ in range(3):
+                content += rng.randbytes(50)
+                parents = [await admin.save_file(path, content, parents)]
+                kept += parents
+        await run_cli(admin, "branch", "create", "game/", "release/", "--change", "2")
+        source = {"copy_path": "game/large", "copy_version": leaks[1]["id"]}
+        copy = (await admin.send_save("PUT", "archive/large", **source)).get_json(201)
+        (branched,) = await admin.get_heads("release/small")
+        await cluster.wait_until_converged()
+        for node in cluster.nodes:
+            await run_cli(node.client, "get", "archive/large", "-o", tmp_path / "cached")
+            await node.client.check_version(leaks[0])
+
+        arguments = ("purge", "game/small", "--version", leaks[0]["id"][:8])
+        writer = await create_user(admin, write=[""])
+        assert (await run_cli(writer, *arguments, "--yes", expected_status=1))[
+            "error"
+        ] == "forbidden"
+        preview = await run_cli(admin, *arguments)
+        assert [version["id"] for version in preview["versions"]] == [
+            leaks[0]["id"],
+            branched["id"],
+        ]
+        assert preview["purge"] is None and await admin.check_version(leaks[0]) >= 0
+
+        absent = cluster.sites[2]
+        cluster.kill_nodes(absent)
+        await run_cli(admin, *arguments, "--yes", "-m", "leaked key")
+        await run_cli(admin, "purge", "archive/large", "--yes")
+        (await cluster.sites[1][1].client.read_file("archive/large")).check_error(410, "purged")
+        assert list_files_with(SECRET[100:200], cluster.directory / "cluster")
+        cluster.restart_nodes(absent)
+        (await absent[0].client.read_file("release/small")).check_error(410, "purged")
+        await wait_until_erased(cluster, 2)
+
+        for node in cluster.nodes:
+            for version in (*leaks, branched, copy):
+                path, id_ = version["path"], version["id"]
+                (await node.client.read_file(path, id_)).check_error(410, "purged")
+                for resource, query in (("delta", {}), ("chunks", {"index": 0})):
+                    target = build_target(resource, path, version=id_, **query)
+                    (await node.client.send_request("GET", target)).check_error(410, "purged")
+            ((result, _),) = await read_batch(
+                node.client, [{"path": "game/small", "id": leaks[0]["id"]}]
+            )
+            assert "purged" in str(result)
+            for version in kept:
+                await node.client.check_version(version)
+        log = (await run_cli(admin, "log", "game/small"))["versions"]
+        assert [version["id"] for version in log if version.get("purged")] == [leaks[0]["id"]]
+        first, second = (await run_cli(admin, "purge", "--list"))["purges"]
+        assert (first["path"], first["reason"]) == ("game/small", "leaked key")
+        assert (first["author"], second["hashes"]) == (leaks[0]["author"], [copy["hash"]])
+        assert (await run_cli(admin, "verify"))["failures"] == []
+        (await admin.send_save("PUT", "other/large", **source)).check_error(410, "purged")
+        again = ("put", tmp_path / "cached", "archive/large", "--parent", copy["id"])
+        assert (await run_cli(admin, *again, expected_status=1))["error"] == "purged"
+
+
+async def test_workspaces_sync_around_a_purged_version_and_save_on_top_of_it(tmp_path):
+    async with open_dev() as cluster:
+        admin, rng = cluster.nodes[0].client, Random(2)
+        contents = {name: rng.randbytes(size) for name, size in (("a", 500), ("b", 6 * MIB))}
+        await admin.save_file("game/other", b"other")
+        for name, content in contents.items():
+            await admin.save_file(f"game/{name}", SECRET + content)
+        await run_cli(admin, "clone", "game", tmp_path / "author")
+        for name in contents:
+            await run_cli(admin, "purge", f"game/{name}", "--yes")
+        await wait_until_erased(cluster, 2)
+
+        report = await run_cli(admin, "clone", "game", tmp_path / "reader", expected_status=1)
+        assert str(report).count("is purged") == 2, report
+        assert sorted(path.name for path in (tmp_path / "reader").glob("[!.]*")) == ["other"]
+        for name, content in contents.items():
+            (tmp_path / "author" / name).write_bytes(content)
+        await run_cli(admin, "save", "-m", "Remove the key", cwd=tmp_path / "author")
+        await run_cli(admin, "sync", cwd=tmp_path / "reader")
+        assert {name: (tmp_path / "reader" / name).read_bytes() for name in contents} == contents
+        await wait_until_erased(cluster, 2)
+
+
+async def test_requests_that_would_erase_nothing_are_refused():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        empty = await admin.save_file("game/empty", b"")
+        for versions, status in (([empty["id"]], 400), ([], 400), (["0" * 32], 404)):
+            reply = await send_json(
+                admin, "POST", "/v1/purges", path="game/empty", versions=versions
+            )
+            reply.check_error(status, "invalid_request", "not_found")
+        assert (await run_cli(admin, "purge", "game/absent", expected_status=1))[
+            "error"
+        ] == "not_found"
+        assert (await run_cli(admin, "purge", "--list"))["purges"] == []
+        await admin.check_version(empty)
+
+
+async def test_status_counts_the_bytes_of_an_abandoned_save():
+    async with open_dev() as cluster:
+        admin, rng = cluster.nodes[0].client, Random(3)
+        await asyncio.gather(
+            *(admin.save_file(f"game/{i}", rng.randbytes(50_000)) for i in range(9))
+        )
+        await stage_contents(admin, [({"path": "game/abandoned"}, rng.randbytes(20_000))])
+
+        async def find_problem():
+            unnamed_bytes = (await admin.get_status())["unnamed_bytes"] or 0
+            return None if 20_000 <= unnamed_bytes < 21_000 else f"{unnamed_bytes=}"
+
+        await wait_until(find_problem)
