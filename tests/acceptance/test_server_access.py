@@ -11,7 +11,8 @@ import aiohttp
 
 from cluster import Client, Cluster, find_binary, wait_until
 from operations import TopologyWriter, create_user, open_dev, read_metric, run_cli
-from test_server_operations import start_node, wait_for_status
+from test_server_membership import start_node
+from test_server_operations import wait_for_status
 
 DAY_S = 86_400
 

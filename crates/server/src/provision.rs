@@ -32,6 +32,7 @@ const KEY_FILE: &str = "node.key";
 /// Replaces `path` atomically and durably with a file that only its owner can read.
 pub fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
     let write = || -> std::io::Result<()> {
+        let path = &std::path::absolute(path)?;
         let directory = path.parent().expect("a file has a directory");
         create_private_directory(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;

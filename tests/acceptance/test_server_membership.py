@@ -1,0 +1,254 @@
+"""Installing a cluster and changing its nodes and sites, also during faults. Each test has its own cluster."""
+
+import json
+import ssl
+from pathlib import Path
+from random import Random
+
+import aiohttp
+
+from cluster import (
+    NO_RESPONSE,
+    Client,
+    Cluster,
+    Json,
+    Node,
+    Reply,
+    build_target,
+    find_binary,
+    gather_results,
+    wait_until,
+)
+from operations import MIB, TopologyWriter, open_dev, run_cli, save_change
+
+
+async def wait_until_settled(client: Client) -> Json:
+    """Return the layout once `cluster status` reports no problem."""
+    return dict((await run_cli(client, "cluster", "status", "--wait", "90"))["layout"])
+
+
+async def save_files(client: Client, depot: str) -> list[Json]:
+    rng = Random(depot)
+    return await save_change(client, {f"{depot}/{i}": rng.randbytes(3000) for i in range(40)})
+
+
+def start_node(cluster: Cluster, config: str, url: str, token: str) -> Node:
+    command, directory = [find_binary(), "node", "--config", config], Path(config).parent
+    entry = {"name": directory.name, "site": directory.name[0], "url": url, "command": command}
+    entry |= {"data_directory": directory / "data", "pid": cluster.spawn_process(command).pid}
+    cluster.nodes.append(cluster.parse_node(entry, token))
+    return cluster.nodes[-1]
+
+
+async def add_node(cluster: Cluster, writer: TopologyWriter, kind: str, name: str) -> Node:
+    """Add the node `name` with `node add`, or its site with `site add`, and start it."""
+    admin, directory = cluster.nodes[0].client, cluster.directory / "cluster"
+    writer.append_node(directory / "topology.toml", name)
+    arguments = (kind, "add", name if kind == "node" else name[0], "--dir", directory)
+    [config] = (await run_cli(admin, *arguments))["configs"]
+    url = f"http://127.0.0.1:{writer.sockets[-2].getsockname()[1]}"
+    return start_node(cluster, config, url, admin.token or "")
+
+
+async def wait_for_problem(client: Client, text: str) -> None:
+    async def find_problem() -> str | None:
+        problems = (await run_cli(client, "cluster", "status"))["problems"]
+        return None if any(text in problem for problem in problems) else repr(problems)
+
+    await wait_until(find_problem)
+
+
+async def send_position_request(node: Node, *, retries: bool = True) -> Reply:
+    send = node.client.send_request if retries else node.client.send_once
+    return await send("GET", build_target("position", prefix="assets/", change=1))
+
+
+async def test_cluster_init_gives_a_cluster_that_serves_only_tls(tmp_path: Path) -> None:
+    topology, writer = tmp_path / "input.toml", TopologyWriter()
+    for name in ("a1", "b1"):
+        writer.append_node(topology, name, "https = true")
+    topology.write_bytes(b"\xef\xbb\xbf" + topology.read_bytes().replace(b"\n", b"\r\n"))
+    arguments = ("cluster", "init", topology, "--dir", tmp_path / "cluster")
+    created = await run_cli(None, *arguments)
+    assert "already holds" in (await run_cli(None, *arguments, expected_status=1))["message"]
+    token = Path(created["token_file"]).read_text().strip()
+    assert Path(created["token_file"]).stat().st_mode & 0o077 == 0
+    connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=created["ca_file"]))
+    async with aiohttp.ClientSession(connector=connector) as session:
+        cluster = Cluster([], tmp_path.resolve(), session)
+        try:
+            first, second = (
+                start_node(cluster, node["config"], node["url"], token).client
+                for node in created["nodes"]
+            )
+            await cluster.wait_until_ready()
+            await second.check_version(await first.save_file("a/b", Random(1).randbytes(MIB)))
+            plain = Client(session, first.url.replace("https:", "http:"), token)
+            assert (await plain.send_once("GET", "/v1/status")).status == NO_RESPONSE
+            await run_cli(first, "cluster", "status", DELTASTORE_CA_FILE=created["ca_file"])
+        finally:
+            cluster.stop_processes()
+
+
+async def test_nodes_are_added_and_removed_without_losing_a_version() -> None:
+    async with open_dev(nodes=3) as cluster:
+        admin, draining, dead = (node.client for node in cluster.sites[0])
+        versions, writer = await save_files(admin, "assets"), TopologyWriter()
+        added = await add_node(cluster, writer, "node", "a4")
+        await wait_until_settled(admin)
+        assert (await added.client.get_status())["content_bytes"] > 0
+        versions += await save_files(draining, "later")
+        await run_cli(admin, "node", "remove", "a2")
+        await wait_until_settled(admin)
+        await gather_results(map(dead.check_version, versions))
+        cluster.kill_nodes(cluster.sites[0][1:])
+        problems = (await run_cli(admin, "cluster", "status"))["problems"]
+        assert any(problem.startswith("node a3 is unreachable") for problem in problems)
+        await run_cli(admin, "node", "remove", "a3", "--dead")
+        layout = await wait_until_settled(admin)
+        assert [node["name"] for node in layout["sites"][0]["nodes"]] == ["a1", "a4"]
+        cluster.kill_nodes(cluster.sites[1])
+        await gather_results(map(added.client.check_version, versions))
+
+
+async def test_rebalancing_evens_out_content_and_survives_a_restart() -> None:
+    async with open_dev(nodes=4) as cluster:
+        nodes, rng = cluster.sites[0], Random(1)
+        admin = nodes[0].client
+        versions = await save_change(admin, {"assets/large": rng.randbytes(100_000)})
+        files = {f"assets/{index}": rng.randbytes(2000) for index in range(200)}
+        versions += await save_change(admin, files)
+
+        async def measure_imbalance() -> float:
+            await wait_until_settled(admin)
+            sizes: list[int] = [(await node.client.get_status())["content_bytes"] for node in nodes]
+            return max(sizes) * len(sizes) / sum(sizes)
+
+        assert await measure_imbalance() > 1.3
+        await run_cli(admin, "site", "rebalance", "a")
+        assert await measure_imbalance() < 1.1
+        layout = await wait_until_settled(admin)
+        assert (await run_cli(admin, "site", "rebalance", "a"))["epoch"] == layout["epoch"]
+        refusal = await run_cli(admin, "site", "rebalance", "z", expected_status=1)
+        assert "site=z" in refusal["message"]
+        cluster.kill_nodes(cluster.nodes)
+        cluster.restart_nodes(cluster.nodes)
+        assert await wait_until_settled(admin) == layout
+        cluster.kill_nodes(cluster.sites[1])
+        await gather_results(map(admin.check_version, versions))
+
+
+async def test_site_is_added_marked_lost_and_rejoins() -> None:
+    async with open_dev() as cluster:
+        (first, second), writer = cluster.nodes, TopologyWriter()
+        versions = await save_files(first.client, "assets")
+        added = await add_node(cluster, writer, "site", "c1")
+        await wait_until_settled(first.client)
+        cluster.kill_nodes([second])
+        cluster.wipe_nodes([second])
+        await run_cli(first.client, "site", "mark-lost", "b")
+        layout = await wait_until_settled(first.client)
+        assert [site["state"] for site in layout["sites"]] == ["active", "lost", "active"]
+        versions += await save_files(added.client, "later")
+        (await first.client.read_file("assets/0", "0" * 32)).check_error(404, "not_found")
+        cluster.restart_nodes([second])
+        await run_cli(first.client, "site", "rejoin", "b")
+        layout = await wait_until_settled(first.client)
+        assert [site["state"] for site in layout["sites"]] == ["active"] * 3
+        cluster.kill_nodes([first, added])
+        await gather_results(map(second.client.check_version, versions))
+
+
+async def test_erased_node_starts_from_the_layout_that_it_wrote() -> None:
+    async with open_dev() as cluster:
+        first, second = cluster.nodes
+        cluster.kill_nodes(cluster.nodes)
+        # The directory of a relative `--config` is the empty path.
+        directory = cluster.directory / "cluster" / first.name
+        first.command = ["env", "-C", str(directory), *first.command[:-1], "node.toml"]
+        cluster.restart_nodes([first])
+        await wait_for_problem(first.client, "cannot finish catching up without b1")
+        await run_cli(first.client, "site", "mark-lost", "b", "--force", "--yes")
+        await wait_until_settled(first.client)
+        cluster.kill_nodes([first])
+        cluster.wipe_nodes([first])
+        cluster.restart_nodes([first, second])
+        assert (await first.client.get_status())["epoch"] > 1
+        reply = await first.client.send_once("PUT", build_target("files", "assets/a"), b"x")
+        assert reply.status == 503
+
+
+async def test_node_that_cannot_write_its_layout_is_named_and_does_not_vote() -> None:
+    async with open_dev(sites=3) as cluster:
+        first, second, third = cluster.nodes
+        layout_file = cluster.directory / "cluster" / second.name / "layout.json"
+        cluster.kill_nodes([third])
+        layout_file.unlink()
+        layout_file.mkdir()
+        await run_cli(first.client, "site", "mark-lost", "c")
+        await wait_for_problem(first.client, "node b1 cannot vote on membership changes")
+        await wait_for_problem(first.client, "site c is being marked lost")
+        await second.client.save_file("assets/a", b"content")
+        layout_file.rmdir()
+        assert (await wait_until_settled(first.client))["sites"][2]["state"] == "lost"
+
+
+async def test_refresh_writes_the_layout_of_an_active_site_only() -> None:
+    async with open_dev(sites=3) as cluster:
+        (first, _, third), directory = cluster.nodes, cluster.directory / "cluster"
+        cluster.kill_nodes([third])
+        await run_cli(first.client, "site", "mark-lost", "c")
+        layout = await wait_until_settled(first.client)
+        await run_cli(first.client, "cluster", "refresh", "--dir", directory)
+        assert json.loads((directory / "c1/layout.json").read_text()) == layout
+        cluster.restart_nodes([third])
+        await third.client.get_status()
+        refusal = await run_cli(
+            third.client, "cluster", "refresh", "--dir", directory, expected_status=1
+        )
+        assert "site=c is not active" in refusal["message"]
+
+
+async def test_diverged_site_answers_nothing_until_the_remedy_in_the_status() -> None:
+    async with open_dev(sites=3) as cluster:
+        first, second, third = cluster.nodes
+        cluster.kill_nodes([third])
+        versions = [await second.client.save_file("assets/earlier", b"earlier")]
+        earlier = (await send_position_request(second)).get_json()
+        # Its sync makes the numbered entry durable too.
+        versions.append(await second.client.save_file("other/file", b"other"))
+        cluster.kill_nodes([first, second])
+        cluster.wipe_nodes([first])
+        cluster.restart_nodes([first, third])
+        await wait_for_problem(first.client, "cannot finish catching up without b1")
+        await run_cli(first.client, "site", "mark-lost", "b", "--yes")
+        await wait_until_settled(first.client)
+        versions.append(await first.client.save_file("assets/later", b"later"))
+        later = (await send_position_request(first)).get_json()
+        assert later != earlier
+        cluster.restart_nodes([second])
+        await run_cli(first.client, "site", "rejoin", "b")
+        await wait_for_problem(first.client, "node b1 has a depot log that has diverged")
+        assert (await send_position_request(second, retries=False)).status == 503
+        await wait_until(
+            lambda: cluster.find_status_problem([first, third], epoch=5, pending_replication=0)
+        )
+        cluster.kill_nodes([second])
+        cluster.wipe_nodes([second])
+        cluster.restart_nodes([second])
+        await wait_until_settled(first.client)
+        assert (await send_position_request(second)).get_json() == later
+        await gather_results(map(second.client.check_version, versions))
+
+
+async def test_saves_continue_when_a_node_is_added_while_a_site_and_a_node_are_down() -> None:
+    async with open_dev(sites=3, nodes=3) as cluster:
+        stopped = [cluster.sites[0][1], *cluster.sites[2]]
+        cluster.kill_nodes(stopped)
+        added = await add_node(cluster, TopologyWriter(), "node", "a4")
+        await cluster.wait_until_ready([added])
+        await wait_for_problem(added.client, "site a moves catalog replicas once")
+        for index in range(40):
+            await added.client.save_file(f"depot{index}/file", b"content")
+        cluster.restart_nodes(stopped)
+        await wait_until_settled(added.client)
