@@ -203,3 +203,32 @@ async def test_reader_does_not_grow_the_depot_log() -> None:
         # The first read of each partition elects its leader.
         initial_bytes = await read_depots(1)
         assert 0 < initial_bytes <= await read_depots(100) < initial_bytes + 100 * 200
+
+
+async def test_every_reply_has_all_of_many_heads_with_long_messages() -> None:
+    head_count = 4300
+    async with open_dev() as cluster:
+        admin, slots = cluster.nodes[0].client, asyncio.Semaphore(32)
+        feed_cursor = (await get_json(admin, "list", prefix="game/"))["feed_cursor"]
+
+        async def save_root(index: int) -> tuple[str, str]:
+            message, entries = f"{index:016000}", [{"path": "game/a", "source": "deletion"}]
+            async with slots:
+                reply = await send_json(
+                    admin, "POST", "/v1/changes", message=message, entries=entries
+                )
+            return reply.get_json(201)["versions"][0]["id"], message
+
+        expected = dict(await gather_results(map(save_root, range(head_count))))
+        number = (await get_json(admin, "position", prefix="game/"))["number"]
+        for heads in (
+            (await get_json(admin, "heads", "game/a"))["heads"],
+            (await get_json(admin, "list", prefix="game/", deleted="true"))["files"][0]["heads"],
+            (await get_json(admin, "feed", prefix="game/", cursor=feed_cursor, limit=10_000))[
+                "files"
+            ][0]["heads"],
+        ):
+            assert {head["id"]: head["message"] for head in heads} == expected
+        tree = await get_json(admin, "tree", prefix="game/", number=number, deleted="true")
+        assert {change["message"] for change in tree["changes"].values()} == {*expected.values()}
+        (await admin.send_request("GET", "/v1/files/game/a")).check_error(409, "multiple_heads")

@@ -16,6 +16,7 @@ use derive_new::new;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
+use crate::catalog::CatalogReader;
 use crate::depot_log::DepotLog;
 use crate::replication::SHORT_ENTRY_COUNT;
 use crate::rpc::{
@@ -41,7 +42,10 @@ impl Request for CompareTrees {
     type Reply = ComparisonPage;
 
     async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        trees.catalog.run_job(false, move |catalog| catalog.compare_trees(&self.0)).await
+        let mut page =
+            trees.catalog.run_job(false, move |catalog| catalog.compare_trees(&self.0)).await?;
+        CatalogReader::omit_change_messages(&mut page);
+        Ok(page)
     }
 }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::{Pin, create_expiry_error};
+use super::lookup::omit_long_messages;
 use super::state::CatalogReader;
 use crate::api::FeedPage;
 use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, View, retry_until};
@@ -41,7 +42,12 @@ impl Request for ListChanges {
         let Self { prefix, after, as_of, limit } = self;
         let limit = limit.clamp(1, FEED_PAGE_COUNT_MAX);
         let read = move |catalog: &Catalog| {
-            catalog.list_changed_files(&prefix, after.sequence, as_of.sequence, limit)
+            let (mut files, sequence) =
+                catalog.list_changed_files(&prefix, after.sequence, as_of.sequence, limit)?;
+            omit_long_messages(
+                files.iter_mut().flat_map(|file| &mut file.0).map(|head| &mut head.message),
+            );
+            Ok((files, sequence))
         };
         reader.read_at_positions(vec![after, as_of], read).await
     }
@@ -82,9 +88,10 @@ impl CatalogReader {
                 ListChanges { prefix: prefix.clone(), after: after.position, as_of, limit };
             let view = self.rpc.get_view();
             let outcome = timeout_at(deadline, self.call_pinned(&view, &after.node, request)).await;
-            let Ok((files, sequence)) = outcome.map_err(|_| Failure::from_timeout())? else {
+            let Ok((mut files, sequence)) = outcome.map_err(|_| Failure::from_timeout())? else {
                 continue;
             };
+            self.restore_messages(&mut files).await?;
             let has_more = sequence < as_of.sequence;
             equals.retain(|_| !has_more);
             let after = Pin::new(&after.node, LogPosition { sequence, ..as_of });

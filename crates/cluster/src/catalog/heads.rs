@@ -28,7 +28,7 @@ pub(crate) struct GetHeads {
 pub(crate) struct Heads {
     /// In ascending order.
     ids: Vec<VersionId>,
-    /// Those of `ids`, if they were requested.
+    /// Those of `ids`, if they were requested and are few.
     versions: Vec<Version>,
     position: LogPosition,
 }
@@ -41,6 +41,7 @@ impl Request for GetHeads {
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Heads> {
         let partition = view.layout.get_partition(self.path.get_depot());
         let start_id = reader.replica.check_ready(view, partition)?;
+        reader.run_deferred_repair(view, partition).await?;
         let Self { path, mut required_ids, includes_versions } = self;
         let read_ids = || reader.catalog.access_store(|catalog| catalog.get_head_ids(&path));
         let mut ids = read_ids()?;
@@ -51,10 +52,8 @@ impl Request for GetHeads {
             ids = read_ids()?;
         }
         let mut versions = Vec::new();
-        if includes_versions {
-            let is_short = ids.len() <= SHORT_ENTRY_COUNT;
-            versions =
-                reader.catalog.run_job(is_short, move |catalog| catalog.get_heads(&path)).await?;
+        if includes_versions && ids.len() <= SHORT_ENTRY_COUNT {
+            versions = reader.catalog.access_store(|catalog| catalog.get_heads(&path))?;
             ids = versions.iter().map(|version| version.id).collect();
         }
         let position = reader.catalog.get_position();
@@ -92,7 +91,13 @@ impl CatalogReader {
     /// Returns every unmerged head of `path`, in order of their ids.
     pub async fn get_heads(self: &Arc<Self>, path: &FilePath) -> Result<Vec<Version>> {
         let read = |_| async { self.read_heads(&self.rpc.get_view(), path, true).await };
-        Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, read).await?.0.versions)
+        let Heads { ids, versions, .. } =
+            retry_until(Instant::now() + REQUEST_TIMEOUT, read).await?.0;
+        if versions.len() == ids.len() {
+            return Ok(versions);
+        }
+        Box::pin(self.get_known_versions(ids.into_iter().map(|id| (path.clone(), id)).collect()))
+            .await
     }
 
     /// Returns the ids of `get_heads`, which costs far less for each head.
@@ -124,33 +129,37 @@ impl CatalogReader {
         let are_equal = |replies: &Replies<Heads>| {
             replies.windows(2).all(|pair| pair[0].1.ids == pair[1].1.ids)
         };
-        let mut replies = ask_quorum(Vec::new()).await?;
-        if !are_equal(&replies) {
-            let all_ids = replies.iter().flat_map(|(_, heads)| &heads.ids).copied().collect();
-            replies = match ask_quorum(all_ids).await {
-                Err(failure @ Failure::Storage(_)) => {
-                    let pin =
-                        self.pin_unequal_replicas(view, target.0, target.1).await.ok_or(failure)?;
-                    let peer = view.find_peer(&pin.node).ok_or(Failure::Absent)?;
-                    let request = GetHeads {
-                        path: path.clone(),
-                        required_ids: Vec::new(),
-                        includes_versions,
-                    };
-                    let heads = self.rpc.call_peer(view, &peer, request).await?;
-                    if heads.position.session != pin.position.session {
-                        return Err(Failure::NotReady);
-                    }
-                    vec![(peer, heads)]
+        let read_repaired = async {
+            let mut replies = ask_quorum(Vec::new()).await?;
+            if !are_equal(&replies) {
+                let all_ids = replies.iter().flat_map(|(_, heads)| &heads.ids).copied().collect();
+                replies = ask_quorum(all_ids).await?;
+                if !are_equal(&replies) {
+                    // One replica's answer stands once a quorum has it.
+                    ask_quorum(replies[0].1.ids.clone()).await?;
                 }
-                outcome => outcome?,
-            };
-            if replies.len() == 1 || !are_equal(&replies) {
-                // One replica's answer stands once a quorum has it.
-                ask_quorum(replies[0].1.ids.clone()).await?;
             }
-        }
-        let (peer, heads) = replies.swap_remove(0);
+            Ok(replies.swap_remove(0))
+        };
+        let read_unequal = async |failure: Failure| {
+            let pin = self.pin_unequal_replicas(view, target.0, target.1).await.ok_or(failure)?;
+            let peer = view.find_peer(&pin.node).ok_or(Failure::Absent)?;
+            let request =
+                GetHeads { path: path.clone(), required_ids: Vec::new(), includes_versions };
+            let heads = self.rpc.call_peer(view, &peer, request).await?;
+            if heads.position.session != pin.position.session {
+                return Err(Failure::NotReady);
+            }
+            match ask_quorum(heads.ids.clone()).await {
+                Err(Failure::Storage(_)) if self.defer_repairs(view, target, &pin.node).await => {}
+                outcome => drop(outcome?),
+            }
+            Ok((peer, heads))
+        };
+        let (peer, heads) = match read_repaired.await {
+            Err(failure @ Failure::Storage(_)) => Box::pin(read_unequal(failure)).await?,
+            outcome => outcome?,
+        };
         if heads.ids.is_empty() {
             return Err(create_unknown_file_error(path).into());
         }

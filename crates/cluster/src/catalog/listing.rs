@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::cursor::{Pin, create_expiry_error};
+use super::lookup::omit_long_messages;
 use super::snapshot::GetSnapshot;
 use super::state::CatalogReader;
 use crate::api::{ListPage, ListRequest};
@@ -45,6 +46,9 @@ impl Request for ListFiles {
             files.iter().for_each(|file| budget.add_versions(&file.0));
             let has_more = files.len() > limit || budget.is_exhausted();
             files.truncate(limit);
+            omit_long_messages(
+                files.iter_mut().flat_map(|file| &mut file.0).map(|head| &mut head.message),
+            );
             Ok(Files { files, has_more })
         };
         reader.read_at_positions(checked_positions, read).await
@@ -130,6 +134,7 @@ impl CatalogReader {
             let page = self.rpc.call_peer(&view, peer, request).await?;
             files.extend(page.files);
             if !page.has_more {
+                self.restore_messages(&mut files).await?;
                 return Ok(files);
             }
         }
@@ -179,7 +184,8 @@ impl CatalogReader {
                 })
             });
         }
-        let Files { files, has_more } = merge_pages(try_join_all(calls).await?, query.limit);
+        let Files { mut files, has_more } = merge_pages(try_join_all(calls).await?, query.limit);
+        self.restore_messages(&mut files).await?;
 
         let next_cursor = files.last().filter(|_| has_more).map(|file| {
             let partition = view.layout.get_partition(file.get_path().get_depot());

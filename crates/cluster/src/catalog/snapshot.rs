@@ -19,7 +19,8 @@ pub(crate) struct GetSnapshot(pub(super) Vec<Partition>);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub(super) position: LogPosition,
-    /// The ready partitions, with their summaries at `position` unless they were changing.
+    /// The ready partitions, with their summaries at `position` unless they were changing or
+    /// need a repair.
     summaries: BTreeMap<Partition, Option<Summary>>,
 }
 
@@ -37,10 +38,9 @@ impl Request for GetSnapshot {
         reader.replica.check_start(start_id)?;
         let summarize = |partition| {
             let summary = after.get(&partition);
-            (
-                partition,
-                (before.get(&partition) == summary).then(|| summary.copied().unwrap_or_default()),
-            )
+            let is_valid = before.get(&partition) == summary
+                && !reader.leading_replicas.lock().contains_key(&partition);
+            (partition, is_valid.then(|| summary.copied().unwrap_or_default()))
         };
         Ok(Snapshot { position, summaries: self.0.into_iter().map(summarize).collect() })
     }
@@ -51,6 +51,8 @@ impl Request for GetSnapshot {
 pub(crate) struct RepairFrom {
     sources: Vec<Name>,
     partitions: Vec<Partition>,
+    /// The replica only promises to pull before it answers its next read.
+    is_deferred: bool,
 }
 
 impl Request for RepairFrom {
@@ -63,18 +65,18 @@ impl Request for RepairFrom {
         for &partition in &self.partitions {
             reader.replica.check_ready(view, partition)?;
         }
-        for name in &self.sources {
-            let peer = view.find_peer(name).ok_or(Failure::Absent)?;
-            let roots =
-                reader.replicator.get_roots(view, &peer, self.partitions.clone(), None).await?;
-            if !roots.unready_partitions.is_empty() {
-                return Err(Failure::NotReady);
+        if let (true, [source], &[partition]) =
+            (self.is_deferred, &self.sources[..], &self.partitions[..])
+        {
+            let leader = (source.clone(), reader.executor.generate_random());
+            reader.leading_replicas.lock().insert(partition, leader);
+        } else {
+            for name in &self.sources {
+                reader.pull_partitions(view, name, &self.partitions).await?;
             }
-            reader
-                .replicator
-                .pull_changes(view, (&peer, &roots), &self.partitions, &[ALL_TIMES_US], false)
-                .await
-                .map_err(Failure::into_read_failure)?;
+            for &partition in &self.partitions {
+                reader.run_deferred_repair(view, partition).await?;
+            }
         }
         let position = reader.catalog.get_position();
         reader.replica.check_start(start_id)?;
@@ -103,6 +105,64 @@ fn select_quorum(
 }
 
 impl CatalogReader {
+    async fn pull_partitions(
+        &self,
+        view: &Arc<View>,
+        source: &Name,
+        partitions: &[Partition],
+    ) -> Outcome<()> {
+        let peer = view.find_peer(source).ok_or(Failure::Absent)?;
+        let roots = self.replicator.get_roots(view, &peer, partitions.into(), None).await?;
+        if !roots.unready_partitions.is_empty() {
+            return Err(Failure::NotReady);
+        }
+        let pull =
+            self.replicator.pull_changes(view, (&peer, &roots), partitions, &[ALL_TIMES_US], false);
+        pull.await.map(drop).map_err(Failure::into_read_failure)
+    }
+
+    /// Fails while this replica cannot store what readers have seen of `partition`. If the replica
+    /// that showed it has failed, that is lost to this site as in a crash, until it returns.
+    pub(super) async fn run_deferred_repair(
+        &self,
+        view: &Arc<View>,
+        partition: Partition,
+    ) -> Outcome<()> {
+        let Some(leader) = self.leading_replicas.lock().get(&partition).cloned() else {
+            return Ok(());
+        };
+        if let Err(failure) = Box::pin(self.pull_partitions(view, &leader.0, &[partition])).await {
+            let is_gone =
+                view.find_peer(&leader.0).is_none_or(|peer| peer.get_health() == Health::Down);
+            if !is_gone && !matches!(failure, Failure::NotReady | Failure::Absent) {
+                return Err(failure);
+            }
+        }
+        self.leading_replicas.lock().retain(|_, other| *other != leader);
+        Ok(())
+    }
+
+    /// Returns whether a quorum has the state of the replica `name`, or answers no read without it.
+    pub(super) async fn defer_repairs(
+        &self,
+        view: &Arc<View>,
+        (site, partition): (&Site, Partition),
+        name: &Name,
+    ) -> bool {
+        let defer = |peer: Arc<Peer>| {
+            let (sources, partitions) = (vec![name.clone()], vec![partition]);
+            self.rpc.call_peer(view, &peer, RepairFrom { sources, partitions, is_deferred: true })
+        };
+        let is_quorum = |replies: &Replies<LogPosition>| {
+            site.has_quorum(partition, |other| {
+                other == name || replies.iter().any(|(peer, _)| peer.name == *other)
+            })
+        };
+        let mut peers = view.get_replicas(site, partition);
+        peers.retain(|peer| peer.name != *name);
+        is_quorum(&self.rpc.gather_replies(peers, defer, is_quorum).await)
+    }
+
     /// Returns for each of `partitions` a state that includes every acknowledged save and is on a
     /// quorum. The replica `preferred` is pinned if it is healthy, ready and can be repaired.
     pub(super) async fn pin_partitions(
@@ -142,6 +202,7 @@ impl CatalogReader {
 
     /// Pins a replica that includes one quorum and is included in another. Full replicas cannot be
     /// made equal, but if each stopped at another point of the same history, the middle one qualifies.
+    /// Otherwise it pins one that includes a quorum, and the others defer their repairs.
     pub(super) async fn pin_unequal_replicas(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -150,10 +211,14 @@ impl CatalogReader {
     ) -> Option<Pin> {
         let peers = view.get_replicas(site, partition);
         let repair = |peer: &Arc<Peer>, source: &Arc<Peer>| {
-            let request =
-                RepairFrom { sources: vec![source.name.clone()], partitions: vec![partition] };
+            let request = RepairFrom {
+                sources: vec![source.name.clone()],
+                partitions: vec![partition],
+                is_deferred: false,
+            };
             self.rpc.call_peer(view, peer, request)
         };
+        let mut leading_pin = None;
         for candidate in &peers {
             let others: Vec<_> = peers.iter().filter(|peer| peer.name != candidate.name).collect();
             let is_quorum = |names: &[Name]| {
@@ -172,8 +237,10 @@ impl CatalogReader {
             if is_quorum(&holders) {
                 return Some(Pin::new(&candidate.name, position));
             }
+            leading_pin.get_or_insert(Pin::new(&candidate.name, position));
         }
-        None
+        let pin = leading_pin?;
+        self.defer_repairs(view, (site, partition), &pin.node).await.then_some(pin)
     }
 
     /// Returns `None` if the replicas in `groups` are no ready quorum.
@@ -240,7 +307,8 @@ impl CatalogReader {
     ) -> Result<Vec<(Partition, Pin)>, RepairFailure> {
         let repair = |peer: &Arc<Peer>, sources: &[Arc<Peer>]| {
             let sources = sources.iter().map(|source| source.name.clone()).collect();
-            let request = RepairFrom { sources, partitions: partitions.clone() };
+            let request =
+                RepairFrom { sources, partitions: partitions.clone(), is_deferred: false };
             let name = peer.name.clone();
             self.rpc.call_peer(view, peer, request).map_err(|failure| (name, failure))
         };

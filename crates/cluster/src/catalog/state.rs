@@ -1,9 +1,12 @@
 //! The state and the dependencies of the catalog reader.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use deltastore_model::{Name, Partition};
 use deltastore_store::Catalog;
 use derive_new::new;
+use parking_lot::Mutex;
 
 use crate::executor::Executor;
 use crate::replica::Replica;
@@ -22,4 +25,8 @@ pub(crate) struct CatalogReader {
     pub(super) replicator: Arc<Replicator>,
     /// Authenticates cursors; the same on all nodes.
     pub(super) cursor_key: [u8; 32],
+    /// By partition: a replica whose state readers have seen, and which this one was too full to
+    /// copy. The number is unique to each such event.
+    #[new(default)]
+    pub(super) leading_replicas: Mutex<BTreeMap<Partition, (Name, u64)>>,
 }

@@ -19,7 +19,9 @@ impl Node {
     pub async fn compare_trees(&self, query: ComparisonQuery) -> Result<ComparisonPage> {
         let depot = query.prefix.get_depot().unwrap_or_default().to_owned();
         let number = NumberQuery::Number(query.numbers[0].max(query.numbers[1]));
-        self.records.trees.call_replica(&depot, number, CompareTrees(query)).await
+        let mut page = self.records.trees.call_replica(&depot, number, CompareTrees(query)).await?;
+        self.records.catalog_reader.restore_change_messages(&mut page).await?;
+        Ok(page)
     }
 
     pub async fn search_changes(&self, filter: ChangeFilter) -> Result<ChangePage> {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use deltastore_model::{FilePath, Version};
 use deltastore_simulation::random::{draw_bytes, draw_item};
+use deltastore_simulation::request_kind::FETCH_CHANGES;
 use deltastore_simulation::{Block, IntentEntry, Machine, World, run_scenario};
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -93,6 +94,34 @@ fn site_whose_disks_fill_in_turn_still_serves_reads() {
         for machine in &machines {
             world.list_files(machine, "depot/").await.unwrap();
             assert_eq!(world.read_heads(machine, &heads[0].entry.path).await.unwrap().len(), 1);
+        }
+        machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+    });
+}
+
+#[test]
+fn two_full_replicas_that_each_lack_a_change_block_no_read() {
+    check_scenario(&[1, 1, 3], async |world| {
+        let (machines, mut heads) = (world.list_site_machines("c"), Vec::new());
+        let no_fetches = world.block_messages(|message| {
+            message.request_kind == FETCH_CHANGES
+                && !message.is_reply
+                && *message.sender.site == *"c"
+        });
+        for (name, absent_name) in [("c1", "c2"), ("c2", "c1")] {
+            let _cut = world.block_messages(move |message| *message.receiver.name == *absent_name);
+            heads.push(retry_save(world, "c3", &create_intent(world, None, draw_bytes(10))).await);
+            world.get_machine(name).disk.set_capacity(Some(0));
+        }
+        // This fills the padding of their logs, and gives the third replica changes of its own.
+        let last = save_generations(world, "a1", 400, 1, Vec::new()).await.swap_remove(399);
+        drop(no_fetches);
+        sleep_ms(10_000).await;
+        for machine in machines.iter().chain(&machines) {
+            assert_eq!(world.read_heads(machine, &get_path()).await.unwrap().len(), heads.len());
+            assert_eq!(world.read_heads(machine, &last.entry.path).await.unwrap()[0].id, last.id);
+            world.read_log(machine, &get_path()).await.unwrap();
+            assert_eq!(world.list_files(machine, "depot/").await.unwrap().list_heads().len(), 402);
         }
         machines.iter().for_each(|machine| machine.disk.set_capacity(None));
     });
