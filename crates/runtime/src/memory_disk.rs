@@ -43,6 +43,8 @@ struct DiskState {
     failing_sync_count: u32,
     /// Set while syncs are suspended, and notified when they resume.
     sync_resumption: Option<Arc<Condvar>>,
+    /// The same for writes.
+    write_resumption: Option<Arc<Condvar>>,
     operations_until_crash: Option<u64>,
 }
 
@@ -122,6 +124,7 @@ impl MemoryDisk {
             capacity_bytes: None,
             failing_sync_count: 0,
             sync_resumption: None,
+            write_resumption: None,
             operations_until_crash: None,
         };
         Self { state: Arc::new(Mutex::new(state)) }
@@ -247,7 +250,13 @@ impl MemoryDisk {
     /// Blocks every thread that syncs a file, until the result is dropped.
     pub fn suspend_syncs(&self) -> impl Send + use<> {
         self.state.lock().sync_resumption = Some(Arc::default());
-        SyncSuspension(self.clone())
+        Suspension(self.clone())
+    }
+
+    /// Blocks every thread that writes to a file, until the result is dropped.
+    pub fn suspend_writes(&self) -> impl Send + use<> {
+        self.state.lock().write_resumption = Some(Arc::default());
+        Suspension(self.clone())
     }
 
     /// Makes the writes that failed syncs lost unreadable.
@@ -258,12 +267,13 @@ impl MemoryDisk {
     }
 }
 
-struct SyncSuspension(MemoryDisk);
+struct Suspension(MemoryDisk);
 
-impl Drop for SyncSuspension {
+impl Drop for Suspension {
     fn drop(&mut self) {
-        if let Some(resumption) = self.0.state.lock().sync_resumption.take() {
-            resumption.notify_all();
+        let state = &mut *self.0.state.lock();
+        for resumption in [state.sync_resumption.take(), state.write_resumption.take()] {
+            resumption.inspect(|resumption| _ = resumption.notify_all());
         }
     }
 }
@@ -356,6 +366,9 @@ impl DiskFile for MemoryFile {
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let mut state = self.mount.lock_state()?;
+        while let Some(resumption) = state.write_resumption.clone() {
+            resumption.wait(&mut state);
+        }
         state.begin_operation()?;
         let free_bytes = state.capacity_bytes.map(|_| state.get_free_bytes());
         let mut file = self.inode.lock();

@@ -108,6 +108,7 @@ impl DiskFile for ClosableFile {
         for (part, offset) in
             buffer.chunks_mut(CALL_BYTES_MAX).zip((offset..).step_by(CALL_BYTES_MAX))
         {
+            self.directory.watchdog.yield_to_requests(part.len());
             let mut bytes = vec![0; part.len()];
             let read =
                 move |file: &dyn DiskFile| file.read_exact_at(&mut bytes, offset).map(|()| bytes);

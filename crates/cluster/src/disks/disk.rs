@@ -67,6 +67,7 @@ impl ContentDisk {
 
     /// Makes earlier writes durable. It waits for a hung disk only until that is closed.
     pub async fn sync_writes(&self) -> Outcome<()> {
+        let _job = self.watchdog.begin_job();
         tokio::select! {
             biased;
             outcome = self.store.sync_store() => outcome,

@@ -22,6 +22,8 @@ use crate::settings::Settings;
 use crate::storage::Storage;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A write costs a commit of the file system's journal.
+const PROBES_PER_WRITE: u64 = 10;
 /// The failed probes in series after which a disk has failed.
 const PROBE_FAILURE_COUNT_MAX: u32 = 3;
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -55,10 +57,12 @@ struct Volume {
 
 impl Volume {
     /// Fails if the volume was unmounted, erased or replaced, or its device does not answer.
-    fn probe_disk(&self) -> io::Result<()> {
+    fn probe_disk(&self, writes: bool) -> io::Result<()> {
         let label = self.disk.open_existing_file(&self.label.get_file_name())?;
-        // The label is empty. A frozen file system blocks this, but not the sync of a clean file.
-        label.set_length(0)?;
+        if writes {
+            // The label is empty. A frozen file system blocks this, but not the sync of a clean file.
+            label.set_length(0)?;
+        }
         label.sync()?;
         self.free_bytes.store(self.disk.get_free_bytes()?, Ordering::Relaxed);
         Ok(())
@@ -163,10 +167,11 @@ impl DiskSupervisor {
     }
 
     async fn probe_volume(&self, name: &str, volume: &Arc<Volume>) -> io::Result<Infallible> {
-        let mut failure_count = 0;
+        let (mut failure_count, mut probe_count) = (0, 0_u64);
         while self.disks.is_configured(name) {
-            let volume = volume.clone();
-            match self.run_disk_job(move || volume.probe_disk()).await {
+            probe_count += 1;
+            let (volume, writes) = (volume.clone(), probe_count.is_multiple_of(PROBES_PER_WRITE));
+            match self.run_disk_job(move || volume.probe_disk(writes)).await {
                 Ok(()) => failure_count = 0,
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
                     return Err(io::Error::other("its label is gone: it was unmounted or erased"));

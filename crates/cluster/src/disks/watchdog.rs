@@ -7,17 +7,22 @@ use std::cell::RefCell;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use derive_new::new;
 use parking_lot::Mutex;
 
-use crate::executor::{JobPermit, get_job_permit};
+use crate::executor::{JobPermit, get_job_permit, stop_yielding, yield_if_background};
 
 /// A disk is stalled while one of its calls has taken longer than this.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The jobs that may wait for a stalled disk, each on a thread of its own.
 const STALLED_JOB_COUNT_MAX: usize = 32;
+
+const YIELD_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A background read waits at most as long as it would take at this rate. With the scrubber's
+/// pauses, a disk that is never idle is still read at about 20 MB/s.
+const YIELD_BYTES_PER_MS: usize = 40_000;
 
 type Call = Box<dyn FnOnce() + Send>;
 
@@ -76,6 +81,7 @@ impl Watchdog {
         if self.timeout_s.is_none() {
             return Ok(None);
         }
+        stop_yielding();
         let (job, mut jobs) = (Arc::new(get_job_permit()), self.jobs.lock());
         jobs.retain(|job| job.strong_count() > 0);
         if self.is_stalled() {
@@ -87,6 +93,18 @@ impl Watchdog {
         }
         jobs.push(Arc::downgrade(&job));
         Ok(Some(job))
+    }
+
+    /// Delays a background read of `byte_count` until requests leave the disk idle.
+    pub fn yield_to_requests(&self, byte_count: usize) {
+        let is_busy = || self.jobs.lock().iter().any(|job| job.strong_count() > 0);
+        let deadline =
+            Instant::now() + Duration::from_millis((byte_count / YIELD_BYTES_PER_MS) as u64);
+        yield_if_background(|| {
+            while is_busy() && Instant::now() < deadline {
+                std::thread::sleep(YIELD_POLL_INTERVAL.min(deadline - Instant::now()));
+            }
+        });
     }
 
     /// Runs `call`, and closes the disk if that exceeds the timeout.

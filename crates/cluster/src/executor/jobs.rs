@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::job_queue::{JobQueues, SaveStep, run_with_permit};
-use super::throttle::{DutyCycle, THROTTLED_BYTES_MAX, Throttle};
+use super::throttle::{DutyCycle, THROTTLED_BYTES_MAX, Throttle, run_yielding};
 
 /// The largest content that a store operation handles on an async thread.
 const SHORT_CONTENT_BYTES: u64 = 128 << 10;
@@ -232,8 +232,10 @@ impl Executor {
     ) -> T {
         let permit = cycle.acquire_permit().await;
         let start_time = Instant::now();
-        let result = self.run_job(target, false, job).await;
-        let pause = cycle.record_step(start_time.elapsed(), self.get_activity_count());
+        let (result, wait) =
+            self.run_job(target, false, |target| run_yielding(|| job(target))).await;
+        let pause =
+            cycle.record_step(start_time.elapsed().saturating_sub(wait), self.get_activity_count());
         if !pause.is_zero() {
             // The caller goes on, and its next step may take another permit.
             self.spawn_task(async move {

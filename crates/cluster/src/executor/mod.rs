@@ -10,4 +10,7 @@ pub(crate) use gauge::{Gauge, GaugeGuard};
 pub(crate) use job_queue::{JobPermit, SaveStep, get_job_permit};
 pub(crate) use jobs::Executor;
 pub(crate) use polling::PollTimer;
-pub(crate) use throttle::{DutyCycle, STEP_BYTES, THROTTLED_BYTES_MAX, compute_step_length};
+pub(crate) use throttle::{
+    DutyCycle, STEP_BYTES, THROTTLED_BYTES_MAX, compute_step_length, stop_yielding,
+    yield_if_background,
+};

@@ -4,6 +4,7 @@
 //! background work runs in steps of about a millisecond, few at a time, and pauses while requests
 //! arrive. See `journal/background-throttle.md`.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,31 @@ const REPAIR_PAUSE_PER_REQUEST: Duration = Duration::from_millis(16);
 const REPAIR_PAUSE_FACTOR: u32 = 7;
 /// The time without a request after which repair may use every core.
 const IDLE_DELAY: Duration = Duration::from_secs(2);
+
+thread_local! {
+    /// `Some` while this thread runs a step that gives way at the disk, with the time that it waited.
+    static DISK_WAIT: Cell<Option<Duration>> = const { Cell::new(None) };
+}
+
+/// Returns the result of `job`, whose reads give way to requests, and the time that this cost.
+pub(super) fn run_yielding<T>(job: impl FnOnce() -> T) -> (T, Duration) {
+    DISK_WAIT.set(Some(Duration::ZERO));
+    (job(), DISK_WAIT.take().unwrap_or_default())
+}
+
+/// Ends the yielding of this thread's job, because a request may wait for its result.
+pub(crate) fn stop_yielding() {
+    DISK_WAIT.set(None);
+}
+
+/// Calls `wait` if this thread runs a job of `run_yielding`.
+pub(crate) fn yield_if_background(wait: impl FnOnce()) {
+    if let Some(total) = DISK_WAIT.get() {
+        let start_time = std::time::Instant::now();
+        wait();
+        DISK_WAIT.set(Some(total + start_time.elapsed()));
+    }
+}
 
 /// Limits the share of the time that steps take while requests arrive.
 pub(crate) struct DutyCycle {

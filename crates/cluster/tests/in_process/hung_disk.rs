@@ -1,4 +1,4 @@
-//! A content disk whose `fsync` blocks. That needs real threads, which the simulation lacks.
+//! A content disk whose `fsync` or writes block. That needs real threads, which the simulation lacks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -138,6 +138,26 @@ async fn hung_disk_fails_after_the_timeout_and_its_files_move() {
     assert!(status.disks[1].error.as_ref().unwrap().contains("disk_timeout_s=3"));
     assert!(status.fetched_count >= FILE_COUNT as u64);
     save_large_children(node, hung_versions).await.unwrap();
+}
+
+/// Each job blocks in its first write, where it holds a permit of its queue.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hung_writes_hold_up_no_other_disk_and_end_with_the_timeout() {
+    for disk_timeout_s in [3600, 3] {
+        let disks = [0, 1].map(MemoryDisk::new);
+        let node = start_nodes(&disks, disk_timeout_s).await;
+        let [hung_versions, other_versions] = save_small_files(&node).await;
+        let _suspension = disks[0].suspend_writes();
+        let hung_saves = tokio::spawn(save_large_children(node.clone(), hung_versions.clone()));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        save_large_children(node.clone(), other_versions).await.unwrap();
+        if disk_timeout_s == 3 {
+            wait_for_status(&node, |status| status.disks[1].error.is_some()).await;
+            let _ = hung_saves.await.unwrap();
+            wait_for_status(&node, |status| status.pending_replication == 0).await;
+            save_large_children(node, hung_versions).await.unwrap();
+        }
+    }
 }
 
 /// The scrub of the hung disk stays in the sync of its cursor.
