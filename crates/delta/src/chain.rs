@@ -6,7 +6,7 @@ use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::Reader;
 use crate::frame::{Unit, decode_units};
 use crate::source::{ReadAt, check_range};
-use crate::token::TokenRun;
+use crate::token::{Boundary, Layout, Space};
 use crate::window::{MAX_SINGLE_FRAME_TARGET_BYTES, WINDOW_BYTES, Window, count_windows};
 use crate::work::WorkMeter;
 use rayon::prelude::*;
@@ -19,6 +19,8 @@ const FRAME_CACHE_BYTES: usize = 12 << 20;
 /// For a target with frames of a whole window. Scattered copies make each of its windows need every
 /// frame of the snapshot, so all of them must fit.
 const WHOLE_FRAME_CACHE_BYTES: usize = MAX_SINGLE_FRAME_TARGET_BYTES as usize + (4 << 20);
+/// Holds the pieces at the edges of the parts that are being read in parallel.
+const PIECE_CACHE_BYTES: usize = 32 << 20;
 /// A read of most of a small content is parallel if the chain's deltas have at least this many bytes,
 const MIN_PARALLEL_DELTA_BYTES: u64 = 192 << 10;
 /// and if every link is this small, so that the decoded links usually fit in the caches.
@@ -29,20 +31,21 @@ const DEFAULT_SWITCH_THRESHOLD_BYTES: usize = 128;
 
 /// The target of the first of a list of encodings, each of which is a delta against the next.
 ///
-/// A read folds the links, so it decodes only the frames that its range needs. Parsed windows and
-/// partly used frames are cached, up to [`Chain::MAX_CACHED_BYTES`].
+/// A read folds the links, so it decodes only the frames and converts only the pieces that its range
+/// needs. Parsed windows and partly used frames are cached, up to [`Chain::MAX_CACHED_BYTES`].
 pub struct Chain {
-    /// The links before the first token delta.
     pub(crate) links: Vec<Arc<Encoding>>,
-    /// The base of the last of `links`, which is the target of `token_run` if there is one.
     pub(crate) base: Option<Arc<dyn ReadAt>>,
-    pub(crate) token_run: Option<TokenRun>,
+    /// One above each link and one above the base, or none if the chain has no tokens.
+    pub(crate) boundaries: Vec<Boundary>,
     target_size: u64,
     switch_threshold_bytes: usize,
     /// Keyed by link index and window index.
     windows: Cache<(usize, usize), Window>,
     /// Keyed by link index and stored offset.
     frames: Cache<(usize, u64), Vec<u8>>,
+    /// Keyed by boundary index, the space converted to, and piece index.
+    pub(crate) pieces: Cache<(usize, Space, usize), Vec<u8>>,
     pub(crate) work: Arc<WorkMeter>,
 }
 
@@ -61,38 +64,66 @@ impl Chain {
             let error = DeltaError::corrupt("the last link is a delta, but the chain has no base");
             return Err(error.attribute_to_link(link_count - 1));
         }
-        Self::assemble(links, base, Arc::default())
+        Self::assemble(links, base, [None, None], Arc::default())
     }
 
-    /// Like `new`, for arguments that it has checked.
+    /// Returns the target of `delta` on `base`. However scattered its copies are, a read is linear
+    /// in its length, because they address what `store` returns: a copy of its argument in memory or
+    /// in a file. Making that copy counts toward `max_decoded_bytes`.
+    pub fn open_unfolded(
+        delta: Arc<Encoding>,
+        base: Arc<dyn ReadAt>,
+        max_decoded_bytes: u64,
+        store: impl FnOnce(&dyn ReadAt) -> Result<Arc<dyn ReadAt>>,
+    ) -> Result<Self> {
+        let layout = delta.token_link.as_ref().map(|link| link.base_layout.clone());
+        let form = Self::assemble(Vec::new(), Some(base), [layout.clone(), None], Arc::default())?
+            .with_work_limit(max_decoded_bytes);
+        let chain =
+            Self::assemble(vec![delta], Some(store(&form)?), [None, layout], Arc::default())?;
+        Ok(chain.with_work_limit(max_decoded_bytes))
+    }
+
+    /// Like `new`, for arguments that it has checked, but `links` may be empty. With a first layout,
+    /// the chain gives that token form of its target. With a second, `base` is that token form.
     pub(crate) fn assemble(
-        mut links: Vec<Arc<Encoding>>,
-        mut base: Option<Arc<dyn ReadAt>>,
+        links: Vec<Arc<Encoding>>,
+        base: Option<Arc<dyn ReadAt>>,
+        layouts: [Option<Arc<Layout>>; 2],
         work: Arc<WorkMeter>,
     ) -> Result<Self> {
-        let target_size = links[0].get_target_size();
-        let run_start = links.iter().position(|link| link.is_token_delta());
-        let open_run = |start| TokenRun::open(links.split_off(start), base.take(), &work);
-        let token_run = run_start.map(open_run).transpose()?;
-        let base = token_run.as_ref().map(|run| run.target.clone()).or(base);
+        let base_size = base.as_ref().map_or(0, |base| base.get_length());
+        let target_size = match (&layouts, links.first()) {
+            ([Some(layout), _], _) => layout.load_table()?.token_size,
+            (_, Some(link)) => link.get_target_size(),
+            ([_, Some(layout)], _) => layout.size,
+            _ => base_size,
+        };
+        let boundaries = Boundary::create_all(&links, base_size, layouts)?;
         let has_whole_frames = links
             .last()
             .is_some_and(|last| last.get_target_size() <= MAX_SINGLE_FRAME_TARGET_BYTES);
         let frame_cache_bytes =
             if has_whole_frames { WHOLE_FRAME_CACHE_BYTES } else { FRAME_CACHE_BYTES };
-        Ok(Self {
+        let chain = Self {
             links,
             base,
-            token_run,
+            boundaries,
             target_size,
             switch_threshold_bytes: DEFAULT_SWITCH_THRESHOLD_BYTES,
             windows: Cache::new(WINDOW_CACHE_BYTES),
             frames: Cache::new(frame_cache_bytes),
+            pieces: Cache::new(PIECE_CACHE_BYTES),
             work,
-        })
+        };
+        if !chain.boundaries.is_empty() {
+            // Callers allocate by the size of the target, which only this check supports.
+            chain.load_lower_layout(0)?;
+        }
+        Ok(chain)
     }
 
-    /// Makes reads fail with [`DeltaError::InvalidInput`] once [`Chain::get_decoded_bytes`] exceeds
+    /// Makes reads fail with [`DeltaError::WorkLimit`] once [`Chain::get_decoded_bytes`] exceeds
     /// `max_decoded_bytes`. Use it to verify an untrusted delta, whose scattered copies could
     /// otherwise decode the whole base for each window.
     pub fn with_work_limit(self, max_decoded_bytes: u64) -> Self {
@@ -128,8 +159,9 @@ impl Chain {
             return self.read_parts(offset, buffer, buffer.len().div_ceil(PARALLEL_PART_COUNT), 0);
         }
         if buffer.len() <= WINDOW_BYTES {
-            return Reader::new(self, length < size, self.switch_threshold_bytes)
-                .read_link(0, offset, buffer);
+            let uses_cache = length < size || !self.boundaries.is_empty();
+            return Reader::new(self, uses_cache, self.switch_threshold_bytes)
+                .read_target(offset, buffer);
         }
         self.read_parts(offset, buffer, WINDOW_BYTES, self.switch_threshold_bytes)
     }
@@ -144,7 +176,7 @@ impl Chain {
         let reader = Reader::new(self, true, switch_threshold_bytes);
         let parts = buffer.par_chunks_mut(part_bytes).enumerate();
         parts.try_for_each(|(index, part)| {
-            reader.read_link(0, offset + (index * part_bytes) as u64, part)
+            reader.read_target(offset + (index * part_bytes) as u64, part)
         })
     }
 
@@ -153,7 +185,8 @@ impl Chain {
     fn is_small_and_dense(&self) -> bool {
         let sizes = || self.links.iter().map(|link| link.get_target_size());
         let deltas = self.links.iter().filter(|link| !link.is_snapshot());
-        deltas.map(|link| link.get_encoded_size()).sum::<u64>() >= MIN_PARALLEL_DELTA_BYTES
+        self.boundaries.is_empty()
+            && deltas.map(|link| link.get_encoded_size()).sum::<u64>() >= MIN_PARALLEL_DELTA_BYTES
             && sizes().all(|size| size <= MAX_PREFETCHED_LINK_BYTES)
             && sizes().sum::<u64>() > WINDOW_BYTES as u64
             && rayon::current_num_threads() > 1
@@ -178,9 +211,9 @@ impl Chain {
 
     pub(crate) fn get_window(&self, link_index: usize, window_index: usize) -> Result<Arc<Window>> {
         self.windows.get_or_load((link_index, window_index), || {
-            let window = self.links[link_index].read_window(window_index)?;
+            let window = self.links[link_index].get_plain().read_window(window_index)?;
             let (required, actual) =
-                (window.instructions.min_base_size, self.get_base_size(link_index));
+                (window.instructions.min_base_size, self.get_base_size(link_index)?);
             ensure_valid!(
                 required <= actual,
                 "a copy ends at offset {required} in a base of {actual} bytes"
@@ -191,10 +224,31 @@ impl Chain {
         })
     }
 
-    fn get_base_size(&self, link_index: usize) -> u64 {
-        match self.links.get(link_index + 1) {
-            Some(next) => next.get_target_size(),
+    /// Returns the length of what the copies of a link address.
+    fn get_base_size(&self, link_index: usize) -> Result<u64> {
+        Ok(match self.boundaries.get(link_index + 1).filter(|next| !next.is_transparent) {
+            Some(Boundary { upper: Some(layout), .. }) => layout.load_table()?.token_size,
+            Some(Boundary { lower: Some(layout), .. }) => layout.size,
+            _ => self.get_plain_size(link_index + 1),
+        })
+    }
+
+    /// Returns the length of what the windows of a link make, or that of the base.
+    pub(crate) fn get_plain_size(&self, link_index: usize) -> u64 {
+        match self.links.get(link_index) {
+            Some(link) => link.get_plain().get_target_size(),
             None => self.base.as_ref().map_or(0, |base| base.get_length()),
+        }
+    }
+
+    /// Returns the target of `links[link_index..]`, whose reads count toward this chain's limit.
+    pub(crate) fn open_suffix(&self, link_index: usize) -> Result<Arc<dyn ReadAt>> {
+        match (&self.links[link_index..], &self.base) {
+            ([], Some(base)) => Ok(base.clone()),
+            (links, base) => {
+                let work = self.work.clone();
+                Ok(Arc::new(Self::assemble(links.to_vec(), base.clone(), [None, None], work)?))
+            }
         }
     }
 
@@ -205,7 +259,7 @@ impl Chain {
         output: &mut [u8],
     ) -> Result<()> {
         self.record_work(output.len())?;
-        decode_units(self.links[link_index].get_source(), units, output)
+        decode_units(self.links[link_index].get_plain().get_source(), units, output)
     }
 
     pub(crate) fn get_unit(

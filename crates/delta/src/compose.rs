@@ -1,92 +1,49 @@
-//! Composition of consecutive links into one encoding, and estimates of its size.
+//! Composition of consecutive links into one encoding.
+//!
+//! Token deltas compose like plain ones, once the two layouts are chosen: the target's has the
+//! pieces that the links restore, and the base's has those that they tokenize.
 
 use crate::chain::Chain;
+use crate::derive::encode_between;
 use crate::encode::{EncodeOptions, EncodeSummary, encode_snapshot};
 use crate::encoding::{Header, write_encoding};
 use crate::error::{DeltaError, Result};
-use crate::fold::{Fragment, Reader, create_fragments, group_by_window, map_fragments};
-use crate::instruction::{ExtentKind, Match, push_match};
-use crate::parallel::map_small_in_order;
-use crate::window::{EncodedWindow, WindowContents, count_windows, get_window_range};
+use crate::fold::{Fragment, Reader, create_fragments};
+use crate::instruction::{MIN_MATCH_BYTES, push_match};
+use crate::ranges::{get_length, intersect_ranges, merge_ranges};
+use crate::source::ReadAt;
+use crate::token::{Layout, LayoutWriter, Origin, PieceFragment, Space, write_token_delta};
+use crate::window::{EncodedWindow, WindowContents, get_window_range};
+use deltastore_tokens::Piece;
+use std::collections::BTreeMap;
 use std::io::Write;
+use std::sync::Arc;
 
 /// A shorter match costs more as an instruction than as literals.
 const MIN_COMPOSED_MATCH_BYTES: usize = 6;
-const ESTIMATED_BYTES_PER_MATCH: f64 = 3.5;
-const ESTIMATED_BYTES_PER_WINDOW: f64 = 20.0;
+/// Links are composed if the bytes of pieces that become literals are at most their length divided
+/// by this. Otherwise the changed ranges are encoded again.
+const MAX_LOST_DIVISOR: u64 = 4;
+
+/// Links as one mapping, between contents or between token forms of those.
+pub(crate) struct Composition {
+    pub chain: Chain,
+    /// Those of the base and of the target.
+    pub layouts: Option<[Arc<Layout>; 2]>,
+}
+
+/// The pieces of a new layout, with the lengths of their tokens.
+type PieceList = Vec<(Piece, usize)>;
 
 impl Chain {
-    /// Returns, at index `i`, the estimated size of `links[0..=i]` composed into one encoding.
-    /// Reads instructions only.
-    pub fn estimate_composed_sizes(&self) -> Result<Vec<u64>> {
-        let mut sizes = vec![0; self.links.len()];
-        let window_count = count_windows(self.get_target_size());
-        map_small_in_order(
-            window_count,
-            |index| self.estimate_window(index),
-            |window_sizes| {
-                sizes.iter_mut().zip(window_sizes).for_each(|(total, size)| *total += size);
-                Ok(())
-            },
-        )?;
-        if let Some(first) = self.links.first() {
-            sizes[0] = first.get_encoded_size();
-        }
-        if let Some(run) = &self.token_run {
-            run.extend_size_estimates(&mut sizes)?;
-        }
-        Ok(sizes)
-    }
-
-    fn estimate_window(&self, window_index: usize) -> Result<Vec<u64>> {
-        let range = get_window_range(self.get_target_size(), window_index);
-        let mut fragments = create_fragments(range.start, (range.end - range.start) as usize);
-        let mut stream_bytes = ESTIMATED_BYTES_PER_WINDOW;
-        let mut sizes = Vec::with_capacity(self.links.len());
-        for link_index in 0..self.links.len() {
-            let mut base_fragments = Vec::new();
-            for group in group_by_window(&mut fragments) {
-                stream_bytes += self
-                    .estimate_stream_bytes(link_index, group, &mut base_fragments)
-                    .map_err(|error| error.attribute_to_link(link_index))?;
-            }
-            fragments = base_fragments;
-            sizes.push((stream_bytes + fragments.len() as f64 * ESTIMATED_BYTES_PER_MATCH) as u64);
-        }
-        Ok(sizes)
-    }
-
-    /// Returns the share of the window's stored frames that `group` uses.
-    fn estimate_stream_bytes(
-        &self,
-        link_index: usize,
-        group: &[Fragment],
-        base_fragments: &mut Vec<Fragment>,
-    ) -> Result<f64> {
-        let window = self.get_window(link_index, group[0].get_window_index())?;
-        let (mut literal_bytes, mut difference_bytes) = (0, 0);
-        map_fragments(&window, group, base_fragments, |kind, fragment| {
-            match kind {
-                ExtentKind::Literal => literal_bytes += fragment.length,
-                _ => difference_bytes += fragment.length,
-            }
-            Ok(())
-        })?;
-        Ok(f64::from(literal_bytes) * window.literals.get_compression_ratio()
-            + f64::from(difference_bytes) * window.differences.get_compression_ratio())
-    }
-
     /// Writes `links[0..link_count]` as one encoding: a delta against the base of the last of
-    /// them, or a snapshot if that link is a snapshot. The delta is a token delta if one of them is.
+    /// them, or a snapshot if that link is a snapshot. The delta is plain if all of them are.
     pub fn compose(
         &self,
         link_count: usize,
         options: &EncodeOptions,
         output: &mut dyn Write,
     ) -> Result<EncodeSummary> {
-        if let Some(run) = self.token_run.as_ref().filter(|_| link_count > self.links.len()) {
-            return run.compose(self, link_count, options, output);
-        }
         if !(1..=self.links.len()).contains(&link_count) {
             let message = format!("link_count is {link_count}, expected 1 to {}", self.links.len());
             return Err(DeltaError::InvalidInput(message));
@@ -94,61 +51,176 @@ impl Chain {
         if self.links[link_count - 1].is_snapshot() {
             return encode_snapshot(self, options, output);
         }
-        let header = Header::new(false, self.get_target_size());
-        write_encoding(header, options, output, |index| {
-            self.compose_window(link_count, header, index, options)
-        })
+        match self.open_prefix(link_count)?.plan_composition()? {
+            Some(composition) => composition.write_delta(options, output),
+            None => {
+                let base = self.open_suffix(link_count)?;
+                let base = Self::assemble(Vec::new(), Some(base), [None, None], self.work.clone())?;
+                let whole = [base.open_suffix(0)?, self.open_suffix(0)?];
+                encode_between([&base, &self.open_prefix(link_count)?], whole, options, output)
+            }
+        }
+    }
+
+    /// Returns the first `link_count` links as a chain whose base is the rest.
+    pub(crate) fn open_prefix(&self, link_count: usize) -> Result<Self> {
+        let (links, base) = (self.links[..link_count].to_vec(), self.open_suffix(link_count)?);
+        Self::assemble(links, Some(base), [None, None], self.work.clone())
+    }
+
+    /// Returns `None` if the layouts of the links do not fit together. The chain has a base.
+    pub(crate) fn plan_composition(&self) -> Result<Option<Composition>> {
+        let assemble =
+            |links, base, layouts| Self::assemble(links, base, layouts, self.work.clone());
+        let mut lost_bytes = 0;
+        let layouts = match &self.links[..] {
+            _ if self.boundaries.is_empty() => None,
+            [only] => only
+                .token_link
+                .as_ref()
+                .map(|link| [link.base_layout.clone(), link.target_layout.clone()]),
+            _ => {
+                let base_pieces = self.list_base_pieces(&mut lost_bytes)?;
+                let base_size = self.get_plain_size(self.links.len());
+                let base = create_layout(base_size, base_pieces, &mut lost_bytes)?;
+                let target_pieces = self.list_target_pieces(&base, &mut lost_bytes)?;
+                Some([base, create_layout(self.get_target_size(), target_pieces, &mut lost_bytes)?])
+            }
+        };
+        let link_bytes: u64 = self.links.iter().map(|link| link.get_encoded_size()).sum();
+        if lost_bytes > link_bytes / MAX_LOST_DIVISOR {
+            return Ok(None);
+        }
+        let chain = match layouts.clone() {
+            None => assemble(self.links.clone(), self.base.clone(), [None, None])?,
+            Some([base, target]) => {
+                let tokens = assemble(Vec::new(), self.base.clone(), [Some(base.clone()), None])?;
+                let tokens: Arc<dyn ReadAt> = Arc::new(tokens);
+                assemble(self.links.clone(), Some(tokens), [Some(target), Some(base)])?
+            }
+        };
+        Ok(Some(Composition { chain, layouts }))
+    }
+
+    /// Returns the pieces of the base that the links tokenize.
+    fn list_base_pieces(&self, lost_bytes: &mut u64) -> Result<PieceList> {
+        let mut pieces = Vec::new();
+        self.visit_origins(|layout, entry, origin| match origin {
+            Origin::Tokens { .. } => {}
+            Origin::Base { offset } => {
+                let piece = Piece { offset, ..layout.get_piece(entry) };
+                pieces.push((piece, entry.get_length(Space::Tokens)));
+            }
+            Origin::Changed => *lost_bytes += entry.get_length(Space::Bytes) as u64,
+        })?;
+        Ok(pieces)
+    }
+
+    /// Returns the pieces that the links restore and that are whole in the target.
+    fn list_target_pieces(&self, base: &Layout, lost_bytes: &mut u64) -> Result<PieceList> {
+        let hidden_ranges = merge_ranges(base.load_table()?.list_byte_ranges().collect(), 0);
+        let get_layout = |index: usize| self.boundaries[index].get_layout(Space::Bytes);
+        // The bytes found, by boundary index, piece index and the piece's offset in the target.
+        let mut counts = BTreeMap::<(usize, usize, u64), u64>::new();
+        self.trace_windows(|trace| {
+            for fragment in &trace.base_fragments {
+                let hidden = intersect_ranges(fragment.offset..fragment.get_end(), &hidden_ranges);
+                *lost_bytes += hidden.map(|range| get_length(&range)).sum::<u64>();
+            }
+            for (index, restored) in trace.restored.iter().enumerate() {
+                for &PieceFragment { piece_index, fragment } in restored {
+                    let start = trace.offset + u64::from(fragment.output_offset);
+                    let length = u64::from(fragment.length);
+                    let Some(offset) =
+                        start.checked_sub(fragment.offset).filter(|_| !fragment.accumulates)
+                    else {
+                        *lost_bytes += length;
+                        continue;
+                    };
+                    *counts.entry((index, piece_index, offset)).or_default() += length;
+                    let entry = &get_layout(index).load_table()?.entries[piece_index];
+                    if entry.shared_bytes[1].is_some()
+                        && fragment.get_end() == entry.get_length(Space::Bytes) as u64
+                    {
+                        *counts.entry((index, piece_index + 1, start + length - 1)).or_default() +=
+                            1;
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        let mut pieces = Vec::new();
+        for ((index, piece_index, offset), count) in counts {
+            let entry = &get_layout(index).load_table()?.entries[piece_index];
+            if count == entry.get_length(Space::Bytes) as u64 {
+                let piece = Piece { offset, ..get_layout(index).get_piece(entry) };
+                pieces.push((piece, entry.get_length(Space::Tokens)));
+            } else {
+                *lost_bytes += count;
+            }
+        }
+        Ok(pieces)
+    }
+}
+
+fn create_layout(size: u64, mut pieces: PieceList, lost_bytes: &mut u64) -> Result<Arc<Layout>> {
+    let mut writer = LayoutWriter::new(size);
+    pieces.sort_by_key(|(piece, _)| piece.offset);
+    pieces.dedup();
+    for (piece, token_length) in pieces {
+        if !writer.push_piece(&piece, token_length) {
+            *lost_bytes += piece.length as u64;
+        }
+    }
+    writer.finish()
+}
+
+impl Composition {
+    pub fn write_delta(
+        &self,
+        options: &EncodeOptions,
+        output: &mut dyn Write,
+    ) -> Result<EncodeSummary> {
+        let header = Header::new(false, self.chain.get_target_size());
+        let write_plain = |output: &mut dyn Write| {
+            write_encoding(header, options, output, |index| {
+                self.compose_window(header, index, options)
+            })
+        };
+        match &self.layouts {
+            Some([base, target]) => {
+                write_token_delta([&base.bytes, &target.bytes], options, output, write_plain)
+            }
+            None => write_plain(output),
+        }
     }
 
     fn compose_window(
         &self,
-        link_count: usize,
         header: Header,
         index: usize,
         options: &EncodeOptions,
     ) -> Result<EncodedWindow> {
         let range = get_window_range(header.target_size, index);
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        let mut matches = self.fold_links(link_count, range.start, &mut bytes)?;
-        let match_count = matches.len();
-        matches.retain(|next| next.length >= MIN_COMPOSED_MATCH_BYTES);
+        let (reader, mut bytes) =
+            (Reader::new(&self.chain, true, 0), vec![0; get_length(&range) as usize]);
+        let mut fragments =
+            reader.fold_target(create_fragments(range.start, bytes.len()), &mut bytes)?;
+        fragments.sort_by_key(|fragment| fragment.output_offset);
+        let mut matches = Vec::new();
+        fragments.iter().for_each(|fragment| push_match(&mut matches, fragment.convert_to_match()));
+        // A short match becomes literals, for which a base of tokens must convert a piece.
+        let length_min =
+            if self.layouts.is_some() { MIN_MATCH_BYTES } else { MIN_COMPOSED_MATCH_BYTES };
+        let mut short_fragments = Vec::new();
+        for next in matches.extract_if(.., |next| next.length < length_min) {
+            Fragment::push_match(&mut short_fragments, &next);
+        }
+        reader.read_base(&mut short_fragments, &mut bytes)?;
         let mut differences = Vec::new();
         for next in matches.iter().filter(|next| next.has_differences) {
             differences.extend_from_slice(&bytes[next.start..next.get_end()]);
         }
-        if matches.len() < match_count {
-            // The removed matches become literals, whose values depend on the base.
-            self.read_range(range.start, &mut bytes)?;
-        }
         Ok(WindowContents::new(&bytes, matches, differences).serialize(header, index, options))
-    }
-
-    /// Returns the matches of a window against the base of `links[..link_count]`, and leaves the
-    /// literals and the summed differences at their offsets in `bytes`.
-    fn fold_links(&self, link_count: usize, offset: u64, bytes: &mut [u8]) -> Result<Vec<Match>> {
-        let mut fragments = create_fragments(offset, bytes.len());
-        for link_index in 0..link_count {
-            let mut base_fragments = Vec::new();
-            for group in group_by_window(&mut fragments) {
-                Reader::new(self, true, 0).fold_window(
-                    link_index,
-                    group,
-                    &mut base_fragments,
-                    bytes,
-                )?;
-            }
-            fragments = base_fragments;
-        }
-        fragments.sort_by_key(|fragment| fragment.output_offset);
-        let mut matches = Vec::new();
-        for fragment in fragments {
-            let copy = Match::new_copy(
-                fragment.output_offset as usize,
-                fragment.length as usize,
-                fragment.offset,
-            );
-            push_match(&mut matches, Match { has_differences: fragment.accumulates, ..copy });
-        }
-        Ok(matches)
     }
 }

@@ -194,7 +194,7 @@ impl Encoding {
         let bytes = read_range(&source, 0..length.min(1 + MAX_VARINT_BYTES as u64))?;
         if bytes.first() == Some(&TOKEN_DELTA_TAG) {
             let link = TokenLink::open(source.clone())?;
-            let header = Header { target_size: link.target_size, ..link.delta.header };
+            let header = Header { target_size: link.target_layout.size, ..link.delta.header };
             return Ok(Self { source, header, window_offsets: Vec::new(), token_link: Some(link) });
         }
         let mut parser = Parser::new(&bytes);
@@ -222,6 +222,18 @@ impl Encoding {
 
     pub fn is_token_delta(&self) -> bool {
         self.token_link.is_some()
+    }
+
+    /// Returns the encoding that holds the windows: for a token delta, that between token forms.
+    pub(crate) fn get_plain(&self) -> &Self {
+        self.token_link.as_ref().map_or(self, |link| &link.delta)
+    }
+
+    /// Returns the length of the two layouts of a token delta, which an open chain keeps in memory.
+    pub fn get_layout_bytes(&self) -> usize {
+        let count =
+            |link: &TokenLink| link.base_layout.bytes.len() + link.target_layout.bytes.len();
+        self.token_link.as_ref().map_or(0, count)
     }
 
     pub fn get_encoded_size(&self) -> u64 {

@@ -12,7 +12,9 @@ pub enum DeltaError {
     /// above the link count refers to the external base, whose own links continue the numbering.
     #[error("corrupt encoding{}: {reason}", format_link(*.link_index))]
     Corrupt { link_index: Option<usize>, reason: String },
-    /// The arguments are invalid, or the work limit of the chain is exceeded.
+    /// The encodings may be valid, but reading them exceeds the work limit of the chain.
+    #[error("the delta is too fragmented: a read decodes more than {max_decoded_bytes} bytes")]
+    WorkLimit { max_decoded_bytes: u64 },
     #[error("{0}")]
     InvalidInput(String),
     #[error(transparent)]
@@ -66,7 +68,9 @@ impl From<DeltaError> for io::Error {
         match error {
             DeltaError::Io(error) => error,
             DeltaError::Corrupt { .. } => io::Error::new(io::ErrorKind::InvalidData, error),
-            DeltaError::InvalidInput(_) => io::Error::new(io::ErrorKind::InvalidInput, error),
+            DeltaError::InvalidInput(_) | DeltaError::WorkLimit { .. } => {
+                io::Error::new(io::ErrorKind::InvalidInput, error)
+            }
         }
     }
 }

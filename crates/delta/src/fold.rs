@@ -7,8 +7,9 @@
 use crate::chain::Chain;
 use crate::error::{DeltaError, Result};
 use crate::frame::Stream;
-use crate::instruction::{Extent, ExtentKind};
+use crate::instruction::{Extent, ExtentKind, Match};
 use crate::source::read_range;
+use crate::token::Frontier;
 use crate::window::{WINDOW_BYTES, Window};
 use std::ops::Range;
 use std::sync::Arc;
@@ -40,8 +41,20 @@ impl Fragment {
         (self.offset / WINDOW_BYTES as u64) as usize
     }
 
+    pub fn convert_to_match(&self) -> Match {
+        let copy = Match::new_copy(self.output_offset as usize, self.length as usize, self.offset);
+        Match { has_differences: self.accumulates, ..copy }
+    }
+
+    /// Appends the base's side of `next`.
+    pub fn push_match(fragments: &mut Vec<Self>, next: &Match) {
+        let (output_offset, length) = (next.start as u32, next.length as u32);
+        let (offset, accumulates) = (next.base_offset, next.has_differences);
+        push_fragment(fragments, Self { offset, output_offset, length, accumulates });
+    }
+
     /// Removes the first `length` bytes and returns them as a fragment.
-    fn take_prefix(&mut self, length: u32) -> Self {
+    pub fn take_prefix(&mut self, length: u32) -> Self {
         let prefix = Self { length, ..*self };
         self.offset += u64::from(length);
         self.output_offset += length;
@@ -51,7 +64,7 @@ impl Fragment {
 
     /// Writes this fragment from `bytes`, which starts at `bytes_offset` in the source.
     #[inline]
-    fn write_from(&self, bytes: &[u8], bytes_offset: u64, output: &mut [u8]) {
+    pub fn write_from(&self, bytes: &[u8], bytes_offset: u64, output: &mut [u8]) {
         let bytes = &bytes[(self.offset - bytes_offset) as usize..][..self.length as usize];
         let output = &mut output[self.get_output_range()];
         if self.accumulates {
@@ -70,7 +83,7 @@ fn add_bytes(sums: &mut [u8], bytes: &[u8]) {
     }
 }
 
-/// Returns the fragments of a range that fills the output.
+/// Returns the fragments of a range of at most `WINDOW_BYTES` that fills the output.
 pub(crate) fn create_fragments(offset: u64, length: usize) -> Vec<Fragment> {
     let mut fragments = Vec::new();
     if length > 0 {
@@ -83,7 +96,7 @@ pub(crate) fn create_fragments(offset: u64, length: usize) -> Vec<Fragment> {
 
 /// Appends a fragment of at most `WINDOW_BYTES`, split at a window boundary.
 #[inline]
-fn push_fragment(fragments: &mut Vec<Fragment>, mut fragment: Fragment) {
+pub(crate) fn push_fragment(fragments: &mut Vec<Fragment>, mut fragment: Fragment) {
     let available = (WINDOW_BYTES as u64 - fragment.offset % WINDOW_BYTES as u64) as u32;
     if fragment.length > available {
         fragments.push(fragment.take_prefix(available));
@@ -164,7 +177,7 @@ fn get_span(fragments: &[Fragment]) -> Range<u64> {
 /// One read of at most `WINDOW_BYTES` from a chain.
 #[derive(Clone, Copy)]
 pub(crate) struct Reader<'a> {
-    chain: &'a Chain,
+    pub chain: &'a Chain,
     /// Whether partly used frames are kept for later reads.
     uses_cache: bool,
     switch_threshold_bytes: usize,
@@ -175,14 +188,48 @@ impl<'a> Reader<'a> {
         Self { chain, uses_cache, switch_threshold_bytes }
     }
 
-    /// Fills `output` from `offset` of the target of link `first_link_index`.
-    pub fn read_link(self, first_link_index: usize, offset: u64, output: &mut [u8]) -> Result<()> {
-        let mut fragments = create_fragments(offset, output.len());
+    /// Fills `output` from `offset` of the chain's target.
+    pub fn read_target(self, offset: u64, output: &mut [u8]) -> Result<()> {
+        let mut fragments = self.fold_target(create_fragments(offset, output.len()), output)?;
+        self.read_base(&mut fragments, output)
+    }
+
+    /// Fills `output` from `offset` of what the windows of a link make, or of the base.
+    pub fn read_link(self, link_index: usize, offset: u64, output: &mut [u8]) -> Result<()> {
+        let frontier = Frontier::new(self.chain, create_fragments(offset, output.len()));
+        self.read_frontier(link_index, frontier, output)
+    }
+
+    pub fn read_frontier(
+        self,
+        link_index: usize,
+        frontier: Frontier,
+        output: &mut [u8],
+    ) -> Result<()> {
+        let mut fragments = self.fold_links(link_index, frontier, output)?;
+        self.read_base(&mut fragments, output)
+    }
+
+    /// Writes what the links give for `fragments` of the target, and returns the rest as fragments
+    /// of the base.
+    pub fn fold_target(self, fragments: Vec<Fragment>, output: &mut [u8]) -> Result<Vec<Fragment>> {
+        let mut frontier = Frontier::new(self.chain, fragments);
+        self.cross_boundary(0, &mut frontier, output)?;
+        self.fold_links(0, frontier, output)
+    }
+
+    fn fold_links(
+        self,
+        first_link_index: usize,
+        mut frontier: Frontier,
+        output: &mut [u8],
+    ) -> Result<Vec<Fragment>> {
+        // Parallel reads start at different windows, so they decode different frames of those that
+        // they all need, instead of waiting for the same one.
+        let first_window_index = frontier.fragments.first().map_or(0, Fragment::get_window_index);
         let mut base_fragments = Vec::new();
         for link_index in first_link_index..self.chain.links.len() {
-            // Parallel reads start at different windows, so they decode different frames of those that
-            // they all need, instead of waiting for the same one.
-            let first_window_index = (offset / WINDOW_BYTES as u64) as usize;
+            let fragments = &mut frontier.fragments;
             fragments.sort_by_key(|fragment| {
                 fragment.get_window_index().wrapping_sub(first_window_index)
             });
@@ -193,17 +240,17 @@ impl<'a> Reader<'a> {
                     self.fold_window(link_index, group, &mut base_fragments, output)?;
                 }
             }
-            std::mem::swap(&mut fragments, &mut base_fragments);
+            std::mem::swap(fragments, &mut base_fragments);
             base_fragments.clear();
+            self.cross_boundary(link_index + 1, &mut frontier, output)?;
         }
-        self.read_base(&mut fragments, output)
-            .map_err(|error| error.attribute_to_base(self.chain.links.len()))
+        Ok(frontier.fragments)
     }
 
     /// Returns whether rebuilding the span of `group` costs less than folding its fragments.
     fn is_fragmented(self, link_index: usize, group: &[Fragment]) -> bool {
         const MIN_FRAGMENT_COUNT: usize = 16;
-        let link = &self.chain.links[link_index];
+        let link = self.chain.links[link_index].get_plain();
         if group.len() < MIN_FRAGMENT_COUNT || link.is_snapshot() {
             return false;
         }
@@ -232,7 +279,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Writes the literals and differences of `group` and appends the rest to `base_fragments`.
-    pub fn fold_window(
+    fn fold_window(
         self,
         link_index: usize,
         group: &[Fragment],
@@ -253,7 +300,12 @@ impl<'a> Reader<'a> {
         .map_err(attribute_error)
     }
 
-    fn read_base(self, fragments: &mut [Fragment], output: &mut [u8]) -> Result<()> {
+    pub fn read_base(self, fragments: &mut [Fragment], output: &mut [u8]) -> Result<()> {
+        self.copy_from_base(fragments, output)
+            .map_err(|error| error.attribute_to_base(self.chain.links.len()))
+    }
+
+    fn copy_from_base(self, fragments: &mut [Fragment], output: &mut [u8]) -> Result<()> {
         let Some(base) = &self.chain.base else { return Ok(()) };
         if let Some(bytes) = base.as_slice() {
             fragments.iter().for_each(|fragment| fragment.write_from(bytes, 0, output));

@@ -28,25 +28,32 @@ mod cache;
 mod chain;
 mod compose;
 mod compression;
+mod derive;
+mod edit;
 mod encode;
 mod encoding;
 mod error;
+mod excerpt;
 mod fold;
 mod frame;
 mod hash;
 mod incremental;
 mod instruction;
+mod invert;
 mod matcher;
 mod parallel;
+mod ranges;
 mod refine;
 mod signature;
 mod source;
 mod token;
+mod trace;
 mod varint;
 mod window;
 mod work;
 
 pub use chain::Chain;
+pub use derive::derive_delta;
 pub use encode::{
     EncodeOptions, EncodeSummary, convert_to_snapshot, encode_delta, encode_snapshot,
 };
@@ -60,6 +67,6 @@ pub use signature::{
 };
 pub use source::{FileSource, ReadAt};
 pub use token::{
-    TokenForm, TokenSignature, compute_first_token_delta_limit, count_token_runs,
-    encode_token_delta, has_compressed_streams, write_token_signature,
+    TokenForm, TokenSignature, TokenTrial, encode_token_delta, has_compressed_streams,
+    try_token_delta, write_token_signature,
 };

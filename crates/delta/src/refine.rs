@@ -6,15 +6,17 @@
 use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::encoding::{Encoding, Header, write_encoding};
 use crate::error::{Result, ensure_valid};
-use crate::instruction::{ExtentKind, MIN_MATCH_BYTES, Match, push_match};
+use crate::excerpt::{Excerpt, WindowGaps};
+use crate::instruction::{ExtentKind, Match};
 use crate::matcher::{Effort, Gap, Matcher};
+use crate::ranges::merge_ranges;
 use crate::source::ReadAt;
 use crate::window::{WINDOW_BYTES, WindowContents, count_windows, get_window_range};
 use std::io::Write;
 use std::ops::Range;
 
 /// A shorter copy is part of a gap.
-const MIN_KEPT_COPY_BYTES: usize = 128;
+pub(crate) const MIN_KEPT_COPY_BYTES: usize = 128;
 /// How many bytes of the base an edit can delete, without hiding the bytes behind them.
 const MAX_DELETED_BYTES: usize = 16 << 10;
 
@@ -38,7 +40,11 @@ pub fn refine_delta(
     })
 }
 
-fn list_kept_copies(delta: &Encoding, window_index: usize, base_size: u64) -> Result<Vec<Match>> {
+pub(crate) fn list_kept_copies(
+    delta: &Encoding,
+    window_index: usize,
+    base_size: u64,
+) -> Result<Vec<Match>> {
     let instructions = delta.read_window(window_index)?.instructions;
     let end = instructions.min_base_size;
     ensure_valid!(end <= base_size, "a copy ends at offset {end} in a base of {base_size} bytes");
@@ -90,80 +96,18 @@ fn list_replaced_ranges(gaps: &[Gap], base_size: u64) -> Vec<Range<u64>> {
         ranges.push(clamp(start + before)..clamp(end + before + deleted_bytes));
         ranges.push(clamp(start + after - deleted_bytes)..clamp(end + after));
     }
-    ranges.retain(|range| !range.is_empty());
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, merged| {
-        let overlaps = next.start <= merged.end;
-        if overlaps {
-            merged.end = merged.end.max(next.end);
-        }
-        overlaps
-    });
-    ranges
-}
-
-/// Sorted, disjoint ranges of a content, concatenated.
-struct Excerpt {
-    bytes: Vec<u8>,
-    /// Each range of the content, with its position in `bytes`.
-    pieces: Vec<(Range<u64>, usize)>,
-}
-
-impl Excerpt {
-    fn read(source: &dyn ReadAt, ranges: impl IntoIterator<Item = Range<u64>>) -> Result<Self> {
-        let (mut bytes, mut pieces) = (Vec::new(), Vec::new());
-        for range in ranges {
-            let position = bytes.len();
-            bytes.resize(position + (range.end - range.start) as usize, 0);
-            source.read_exact_at(&mut bytes[position..], range.start)?;
-            pieces.push((range, position));
-        }
-        Ok(Self { bytes, pieces })
-    }
-
-    /// Returns the range of the content from `position` to the end of its piece.
-    fn get_content_range(&self, position: usize) -> Range<u64> {
-        let (range, start) =
-            &self.pieces[self.pieces.partition_point(|piece| piece.1 <= position) - 1];
-        range.start + (position - start) as u64..range.end
-    }
+    merge_ranges(ranges, 0)
 }
 
 fn refine_window(
     base: &dyn ReadAt,
     target: &dyn ReadAt,
     offset: u64,
-    mut matches: Vec<Match>,
+    copies: Vec<Match>,
     gaps: &[Gap],
 ) -> Result<WindowContents<'static>> {
     let ranges = gaps.iter().map(|(gap, _)| offset + gap.start as u64..offset + gap.end as u64);
-    let target = Excerpt::read(target, ranges)?;
-    let base = Excerpt::read(base, list_replaced_ranges(gaps, base.get_length()))?;
-    let matcher = Matcher::new(&base.bytes, Effort::AllEdits)?;
-    let (mut excerpt_matches, mut differences) = (Vec::new(), Vec::new());
-    for mut rest in matcher.match_window(&target.bytes, 0)?.matches {
-        // A match that spans several pieces is not contiguous in the contents.
-        while rest.length > 0 {
-            let target_range = target.get_content_range(rest.start);
-            let base_range = base.get_content_range(rest.base_offset as usize);
-            let length_max =
-                (target_range.end - target_range.start).min(base_range.end - base_range.start);
-            let part = rest.take_prefix(rest.length.min(length_max as usize));
-            if part.length >= MIN_MATCH_BYTES {
-                let start = (target_range.start - offset) as usize;
-                matches.push(Match { start, base_offset: base_range.start, ..part });
-                part.append_differences(
-                    &target.bytes,
-                    &base.bytes[part.base_offset as usize..],
-                    &mut differences,
-                );
-                excerpt_matches.push(part);
-            }
-        }
-    }
-    let literals = WindowContents::new(&target.bytes, excerpt_matches, Vec::new()).literals;
-    matches.sort_by_key(|next| next.start);
-    let mut merged = Vec::with_capacity(matches.len());
-    matches.into_iter().for_each(|next| push_match(&mut merged, next));
-    Ok(WindowContents { matches: merged, literals: literals.into_owned().into(), differences })
+    let base = Excerpt::new(base, list_replaced_ranges(gaps, base.get_length()));
+    let matcher = Matcher::new(&base, Effort::AllEdits)?;
+    WindowGaps { offset, copies, gaps: Excerpt::new(target, ranges) }.match_gaps(&matcher, &base, 0)
 }

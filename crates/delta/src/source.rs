@@ -1,6 +1,5 @@
 //! Random-access byte sources.
 
-use crate::token::TokenForm;
 use std::borrow::Cow;
 use std::fs::File;
 use std::io;
@@ -16,11 +15,6 @@ pub trait ReadAt: Send + Sync {
 
     /// Returns all bytes if they are contiguous in memory, so that callers need not copy them.
     fn as_slice(&self) -> Option<&[u8]> {
-        None
-    }
-
-    /// Returns the token form of these bytes if it is at hand, so that a chain need not make it.
-    fn as_token_form(&self) -> Option<&TokenForm> {
         None
     }
 }
@@ -83,10 +77,6 @@ macro_rules! implement_for_pointers {
 
             fn as_slice(&self) -> Option<&[u8]> {
                 T::as_slice(self)
-            }
-
-            fn as_token_form(&self) -> Option<&TokenForm> {
-                T::as_token_form(self)
             }
         }
     )+};

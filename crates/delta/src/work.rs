@@ -11,14 +11,14 @@ const FRAME_BYTES: u64 = 128 << 10;
 
 impl Encoding {
     /// Returns the bytes of a snapshot of the base that a read of this delta decodes, if no window
-    /// finds a frame in the cache. The conversions of a token delta are not counted.
+    /// finds a frame in the cache. For a token delta, the result is scaled from tokens to bytes.
     pub fn count_base_frame_bytes(&self) -> Result<u64> {
-        let window_count =
-            if self.is_token_delta() { 0 } else { count_windows(self.get_target_size()) };
+        let plain = self.get_plain();
+        let window_count = count_windows(plain.get_target_size());
         let (mut frame_count, mut frames) = (0, Vec::new());
         for index in 0..window_count {
             let mut start = 0;
-            for extent in &self.read_window(index)?.instructions.extents {
+            for extent in &plain.read_window(index)?.instructions.extents {
                 let length = u64::from(extent.end - std::mem::replace(&mut start, extent.end));
                 if extent.kind != ExtentKind::Literal {
                     let offset = extent.get_base_offset();
@@ -30,7 +30,8 @@ impl Encoding {
             frames.dedup();
             frame_count += frames.drain(..).len() as u64;
         }
-        Ok(frame_count * FRAME_BYTES)
+        let scale = self.get_target_size() as f64 / plain.get_target_size().max(1) as f64;
+        Ok(((frame_count * FRAME_BYTES) as f64 * scale) as u64)
     }
 }
 
@@ -58,9 +59,7 @@ impl WorkMeter {
         let previous = self.decoded_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
         let limit = self.max_decoded_bytes.load(Ordering::Relaxed);
         if previous + byte_count as u64 > limit {
-            return Err(DeltaError::InvalidInput(format!(
-                "the delta is too fragmented: a read decodes more than {limit} bytes"
-            )));
+            return Err(DeltaError::WorkLimit { max_decoded_bytes: limit });
         }
         Ok(())
     }

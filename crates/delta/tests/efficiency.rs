@@ -136,7 +136,7 @@ fn composed_size_estimates_are_close() {
 fn work_limit_stops_an_expensive_read() {
     let snapshot = create_snapshot(&vec![7; 8 * MIB]);
     let chain = open_chain(&[snapshot], None).unwrap().with_work_limit(2 * MIB as u64);
-    assert!(matches!(compute_hash(&chain), Err(DeltaError::InvalidInput(_))));
+    assert!(matches!(compute_hash(&chain), Err(DeltaError::WorkLimit { .. })));
 }
 
 #[test]

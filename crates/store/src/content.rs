@@ -30,6 +30,7 @@ mod staging;
 mod storage;
 mod tokens;
 mod types;
+mod unfolded;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

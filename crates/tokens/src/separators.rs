@@ -38,6 +38,11 @@ fn list_data_ranges(runs: &[SeparatorRun]) -> impl Iterator<Item = Range<usize>>
     })
 }
 
+/// Returns the offset of each separator of a piece that starts at `start`.
+pub(crate) fn list_offsets(runs: &[SeparatorRun], start: usize) -> Vec<usize> {
+    list_data_ranges(runs).map(|range| start + range.end).collect()
+}
+
 /// Converts the separator after `data` to its token, or the token to the separator.
 fn convert_separator(data: &[u8], separator: &[u8]) -> [u8; SEPARATOR_BYTES] {
     let mut hasher = crc32fast::Hasher::new();

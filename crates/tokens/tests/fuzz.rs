@@ -3,7 +3,7 @@
 
 use std::io::Write;
 
-use deltastore_tokens::{Coding, EdgeBits, Piece, SeparatorRun, scan_chunk};
+use deltastore_tokens::{Coding, Cursor, EdgeBits, Piece, SeparatorRun, scan_chunk};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -42,7 +42,8 @@ fn create_stream(rng: &mut SmallRng) -> Vec<u8> {
 }
 
 fn list_samples(stream: &[u8]) -> Vec<Sample> {
-    let pieces = scan_chunk(stream, 0, None).pieces.into_iter();
+    let size = stream.len() as u64;
+    let pieces = scan_chunk(stream, &(0..size), Some(Cursor::new(0)), size).pieces.into_iter();
     Vec::from_iter(pieces.filter_map(|found| {
         let bytes = stream[found.piece.offset as usize..][..found.piece.length].to_vec();
         let tokens = tokenize_piece(&found.piece, &bytes);

@@ -10,8 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use deltastore_delta::{
-    EncodeOptions, FileSource, ReadAt, TokenForm, compute_first_token_delta_limit, encode_delta,
-    encode_token_delta, has_compressed_streams,
+    EncodeOptions, FileSource, ReadAt, has_compressed_streams, try_token_delta,
 };
 use deltastore_model::ContentHash;
 use parking_lot::Mutex;
@@ -65,7 +64,7 @@ impl Client {
             if let Some(hash) = base_hash {
                 let _ = fs::remove_file(directory.join(hash.to_string()));
             }
-            if has_compressed_streams(&source.open_unguarded()?, None)? {
+            if has_compressed_streams(&source.open_unguarded()?)? {
                 write_copy(&directory, &source)?;
                 remove_oldest_copies(&directory, TOTAL_BYTES_MAX)?;
             }
@@ -82,12 +81,7 @@ fn encode_if_shorter(
 ) -> io::Result<Option<Vec<u8>>> {
     let _guard = ENCODING_LOCK.lock();
     let (options, mut delta) = (EncodeOptions::default(), Vec::new());
-    let plain_bytes = encode_delta(&base, &target, &options, &mut io::sink())?.encoded_bytes;
-    let Some(length_max) = compute_first_token_delta_limit(target.get_length(), plain_bytes) else {
-        return Ok(None);
-    };
-    encode_token_delta(&TokenForm::scan(base)?, &TokenForm::scan(target)?, &options, &mut delta)?;
-    Ok(Some(delta).filter(|delta| delta.len() as u64 <= length_max))
+    Ok(try_token_delta(&base, &target, None, &options, &mut delta)?.then_some(delta))
 }
 
 fn write_copy(directory: &Path, source: &Source) -> io::Result<()> {

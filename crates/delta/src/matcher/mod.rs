@@ -52,9 +52,14 @@ impl<'a> Matcher<'a> {
         Ok(Self { base, index, effort })
     }
 
+    /// Returns the copies of the first stage for `target`, the window at `offset`.
+    pub fn find_copies(&self, target: &[u8], offset: u64) -> Result<Vec<Match>> {
+        self.index.find_matches(&mut self.base.create_cursor(), target, offset)
+    }
+
     /// Matches `target`, the window at `offset`.
     pub fn match_window<'b>(&self, target: &'b [u8], offset: u64) -> Result<WindowContents<'b>> {
-        let copies = self.index.find_matches(&mut self.base.create_cursor(), target, offset)?;
+        let copies = self.find_copies(target, offset)?;
         let alignment = self.effort.choose_alignment(&copies, target.len());
         if alignment == Alignment::Never {
             return Ok(create_unaligned_contents(target, copies));

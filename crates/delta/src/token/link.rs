@@ -5,16 +5,13 @@
 //! head        = column(varint(length of the base's layout) layout(base) layout(target))
 //! ```
 
-use super::form::TokenForm;
-use super::layout::{MAX_LAYOUT_BYTES, read_field, write_field};
+use super::layout::{Layout, MAX_LAYOUT_BYTES, read_field, write_field};
 use crate::compression::{compress, decompress};
 use crate::encode::{EncodeOptions, EncodeSummary};
-use crate::encoding::{Encoding, Header, MAX_CONTENT_BYTES, write_encoding};
+use crate::encoding::Encoding;
 use crate::error::{Result, ensure_valid};
-use crate::matcher::{Effort, Matcher};
 use crate::source::{ReadAt, check_range, read_range};
 use crate::varint::{MAX_VARINT_BYTES, Parser, write_varint};
-use crate::window::get_window_range;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -22,9 +19,8 @@ pub(crate) const TOKEN_DELTA_TAG: u8 = 0x13;
 const MAX_HEAD_BYTES: usize = 2 * (MAX_LAYOUT_BYTES + MAX_VARINT_BYTES);
 
 pub(crate) struct TokenLink {
-    pub target_size: u64,
-    pub(super) base_layout: Vec<u8>,
-    pub(super) target_layout: Vec<u8>,
+    pub base_layout: Arc<Layout>,
+    pub target_layout: Arc<Layout>,
     /// From the token form of the base to that of the target.
     pub delta: Arc<Encoding>,
 }
@@ -34,16 +30,11 @@ impl TokenLink {
     pub fn open(source: Arc<dyn ReadAt>) -> Result<Self> {
         let (layouts, delta_offset) = read_layouts(&source)?;
         let mut parser = Parser::new(&layouts);
-        let base_layout = read_field(&mut parser, "base layout")?.to_vec();
-        let target_layout = parser.remaining.to_vec();
-        let target_size = parser.read_varint("target size")?;
-        ensure_valid!(
-            target_size <= MAX_CONTENT_BYTES && target_layout.len() <= MAX_LAYOUT_BYTES,
-            "target size {target_size} or the length of its layout exceeds the limit"
-        );
+        let base_layout = Arc::new(Layout::new(read_field(&mut parser, "base layout")?.to_vec())?);
+        let target_layout = Arc::new(Layout::new(parser.remaining.to_vec())?);
         let delta = Encoding::open(Arc::new(Suffix { source, offset: delta_offset }))?;
         ensure_valid!(!delta.is_snapshot(), "a token delta holds a snapshot");
-        Ok(Self { target_size, base_layout, target_layout, delta: Arc::new(delta) })
+        Ok(Self { base_layout, target_layout, delta: Arc::new(delta) })
     }
 }
 
@@ -74,7 +65,7 @@ fn read_layouts(source: &dyn ReadAt) -> Result<(Vec<u8>, u64)> {
 }
 
 /// Writes a token delta, whose inner delta `write_delta` writes.
-pub(super) fn write_token_delta(
+pub(crate) fn write_token_delta(
     [base_layout, target_layout]: [&[u8]; 2],
     options: &EncodeOptions,
     output: &mut dyn Write,
@@ -93,25 +84,6 @@ pub(super) fn write_token_delta(
     output.write_all(&prefix)?;
     let summary = write_delta(output)?;
     Ok(EncodeSummary { encoded_bytes: summary.encoded_bytes + prefix.len() as u64, ..summary })
-}
-
-/// Writes a token delta. The summary counts copied token bytes.
-pub fn encode_token_delta(
-    base: &TokenForm,
-    target: &TokenForm,
-    options: &EncodeOptions,
-    output: &mut dyn Write,
-) -> Result<EncodeSummary> {
-    write_token_delta([&base.layout, &target.layout], options, output, |output| {
-        // Around an edit, tokens match only in short pieces, which a lower effort takes for new content.
-        let matcher = Matcher::new(&base.tokens, Effort::Everything)?;
-        let header = Header::new(false, target.tokens.get_length());
-        write_encoding(header, options, output, |index| {
-            let range = get_window_range(header.target_size, index);
-            let tokens = read_range(&target.tokens, range.clone())?;
-            Ok(matcher.match_window(&tokens, range.start)?.serialize(header, index, options))
-        })
-    })
 }
 
 struct Suffix {

@@ -3,19 +3,20 @@
 //! Like any delta, a token delta turns the bytes of its base into the bytes of its target, whatever
 //! form the base is stored in. `docs/token-format.md` specifies it.
 
+mod boundary;
+mod convert;
 mod form;
 mod layout;
 mod link;
-mod memory;
 mod probe;
-mod run;
+mod scan;
 mod signature;
-mod view;
+mod trial;
 
-pub use form::TokenForm;
-pub use link::encode_token_delta;
-pub(crate) use link::{TOKEN_DELTA_TAG, TokenLink};
+pub(crate) use boundary::{Boundary, Frontier, Origin, PieceFragment};
+pub use form::{TokenForm, encode_token_delta};
+pub(crate) use layout::{Layout, LayoutWriter, Space};
+pub(crate) use link::{TOKEN_DELTA_TAG, TokenLink, write_token_delta};
 pub use probe::has_compressed_streams;
-pub(crate) use run::TokenRun;
-pub use run::{compute_first_token_delta_limit, count_token_runs};
 pub use signature::{TokenSignature, write_token_signature};
+pub use trial::{TokenTrial, try_token_delta};

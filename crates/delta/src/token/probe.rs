@@ -1,42 +1,44 @@
-//! A cheap test of whether a large content is worth a scan.
+//! A cheap test of whether a content is worth a scan.
 
-use crate::encoding::Encoding;
 use crate::error::Result;
+use crate::excerpt::Excerpt;
 use crate::source::{ReadAt, read_range};
-use crate::window::{WINDOW_BYTES, count_windows};
-use deltastore_tokens::{CHUNK_BYTES, get_window_range, scan_chunk};
-use rayon::prelude::*;
-use std::collections::BTreeSet;
+use deltastore_tokens::{Cursor, scan_chunk};
+use std::ops::Range;
 
 const SAMPLE_COUNT: u64 = 3;
-/// Streams must take the length of a sampled chunk divided by this. So a color profile or a
-/// thumbnail does not count.
+const SAMPLE_BYTES: u64 = 320 << 10;
+/// Streams must take the length of a sample divided by this. So a color profile or a thumbnail
+/// does not count.
 const MIN_COVERAGE_DIVISOR: usize = 8;
 
-/// Returns whether the first chunk of `content`, or one of a few others, holds compressed streams.
-/// With `delta`, a plain delta to `content`, the others are chosen where it has literals.
-pub fn has_compressed_streams(content: &dyn ReadAt, delta: Option<&Encoding>) -> Result<bool> {
-    let size = content.get_length();
-    let probe_chunk = |chunk_index: u64| {
-        let window = read_range(content, get_window_range(size, chunk_index))?;
-        let pieces = scan_chunk(&window, chunk_index, None).pieces;
-        let stream_bytes: usize = pieces.iter().map(|found| found.piece.length).sum();
-        Ok(stream_bytes > window.len() / MIN_COVERAGE_DIVISOR)
-    };
-    let results = select_chunks(size, delta)?.into_par_iter().map(probe_chunk);
-    results.try_reduce(|| false, |left, right| Ok(left || right))
+/// Returns whether the start of `content`, or one of a few samples of it, holds compressed streams.
+pub fn has_compressed_streams(content: &dyn ReadAt) -> Result<bool> {
+    has_streams_near(content, std::iter::once(0..content.get_length()))
 }
 
-fn select_chunks(size: u64, delta: Option<&Encoding>) -> Result<BTreeSet<u64>> {
-    let (mut weight_sums, mut total) = (Vec::new(), 0);
-    for index in 0..count_windows(size) {
-        let window = delta.map(|delta| delta.read_window(index)).transpose()?;
-        total += 1 + window.map_or(0, |window| window.instructions.literal_bytes as u64);
-        weight_sums.push(total);
+/// Like `has_compressed_streams`, with the samples at `ranges`, which are sorted and disjoint.
+pub(super) fn has_streams_near(
+    content: &dyn ReadAt,
+    ranges: impl IntoIterator<Item = Range<u64>>,
+) -> Result<bool> {
+    let (size, excerpt) = (content.get_length(), Excerpt::new(content, ranges));
+    let mut starts = vec![0];
+    for index in (0..SAMPLE_COUNT).filter(|_| excerpt.get_length() > 0) {
+        let position = excerpt.get_length() * (2 * index + 1) / (2 * SAMPLE_COUNT);
+        let offset = excerpt.get_content_range(position).start;
+        if offset >= starts[starts.len() - 1] + SAMPLE_BYTES {
+            starts.push(offset - SAMPLE_BYTES / 2);
+        }
     }
-    let select_chunk = |sample_index| {
-        let weight = total * (2 * sample_index + 1) / (2 * SAMPLE_COUNT);
-        (weight_sums.partition_point(|&sum| sum <= weight) * WINDOW_BYTES) as u64 / CHUNK_BYTES
-    };
-    Ok((0..SAMPLE_COUNT).map(select_chunk).chain([0]).collect())
+    for start in starts {
+        let sample = start..size.min(start + SAMPLE_BYTES);
+        let bytes = read_range(content, sample.clone())?;
+        let pieces = scan_chunk(&bytes, &sample, (start == 0).then(|| Cursor::new(0)), size).pieces;
+        let stream_bytes: usize = pieces.iter().map(|found| found.piece.length).sum();
+        if stream_bytes > bytes.len() / MIN_COVERAGE_DIVISOR {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -17,9 +17,9 @@ const TAG: u8 = 0x14;
 
 pub fn write_token_signature(base: &TokenForm, output: &mut dyn Write) -> Result<()> {
     let mut prefix = vec![TAG];
-    write_field(&mut prefix, &base.layout);
+    write_field(&mut prefix, &base.layout.bytes);
     output.write_all(&prefix)?;
-    write_signature(&base.tokens, output)
+    write_signature(base.get_tokens(), output)
 }
 
 pub struct TokenSignature {
@@ -43,8 +43,8 @@ impl TokenSignature {
         options: &EncodeOptions,
         output: &mut dyn Write,
     ) -> Result<EncodeSummary> {
-        write_token_delta([&self.base_layout, &target.layout], options, output, |output| {
-            Ok(encode_from_signature(&self.blocks, &target.tokens, options, output)?.0)
+        write_token_delta([&self.base_layout, &target.layout.bytes], options, output, |output| {
+            Ok(encode_from_signature(&self.blocks, target.get_tokens(), options, output)?.0)
         })
     }
 }

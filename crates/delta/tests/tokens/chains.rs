@@ -2,9 +2,7 @@
 
 use crate::common::*;
 use crate::support::*;
-use deltastore_delta::{
-    DeltaError, EncodeOptions, ReadAt, TokenForm, compute_hash, count_token_runs,
-};
+use deltastore_delta::{DeltaError, EncodeOptions, ReadAt, TokenForm, compute_hash};
 use rand::Rng;
 use std::sync::Arc;
 
@@ -29,10 +27,6 @@ fn create_mixed_history(plain_length: usize, kinds: &str) -> (Vec<Vec<u8>>, Vec<
 #[test]
 fn every_range_and_every_composition_of_a_mixed_chain_is_right() {
     let (versions, links) = create_mixed_history(200_000, "PTTPTTP");
-    assert_eq!(
-        count_token_runs(&Vec::from_iter(links.iter().map(|link| open_link(link).unwrap()))),
-        2
-    );
     let mut rng = create_rng(2);
     for (index, expected) in versions.iter().enumerate() {
         let chain = open_chain(&links[index..], None).unwrap();
@@ -69,7 +63,7 @@ fn a_run_converts_once_and_a_range_read_converts_only_its_pieces() {
     assert!(deep_bytes < shallow_bytes * 3 / 2, "{deep_bytes} {shallow_bytes}");
     assert!(count_decoded_bytes(0, 100) < deep_bytes / 6);
     let limited = open_chain(&links, None).unwrap().with_work_limit(deep_bytes / 2);
-    assert!(matches!(read_all(&limited), Err(DeltaError::InvalidInput(_))));
+    assert!(matches!(read_all(&limited), Err(DeltaError::WorkLimit { .. })));
 }
 
 #[test]
@@ -99,10 +93,9 @@ impl ReadAt for Repetition {
 
 #[test]
 fn a_token_form_that_is_too_long_for_memory_is_converted_on_demand() {
-    let bytes = [compress_zlib(&create_plain_bytes(3, 300_000)), vec![0; 900_000]].concat();
-    let content = Arc::new(Repetition { bytes, length: 130 << 20 });
+    let content = Arc::new(Repetition { bytes: compress_zlib(&vec![0; 8 << 20]), length: 3 << 20 });
     let form = TokenForm::scan(content.clone()).unwrap();
-    assert!(form.count_stream_bytes().unwrap() > 10 << 20);
+    assert!(form.get_tokens().get_length() > 10 * content.length);
     assert_eq!(
         compute_hash(&form.restore_content().unwrap()).unwrap(),
         compute_hash(&content).unwrap()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use deltastore_delta::{Chain, DeltaError, Encoding, ReadAt, TokenForm, compute_hash};
+use deltastore_delta::{Chain, DeltaError, Encoding, ReadAt, compute_hash};
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{Content, ContentHash, StorageKey};
 
@@ -19,8 +19,8 @@ use crate::{Blob, Result, StoreError};
 const LOADED_LINK_BYTES_MAX: u64 = 32 << 10;
 /// What a snapshot of a whole content can exceed its size by.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 10;
-/// Rebuilding a client's delta may decode this multiple of its size plus `WORK_ALLOWANCE_BYTES`.
-const WORK_FACTOR: u64 = 256;
+/// A read of a content may decode this multiple of its size plus `WORK_ALLOWANCE_BYTES`.
+const WORK_FACTOR: u64 = 32;
 const WORK_ALLOWANCE_BYTES: u64 = 256 << 20;
 /// An attempt is repeated only if the store changed during it, so this is not reached in practice.
 pub const ATTEMPT_COUNT_MAX: usize = 64;
@@ -31,6 +31,7 @@ impl From<DeltaError> for StoreError {
             DeltaError::Corrupt { .. } => Self::Corrupt(error.to_string()),
             DeltaError::InvalidInput(message) => Self::InvalidInput(message),
             DeltaError::Io(error) => error.into(),
+            DeltaError::WorkLimit { .. } => Self::Io(error.into()),
         }
     }
 }
@@ -55,8 +56,6 @@ pub struct StoredChain {
     pub encodings: Vec<Arc<Encoding>>,
     /// The contents of the links that were rebuilt from these encodings.
     rebuilt: Vec<OnceCell<Bytes>>,
-    /// The token form of the first link, if it was rebuilt from these encodings.
-    pub token_form: OnceCell<Arc<TokenForm>>,
     /// The cached bytes of the first link, if it is too large for its links to be loaded whole.
     /// See `check_links_during`.
     pub head: Option<Bytes>,
@@ -89,10 +88,6 @@ impl StoredChain {
         self.entries[0].get_info(base, self.get_depth())
     }
 
-    pub fn get_token_form(&self, link_index: usize) -> Option<Arc<TokenForm>> {
-        self.token_form.get().filter(|_| link_index == 0).cloned()
-    }
-
     /// Returns a view of `top`, if given, over the links from `link_index` on.
     pub fn fold_links(&self, top: Option<&Arc<Encoding>>, link_index: usize) -> Result<Chain> {
         let links = top.into_iter().chain(&self.encodings[link_index..]).cloned().collect();
@@ -104,10 +99,7 @@ impl StoredChain {
         if let (0, Some(head)) = (link_index, &self.head) {
             return Ok(Arc::new(head.clone()));
         }
-        Ok(match self.get_token_form(link_index) {
-            Some(form) => form,
-            None => Arc::new(self.fold_links(None, link_index)?.with_work_limit(work_bytes_max)),
-        })
+        Ok(Arc::new(self.fold_links(None, link_index)?.with_work_limit(work_bytes_max)))
     }
 
     /// Returns a view of `top` and the first `link_count` links, with the rest as its base.
@@ -125,15 +117,9 @@ pub fn read_whole(source: &dyn ReadAt) -> Result<Bytes> {
     Ok(bytes.into())
 }
 
-/// Returns what a read of a client's content of `size` may decode.
+/// Returns what a read of a content of `size` may decode.
 pub fn compute_work_limit(size: u64) -> u64 {
     WORK_FACTOR * size + WORK_ALLOWANCE_BYTES
-}
-
-/// Returns one link's share of that. A delta that may exceed it is rebuilt without a cached head,
-/// which measures the work of its whole chain.
-fn compute_link_work_limit(size: u64) -> u64 {
-    compute_work_limit(size) / u64::from(CHAIN_DEPTH_MAX)
 }
 
 pub fn check_rebuilt_hash(actual: ContentHash, expected: ContentHash) -> Result<()> {
@@ -276,14 +262,7 @@ impl ContentStore {
         top: &Arc<Encoding>,
         link_index: usize,
     ) -> Result<Chain> {
-        // Only a token delta gains from the tokens if the bytes are cached too.
-        let form = chain.get_token_form(link_index);
-        if let Some(form) = form.filter(|_| top.is_token_delta() || !chain.is_checked()) {
-            return Ok(Chain::new(vec![top.clone()], Some(form))?);
-        }
-        if let (0, Some(head)) = (link_index, &chain.head)
-            && top.count_base_frame_bytes()? <= compute_link_work_limit(top.get_target_size())
-        {
+        if let (0, Some(head)) = (link_index, &chain.head) {
             return Ok(Chain::new(vec![top.clone()], Some(Arc::new(head.clone())))?);
         }
         for cached_index in link_index.max(chain.checked_start)..chain.entries.len() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use deltastore_delta::{
     Encoding, ReadAt, Signature, TokenSignature, encode_delta, encode_from_signature,
-    encode_snapshot, write_signature, write_token_signature,
+    encode_snapshot, try_token_delta, write_signature, write_token_signature,
 };
 use deltastore_model::{ContentHash, StorageKey};
 
@@ -157,13 +157,12 @@ impl ContentStore {
         let (source, options) = (self.open_link_content(base_chain, 0)?, self.get_encode_options());
         let (plain, _) =
             self.write_blob(|output| encode_delta(&source, target, &options, output))?;
-        let base = Base { chain: base_chain, link_index: 0 };
-        if kinds == DeltaKinds::PlainOrToken
-            && let Some(trial) = self.prepare_token_trial(base, target, &open_encoding(&plain)?)?
-            && let (blob, ()) = self.write_blob(|output| trial.encode_delta(&options, output))?
-            && blob.get_length() <= trial.length_max.min(plain.get_length())
-        {
-            return Ok(blob);
+        if kinds == DeltaKinds::PlainOrToken && self.options.makes_token_deltas {
+            let hint = open_encoding(&plain)?;
+            let (blob, is_better) = self.write_blob(|output| {
+                try_token_delta(&source, target, Some(&hint), &options, output)
+            })?;
+            return Ok(if is_better { blob } else { plain });
         }
         Ok(plain)
     }

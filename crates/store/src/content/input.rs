@@ -57,7 +57,7 @@ impl<'a> Input<'a> {
 pub struct Received<'a> {
     base: Option<ContentHash>,
     blob: &'a Blob,
-    encoding: Arc<Encoding>,
+    pub encoding: Arc<Encoding>,
 }
 
 impl<'a> Received<'a> {
@@ -89,7 +89,7 @@ fn check_size(size: u64) -> Result<()> {
 }
 
 /// With `assumed_hash`, `source` is not read.
-fn create_target(
+pub(super) fn create_target(
     request: &InsertRequest,
     source: Arc<dyn ReadAt>,
     assumed_hash: Option<ContentHash>,
@@ -112,7 +112,7 @@ fn create_target(
         return Err(StoreError::HashMismatch { actual: hash });
     }
     let (id, content) = (ContentId::new(request.key, hash), Content { hash, size });
-    Ok(Target { id, content, source, bytes, signature, work_bytes_max: u64::MAX })
+    Ok(Target { id, content, source, bytes, signature, work_bytes_max: compute_work_limit(size) })
 }
 
 /// Returns whether samples of `blob` shrink by an eighth, which those of zstd frames do not.
@@ -141,12 +141,6 @@ impl ContentStore {
         parent: Option<&'a StoredChain>,
         assumed_hash: Option<ContentHash>,
     ) -> Result<(Target, Option<ReceivedEncoding<'a>>)> {
-        let is_token_delta =
-            matches!(input, Input::Received(input) if input.encoding.is_token_delta());
-        if let Some(chain) = parent.filter(|_| origin == Origin::Client && !is_token_delta) {
-            let size = request.input.get_size()?.max(chain.get_content(0).size);
-            self.preload_token_form(chain, compute_work_limit(size))?;
-        }
         let received = match *input {
             Input::Raw(blob) => {
                 return Ok((
@@ -163,12 +157,9 @@ impl ContentStore {
             None => Chain::new(vec![encoding.clone()], None)?,
         };
         let size = view.get_target_size();
-        let work_bytes_max = match origin {
-            Origin::Client | Origin::Announcement => compute_work_limit(size),
-            Origin::Node => u64::MAX,
-        };
-        let view = view.with_work_limit(work_bytes_max);
-        let is_kept = origin != Origin::Client || self.is_worth_keeping(received, parent)?;
+        let view = view.with_work_limit(compute_work_limit(size));
+        let is_token_delta = encoding.is_token_delta();
+        let is_kept = origin != Origin::Client || self.is_worth_keeping(received, base)?;
         // A content that is encoded again is rebuilt once, not for each pass over it.
         let is_loaded =
             !is_kept && !self.caches.keeps_head(size) && size <= self.options.reencode_size_max;
@@ -181,18 +172,15 @@ impl ContentStore {
         let (blob, is_verified) = (received.blob.clone(), assumed_hash.is_none());
         let staged = StagedEncoding { base, blob, encoding, is_verified };
         let is_final = origin != Origin::Client || base.is_none() || is_token_delta;
-        Ok((
-            Target { work_bytes_max, ..target },
-            is_kept.then_some(ReceivedEncoding { staged, is_final }),
-        ))
+        Ok((target, is_kept.then_some(ReceivedEncoding { staged, is_final })))
     }
 
     /// A small content is cheap to encode again, and nothing obliges a client to compress.
-    fn is_worth_keeping(&self, received: &Received, parent: Option<&StoredChain>) -> Result<bool> {
+    fn is_worth_keeping(&self, received: &Received, base: Option<Base>) -> Result<bool> {
         let (size, length) = (received.encoding.get_target_size(), received.blob.get_length());
-        if let Some(chain) = parent.filter(|_| received.encoding.is_token_delta()) {
+        if let Some(base) = base.filter(|_| received.encoding.is_token_delta()) {
             return Ok(length <= size / KEPT_TOKEN_DELTA_DIVISOR
-                && admits_token_delta(&chain.encodings, size));
+                && admits_token_delta(base, &received.encoding)?);
         }
         if size <= self.options.reencode_size_max {
             return Ok(false);

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use deltastore_delta::{Encoding, convert_to_snapshot, refine_delta};
+use deltastore_delta::{EncodeSummary, Encoding, convert_to_snapshot, refine_delta};
 
 use super::cache::CacheItem;
 use super::chain::{ATTEMPT_COUNT_MAX, StoredChain, create_contention_error};
@@ -10,6 +10,7 @@ use super::damage::is_damage;
 use super::input::{Input, Origin, ReceivedEncoding};
 use super::policy::{Candidate, Selection};
 use super::staging::{Base, Precondition, StagedEncoding, Target};
+use super::unfolded::exceeds_work_limit;
 use super::{ContentStore, InsertRequest, Inserted};
 use crate::{Result, StoreError};
 
@@ -75,8 +76,12 @@ impl ContentStore {
             // Only the first attempt assumes the hash. The next one finds the cause of its failure.
             let assumed_hash = assumed_hash.take();
             let opened = self.open_input(request, &input, origin, parent.as_ref(), assumed_hash);
-            match opened.and_then(|(target, received)| {
+            let result = opened.and_then(|(target, received)| {
                 self.attempt_insert(target, received, parent.as_ref(), epoch, announce)
+            });
+            match result.or_else(|error| match exceeds_work_limit(&error) {
+                true => self.attempt_unfolded_insert(request, &input, parent.as_ref(), epoch),
+                false => Err(error),
             }) {
                 Ok(Some(inserted)) => return Ok(inserted),
                 Ok(None) => {}
@@ -95,7 +100,7 @@ impl ContentStore {
     }
 
     /// Returns `None` if the store changed in a way that requires another attempt.
-    fn attempt_insert(
+    pub(super) fn attempt_insert(
         &self,
         target: Target,
         received: Option<ReceivedEncoding>,
@@ -139,17 +144,24 @@ impl ContentStore {
         let is_final = received.as_ref().is_some_and(|input| input.is_final);
         let mut received = received.map(|input| input.staged);
         let Some(chain) = parent else { return self.take_snapshot(target, received, None) };
-        let (base, options) = (Some(Base { chain, link_index: 0 }), self.get_encode_options());
-        let (delta, summary) = match received.take_if(|staged| staged.base.is_some()) {
+        let (base, options) = (Base { chain, link_index: 0 }, self.get_encode_options());
+        let mut summary = EncodeSummary::default();
+        let delta = match received.take_if(|staged| staged.base.is_some()) {
             Some(delta) if is_final => return Ok(delta),
-            Some(delta) => {
-                let base_view = chain.open_view(0, target.work_bytes_max)?;
-                let (plain, summary) = self.stage_encoding(base, |output| {
-                    refine_delta(&delta.encoding, &base_view, &target.source, &options, output)
+            Some(delta) => self.choose_delta(target, base, &delta.encoding, &options, || {
+                let (base_view, plain) =
+                    (chain.open_view(0, target.work_bytes_max)?, &delta.encoding);
+                let refined;
+                (refined, summary) = self.stage_encoding(Some(base), |output| {
+                    refine_delta(plain, &base_view, &target.source, &options, output)
                 })?;
-                (self.try_token_delta(target, plain, &options)?, summary)
+                Ok(refined)
+            })?,
+            None => {
+                let delta;
+                (delta, summary) = self.encode_target(target, Some(base), &options)?;
+                delta
             }
-            None => self.encode_target(target, base, &options)?,
         };
         if delta.encoding.is_token_delta()
             || summary.copied_bytes > target.content.size / USEFUL_COPY_DIVISOR

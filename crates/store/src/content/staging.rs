@@ -28,7 +28,7 @@ pub struct Target {
     pub bytes: Option<Bytes>,
     /// If the cache does not keep the content, each pass that hashes it fills this.
     pub signature: Option<SignatureBuilder>,
-    /// What one pass over an untrusted encoding may decode.
+    /// What one pass over an encoding may decode. Beyond it, an insert stores a snapshot.
     pub work_bytes_max: u64,
 }
 
@@ -75,6 +75,18 @@ impl StagedEncoding<'_> {
 
     pub fn get_depth(&self) -> usize {
         self.base.map_or(0, |base| base.chain.entries.len() - base.link_index)
+    }
+
+    /// Fails if a read without caches would decode more than `work_bytes_max`. The chain is traced
+    /// only if this link may need more than its share of that.
+    fn check_read_work(&self, work_bytes_max: u64) -> Result<()> {
+        if let Some(Base { chain, link_index }) = self.base
+            && self.encoding.count_base_frame_bytes()? > work_bytes_max / u64::from(CHAIN_DEPTH_MAX)
+        {
+            let view = chain.fold_links(Some(&self.encoding), link_index)?;
+            view.with_work_limit(work_bytes_max).trace_read_work()?;
+        }
+        Ok(())
     }
 
     /// Returns the rank of the record that replaces `previous`, and whether that rank is strict.
@@ -155,7 +167,9 @@ impl ContentStore {
             Some(source) => encode_delta(source, &target.source, options, output),
             None => encode_snapshot(&target.source, options, output),
         })?;
-        Ok((self.try_token_delta(target, plain, options)?, summary))
+        let Some(base) = base else { return Ok((plain, summary)) };
+        let hint = plain.encoding.clone();
+        Ok((self.choose_delta(target, base, &hint, options, || Ok(plain))?, summary))
     }
 
     /// Rebuilds the target from `staged` and the chain of its base, unless that was done. With
@@ -166,6 +180,7 @@ impl ContentStore {
         staged: &StagedEncoding,
         is_cached: bool,
     ) -> Result<Option<Bytes>> {
+        staged.check_read_work(target.work_bytes_max)?;
         let chain = staged.base.filter(|base| base.link_index == 0).map(|base| base.chain);
         if staged.is_verified {
             return self.check_links_during(chain, || Ok(target.bytes.clone()));

@@ -1,127 +1,69 @@
-//! Decides when a token delta replaces a plain delta. `journal/token-chains.md` has the reasons.
+//! Decides when a token delta replaces a plain delta. `journal/changed-streams.md` has the reasons.
 
-use std::io::Write;
 use std::sync::Arc;
 
-use deltastore_delta::{
-    EncodeOptions, Encoding, ReadAt, TokenForm, compute_first_token_delta_limit, count_token_runs,
-    encode_token_delta, has_compressed_streams,
-};
+use deltastore_delta::{EncodeOptions, Encoding, TokenForm, TokenTrial, has_compressed_streams};
 use deltastore_model::{ContentHash, StorageKey};
 
 use super::ContentStore;
-use super::chain::StoredChain;
 use super::staging::{Base, StagedEncoding, Target};
 use crate::Result;
 
-/// The streams of a target must exceed its size divided by this.
-const STREAM_SIZE_DIVISOR: u64 = 128;
-/// A token delta on another may exceed the plain delta by the size divided by this, which keeps
-/// their run in one piece. A whole chain of those costs less than the first of the run has saved.
-const CONTINUATION_COST_DIVISOR: u64 = 2048;
-/// A read converts a content once for each run. A chain gets a run only while it has fewer than
-/// this many, or while a read converts at most `CONVERTED_BYTES_ALLOWANCE`.
-const RUN_COUNT_MAX: u64 = 2;
-const CONVERTED_BYTES_ALLOWANCE: u64 = 1 << 20;
+/// A read of a chain may tokenize this multiple of the size, plus `TOKENIZED_ALLOWANCE_BYTES`.
+const TOKENIZED_SIZE_FACTOR: u64 = 2;
+const TOKENIZED_ALLOWANCE_BYTES: u64 = 1 << 20;
+/// The layouts of a chain, which a read keeps in memory, have at most the size divided by this,
+/// plus `LAYOUT_ALLOWANCE_BYTES`.
+const LAYOUT_SIZE_DIVISOR: u64 = 16;
+const LAYOUT_ALLOWANCE_BYTES: u64 = 256 << 10;
 
-/// The two token forms of a delta that is worth trying.
-pub(super) struct TokenTrial {
-    base: Arc<TokenForm>,
-    target: TokenForm,
-    /// A longer token delta loses to the plain one.
-    pub length_max: u64,
-}
-
-impl TokenTrial {
-    pub fn encode_delta(
-        &self,
-        options: &EncodeOptions,
-        output: &mut dyn Write,
-    ) -> deltastore_delta::Result<()> {
-        encode_token_delta(&self.base, &self.target, options, output).map(drop)
-    }
-}
-
-/// Returns the length up to which a token delta on `base_links` beats a plain one, if it can.
-fn compute_length_max(base_links: &[Arc<Encoding>], size: u64, plain_bytes: u64) -> Option<u64> {
-    if base_links[0].is_token_delta() {
-        return Some(plain_bytes + size / CONTINUATION_COST_DIVISOR);
-    }
-    compute_first_token_delta_limit(size, plain_bytes)
-        .filter(|_| admits_token_delta(base_links, size))
-}
-
-pub(super) fn admits_token_delta(base_links: &[Arc<Encoding>], size: u64) -> bool {
-    let run_count =
-        count_token_runs(base_links) as u64 + u64::from(!base_links[0].is_token_delta());
-    run_count <= RUN_COUNT_MAX || run_count * size <= CONVERTED_BYTES_ALLOWANCE
+/// Returns whether reads stay within their limits with `delta`, a token delta, on `base`.
+pub(super) fn admits_token_delta(base: Base, delta: &Arc<Encoding>) -> Result<bool> {
+    let (size, links) = (delta.get_target_size(), &base.chain.encodings[base.link_index..]);
+    let layout_bytes: usize = links.iter().chain([delta]).map(|link| link.get_layout_bytes()).sum();
+    Ok(layout_bytes as u64 <= size / LAYOUT_SIZE_DIVISOR + LAYOUT_ALLOWANCE_BYTES
+        && base.chain.fold_links(Some(delta), base.link_index)?.count_tokenized_bytes()?
+            <= TOKENIZED_SIZE_FACTOR * size + TOKENIZED_ALLOWANCE_BYTES)
 }
 
 impl ContentStore {
-    /// Before a client's edit of the first content of `chain`: rebuilds its tokens once, if it has
-    /// any, instead of in each pass of the insert. `work_bytes_max` limits all of those passes.
-    pub(super) fn preload_token_form(
-        &self,
-        chain: &StoredChain,
-        work_bytes_max: u64,
-    ) -> Result<()> {
-        if chain.encodings[0].is_token_delta() {
-            let view = chain.fold_links(None, 0)?.with_work_limit(work_bytes_max);
-            let form = Arc::new(TokenForm::open(Arc::new(view))?);
-            chain.token_form.get_or_init(|| form);
-        }
-        Ok(())
+    pub(super) fn open_token_form(&self, Base { chain, link_index }: Base) -> Result<TokenForm> {
+        Ok(TokenForm::scan(self.open_link_content(chain, link_index)?)?)
     }
 
-    pub(super) fn open_token_form(
-        &self,
-        Base { chain, link_index }: Base,
-    ) -> Result<Arc<TokenForm>> {
-        if let Some(form) = chain.get_token_form(link_index) {
-            return Ok(form);
-        }
-        Ok(Arc::new(match chain.encodings[link_index].is_token_delta() {
-            true => TokenForm::open(Arc::new(chain.fold_links(None, link_index)?))?,
-            false => TokenForm::scan(self.open_link_content(chain, link_index)?)?,
-        }))
-    }
-
-    /// Returns `None` if no token delta can beat `plain`, a plain delta from `base` to `target`.
-    pub(super) fn prepare_token_trial(
-        &self,
-        base: Base,
-        target: &Arc<dyn ReadAt>,
-        plain: &Encoding,
-    ) -> Result<Option<TokenTrial>> {
-        let (links, size) = (&base.chain.encodings[base.link_index..], target.get_length());
-        let length_max = compute_length_max(links, size, plain.get_encoded_size());
-        let Some(length_max) = length_max.filter(|_| self.options.makes_token_deltas) else {
-            return Ok(None);
-        };
-        if !links[0].is_token_delta() && !has_compressed_streams(target, Some(plain))? {
-            return Ok(None);
-        }
-        let target = TokenForm::scan(target.clone())?;
-        if target.count_stream_bytes()? <= size / STREAM_SIZE_DIVISOR {
-            return Ok(None);
-        }
-        Ok(Some(TokenTrial { base: self.open_token_form(base)?, target, length_max }))
-    }
-
-    /// Returns a token delta with the base of `plain` if that is better, or else `plain`.
-    pub(super) fn try_token_delta<'a>(
+    /// Returns a token delta from `base` if that is better, or else the result of `stage_plain`,
+    /// which is not called if the gain is clear. `hint` is any plain delta from `base`.
+    pub(super) fn choose_delta<'a>(
         &self,
         target: &Target,
-        plain: StagedEncoding<'a>,
+        base: Base<'a>,
+        hint: &Encoding,
         options: &EncodeOptions,
+        stage_plain: impl FnOnce() -> Result<StagedEncoding<'a>>,
     ) -> Result<StagedEncoding<'a>> {
-        let Some(base) = plain.base else { return Ok(plain) };
-        let Some(trial) = self.prepare_token_trial(base, &target.source, &plain.encoding)? else {
-            return Ok(plain);
+        if !self.options.makes_token_deltas {
+            return stage_plain();
+        }
+        let source = self.open_link_content(base.chain, base.link_index)?;
+        let Some(trial) = TokenTrial::prepare(&source, &target.source, Some(hint))? else {
+            return stage_plain();
         };
-        let (staged, ()) =
+        let (tokens, _) =
             self.stage_encoding(Some(base), |output| trial.encode_delta(options, output))?;
-        Ok(if staged.blob.get_length() <= trial.length_max { staged } else { plain })
+        let length = tokens.blob.get_length();
+        if !admits_token_delta(base, &tokens.encoding)? {
+            return stage_plain();
+        }
+        if trial.is_clear_gain(length) && length < hint.get_encoded_size() {
+            return Ok(tokens);
+        }
+        let plain = stage_plain()?;
+        // A plain delta between two token deltas makes a read convert the same pieces twice.
+        let is_better = match base.chain.encodings[base.link_index].is_token_delta() {
+            true => length <= plain.blob.get_length(),
+            false => trial.is_gain(length, plain.blob.get_length()),
+        };
+        Ok(if is_better { tokens } else { plain })
     }
 
     /// Returns whether an edit of this content will probably be stored as a token delta. A plain
@@ -130,6 +72,6 @@ impl ContentStore {
         let Some(chain) = self.load_base_chain(key, base)? else { return Ok(false) };
         Ok(self.options.makes_token_deltas
             && (chain.encodings[0].is_token_delta()
-                || has_compressed_streams(&chain.fold_links(None, 0)?, None)?))
+                || has_compressed_streams(&chain.open_view(0, u64::MAX)?)?))
     }
 }

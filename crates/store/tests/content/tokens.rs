@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use deltastore_delta::{EncodeOptions, Encoding, TokenForm, encode_token_delta};
-use deltastore_store::{ContentOptions, DeltaKinds, Encoded, StoreError};
+use deltastore_store::{ContentOptions, ContentStore, DeltaKinds, Encoded, StoreError};
 use fastrand::Rng;
 
 use crate::support::*;
@@ -190,4 +190,48 @@ fn the_repair_of_a_first_version_repairs_the_token_deltas_on_it() {
     assert_eq!(store.list_damaged(1)[0].1.hash, compute_hash(&versions[0]));
     store.insert_raw(None, &versions[0]);
     store.assert_readable(KEY, &versions);
+}
+
+#[test]
+fn reordered_entries_on_a_token_delta_are_stored_as_a_short_delta() {
+    let mut rng = Rng::with_seed(6);
+    let mut entries =
+        Vec::from_iter((0..2000).map(|_| compress_bytes(&create_noise(&mut rng, 2000))));
+    let large_entries = create_compressed_history(MIB, 2);
+    let mut versions =
+        Vec::from_iter(large_entries.iter().map(|entry| [&entry[..], &entries.concat()].concat()));
+    rng.shuffle(&mut entries);
+    versions.push([entries.concat(), large_entries[1].clone()].concat());
+    let store =
+        Fixture::with_options(0, ContentOptions { reencode_size_max: 0, ..create_options() });
+    store.insert_history(KEY, &versions[..2]);
+    let delta = encode_content(Some(&versions[1]), &versions[2]);
+    store.insert(create_encoded_request(KEY, delta, &versions[2])).unwrap();
+    assert!(is_stored_as_tokens(&store, &versions[1]));
+    assert!(store.expect_info(&versions[2]).stored_bytes < versions[2].len() as u64 / 20);
+    store.assert_readable(KEY, &versions);
+}
+
+#[test]
+fn a_delta_that_is_too_fragmented_to_read_is_stored_as_a_snapshot_whoever_sent_it() {
+    let mut rng = Rng::with_seed(7);
+    let create_record = |_| create_random_bytes(&mut rng, 64).repeat(16);
+    let records = Vec::from_iter((0..96 << 10).map(create_record));
+    let (base, mut target) = (records.concat(), Vec::new());
+    (0..24 << 10).for_each(|_| target.extend(&records[rng.usize(..records.len())]));
+    let delta = encode_content(Some(&base), &target);
+    let encoded = create_encoded_request(KEY, delta.clone(), &target);
+    for (insert, request) in [
+        (ContentStore::insert as fn(&_, _) -> _, encoded.clone()),
+        (ContentStore::insert_replicated, encoded),
+        (ContentStore::insert, create_raw_request(KEY, Some(&base), &target)),
+    ] {
+        let store =
+            Fixture::with_options(0, ContentOptions { reencode_size_max: 0, ..create_options() });
+        store.insert_raw(None, &base);
+        let transfer = insert(&store, request).unwrap().transfer;
+        assert!(decode_content(&transfer.blob, transfer.base.map(|_| &base[..])) == target);
+        assert_eq!(store.expect_info(&target).base, None);
+        store.assert_readable(KEY, std::slice::from_ref(&target));
+    }
 }

@@ -102,6 +102,17 @@ pub(crate) fn is_dynamic_block(bytes: &[u8], position: usize) -> bool {
     peek_bits(bytes, position) as usize >> 1 & 3 == DYNAMIC_TYPE
 }
 
+#[inline(always)]
+pub(crate) fn is_dynamic_header(bytes: &[u8], position: usize) -> bool {
+    is_dynamic_block(bytes, position) && has_valid_codes(bytes, position)
+}
+
+#[inline(always)]
+fn has_valid_codes(bytes: &[u8], position: usize) -> bool {
+    has_complete_length_code(bytes, position)
+        && Header::read(&mut BitReader { bytes, position }).is_ok()
+}
+
 /// Returns the first bit position in the bytes `range` at which a valid header of a dynamic block
 /// starts. Other bits are such a header about once in 100 MB.
 pub(crate) fn find_dynamic_header(bytes: &[u8], range: std::ops::Range<usize>) -> Option<usize> {
@@ -111,9 +122,7 @@ pub(crate) fn find_dynamic_header(bytes: &[u8], range: std::ops::Range<usize>) -
         let mut candidates = keep_low_bits(!bits >> 1 & bits >> 2, STEP_BITS);
         while candidates != 0 {
             let position = start + candidates.trailing_zeros() as usize;
-            if has_complete_length_code(bytes, position)
-                && Header::read(&mut BitReader { bytes, position }).is_ok()
-            {
+            if has_valid_codes(bytes, position) {
                 return Some(position).filter(|position| position / 8 < range.end);
             }
             candidates &= candidates - 1;

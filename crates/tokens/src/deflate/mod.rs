@@ -10,7 +10,7 @@ mod header;
 
 pub(crate) use decode::{Decoder, Step};
 pub(crate) use encode::restore;
-pub(crate) use header::{find_dynamic_header, is_dynamic_block};
+pub(crate) use header::{find_dynamic_header, is_dynamic_block, is_dynamic_header};
 
 use crate::error::{Result, ensure_valid};
 use crate::piece::{BlockCount, DeflateCoding};
@@ -63,16 +63,18 @@ pub(crate) fn tokenize(
     Ok(decoder.dynamic_block_count)
 }
 
-/// Returns false if a match of the first block, which has the fixed codes, starts before the stream.
+/// Returns false if a match in the first blocks, which have the fixed codes, starts before the stream.
 /// Almost any bits are valid symbols of those codes, but few pass this check.
 pub(crate) fn is_plausible_start(tokens: &[u8]) -> bool {
     let [2 | 3, symbols @ ..] = tokens else { return true };
     let (mut symbols, mut plain_bytes) = (symbols, 0);
     loop {
         (symbols, plain_bytes) = match *symbols {
-            [] | [ESCAPE, _, SPECIAL_FLAG..=u8::MAX, ..] => return true,
+            [ESCAPE, 0, SPECIAL_FLAG, 0, 2 | 3, ref rest @ ..] => (rest, plain_bytes),
+            [] | [ESCAPE, 0, SPECIAL_FLAG, 0, ..] => return true,
+            [ESCAPE, 1, SPECIAL_FLAG, 0, ref rest @ ..] => (rest, plain_bytes + 1),
             [ESCAPE, length, high, low, ref rest @ ..] => {
-                if usize::from(u16::from_be_bytes([high, low])) >= plain_bytes {
+                if usize::from(u16::from_be_bytes([high & !SPECIAL_FLAG, low])) >= plain_bytes {
                     return false;
                 }
                 (rest, plain_bytes + usize::from(length) + MATCH_LENGTH_MIN)

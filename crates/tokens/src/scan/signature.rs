@@ -27,14 +27,21 @@ fn may_hold_header(group: &[u8; GROUP_BYTES + 1]) -> bool {
         .fold(false, |any, index| any | may_start_header(group[index], group[index + 1]))
 }
 
-/// Finds the first header that starts in `range`, and returns the offset and state after it.
-pub(super) fn find_signature(bytes: &[u8], range: Range<usize>) -> Option<(usize, State)> {
+pub(super) struct Signature {
+    pub range: Range<usize>,
+    /// The state after it.
+    pub state: State,
+}
+
+/// Finds the first header that starts in `range`.
+pub(super) fn find_signature(bytes: &[u8], range: Range<usize>) -> Option<Signature> {
     let starts = range.clone().step_by(GROUP_BYTES);
     starts.filter(|&start| bytes[start..].first_chunk().is_none_or(may_hold_header)).find_map(
         |start| {
             (start..range.end.min(start + GROUP_BYTES)).find_map(|offset| {
                 let (length, state) = parse_header(&bytes[offset..])?;
-                (offset + length < bytes.len()).then_some((offset + length, state))
+                let range = offset..offset + length;
+                (range.end < bytes.len()).then_some(Signature { range, state })
             })
         },
     )
@@ -51,7 +58,7 @@ fn parse_header(bytes: &[u8]) -> Option<(usize, State)> {
         }
         _ => return Some((get_frame_header_length(bytes)?, State::Zstandard(Box::default()))),
     };
-    Some((length, State::Deflate { open_header: Vec::new() }))
+    Some((length, State::Deflate(Default::default())))
 }
 
 /// See RFC 1952.

@@ -41,7 +41,7 @@ impl Parameters {
     /// Chooses the parameters for the versions of the file `path`, of which the largest has `nominal_size`.
     pub fn choose(path: &Path, nominal_size: u64) -> io::Result<Self> {
         let source = FileSource::new(File::open(path)?)?;
-        let uses_tokens = open_decoder(path)?.is_none() && has_compressed_streams(&source, None)?;
+        let uses_tokens = open_decoder(path)?.is_none() && has_compressed_streams(&source)?;
         Ok(Self { nominal_size, uses_tokens })
     }
 }

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use deltastore_delta::{
-    Chain, EncodeOptions, Encoding, TokenForm, encode_delta, encode_snapshot, encode_token_delta,
-    has_compressed_streams,
+    Chain, EncodeOptions, Encoding, ReadAt, encode_delta, encode_snapshot, try_token_delta,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -117,18 +116,14 @@ pub fn load_recording(directory: &Path) -> Result<Vec<Arc<History>>> {
     (0..count).into_par_iter().map(load_history).collect()
 }
 
-/// Returns the smaller of the plain delta and the token delta.
-fn encode_edit(base: Arc<Vec<u8>>, target: Arc<Vec<u8>>) -> Result<Bytes> {
-    let (options, mut plain, mut tokens) = (EncodeOptions::default(), Vec::new(), Vec::new());
-    encode_delta(&base, &target, &options, &mut plain)?;
-    if has_compressed_streams(&target, Some(&Encoding::open(Arc::new(plain.clone()))?))? {
-        let (base, target) = (TokenForm::scan(base)?, TokenForm::scan(target)?);
-        encode_token_delta(&base, &target, &options, &mut tokens)?;
-        if tokens.len() < plain.len() {
-            return Ok(tokens.into());
-        }
+/// Returns a token delta if that is better, or else a plain delta.
+fn encode_edit(base: Arc<dyn ReadAt>, target: Arc<dyn ReadAt>) -> Result<Bytes> {
+    let (options, mut delta) = (EncodeOptions::default(), Vec::new());
+    if !try_token_delta(&base, &target, None, &options, &mut delta)? {
+        delta.clear();
+        encode_delta(&base, &target, &options, &mut delta)?;
     }
-    Ok(plain.into())
+    Ok(delta.into())
 }
 
 /// Returns the deltas of `file`, or `None` if one of them does not copy the salt from its base.

@@ -1,0 +1,183 @@
+//! Tokenizes and restores the pieces that a read needs at a boundary.
+
+use super::boundary::{Frontier, PieceFragment};
+use super::layout::{Entry, Layout, Space};
+use crate::error::{DeltaError, Result, ensure_valid};
+use crate::fold::{Reader, create_fragments};
+use crate::window::WINDOW_BYTES;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use std::sync::Arc;
+
+/// The input of short pieces is read together, up to this length,
+const MAX_BATCH_BYTES: u64 = 128 << 10;
+/// if they are at most this far apart.
+const MAX_BATCH_GAP_BYTES: u64 = 1 << 10;
+/// A part of a well compressed content can have many times the tokens of the others, and would keep
+/// their threads waiting. So more token bytes than this are converted in parallel.
+const MAX_SERIAL_TOKEN_BYTES: usize = 3 << 20;
+/// What the tables of one block count toward a work limit.
+const BLOCK_WORK_BYTES: usize = 8 << 10;
+
+/// The fragments of one piece.
+type Request<'a> = (&'a Entry, &'a [PieceFragment]);
+
+/// The conversions of one layout of a boundary.
+#[derive(Clone, Copy)]
+struct Converter<'a> {
+    reader: Reader<'a>,
+    boundary_index: usize,
+    layout: &'a Layout,
+    output_space: Space,
+}
+
+impl Reader<'_> {
+    /// Moves `frontier` to the link or the base below a boundary, and writes the fragments that
+    /// need a conversion there.
+    #[inline]
+    pub(crate) fn cross_boundary(
+        self,
+        index: usize,
+        frontier: &mut Frontier,
+        output: &mut [u8],
+    ) -> Result<()> {
+        if self.chain.boundaries.is_empty() {
+            return Ok(());
+        }
+        self.convert_fragments(index, Space::Tokens, frontier.leave_upper_link(index)?, output)?;
+        self.convert_fragments(index, Space::Bytes, frontier.enter_lower_link(index)?, output)
+    }
+
+    fn convert_fragments(
+        self,
+        boundary_index: usize,
+        output_space: Space,
+        fragments: Vec<PieceFragment>,
+        output: &mut [u8],
+    ) -> Result<()> {
+        if fragments.is_empty() {
+            return Ok(());
+        }
+        let layout = self.chain.boundaries[boundary_index].get_layout(output_space);
+        Converter { reader: self, boundary_index, layout, output_space }
+            .write_fragments(fragments, output)
+    }
+
+    /// Fills `output` from `offset` of the content at a boundary.
+    fn read_content(self, index: usize, offset: u64, output: &mut [u8]) -> Result<()> {
+        let mut frontier = Frontier::new(self.chain, create_fragments(offset, output.len()));
+        self.convert_fragments(
+            index,
+            Space::Bytes,
+            frontier.split_content_fragments(index)?,
+            output,
+        )?;
+        self.read_frontier(index, frontier, output)
+    }
+}
+
+fn write_request(fragments: &[PieceFragment], converted: &[u8], output: &mut [u8]) {
+    fragments.iter().for_each(|next| next.fragment.write_from(converted, 0, output));
+}
+
+impl Converter<'_> {
+    fn write_fragments(self, mut fragments: Vec<PieceFragment>, output: &mut [u8]) -> Result<()> {
+        let (entries, input_space) =
+            (&self.layout.load_table()?.entries, self.output_space.get_other());
+        let (mut batches, mut token_bytes) = (Vec::<Vec<Request>>::new(), 0);
+        fragments.sort_by_key(|next| next.piece_index);
+        for group in fragments.chunk_by(|left, right| left.piece_index == right.piece_index) {
+            if let Some(converted) = self.reader.chain.pieces.find_value(self.get_cache_key(group))
+            {
+                write_request(group, &converted, output);
+                continue;
+            }
+            let entry = &entries[group[0].piece_index];
+            let range = entry.get_range(input_space);
+            let is_near = |batch: &&mut Vec<Request>| {
+                range.end - batch[0].0.get_range(input_space).start <= MAX_BATCH_BYTES
+                    && range.start
+                        <= batch[batch.len() - 1].0.get_range(input_space).end + MAX_BATCH_GAP_BYTES
+            };
+            match batches.last_mut().filter(is_near) {
+                Some(batch) => batch.push((entry, group)),
+                None => batches.push(vec![(entry, group)]),
+            }
+            token_bytes += entry.get_length(Space::Tokens);
+        }
+        let output = Mutex::new(output);
+        match token_bytes > MAX_SERIAL_TOKEN_BYTES {
+            true => batches.par_iter().try_for_each(|batch| self.write_batch(batch, &output)),
+            false => batches.iter().try_for_each(|batch| self.write_batch(batch, &output)),
+        }
+    }
+
+    fn get_cache_key(self, fragments: &[PieceFragment]) -> (usize, Space, usize) {
+        (self.boundary_index, self.output_space, fragments[0].piece_index)
+    }
+
+    fn write_batch(self, batch: &[Request], output: &Mutex<&mut [u8]>) -> Result<()> {
+        let (pieces, input_space) = (&self.reader.chain.pieces, self.output_space.get_other());
+        if let [(_, fragments)] = batch
+            && let Some(converted) = pieces.find_value(self.get_cache_key(fragments))
+        {
+            // Another thread has converted it since the batches were made.
+            write_request(fragments, &converted, &mut output.lock());
+            return Ok(());
+        }
+        let start = batch[0].0.get_range(input_space).start;
+        // This read may use the thread pool, which the cache's loader must not.
+        let input = self.read_input(start, batch[batch.len() - 1].0.get_range(input_space).end)?;
+        for &(entry, fragments) in batch {
+            let offset = (entry.get_range(input_space).start - start) as usize;
+            let input = &input[offset..][..entry.get_length(input_space)];
+            let length = entry.get_length(self.output_space);
+            let convert = || self.convert_piece(entry, input).map(|converted| (converted, length));
+            let converted = match fragments {
+                [only] if only.fragment.length as usize == length => Arc::new(convert()?.0),
+                _ => pieces.get_or_load_once(self.get_cache_key(fragments), convert)?,
+            };
+            write_request(fragments, &converted, &mut output.lock());
+        }
+        Ok(())
+    }
+
+    fn read_input(self, start: u64, end: u64) -> Result<Vec<u8>> {
+        let (index, mut input) = (self.boundary_index, vec![0; (end - start) as usize]);
+        for (offset, part) in (start..).step_by(WINDOW_BYTES).zip(input.chunks_mut(WINDOW_BYTES)) {
+            match self.output_space {
+                Space::Tokens => self.reader.read_content(index, offset, part)?,
+                Space::Bytes => self.reader.read_link(index, offset, part)?,
+            }
+        }
+        Ok(input)
+    }
+
+    fn convert_piece(self, entry: &Entry, input: &[u8]) -> Result<Vec<u8>> {
+        let (piece, length) = (self.layout.get_piece(entry), entry.get_length(self.output_space));
+        let (offset, mut output) = (piece.offset, Vec::with_capacity(length));
+        let result = match self.output_space {
+            Space::Tokens => piece.tokenize(input, &mut output),
+            Space::Bytes => {
+                output.resize(length, 0);
+                piece.restore(input, &mut output)
+            }
+        };
+        let block_count = result.map_err(|error| {
+            DeltaError::corrupt(format!("in the piece at offset {offset}: {error}"))
+        })?;
+        ensure_valid!(
+            output.len() == length,
+            "the piece at offset {offset} does not have {length} token bytes"
+        );
+        let mut edges = entry.shared_bytes.into_iter().zip([output[0], output[length - 1]]);
+        ensure_valid!(
+            self.output_space == Space::Tokens
+                || edges
+                    .all(|(expected, actual)| expected.is_none_or(|expected| expected == actual)),
+            "the piece at offset {offset} contradicts its neighbor in the byte that they share"
+        );
+        self.reader.chain.record_work(input.len() + length + BLOCK_WORK_BYTES * block_count)?;
+        Ok(output)
+    }
+}

@@ -1,0 +1,230 @@
+//! Finds and tokenizes, in parallel, the pieces that overlap some ranges of a content.
+
+use crate::error::Result;
+use crate::parallel::map_in_order;
+use crate::ranges::{get_length, intersect_ranges, merge_ranges};
+use crate::source::{ReadAt, read_range};
+use deltastore_tokens::{
+    CHUNK_BYTES, Cursor, FoundPiece, Piece, START_LOOKAHEAD_BYTES, ScannedChunk,
+    find_restart_point, get_window_range, scan_chunk,
+};
+use rayon::prelude::*;
+use std::ops::Range;
+
+/// The chunks or pieces that are converted ahead.
+const MAX_PENDING_COUNT: usize = 16;
+/// Nearer ranges are scanned as one region.
+const MAX_MERGED_DISTANCE: u64 = 64 << 10;
+/// What is scanned after a region to complete its last piece, at a time.
+const TAIL_BYTES: u64 = 256 << 10;
+/// The first step of the search for the piece that a region starts in.
+const FIRST_LOOKBACK_BYTES: u64 = 32 << 10;
+/// That search ends after this multiple of the region's length, plus `LOOKBACK_ALLOWANCE_BYTES`.
+const LOOKBACK_FACTOR: u64 = 64;
+const LOOKBACK_ALLOWANCE_BYTES: u64 = 4 << 20;
+/// The tokens that a scan keeps in memory are at most this multiple of the content's size, and
+/// `MAX_RETAINED_BYTES`. Later pieces are converted again for each pass over them.
+const RETAINED_SIZE_FACTOR: u64 = 8;
+const MAX_RETAINED_BYTES: u64 = 128 << 20;
+
+pub(super) struct ScannedPiece {
+    pub piece: Piece,
+    pub token_length: usize,
+    pub tokens: Option<Vec<u8>>,
+}
+
+/// A range that is scanned from one cursor.
+struct Region {
+    start: Cursor,
+    end: u64,
+}
+
+pub(super) struct Scan<'a> {
+    content: &'a dyn ReadAt,
+    pub pieces: Vec<ScannedPiece>,
+    free_token_bytes: u64,
+}
+
+/// Sorts the pieces of one call of `scan_ranges` into those that are needed and the rest.
+struct Collector<'a, 'b> {
+    scan: &'a mut Scan<'b>,
+    ranges: &'a [Range<u64>],
+    /// The last piece, which the next chunk may continue.
+    open: Option<FoundPiece>,
+    /// Pieces outside the ranges, each of which shares a byte with the next.
+    skipped: Vec<FoundPiece>,
+    /// Needed pieces that the scan has only delimited.
+    delimited: Vec<Piece>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(content: &'a dyn ReadAt) -> Self {
+        let free_token_bytes =
+            (RETAINED_SIZE_FACTOR * content.get_length()).min(MAX_RETAINED_BYTES);
+        Self { content, pieces: Vec::new(), free_token_bytes }
+    }
+
+    /// Adds the pieces that overlap `ranges`, which are sorted and disjoint. Returns their ranges.
+    pub fn scan_ranges(&mut self, ranges: &[Range<u64>]) -> Result<Vec<Range<u64>>> {
+        let (content, first_index) = (self.content, self.pieces.len());
+        let mut collector = Collector {
+            scan: self,
+            ranges,
+            open: None,
+            skipped: Vec::new(),
+            delimited: Vec::new(),
+        };
+        collector.scan_regions(&list_regions(content, ranges)?)?;
+        let delimited = collector.delimited;
+        let tokenize = |index: usize| {
+            let (piece, mut tokens) = (delimited[index].clone(), Vec::new());
+            let bytes = read_range(content, piece.offset..piece.get_end())?;
+            tokens.reserve(2 * bytes.len());
+            Ok(piece.tokenize(&bytes, &mut tokens).ok().map(|_| (piece, tokens)))
+        };
+        map_in_order(
+            delimited.len(),
+            |_| 4 * MAX_PENDING_COUNT,
+            tokenize,
+            |result| {
+                // A malformed piece stays as it is.
+                result.into_iter().for_each(|(piece, tokens)| self.push_piece(piece, tokens));
+                Ok(())
+            },
+        )?;
+        let added = self.pieces[first_index..].iter();
+        Ok(merge_ranges(added.map(|next| next.piece.offset..next.piece.get_end()).collect(), 0))
+    }
+
+    fn push_piece(&mut self, piece: Piece, mut tokens: Vec<u8>) {
+        let token_length = tokens.len();
+        let rest = self.free_token_bytes.checked_sub(token_length as u64);
+        self.free_token_bytes = rest.unwrap_or(0);
+        tokens.shrink_to_fit();
+        self.pieces.push(ScannedPiece { piece, token_length, tokens: rest.map(|_| tokens) });
+    }
+}
+
+fn list_regions(content: &dyn ReadAt, ranges: &[Range<u64>]) -> Result<Vec<Region>> {
+    let ranges = merge_ranges(ranges.to_vec(), MAX_MERGED_DISTANCE);
+    let find_start = |index: usize| {
+        find_start(content, &ranges[index], ranges[..index].last().map_or(0, |last| last.end))
+    };
+    let starts: Vec<_> = match ranges.len() {
+        1 => vec![find_start(0)?],
+        count => (0..count).into_par_iter().map(find_start).collect::<Result<_>>()?,
+    };
+    let mut regions = Vec::<Region>::new();
+    for (start, Range { end, .. }) in starts.into_iter().zip(ranges) {
+        match (start, regions.last_mut()) {
+            (None, Some(last)) => last.end = end,
+            (start, _) => regions.push(Region { start: start.unwrap_or(Cursor::new(0)), end }),
+        }
+    }
+    Ok(regions)
+}
+
+/// Returns a cursor from which a scan finds the piece at the start of `range`, or `None` if that
+/// scan must continue the one that has reached `floor`.
+fn find_start(content: &dyn ReadAt, range: &Range<u64>, floor: u64) -> Result<Option<Cursor>> {
+    let distance_max = LOOKBACK_FACTOR * get_length(range) + LOOKBACK_ALLOWANCE_BYTES;
+    let (mut end, mut length) = (range.start + 1, FIRST_LOOKBACK_BYTES);
+    if range.start <= floor {
+        return Ok(None);
+    }
+    while range.start + 1 - end < distance_max {
+        let start = end.saturating_sub(length).max(floor);
+        let bytes =
+            read_range(content, start..content.get_length().min(end + START_LOOKAHEAD_BYTES))?;
+        let cursor = find_restart_point(&bytes, start, end);
+        if cursor.is_some() || start == floor {
+            return Ok(cursor);
+        }
+        (end, length) = (start, CHUNK_BYTES.min(4 * length));
+    }
+    Ok(Some(Cursor::new(range.start)))
+}
+
+impl Collector<'_, '_> {
+    fn scan_regions(&mut self, regions: &[Region]) -> Result<()> {
+        let (content, mut chunks) = (self.scan.content, Vec::new());
+        for region in regions {
+            let starts = (region.start.get_offset()..region.end).step_by(CHUNK_BYTES as usize);
+            let get_end = |start: u64| (start + CHUNK_BYTES).min(region.end + TAIL_BYTES);
+            chunks.extend(starts.map(|start| (region, start..get_end(start))));
+        }
+        let get_known_start = |region: &Region, chunk: &Range<u64>| {
+            (chunk.start == region.start.get_offset()).then(|| region.start.clone())
+        };
+        let scan = |region: &Region, chunk: &Range<u64>, start: Option<Cursor>| -> Result<_> {
+            let window = read_range(content, get_window_range(content.get_length(), chunk))?;
+            Ok(scan_chunk(&window, chunk, start, region.end))
+        };
+        let scan_from_guess = |index: usize| {
+            let (region, chunk) = &chunks[index];
+            Ok((index, scan(region, chunk, get_known_start(region, chunk))?))
+        };
+        let mut cursor = Cursor::new(0);
+        map_in_order(
+            chunks.len(),
+            |_| MAX_PENDING_COUNT,
+            scan_from_guess,
+            |(index, mut scanned)| {
+                let (region, mut chunk) = chunks[index].clone();
+                if get_known_start(region, &chunk).is_none() && scanned.start != cursor {
+                    scanned = scan(region, &chunk, Some(cursor.clone()))?;
+                }
+                cursor = self.add_chunk(scanned)?;
+                while chunk.end >= region.end
+                    && chunk.end < content.get_length()
+                    && !cursor.is_finished()
+                {
+                    chunk = chunk.end..chunk.end + TAIL_BYTES;
+                    cursor = self.add_chunk(scan(region, &chunk, Some(cursor.clone()))?)?;
+                }
+                Ok(())
+            },
+        )?;
+        self.close_piece();
+        Ok(())
+    }
+
+    /// Returns the cursor at the end of the chunk.
+    fn add_chunk(&mut self, ScannedChunk { start, end, pieces }: ScannedChunk) -> Result<Cursor> {
+        for next in pieces {
+            match &mut self.open {
+                Some(open) if open.can_append(&next, &start) => {
+                    let bytes =
+                        read_range(self.scan.content, open.piece.offset..next.piece.get_end())?;
+                    open.append_piece(next, &bytes);
+                }
+                _ => {
+                    self.close_piece();
+                    self.open = Some(next);
+                }
+            }
+        }
+        Ok(end)
+    }
+
+    /// A needed piece takes those before it that share bytes with it. Otherwise the last byte of
+    /// the piece before it would differ between versions in which its tokens are equal.
+    fn close_piece(&mut self) {
+        let Some(found) = self.open.take() else { return };
+        let range = found.piece.offset..found.piece.get_end();
+        if self.skipped.last().is_some_and(|last| last.piece.get_end() != range.start + 1)
+            || self.skipped.len() == MAX_PENDING_COUNT
+        {
+            self.skipped.clear();
+        }
+        self.skipped.push(found);
+        if intersect_ranges(range, self.ranges).next().is_some() {
+            for FoundPiece { piece, tokens, .. } in self.skipped.drain(..) {
+                match tokens {
+                    Some(tokens) => self.scan.push_piece(piece, tokens),
+                    None => self.delimited.push(piece),
+                }
+            }
+        }
+    }
+}
