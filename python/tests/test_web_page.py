@@ -330,6 +330,22 @@ def test_changes_marks_what_is_incomplete(page, client, token, depot):
     expect(page.get_by_text("incomplete")).to_be_visible()
 
 
+def test_purged_version_is_marked_and_offers_no_content(page, client, url, token, depot):
+    path = f"{depot}/poster.png"
+    leaked = client.save_file(path, create_png(10, 10), parents=[], message="leaked")
+    client.save_file(path, create_png(20, 10), parents=[leaked])
+    variables = {"DELTASTORE_URL": url, "DELTASTORE_TOKEN": token}
+    run_cli("purge", path, "--version", leaked.id, "--yes", **variables)
+    sign_in(page, token)
+    open_view(page, view="history", path=path)
+    row = page.get_by_role("row").filter(has_text="leaked")
+    expect(row).to_contain_text("purged")
+    expect(row.locator("button, input")).to_have_count(0)
+    expect(page.locator("figcaption")).to_contain_text(["20 × 10"])
+    row.get_by_role("link", name="#1").click()
+    expect(page.locator("tbody tr")).to_have_text([f"{path}addedpurged"])
+
+
 def test_search_takes_paths_wildcards_and_pasted_text(page, client, token, depot):
     wall, level = f"{depot}/env/wall.png", f"{depot}/maps/Castle.umap"
     names = (wall, level, f"{level}.bak", f"{depot}/env/floor.png")
