@@ -19,6 +19,8 @@ use crate::scenarios::assets::workspace::{Workspace, hash_file};
 use crate::workload::sample_zipf;
 
 const DRAW_COUNT_MAX: usize = 1000;
+/// Bounds the versions of one file that are written before the load.
+const PRELOADED_BYTES_MAX: u64 = 1_000_000_000;
 /// A bisection goes back at most this many of the artist's changes.
 const BISECTED_CHANGE_COUNT: usize = 32;
 
@@ -121,7 +123,10 @@ impl Artist {
         }
         for _ in 0..file_count {
             let name = artist.write_new_file(context, rng)?;
-            for _ in 0..rng.usize(..artist.tree[&name].0.count_versions()) {
+            let lineage = &artist.tree[&name].0;
+            let edit_count_max =
+                (PRELOADED_BYTES_MAX / lineage.history.get_size(0).max(1)) as usize;
+            for _ in 0..rng.usize(..lineage.count_versions()).min(edit_count_max) {
                 artist.write_next_version(&name)?;
             }
             artist.names.push(name);

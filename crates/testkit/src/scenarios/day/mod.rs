@@ -14,6 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use deltastore_client::create_idempotency_key;
+use deltastore_model::ContentHash;
 use fastrand::Rng;
 use futures::future::{join_all, try_join_all};
 use tokio::task::{JoinSet, block_in_place};
@@ -21,11 +23,14 @@ use tokio::time::{Instant, sleep_until};
 
 use super::workload_run::wait_until_unix_time;
 use super::{Bench, REPLICATION_TIMEOUT};
-use crate::cluster::{Cluster, LibraryClient, ReplayClient, Target};
+use crate::cluster::{Cluster, LibraryClient, ReplayClient, SaveRequest, Target, wait_until};
 use context::{Context, Recorder};
 use farm::Farm;
 use lineage::Histories;
 use site::{LEAD, Site};
+
+/// Lets the sites finish the replication of the preloaded files.
+const START_DELAY_S: u64 = 10;
 
 /// Every count and rate is for each site that this generator drives.
 #[derive(Debug, clap::Args)]
@@ -66,17 +71,20 @@ pub struct Arguments {
     morning_syncs: usize,
     #[arg(long, default_value_t = 2000)]
     morning_files: usize,
-    /// Start the load at this Unix time, together with the generators that have the same value
+    /// A name that the cluster has not seen. The generators with the same name start together
     #[arg(long)]
-    start_at: Option<u64>,
+    run_name: Option<String>,
+    /// The number of those generators, each with a seed of its own
+    #[arg(long, default_value_t = 1, requires = "run_name")]
+    generators: usize,
 }
 
 async fn create_context(
     (target, site_index): (&Arc<Target>, usize),
     (histories, recorder): (&Arc<Histories>, &Arc<Recorder>),
-    (run_id, seed): (u64, u64),
+    (run_name, seed): (&str, u64),
 ) -> Result<Arc<Context>> {
-    let (nodes, run_prefix) = (&target.sites[site_index], format!("depot0/{run_id:x}/"));
+    let (nodes, run_prefix) = (&target.sites[site_index], format!("depot0/{run_name}/"));
     Ok(Arc::new(Context {
         target: target.clone(),
         site_index,
@@ -87,6 +95,32 @@ async fn create_context(
         own_prefix: format!("{run_prefix}{}-{seed}/", nodes[0].site),
         run_prefix,
     }))
+}
+
+/// Announces this generator with a file, and returns `START_DELAY_S` after the last one's time.
+async fn wait_for_generators(
+    context: &Context,
+    (run_name, seed): (&str, u64),
+    generator_count: usize,
+) -> Result<()> {
+    let (prefix, client) = (format!("generators/{run_name}/"), &context.client);
+    let request = SaveRequest {
+        key: create_idempotency_key(),
+        parents: Vec::new(),
+        first_parent: None,
+        content: Default::default(),
+        hash: ContentHash::compute(&[]),
+    };
+    LibraryClient(client.clone()).save_file(&format!("{prefix}{seed}"), &request).await?;
+    let find_last_time = || async {
+        let files = client.list_files(&prefix, &Default::default()).await?.files;
+        ensure!(files.len() == generator_count, "{} generators are ready", files.len());
+        Ok(files.iter().map(|file| file.heads[0].time.as_second() as u64).max())
+    };
+    let start_s = wait_until(REPLICATION_TIMEOUT, find_last_time).await?;
+    let start_s = start_s.map(|time_s| time_s + START_DELAY_S);
+    println!("the load starts at Unix time {}", start_s.unwrap_or_default());
+    wait_until_unix_time(start_s).await
 }
 
 async fn run_site(
@@ -137,7 +171,8 @@ pub async fn run_day(bench: &mut Bench, arguments: Arguments) -> Result<()> {
         reports: Default::default(),
         saved_versions: Default::default(),
     });
-    let identity = (arguments.start_at.unwrap_or_else(|| fastrand::u64(..)), bench.seed);
+    let run_name = arguments.run_name.clone().unwrap_or_else(create_idempotency_key);
+    let identity = (run_name.as_str(), bench.seed);
     let preload_site = |site_index| {
         let (target, rng) = ((&cluster.target, site_index), rng.fork());
         let (shared, arguments) = ((&histories, &recorder), &arguments);
@@ -149,15 +184,16 @@ pub async fn run_day(bench: &mut Bench, arguments: Arguments) -> Result<()> {
     let preload_start = Instant::now();
     let sites = try_join_all((0..cluster.target.sites.len()).map(preload_site)).await?;
     bench.results.add_figure("preload s", preload_start.elapsed().as_secs_f64());
-    if arguments.start_at.is_none() {
+    if arguments.generators > 1 {
+        wait_for_generators(&sites[0].0, identity, arguments.generators).await?;
+    } else {
         cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
     }
-    wait_until_unix_time(arguments.start_at).await?;
     let origin = *recorder.origin.get_or_init(|| Instant::now() + LEAD);
     let initial_cpu_s = cluster.read_cpu_seconds();
     let runs = sites.into_iter().map(|site| run_site(site, &arguments, (origin, rng.fork())));
     let farms = join_all(runs).await;
-    if arguments.start_at.is_none() {
+    if bench.options.cluster.is_none() {
         let core_count = (cluster.read_cpu_seconds() - initial_cpu_s) / duration_s;
         bench.results.add_figure("busy cores of all nodes", core_count);
     }
