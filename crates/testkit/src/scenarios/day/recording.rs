@@ -176,7 +176,7 @@ pub fn write_recording(arguments: &Arguments) -> Result<()> {
     }
     let output_directory = &arguments.output_directory;
     fs::create_dir(output_directory).with_context(|| format!("output={output_directory:?}"))?;
-    files.iter().enumerate().try_for_each(|(index, file)| {
+    files.par_iter().enumerate().try_for_each(|(index, file)| {
         write_history(file, &output_directory.join(format!("{index:04}")))
             .with_context(|| format!("history={}", file.name))
     })
