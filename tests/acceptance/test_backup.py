@@ -147,6 +147,7 @@ async def test_backups_under_load_and_kills_hold_every_acknowledged_save(tmp_pat
         await target.wait_until_ready()
         refusal = await victim[0].client.send_once("PUT", "/v1/files/game/early", b"early")
         refusal.check_error(503, "unavailable")
+        (await restored.send_once("GET", "/v1/list")).check_error(503, "unavailable")
         await run_cli(restored, "backup", "restore", backup)
         history = await read_history(victim[0].client, DEPOTS[:2])
         for version in expected:
@@ -237,3 +238,33 @@ async def test_damage_in_a_backup_is_found_repaired_or_left_out(tmp_path):
         await restored.check_version(intact)
         await run_cli(restored, "purge", "game/damaged", "--yes")
         await target.wait_until_converged()
+
+
+async def test_workspace_that_is_newer_than_the_backup_loses_no_work(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        for name in ("edited", "same"):
+            await admin.save_file(f"game/{name}", b"old")
+        await run_cli(admin, "backup", "create", backup)
+        await run_cli(admin, "clone", "game", workspace)
+        for name in ("edited", "added"):
+            (workspace / name).write_bytes(b"saved after the backup")
+        await run_cli(admin, "save", "-m", "lost", cwd=workspace)
+        await run_cli(admin, "sync", cwd=workspace)
+
+        cluster.kill_nodes(cluster.nodes)
+        cluster.wipe_nodes(cluster.nodes)
+        cluster.restart_nodes(cluster.nodes)
+        await cluster.wait_until_ready()
+        await run_cli(admin, "backup", "restore", backup)
+        await admin.save_file("game/other", b"takes the number of the lost change")
+        report = await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        assert "lost" in str(report), report
+        for name in ("edited", "added"):
+            assert (workspace / name).read_bytes() == b"saved after the backup"
+        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        await run_cli(admin, "clone", "game", tmp_path / "fresh")
+        expected = {path.name: path.read_bytes() for path in workspace.glob("[!.]*")}
+        assert sorted(expected) == ["added", "edited", "other", "same"]
+        assert {p.name: p.read_bytes() for p in (tmp_path / "fresh").glob("[!.]*")} == expected

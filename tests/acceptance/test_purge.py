@@ -116,7 +116,9 @@ async def test_workspaces_sync_around_a_purged_version_and_save_on_top_of_it(tmp
         await admin.save_file("game/other", b"other")
         for name, content in contents.items():
             await admin.save_file(f"game/{name}", SECRET + content)
-        await run_cli(admin, "clone", "game", tmp_path / "author")
+        for name in ("author", "holder"):
+            await run_cli(admin, "clone", "game", tmp_path / name)
+        await run_cli(admin, "tag", "create", "build", "--prefix", "game/")
         for name in contents:
             await run_cli(admin, "purge", f"game/{name}", "--yes")
         await wait_until_erased(cluster, 2)
@@ -124,11 +126,17 @@ async def test_workspaces_sync_around_a_purged_version_and_save_on_top_of_it(tmp
         report = await run_cli(admin, "clone", "game", tmp_path / "reader", expected_status=1)
         assert str(report).count("is purged") == 2, report
         assert sorted(path.name for path in (tmp_path / "reader").glob("[!.]*")) == ["other"]
+        for revision in (("--tag", "build"), ()):
+            branch = await run_cli(
+                admin, "branch", "create", "game", f"b{len(revision)}", *revision
+            )
+            assert (branch["file_count"], branch["purged_paths"]) == (1, ["game/a", "game/b"])
         for name, content in contents.items():
             (tmp_path / "author" / name).write_bytes(content)
         await run_cli(admin, "save", "-m", "Remove the key", cwd=tmp_path / "author")
-        await run_cli(admin, "sync", cwd=tmp_path / "reader")
-        assert {name: (tmp_path / "reader" / name).read_bytes() for name in contents} == contents
+        for workspace in (tmp_path / "reader", tmp_path / "holder"):
+            await run_cli(admin, "sync", cwd=workspace)
+            assert {name: (workspace / name).read_bytes() for name in contents} == contents
         await wait_until_erased(cluster, 2)
 
 

@@ -41,6 +41,8 @@ pub struct BranchReport {
     pub file_count: usize,
     /// Less than `file_count` if an earlier run copied the others.
     pub copied_count: usize,
+    /// The files of the source that were left out, because their versions are purged.
+    pub purged_paths: Vec<FilePath>,
 }
 
 /// Returns `prefix` as a directory: valid, in one depot, and ending with `/`.
@@ -63,6 +65,9 @@ struct Branch<'a> {
     destination: String,
     takes_newest: bool,
 }
+
+/// The entries of a whole branch, and the paths that it leaves out.
+type Plan = (Vec<SaveEntry>, Vec<FilePath>);
 
 impl Branch<'_> {
     fn refuse_destination<T>(&self) -> Result<T> {
@@ -101,8 +106,8 @@ impl Branch<'_> {
             return Err(Error::MultipleHeads { message, heads });
         }
         Ok(heads.into_iter().rev().find_map(
-            |Version { path, id, hash, size, storage_key, attributes, .. }| {
-                Some(TagEntry { path, id, hash: hash?, size, storage_key, attributes })
+            |Version { path, id, hash, size, storage_key, purged, attributes, .. }| {
+                Some(TagEntry { path, id, hash: hash?, size, storage_key, purged, attributes })
             },
         ))
     }
@@ -130,7 +135,7 @@ impl Branch<'_> {
         Ok(files)
     }
 
-    async fn plan_entries(&self, revision: &Revision) -> Result<Vec<SaveEntry>> {
+    async fn plan_entries(&self, revision: &Revision) -> Result<Plan> {
         let plan_entry = |TagEntry { path, id, mut attributes, .. }| {
             attributes.remove(ORIGIN_ATTRIBUTE);
             Ok(SaveEntry {
@@ -142,14 +147,15 @@ impl Branch<'_> {
                 source: SaveSource::Copy(CopySource { path, id }),
             })
         };
-        let files = self.list_source_files(revision).await?;
+        let mut files = self.list_source_files(revision).await?;
+        let purged_paths = files.extract_if(.., |file| file.purged).map(|file| file.path).collect();
         let mut entries = files.into_iter().map(plan_entry).collect::<Result<Vec<_>>>()?;
         let Some(first) = entries.first_mut() else {
             return refuse_request(format!("source={:?} has no file at {revision}", self.source));
         };
         let origin = serde_json::json!([self.source, revision]);
         first.attributes.insert(ORIGIN_ATTRIBUTE.into(), origin.to_string());
-        Ok(entries)
+        Ok((entries, purged_paths))
     }
 
     /// The same entries are the same change, so a request of a killed run adds no second head.
@@ -186,9 +192,9 @@ impl Branch<'_> {
         if changes.is_empty() && is_edited { self.refuse_destination() } else { Ok(changes) }
     }
 
-    /// Saves the first change. Returns its size and the entries of the whole branch.
-    async fn begin_branch(&self, revision: &Revision) -> Result<(usize, Vec<SaveEntry>)> {
-        let entries = self.plan_entries(revision).await?;
+    /// Saves the first change. Returns its size and the plan.
+    async fn begin_branch(&self, revision: &Revision) -> Result<(usize, Plan)> {
+        let (entries, purged_paths) = self.plan_entries(revision).await?;
         self.client.check_unlocked(&self.destination, entries.iter().map(|e| &e.path)).await?;
         let first_entries = entries.iter().take(FIRST_CHANGE_ENTRY_COUNT).cloned().collect();
         let copied_count = self
@@ -201,7 +207,7 @@ impl Branch<'_> {
                 self.destination
             ));
         }
-        Ok((copied_count, entries))
+        Ok((copied_count, (entries, purged_paths)))
     }
 }
 
@@ -222,7 +228,7 @@ impl Client {
             Some(revision) => revision.clone(),
             None => Revision::Number(self.get_current_position(&branch.source).await?.number),
         };
-        let (first_count, entries) = match origin {
+        let (first_count, (entries, purged_paths)) = match origin {
             None => branch.begin_branch(&revision).await?,
             Some(origin) if origin == revision => (0, branch.plan_entries(&revision).await?),
             Some(_) => return branch.refuse_destination(),
@@ -242,6 +248,6 @@ impl Client {
         let (file_count, copied_count) =
             (entries.len(), first_count + counts.iter().sum::<usize>());
         let Branch { source, destination, .. } = branch;
-        Ok(BranchReport { source, destination, revision, file_count, copied_count })
+        Ok(BranchReport { source, destination, revision, file_count, copied_count, purged_paths })
     }
 }

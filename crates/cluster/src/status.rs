@@ -71,9 +71,11 @@ impl StatusReporter {
         // A disk is reported as failed only together with the audit that follows.
         let disks = self.store.list_statuses();
         // The checks are read before the queues that they fill.
+        // One site alone cannot confirm a purge.
+        let awaits_purges = !self.purged.is_settled() && view.get_active_sites().count() > 1;
         let check_count = u64::from(self.audit.is_pending())
             + u64::from(self.follower.is_behind(&view))
-            + u64::from(!self.purged.is_settled());
+            + u64::from(awaits_purges);
         let erased_count = self.eraser.get_erased_count() as u64;
         let purged_count = self.purged.get_durable_count() as u64;
         let (set, missing) = (self.store.get_set(), &self.missing);

@@ -183,6 +183,9 @@ impl Service {
             }
         }
         self.revocations.check_token(principal)?;
+        if matches!(access, Access::Read | Access::Save) {
+            self.node.check_restore()?;
+        }
         match access {
             Access::Save => principal.check_write_any().and_then(|()| permit.admit_save())?,
             Access::Admin | Access::Recovery => principal.check_admin()?,

@@ -63,12 +63,11 @@ impl DurableStores {
         })
     }
 
+    /// A node writes a damaged tombstone again at the start or recovery that notices its loss.
     fn has_erased(&self, (key, hash): ContentId) -> bool {
         self.contents.iter().all(|store| {
-            matches!(
-                (store.has_tombstone(key, hash), store.has_record(key, hash)),
-                (Ok(true), Ok(false))
-            )
+            store.has_record(key, hash).is_ok_and(|has_record| !has_record)
+                && (store.has_tombstone(key, hash).unwrap_or(false) || store.get_loss_count() > 0)
         })
     }
 

@@ -15,6 +15,11 @@ impl Node {
         self.core.purged.wait_until_loaded().await
     }
 
+    /// Fails while a restore is unfinished, because the history is incomplete until then.
+    pub fn check_restore(&self) -> Result<()> {
+        self.records.replicator.logs.check_restore()
+    }
+
     /// Increases with each purge that this node learns.
     pub fn get_purged_count(&self) -> usize {
         self.core.purged.get_durable_count()

@@ -17,7 +17,7 @@ use deltastore_model::{
 use derive_new::new;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::{EntryRequest, EntrySource, ListRequest};
 use crate::catalog::CatalogReader;
@@ -25,7 +25,7 @@ use crate::content::{ContentId, ContentName};
 use crate::depot_log::DepotLog;
 use crate::executor::Executor;
 use crate::purged_contents::PurgedContents;
-use crate::rpc::{Failure, Outcome, Request, Rpc, View};
+use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, Rpc, View};
 use crate::save::SaveCoordinator;
 use crate::worker::{Worker, WorkerState};
 
@@ -101,7 +101,7 @@ impl Purges {
         author: &str,
         reason: &str,
     ) -> Result<PurgeDocument> {
-        let ids = list_content_ids(versions)?;
+        let (ids, deadline) = (list_content_ids(versions)?, Instant::now() + REQUEST_TIMEOUT);
         let path = format!("{:.250}", versions[0].entry.path);
         let create_entry = |&id: &ContentId| EntryRequest {
             path: create_purge_path(id),
@@ -118,16 +118,17 @@ impl Purges {
         let entries = ids.iter().map(create_entry).collect();
         let saved = self.coordinator.save_change(header, Vec::new(), entries, None).await?;
         let saved = saved.expect("only a lock check refuses a save");
-        let record = &saved[0].version;
-        let query = NumberQuery::Change(record.change_id);
-        self.depot_log.locate_number(record.entry.path.get_depot(), query).await.map_err(
-            |failure| {
-                ErrorCode::OutcomeUnknown.with_message(format!(
+        let Version { change_id, entry, .. } = &saved[0].version;
+        let number =
+            self.depot_log.locate_number(entry.path.get_depot(), NumberQuery::Change(*change_id));
+        if let Err(failure) =
+            timeout_at(deadline, number).await.unwrap_or(Err(Failure::from_timeout()))
+        {
+            return Err(ErrorCode::OutcomeUnknown.with_message(format!(
                 "the purge is recorded, and erasure starts when a majority of sites has confirmed \
                  it ({failure}); run it again to check"
-            ))
-            },
-        )?;
+            )));
+        }
         let (view, request) = (self.rpc.get_view(), AnnouncePurge(ids));
         let mut calls = Vec::new();
         for peer in view.get_all_peers() {

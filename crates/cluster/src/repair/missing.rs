@@ -224,6 +224,14 @@ pub(crate) struct ContentRepair {
 }
 
 impl ContentRepair {
+    /// After a restart, a tombstone may be the only proof that the purge's record has a number.
+    fn is_purged(&self, id @ (key, hash): ContentId) -> Outcome<bool> {
+        let store = &self.store.data_disk.store;
+        Ok(self.purged.is_durable(id)
+            || self.purged.contains(id)
+                && store.access_store(|store| store.has_tombstone(key, hash))?)
+    }
+
     /// Defers an item, and returns true, if a link of its stored chain is about to be repaired.
     /// That usually repairs the item too. Without that link it would return as a snapshot.
     fn defer_behind_base(&self, number: u64, item: &Item) -> bool {
@@ -258,7 +266,7 @@ impl ContentRepair {
         let keys = Vec::from_iter(BTreeSet::from_iter(batch.iter().map(|(_, item)| item.name.key)));
         let is_absent = |repair: &ContentRepair, (_, item): &(u64, Item)| {
             let id = item.name.get_id();
-            Outcome::Ok(!repair.purged.is_durable(id) && !repair.holder.has_content(id))
+            Outcome::Ok(!repair.holder.has_content(id) && !repair.is_purged(id)?)
         };
         let Ok(absent) = self.executor.filter_in_steps(self, batch, true, is_absent).await else {
             return Vec::new();

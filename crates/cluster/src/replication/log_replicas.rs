@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use deltastore_model::{Layout, Partition};
+use deltastore_model::{ErrorCode, Layout, Partition, Result};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -38,6 +38,11 @@ impl LogReplicas {
 
     pub fn is_restoring(&self) -> bool {
         self.is_restoring.load(Ordering::SeqCst)
+    }
+
+    pub fn check_restore(&self) -> Result<()> {
+        let message = "a backup is being restored; retry when `deltastore backup restore` is done";
+        if self.is_restoring() { Err(ErrorCode::Unavailable.with_message(message)) } else { Ok(()) }
     }
 
     pub(super) fn get_replica(&self, partition: Partition) -> Outcome<&LogReplica> {

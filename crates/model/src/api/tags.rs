@@ -59,6 +59,9 @@ pub struct TagEntry {
     pub hash: ContentHash,
     pub size: u64,
     pub storage_key: StorageKey,
+    /// See `VersionDocument`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub purged: bool,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attributes: BTreeMap<String, String>,
 }
@@ -67,7 +70,8 @@ impl TagEntry {
     /// Returns `None` for a deletion.
     pub fn new(id: VersionId, entry: Entry) -> Option<Self> {
         let Entry { path, content, storage_key, attributes, .. } = entry;
-        Some(Self { path, id, hash: content?.hash, size: content?.size, storage_key, attributes })
+        let (hash, size) = (content?.hash, content?.size);
+        Some(Self { path, id, hash, size, storage_key, purged: false, attributes })
     }
 }
 

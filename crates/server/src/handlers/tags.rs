@@ -115,6 +115,12 @@ pub async fn get_tag(call: &mut Call) -> HandlerResult {
     call.permit.reserve_memory((line_count * ENTRY_MEMORY_BYTES).min(TAG_MEMORY_BYTES))?;
     let entries =
         Manifest::open(node, &stored).await?.expand(node, prefix, ConflictPolicy::TakeNewest);
+    let node = node.clone();
+    let mark_entry = move |entry: TagEntry| TagEntry {
+        purged: node.is_purged(entry.storage_key, Some(entry.hash)),
+        ..entry
+    };
+    let entries = entries.map_ok(mark_entry).boxed();
     let envelope = TagReply { entries: Vec::new(), tag, hidden_count: 0, other_manifests };
     ReplyWriter { entries, principal: call.principal.clone(), envelope, has_output: false }
         .into_response()
