@@ -43,10 +43,3 @@ pub(crate) fn plan_batches(
     full_batches.extend(open_batches.into_values());
     full_batches
 }
-
-/// Returns how many of `permit_count` permits a streamed transfer of `size` bytes takes. The
-/// largest files use every core by themselves, and each has its own buffers, so they run alone.
-pub(crate) fn get_transfer_weight(size: u64, permit_count: u32) -> u32 {
-    const BYTES_PER_PERMIT: u64 = 4 << 20;
-    size.div_ceil(BYTES_PER_PERMIT).clamp(1, permit_count.into()) as u32
-}

@@ -19,7 +19,7 @@ use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
-use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, get_transfer_weight, plan_batches};
+use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, plan_batches};
 use crate::client::{check_result_count, run_blocking, run_job};
 use crate::endpoint::Endpoint;
 use crate::failover::Policy;
@@ -33,6 +33,8 @@ use crate::{Client, Error, Progress, Result, SavedVersion, VersionReference};
 /// Up to this size an input is sent whole: a delta costs three more round trips to the node.
 const INLINE_BYTES_MAX: u64 = 256 << 10;
 const UPLOAD_PERMIT_COUNT: u32 = 16;
+/// The largest files use every core by themselves, and each has its own buffers, so they run alone.
+const BYTES_PER_PERMIT: u64 = 16 << 20;
 /// Longer queries go in the body of a change, since servers and proxies limit a URL.
 const QUERY_TEXT_BYTES_MAX: usize = 1024;
 
@@ -447,13 +449,15 @@ impl Client {
         receipt_file: &ReceiptFile,
         progress: &Progress,
     ) -> Result<(usize, String)> {
-        let _permit =
-            permits.acquire_many(get_transfer_weight(upload.get_size(), UPLOAD_PERMIT_COUNT)).await;
+        let weight =
+            upload.get_size().div_ceil(BYTES_PER_PERMIT).clamp(1, UPLOAD_PERMIT_COUNT.into());
+        let _permit = permits.acquire_many(weight as u32).await;
         let stage = |endpoint, complete: CompleteUpload| async move {
             let (hash, format) = (Some(complete.hash), complete.format);
             let header = StageHeader { hash, format, upload: complete.id, ..upload.header.clone() };
             let mut frame = Vec::new();
-            api::write_frame(&mut frame, &header, &complete.body);
+            let body = complete.body.get_bytes().expect("only a save sends a growing delta");
+            api::write_frame(&mut frame, &header, &body);
             let mut receipts = self.stage_frames(endpoint, frame).await?;
             check_result_count(receipts.len(), 1)?;
             receipts.remove(0)

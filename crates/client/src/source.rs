@@ -80,6 +80,14 @@ impl Source {
         })
     }
 
+    /// Writes the input, unchecked for changes, to `output`, and returns its length.
+    pub fn copy_unguarded(&self, output: &mut File) -> io::Result<u64> {
+        match &self.origin {
+            Origin::File(path, _) => io::copy(&mut File::open(&**path)?, output),
+            Origin::Memory(bytes) => io::copy(&mut &bytes[..], output),
+        }
+    }
+
     pub fn get_expected_hash(&self) -> Option<ContentHash> {
         self.expected_hash
     }

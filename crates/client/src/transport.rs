@@ -1,6 +1,7 @@
 //! One HTTP exchange with one node, over pooled connections.
 
-use std::io;
+mod body;
+
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -9,8 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deltastore_model::ErrorCode;
 use deltastore_model::api::ErrorReply;
-use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, StatusCode, Uri};
@@ -23,6 +23,7 @@ use rustls::pki_types::pem::PemObject;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::body::{Body, BodyWriter, RequestBody};
 use crate::endpoint::Endpoint;
 use crate::error::describe_causes;
 use crate::proxy::ProxyConnector;
@@ -41,8 +42,6 @@ const PREALLOCATION_BYTES_MAX: usize = 16 << 20;
 const ESCAPED_CHARACTERS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 
-pub(crate) type Body = UnsyncBoxBody<Bytes, io::Error>;
-
 /// Returns `text` percent-encoded for a URL's path or query.
 pub fn encode_url_text(text: &str) -> impl std::fmt::Display {
     utf8_percent_encode(text, ESCAPED_CHARACTERS)
@@ -54,12 +53,12 @@ pub(crate) struct Request {
     method: Method,
     target: String,
     headers: Vec<(&'static str, String)>,
-    body: Bytes,
+    body: RequestBody,
 }
 
 impl Request {
     pub fn new(method: Method, target: impl Into<String>) -> Self {
-        Self { method, target: target.into(), headers: Vec::new(), body: Bytes::new() }
+        Self { method, target: target.into(), headers: Vec::new(), body: Bytes::new().into() }
     }
 
     /// Returns a request for `/v1/{resource}/{path}`.
@@ -79,7 +78,7 @@ impl Request {
         self
     }
 
-    pub fn with_body(self, body: impl Into<Bytes>) -> Self {
+    pub fn with_body(self, body: impl Into<RequestBody>) -> Self {
         Self { body: body.into(), ..self }
     }
 
@@ -90,7 +89,7 @@ impl Request {
     }
 
     pub fn get_body_size(&self) -> u64 {
-        self.body.len() as u64
+        self.body.get_bytes().map_or(0, |bytes| bytes.len() as u64)
     }
 }
 
@@ -239,8 +238,7 @@ impl Transport {
 
     /// Like `send`, but does not wait for other requests to `endpoint`.
     pub async fn send_now(&self, endpoint: &Arc<Endpoint>, request: &Request) -> Result<Response> {
-        let body = Full::new(request.body.clone()).map_err(|never| match never {});
-        self.send_stream(endpoint, request, body.boxed_unsync()).await
+        self.send_stream(endpoint, request, request.body.open()).await
     }
 
     /// Sends `request` once with `body` in place of its own.

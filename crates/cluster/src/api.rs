@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use deltastore_model::{
-    ContentHash, CopySource, FileHeads, FilePath, Lock, Name, PathPrefix, Result, Version,
-    VersionId,
+    ChangeNumber, ContentHash, CopySource, FileHeads, FilePath, Lock, Name, PathPrefix, Result,
+    Version, VersionId,
 };
 use deltastore_store::{ContentInfo, ContentInput};
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ pub struct Upload {
     pub expected_hash: Option<ContentHash>,
     /// The source of a rename or copy that was also edited.
     pub copied_from: Option<CopySource>,
-    /// The stream that was given the bytes of a raw `input` while they arrived.
+    /// The stream that was given the bytes of `input` while they arrived.
     pub stream: Option<UploadStream>,
     /// Whether the user sends the whole content if this delta is refused with `invalid_request`.
     pub can_resend: bool,
@@ -81,6 +81,8 @@ impl StagedContent {
 pub struct SavedVersion {
     pub version: Version,
     pub other_heads: Vec<VersionId>,
+    /// The number of its change, if this site already has it.
+    pub number: Option<ChangeNumber>,
 }
 
 /// The versions of a change in order of their folded paths, or else the locks that refused it.

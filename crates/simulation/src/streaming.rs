@@ -9,13 +9,25 @@ use tokio::time::sleep;
 use crate::random::{draw_bool, draw_in, draw_ms};
 use crate::verdict::count_event;
 
-/// Usually gives a raw upload in `request` a stream, which is sometimes planned for another save.
+/// Usually gives an upload in `request` a stream, which is sometimes planned for another save.
 pub(crate) async fn stream_upload(node: &Arc<Node>, request: &mut EntryRequest) {
     let EntrySource::Upload(upload) = &mut request.source else { return };
-    let ContentInput::Raw(blob) = &upload.input else { return };
     if draw_bool(0.4) {
         return;
     }
+    let blob = match (&upload.input, request.parents.first()) {
+        (ContentInput::Raw(blob), _) => blob,
+        (ContentInput::Encoded(delta), Some(&parent)) => {
+            let Some(stream) = node.begin_delta(&request.path, parent).await else { return };
+            count_event("deltas streamed");
+            let length = draw_in(0..delta.blob.get_length() as usize + 1);
+            stream.append_bytes(&delta.blob.read_bytes(0, length).expect("memory cannot fail"));
+            sleep(draw_ms(0..60)).await;
+            upload.stream = Some(stream);
+            return;
+        }
+        (ContentInput::Encoded(_), None) => return,
+    };
     let size = blob.get_length();
     let plan = UploadPlan {
         path: request.path.clone(),

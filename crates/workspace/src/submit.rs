@@ -249,7 +249,11 @@ impl Workspace {
             let id = change.get_version_id(sorted.partition_point(|&key| key < path.get_folded()));
             let version = client.get_version(path, id).await?;
             let heads = client.get_heads(path).await?.into_iter().map(|head| head.id);
-            Ok(SavedVersion { version, other_heads: heads.filter(|head| *head != id).collect() })
+            Ok(SavedVersion {
+                version,
+                number: None,
+                other_heads: heads.filter(|head| *head != id).collect(),
+            })
         };
         for candidate in ignore_error(client.get_log(first_path, None).await, ErrorCode::NotFound)?
             .unwrap_or_default()
@@ -339,7 +343,8 @@ impl Workspace {
             })?;
             report.changes.push(saved.version.change);
         }
-        for (entry, SavedVersion { version, other_heads }) in save.entries.into_iter().zip(versions)
+        for (entry, SavedVersion { version, other_heads, .. }) in
+            save.entries.into_iter().zip(versions)
         {
             let key = fold_path(&entry.path);
             let previous = self.state.find_file(&key, &entry.path)?;

@@ -13,82 +13,93 @@ use deltastore_delta::{
     EncodeOptions, FileSource, ReadAt, has_compressed_streams, try_token_delta,
 };
 use deltastore_model::ContentHash;
-use parking_lot::Mutex;
+use tempfile::{NamedTempFile, TempPath};
 
-use super::{Transfer, copy_raw};
+use super::{Delta, DeltaSource, Transfer};
 use crate::Client;
-use crate::client::run_blocking;
 use crate::source::Source;
+use crate::transport::BodyWriter;
 
 const DIRECTORY_NAME: &str = "bases";
 const FILE_BYTES_MAX: u64 = 256 << 20;
 /// The oldest copies are removed beyond this total.
-const TOTAL_BYTES_MAX: u64 = 1 << 30;
+const TOTAL_BYTES_MAX: u64 = 2 << 30;
+/// A token delta is sent while it is encoded, up to the file's size divided by this. Those bytes
+/// are wasted if the file turns out to be rewritten.
+const EARLY_SIZE_DIVISOR: u64 = 16;
 
-/// One input at a time bounds the memory, and each uses all cores.
-static ENCODING_LOCK: Mutex<()> = Mutex::new(());
+fn get_copy_path(cache_directory: &Path, hash: ContentHash) -> PathBuf {
+    cache_directory.join(DIRECTORY_NAME).join(hash.to_string())
+}
 
-pub(super) struct TokenDelta {
-    pub base_hash: ContentHash,
-    pub target_hash: ContentHash,
-    pub bytes: Vec<u8>,
+pub(super) fn has_copy(cache_directory: &Path, hash: ContentHash) -> bool {
+    get_copy_path(cache_directory, hash).exists()
 }
 
 impl Client {
-    fn get_copy_directory(&self, transfer: &Transfer) -> Option<PathBuf> {
-        let directory = self.cache_directory.as_ref()?.join(DIRECTORY_NAME);
-        (transfer.source.get_size() <= FILE_BYTES_MAX).then_some(directory)
+    /// Starts to encode a token delta from the copy of the base, if there is one. The delta is
+    /// discarded unless it is worth storing. If the input changes meanwhile, the node refuses it.
+    ///
+    /// The future ends once a compressed input has replaced that copy.
+    pub(super) fn start_token_delta(
+        &self,
+        transfer: &Transfer,
+    ) -> (Option<Delta>, impl Future<Output = ()> + use<>) {
+        let started = self.spawn_encoder(transfer);
+        let (delta, task) = started.map_or((None, None), |(delta, task)| (delta, Some(task)));
+        // A failure only makes an upload longer, and that reports an error of the input.
+        (delta, async { drop(futures::future::OptionFuture::from(task).await) })
     }
 
-    /// Returns the token delta from the copy of the base, if there is one and the delta is worth
-    /// storing. If the input changes meanwhile, the node refuses the delta for its hash.
-    pub(super) async fn prepare_token_delta(&self, transfer: &Transfer) -> Option<TokenDelta> {
-        let (base_hash, source) = (transfer.base.as_ref()?.content.hash, transfer.source.clone());
-        let base_path = self.get_copy_directory(transfer)?.join(base_hash.to_string());
+    fn spawn_encoder(
+        &self,
+        transfer: &Transfer,
+    ) -> Option<(Option<Delta>, tokio::task::JoinHandle<io::Result<()>>)> {
+        let (source, size) = (transfer.source.clone(), transfer.source.get_size());
+        // Of many new files, few are edited soon.
+        let keeps_copy =
+            size <= FILE_BYTES_MAX && (transfer.base.is_some() || transfer.is_only_entry);
+        let directory = self.cache_directory.clone().filter(|_| keeps_copy)?;
         let target_hash = source.get_expected_hash()?;
-        let encode = move || {
-            let base = FileSource::new(File::open(base_path)?)?;
-            encode_if_shorter(Arc::new(base), source.open_unguarded()?)
-        };
-        // The upload reads the input again, and reports an error that concerns it.
-        let bytes = run_blocking(encode).await.ok()??;
-        Some(TokenDelta { base_hash, target_hash, bytes })
-    }
-
-    /// If the input is compressed, keeps a copy of it in place of that of its base.
-    pub(super) async fn replace_base_copy(&self, transfer: &Transfer) {
-        let Some(directory) = self.get_copy_directory(transfer) else { return };
         let base_hash = transfer.base.as_ref().map(|base| base.content.hash);
-        let source = transfer.source.clone();
-        let replace = move || {
-            if let Some(hash) = base_hash {
-                let _ = fs::remove_file(directory.join(hash.to_string()));
+        let base_hash = base_hash.filter(|&hash| has_copy(&directory, hash));
+        let (mut writer, body) = BodyWriter::create((size / EARLY_SIZE_DIVISOR) as usize);
+        let task = tokio::task::spawn_blocking(move || {
+            let base_path = base_hash.map(|hash| get_copy_path(&directory, hash));
+            let target = source.open_unguarded()?;
+            let encode = |path: &PathBuf| -> io::Result<bool> {
+                let base: Arc<dyn ReadAt> = Arc::new(FileSource::new(File::open(path)?)?);
+                Ok(try_token_delta(&base, &target, None, &EncodeOptions::default(), &mut writer)?)
+            };
+            let is_token_delta = matches!(base_path.as_ref().map(encode), Some(Ok(true)));
+            if is_token_delta {
+                writer.finish()
+            } else {
+                drop(writer)
             }
-            if has_compressed_streams(&source.open_unguarded()?)? {
-                write_copy(&directory, &source)?;
-                remove_oldest_copies(&directory, TOTAL_BYTES_MAX)?;
+            let old_copy = base_path.map(TempPath::try_from_path).transpose()?;
+            if is_token_delta || has_compressed_streams(&target)? {
+                write_copy(&source, old_copy, &get_copy_path(&directory, target_hash))?;
             }
-            io::Result::Ok(())
-        };
-        // A failure only makes the next upload of this file longer.
-        let _ = run_blocking(replace).await;
+            Ok(())
+        });
+        let source = DeltaSource::Encoded { target_hash, body };
+        Some((base_hash.map(|base_hash| Delta { base_hash, source }), task))
     }
 }
 
-fn encode_if_shorter(
-    base: Arc<dyn ReadAt>,
-    target: Arc<dyn ReadAt>,
-) -> io::Result<Option<Vec<u8>>> {
-    let _guard = ENCODING_LOCK.lock();
-    let (options, mut delta) = (EncodeOptions::default(), Vec::new());
-    Ok(try_token_delta(&base, &target, None, &options, &mut delta)?.then_some(delta))
-}
-
-fn write_copy(directory: &Path, source: &Source) -> io::Result<()> {
+/// Writes over `old_copy`, which spares the kernel freeing and allocating its pages.
+fn write_copy(source: &Source, old_copy: Option<TempPath>, path: &Path) -> io::Result<()> {
+    let directory = path.parent().expect("a copy is in a directory");
     fs::create_dir_all(directory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    let hash = source.read_guarded(|input| Ok(copy_raw(input, &mut file)?.into()));
-    Ok(file.persist(directory.join(hash.map_err(io::Error::other)?.to_string())).map(drop)?)
+    let temporary_path = NamedTempFile::new_in(directory)?.into_temp_path();
+    old_copy.map(|old_copy| old_copy.persist(&temporary_path)).transpose()?;
+    let mut file = File::options().write(true).open(&temporary_path)?;
+    let length = source.copy_unguarded(&mut file)?;
+    file.set_len(length)?;
+    drop(file);
+    temporary_path.persist(path)?;
+    remove_oldest_copies(directory, TOTAL_BYTES_MAX)
 }
 
 pub fn remove_oldest_copies(directory: &Path, total_bytes_max: u64) -> io::Result<()> {

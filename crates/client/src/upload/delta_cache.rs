@@ -18,14 +18,15 @@ use deltastore_delta::{
 use deltastore_model::{ContentHash, FilePath};
 use parking_lot::Mutex;
 
+use super::base_copies::has_copy;
 use super::{BASE_SIZE_RATIO_MAX, is_delta_useful};
 
+const DIRECTORY_NAME: &str = "signatures";
 /// The deltas of one save that are held in memory. The other files are encoded while they are sent.
 const DELTA_BYTES_MAX: usize = 64 << 20;
 
 pub struct DeltaCache {
-    /// Has a file for each path: the hash of a content, then its signature.
-    directory: PathBuf,
+    cache_directory: PathBuf,
     /// By the hashes of the base and of the target.
     deltas: Mutex<HashMap<(ContentHash, ContentHash), Bytes>>,
     free_bytes: AtomicUsize,
@@ -74,8 +75,11 @@ impl Write for DeltaWriter<'_> {
 
 impl DeltaCache {
     pub fn new(cache_directory: &Path) -> Self {
-        let directory = cache_directory.join("signatures");
-        Self { directory, deltas: Mutex::default(), free_bytes: DELTA_BYTES_MAX.into() }
+        Self {
+            cache_directory: cache_directory.into(),
+            deltas: Mutex::default(),
+            free_bytes: DELTA_BYTES_MAX.into(),
+        }
     }
 
     /// Discards the deltas of an earlier save.
@@ -96,6 +100,11 @@ impl DeltaCache {
         input: &dyn ReadAt,
         base: Option<ContentHash>,
     ) -> io::Result<ContentHash> {
+        if base.is_some_and(|base| has_copy(&self.cache_directory, base)) {
+            // The upload makes a token delta from the copy, and needs no signature.
+            self.remove_signature(path);
+            return Ok(compute_hash(input)?.into());
+        }
         let signature = base
             .filter(|_| self.free_bytes.load(Ordering::Relaxed) > 0)
             .and_then(|base| self.read_signature(path, base))
@@ -120,8 +129,11 @@ impl DeltaCache {
         Ok(hash)
     }
 
+    /// That file has the hash of a content of `path`, then its signature.
     fn get_signature_path(&self, path: &FilePath) -> PathBuf {
-        self.directory.join(&blake3::hash(path.get_folded().as_bytes()).to_hex()[..32])
+        self.cache_directory
+            .join(DIRECTORY_NAME)
+            .join(&blake3::hash(path.get_folded().as_bytes()).to_hex()[..32])
     }
 
     pub fn has_signature(&self, path: &FilePath) -> bool {
@@ -137,7 +149,7 @@ impl DeltaCache {
         // A file that is truncated and written again is flushed when it is closed, on ext4.
         self.remove_signature(path);
         if let Some(signature) = builder.finish() {
-            let _ = fs::create_dir_all(&self.directory)
+            let _ = fs::create_dir_all(self.cache_directory.join(DIRECTORY_NAME))
                 .and_then(|()| File::create_new(self.get_signature_path(path)))
                 .and_then(|mut file| file.write_all(&[&hash.0, &signature[..]].concat()));
         }

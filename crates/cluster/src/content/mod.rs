@@ -6,6 +6,7 @@ mod export;
 mod fallback;
 mod fetch;
 mod foreign_slots;
+mod forward;
 mod holder;
 mod name;
 mod payload;

@@ -203,7 +203,7 @@ impl Payloads {
         })
     }
 
-    fn find_published_blob(&self, handle: u64) -> Outcome<Blob> {
+    pub(super) fn find_published_blob(&self, handle: u64) -> Outcome<Blob> {
         let get_blob = |sender: &watch::Sender<Prefix>| sender.borrow().blob.clone();
         self.published.use_entry(handle, get_blob).ok_or(Failure::Absent)
     }

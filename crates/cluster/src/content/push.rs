@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::forward::ForwardedPushes;
 use super::holder::Holder;
 use super::name::{BULK_BYTES_MIN, ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
 use super::payload::{Payload, PayloadLease, Payloads, Prefix, PushEnd, Transfer};
@@ -26,6 +27,8 @@ use crate::executor::{Executor, Gauge, GaugeGuard};
 use crate::rpc::{Failure, Outcome, Peer, Request, Rpc, View, compute_transfer_timeout};
 
 const CHUNK_BYTES_MAX: u64 = BULK_BYTES_MIN;
+/// A growing encoding is sent in chunks of at least their greatest length divided by this.
+const EARLY_CHUNK_DIVISOR: u64 = 8;
 /// Chunks in flight to one site, which covers 800 Mbit/s at a round trip of 80 ms.
 const CHUNK_WINDOW: usize = 32;
 const WINDOW_BYTES: u64 = CHUNK_BYTES_MAX * CHUNK_WINDOW as u64;
@@ -161,19 +164,28 @@ impl IncomingPush {
     }
 }
 
-/// Returns the chunk at `offset` once it is written, or `None` if the encoding was released.
+/// Returns the length of the chunk at `offset` once enough of it is written, or `None` if the
+/// encoding was released.
 async fn wait_for_chunk(
     prefixes: &mut watch::Receiver<Prefix>,
     offset: u64,
-    chunk_bytes: u64,
-) -> Option<(Blob, Option<PushEnd>)> {
+    chunk_bytes_max: u64,
+) -> Option<(Blob, u64, Option<PushEnd>)> {
     // A byte must follow the chunk, so that the last chunk, which carries the end, is never empty.
-    let has_successor =
-        |prefix: &Prefix| prefix.blob.get_length() > offset.saturating_add(chunk_bytes);
-    prefixes.wait_for(|prefix| prefix.end.is_some() || has_successor(prefix)).await.ok()?;
+    let get_length = |prefix: &Prefix| {
+        prefix.blob.get_length().saturating_sub(offset.saturating_add(prefix.end.is_none().into()))
+    };
+    let is_ready = |prefix: &Prefix| {
+        prefix.end.is_some() || get_length(prefix) > chunk_bytes_max / EARLY_CHUNK_DIVISOR
+    };
+    prefixes.wait_for(is_ready).await.ok()?;
     let prefix = prefixes.get_open_value()?;
-    let end = prefix.end.filter(|_| !has_successor(&prefix));
-    Some((prefix.blob, end))
+    let length = get_length(&prefix);
+    Some((
+        prefix.blob,
+        length.min(chunk_bytes_max),
+        prefix.end.filter(|_| length <= chunk_bytes_max),
+    ))
 }
 
 /// Sends pushes, and owns those that this node receives.
@@ -183,7 +195,9 @@ pub(crate) struct Pushes {
     rpc: Arc<Rpc>,
     store: Arc<ContentDisks>,
     holder: Arc<Holder>,
-    payloads: Arc<Payloads>,
+    pub(super) payloads: Arc<Payloads>,
+    #[new(default)]
+    pub(super) forwarded: ForwardedPushes,
     #[new(default)]
     incoming: Registry<Arc<IncomingPush>>,
     #[new(default)]
@@ -232,13 +246,15 @@ impl Pushes {
         (Transfer { base, payload, is_unverified: false }, lease)
     }
 
-    /// Pushes a complete encoding of `content`. Returns `None` if it would exceed `MEMORY_BYTES_MAX`.
+    /// Pushes a complete encoding of `content`, whose start the stream `stream_handle` may have
+    /// forwarded. Returns `None` if it would exceed `MEMORY_BYTES_MAX`.
     pub(crate) fn push_encoding(
         self: &Arc<Self>,
         view: &View,
         key: StorageKey,
         content: Content,
         mut encoded: Encoded,
+        stream_handle: Option<u64>,
     ) -> Option<(Transfer, PayloadLease)> {
         if encoded.blob.as_slice().is_some() {
             let bytes = encoded.blob.read_bytes(0, usize::MAX).ok()?;
@@ -248,7 +264,10 @@ impl Pushes {
             }
             encoded.blob = Bytes::from_owner(CountedBytes { bytes, _guard }).into();
         }
-        Some(self.finish_push(self.start_push(view, key, content.size), content, encoded))
+        let push = stream_handle.and_then(|handle| self.continue_push(handle, &encoded.blob));
+        let push = push.filter(|push| push.key == key);
+        let push = push.unwrap_or_else(|| self.start_push(view, key, content.size));
+        Some(self.finish_push(push, content, encoded))
     }
 
     /// Pushes until `peer` has everything or takes no more, or the payload is released. After a
@@ -301,14 +320,14 @@ impl Pushes {
     ) -> Outcome<bool> {
         let chunks = stream::unfold(Some((prefixes, start)), move |state| async move {
             let (mut prefixes, offset) = state?;
-            let (blob, end) = wait_for_chunk(&mut prefixes, offset, chunk_bytes).await?;
-            Some(((blob, offset, end), end.is_none().then(|| (prefixes, offset + chunk_bytes))))
+            let (blob, length, end) = wait_for_chunk(&mut prefixes, offset, chunk_bytes).await?;
+            Some(((blob, offset, length, end), end.is_none().then(|| (prefixes, offset + length))))
         });
-        let send_chunk = |(blob, offset, end): (Blob, u64, Option<PushEnd>)| {
+        let send_chunk = |(blob, offset, length, end): (Blob, u64, u64, Option<PushEnd>)| {
             let (pushes, peer) = (self.clone(), peer.clone());
             self.executor.run_parallel(async move {
                 let read = move |pushes: &Pushes| {
-                    pushes.store.check_result(blob.read_bytes(offset, chunk_bytes as _))
+                    pushes.store.check_result(blob.read_bytes(offset, length as _))
                 };
                 let bytes = pushes.executor.run_job(&pushes, false, read).await?;
                 let expected_length = offset + bytes.len() as u64;

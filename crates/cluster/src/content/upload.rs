@@ -15,6 +15,7 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::forward::ForwardedDelta;
 use super::holder::Holder;
 use super::payload::{CHUNK_WINDOW, PayloadLease, Payloads, Transfer};
 use super::push::{OutgoingPush, Pushes};
@@ -32,8 +33,15 @@ const START_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct UploadStream {
     /// The handle of the received bytes at the origin, and of the `PendingEncoding` at the holder.
     handle: u64,
-    /// `None` if another node has received and finished the upload.
-    state: Option<Arc<StreamState>>,
+    work: StreamWork,
+}
+
+#[derive(Clone)]
+enum StreamWork {
+    Encoding(Arc<StreamState>),
+    Forwarding(Arc<ForwardedDelta>),
+    /// Another node has received and finished the upload.
+    Finished,
 }
 
 struct StreamState {
@@ -47,12 +55,19 @@ struct StreamState {
 
 impl UploadStream {
     pub(super) fn from_finished(handle: u64) -> Self {
-        Self { handle, state: None }
+        Self { handle, work: StreamWork::Finished }
     }
 
-    /// Offers `prefix`, all bytes that have arrived.
+    /// Offers the next `bytes` of a delta.
+    pub fn append_bytes(&self, bytes: &[u8]) {
+        if let StreamWork::Forwarding(delta) = &self.work {
+            delta.append_bytes(bytes);
+        }
+    }
+
+    /// Offers `prefix`, all bytes of a raw content that have arrived.
     pub fn extend_to(&self, prefix: Blob) {
-        if let Some(state) = &self.state {
+        if let StreamWork::Encoding(state) = &self.work {
             state.payloads.extend_payload(self.handle, prefix, None);
         }
     }
@@ -60,7 +75,7 @@ impl UploadStream {
     /// Offers the complete upload, and returns the handle for `StoreContent`.
     pub(crate) async fn finish_upload(&self, blob: Blob) -> u64 {
         self.extend_to(blob);
-        if let Some(state) = &self.state {
+        if let StreamWork::Encoding(state) = &self.work {
             let _ = tokio::time::timeout(START_TIMEOUT, state.start.clone().changed()).await;
         }
         self.handle
@@ -182,7 +197,15 @@ impl Uploads {
             let _ = uploads.rpc.call_peer(&view, &holder, CancelEncoding(handle)).await;
         });
         let state = StreamState { payloads: self.payloads.clone(), _lease, start, _cancellation };
-        UploadStream { handle, state: Some(Arc::new(state)) }
+        UploadStream { handle, work: StreamWork::Encoding(Arc::new(state)) }
+    }
+
+    /// Returns a stream that pushes a delta against `base` as it is, if this node holds that.
+    pub(crate) fn open_delta_stream(&self, key: StorageKey, base: Content) -> Option<UploadStream> {
+        let is_held = self.holder.has_content((key, base.hash));
+        let delta =
+            is_held.then(|| self.pushes.forward_delta(&self.rpc.get_view(), key, base.size))??;
+        Some(UploadStream { handle: delta.handle, work: StreamWork::Forwarding(Arc::new(delta)) })
     }
 
     async fn cancel_encoding(self: &Arc<Self>, upload_handle: u64) {

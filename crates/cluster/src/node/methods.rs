@@ -198,6 +198,11 @@ impl Node {
         self.services.coordinator.begin_upload(plan)
     }
 
+    /// Starts to send a delta against the content of `parent` to the other sites while it arrives.
+    pub async fn begin_delta(&self, path: &FilePath, parent: VersionId) -> Option<UploadStream> {
+        self.services.coordinator.begin_delta(path, parent).await
+    }
+
     /// Makes every site load the content of `version`, which is about to be edited. It does not wait.
     pub fn preload_version(&self, version: &Version) {
         self.content.holder.preload_version(version);

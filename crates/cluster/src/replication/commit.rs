@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{ChangeRecord, Name, Partition, Stamp, VersionId};
+use deltastore_model::{
+    ChangeNumber, ChangeRecord, Name, NumberQuery, Partition, Stamp, VersionId,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -25,7 +27,7 @@ pub(crate) struct Commit {
     record: ChangeRecord,
     /// The receipts of the copies of its contents at one other site.
     remote_receipts: Vec<Receipt>,
-    /// Whether the reply lists other heads, which only the origin reports.
+    /// Whether the reply lists other heads and the number, which only the origin reports.
     lists_other_heads: bool,
 }
 
@@ -36,6 +38,7 @@ pub(crate) struct Vote {
     pub stamp: Stamp,
     /// The indexes of the entries whose files have other heads, with those heads.
     pub other_heads: Vec<(usize, Vec<VersionId>)>,
+    pub number: Option<ChangeNumber>,
 }
 
 impl Request for Commit {
@@ -54,13 +57,16 @@ impl Request for Commit {
 
         let stamp = replicator.apply_with_ancestors(view, &record, &remote_receipts).await?;
         replicator.catalog.sync_store().await?;
-        let mut other_heads = Vec::new();
+        let (mut other_heads, mut number) = (Vec::new(), None);
         if lists_other_heads {
             let is_short = record.change.get_entries().len() <= SHORT_ENTRY_COUNT;
-            other_heads = replicator
+            (other_heads, number) = replicator
                 .executor
                 .run_job(replicator, is_short, move |replicator| {
-                    replicator.find_other_heads(&record)
+                    Outcome::Ok((
+                        replicator.find_other_heads(&record)?,
+                        replicator.find_number(&record)?,
+                    ))
                 })
                 .await?;
         }
@@ -69,11 +75,18 @@ impl Request for Commit {
         let generation = replicator.replica.read_state().generation;
         replicator.replica.check_ready(view, partition)?;
         replicator.replica.check_start(start_id)?;
-        Ok(Vote { generation, stamp, other_heads })
+        Ok(Vote { generation, stamp, other_heads, number })
     }
 }
 
 impl Replicator {
+    fn find_number(&self, record: &ChangeRecord) -> Outcome<Option<ChangeNumber>> {
+        let (depot, query) =
+            (record.change.get_depot(), NumberQuery::Change(record.change.get_id()));
+        let found = self.catalog.access_store(|catalog| catalog.find_numbered_change(depot, query));
+        Ok(found?.map(|change| change.number))
+    }
+
     fn find_other_heads(&self, record: &ChangeRecord) -> Outcome<Vec<(usize, Vec<VersionId>)>> {
         let mut other_heads = Vec::new();
         for (index, entry) in record.change.get_entries().iter().enumerate() {

@@ -81,10 +81,10 @@ impl Request for StoreContent {
         participant: &Arc<SaveParticipant>,
         view: &Arc<View>,
     ) -> Outcome<StoredContent> {
-        let Self { key, parent, expected_hash, size, .. } = self;
+        let Self { key, parent, expected_hash, size, stream_handle, .. } = self;
         participant.check_site_contact(view, self.partition, self.returns_transfer).await?;
         let start = participant.holder.begin_acknowledgement()?;
-        if let Some(handle) = self.stream_handle
+        if let (Some(handle), None) = (self.stream_handle, self.encoding_base)
             && let Some(stored) = Box::pin(self.store_streamed(participant, handle, start)).await?
         {
             return Ok(stored);
@@ -105,7 +105,7 @@ impl Request for StoreContent {
             let (request, view) =
                 (InsertRequest { key, parent, expected_hash, input }, view.clone());
             participant.executor.run_queued_job(participant, work_bytes, move |participant| {
-                participant.insert_and_push(&view, request)
+                participant.insert_and_push(&view, request, stream_handle)
             })
         };
         let (inserted, pushed) = match (insert().await, parent) {
@@ -432,6 +432,7 @@ impl SaveParticipant {
         &self,
         view: &View,
         request: InsertRequest,
+        stream_handle: Option<u64>,
     ) -> Outcome<(Inserted, Option<(Transfer, PayloadLease)>)> {
         let (key, parent, pushed) = (request.key, request.parent, Cell::new(None));
         let push = |inserted: &Inserted| {
@@ -440,7 +441,8 @@ impl SaveParticipant {
             let is_pushed = content.size > self.inline_bytes_max as u64
                 && !self.holder.has_content((key, content.hash))
                 && self.is_usable_at_other_sites(inserted, key, parent);
-            let start_push = || self.pushes.push_encoding(view, key, *content, transfer.clone());
+            let start_push =
+                || self.pushes.push_encoding(view, key, *content, transfer.clone(), stream_handle);
             pushed.set(is_pushed.then(start_push).flatten());
         };
         let inserted = self

@@ -185,6 +185,19 @@ impl SaveCoordinator {
         Some(self.uploads.open_upload_stream(find_shape, expected_hash))
     }
 
+    /// Starts to send a delta against the content of `parent` to the other sites while it arrives.
+    /// Returns `None` unless this node holds that content, and it is large enough to be pushed.
+    pub async fn begin_delta(
+        self: &Arc<Self>,
+        path: &FilePath,
+        parent: VersionId,
+    ) -> Option<UploadStream> {
+        let Entry { storage_key, content, .. } =
+            self.catalog_reader.get_version(path, parent).await.ok()?.entry;
+        let base = content.filter(|base| base.size > self.inline_bytes_max as u64)?;
+        self.uploads.open_delta_stream(storage_key, base)
+    }
+
     /// Stores contents at this site ahead of the change that will name them.
     pub async fn stage_contents(
         self: &Arc<Self>,
@@ -339,10 +352,8 @@ impl SaveCoordinator {
             size + blob.get_length() + parent.map_or(0, |parent| parent.size),
         );
         let stream_handle = match &upload.stream {
-            Some(stream) if encoding_base.is_none() => {
-                Some(Box::pin(stream.finish_upload(blob.clone())).await)
-            }
-            _ => None,
+            Some(stream) => Some(Box::pin(stream.finish_upload(blob.clone())).await),
+            None => None,
         };
         let payload = self.payloads.publish_blob(blob)?;
         let _lease = self.payloads.lease_payload(&payload);

@@ -213,8 +213,12 @@ impl SaveCoordinator {
         votes: Vec<Vote>,
     ) -> Vec<SavedVersion> {
         record.stamp = votes.iter().map(|vote| &vote.stamp).fold(&record.stamp, Ord::min).clone();
-        let create_version =
-            |index| SavedVersion { version: record.get_version(index), other_heads: Vec::new() };
+        let number = votes.iter().find_map(|vote| vote.number);
+        let create_version = |index| SavedVersion {
+            version: record.get_version(index),
+            other_heads: Vec::new(),
+            number,
+        };
         let mut saved: Vec<_> =
             (0..record.change.get_entries().len()).map(create_version).collect();
         let mut reports = std::collections::BTreeMap::<usize, Vec<&Vec<VersionId>>>::new();
@@ -223,7 +227,7 @@ impl SaveCoordinator {
         }
         let deadline = Instant::now() + HEADS_TIMEOUT;
         for (index, reports) in reports {
-            let Some(SavedVersion { version, other_heads }) = saved.get_mut(index) else {
+            let Some(SavedVersion { version, other_heads, .. }) = saved.get_mut(index) else {
                 continue;
             };
             other_heads.clone_from(reports[0]);

@@ -285,3 +285,30 @@ async fn change_of_several_files_takes_one_round_trip_if_it_fits_a_message() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delta_is_forwarded_while_it_arrives_and_sent_again_only_if_the_holder_replaces_it() {
+    const EDIT_BYTES: usize = 1 << 20;
+    let (mut setup, mut content) = (Setup::start().await, generate_content(1));
+    setup.origin = setup.fixture.get_node(&setup.local_holder);
+    let upload = create_upload(ContentInput::Raw(content.clone().into()));
+    let mut version = setup.save_upload(upload, &[]).await.unwrap();
+    for (seed, is_replaced) in [(2, false), (3, true)] {
+        let edited = [&generate_content(seed)[..EDIT_BYTES], &content[EDIT_BYTES..]].concat();
+        let (mut upload, start_bytes) =
+            (create_delta_upload(&content, &edited), setup.get_pushed_bytes());
+        let ContentInput::Encoded(delta) = &upload.input else { unreachable!() };
+        let mut prefix = delta.blob.read_bytes(0, EDIT_BYTES / 2).unwrap().to_vec();
+        prefix[1000] ^= u8::from(is_replaced);
+        let stream = setup.origin.begin_delta(&setup.path, version.id).await.unwrap();
+        stream.append_bytes(&prefix);
+        sleep(SETTLE_DURATION).await;
+        let count_halves = || (setup.get_pushed_bytes() - start_bytes) / (EDIT_BYTES / 2);
+        assert_eq!(count_halves(), 1);
+        upload.stream = Some(stream);
+        version = setup.save_upload(upload, &[version]).await.unwrap();
+        setup.check_version(&version, &edited).await;
+        assert_eq!(count_halves(), if is_replaced { 3 } else { 2 });
+        content = edited.into();
+    }
+}

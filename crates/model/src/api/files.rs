@@ -132,6 +132,9 @@ pub struct SavedDocument {
     pub version: VersionDocument,
     /// The file's other heads known at this site.
     pub other_heads: Vec<VersionId>,
+    /// The number of the change, if this site already has it. No save waits for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub number: Option<u64>,
 }
 
 /// The query of `GET /v1/files/{path}`, `GET /v1/signature/{path}` and `GET /v1/versions/{path}`.

@@ -187,7 +187,11 @@ async fn check_source_hash(call: &Call, source: &CopySource, expected: ContentHa
 }
 
 fn describe_saved(saved: SavedVersion) -> SavedDocument {
-    SavedDocument { version: saved.version.into(), other_heads: saved.other_heads }
+    SavedDocument {
+        version: saved.version.into(),
+        other_heads: saved.other_heads,
+        number: saved.number,
+    }
 }
 
 /// Returns `None` for a forced save.
@@ -267,7 +271,18 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
             check_empty_body(call, "a save with `upload`").await?;
             upload.seal().await.map(|sealed| (sealed.blob, sealed.stream))?
         }
-        None => receive_content(call, create_plan).await?,
+        None => {
+            if let (BodyFormat::Delta(_), None, None, [parent, ..]) =
+                (format, call.body.get_length(), &copied_from, &entry.parents[..])
+            {
+                // The client is still encoding it. Its prefix is held as collected and as sent.
+                call.permit.reserve_memory(2 * BLOB_MEMORY_BYTES_MAX)?;
+                let stream = call.service.node.begin_delta(&entry.path, *parent);
+                call.body.delta_stream = Box::pin(stream).await;
+            }
+            let (blob, stream) = receive_content(call, create_plan).await?;
+            (blob, stream.or(call.body.delta_stream.take()))
+        }
     };
     let input = create_input(format, blob);
     entry.source = EntrySource::Upload(Upload {

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltastore_cluster::UploadStream;
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{Error, ErrorCode, Result};
 use deltastore_store::{BLOB_MEMORY_BYTES_MAX, BlobWriter};
@@ -77,12 +78,14 @@ pub struct RequestBody {
     idle_timeout: Duration,
     /// Whether the client sends nothing until the first read answers `Expect: 100-continue`.
     awaits_continue: bool,
+    /// Is given each chunk as it arrives.
+    pub delta_stream: Option<UploadStream>,
 }
 
 impl RequestBody {
     pub fn new(incoming: Incoming, idle_timeout: Duration, awaits_continue: bool) -> Self {
         let incoming = Some(incoming).filter(|incoming| !incoming.is_end_stream());
-        Self { incoming, relayed: None, idle_timeout, awaits_continue }
+        Self { incoming, relayed: None, idle_timeout, awaits_continue, delta_stream: None }
     }
 
     pub fn from_relayed(bytes: Bytes) -> Self {
@@ -91,6 +94,7 @@ impl RequestBody {
             relayed: Some(bytes),
             idle_timeout: Duration::ZERO,
             awaits_continue: false,
+            delta_stream: None,
         }
     }
 
@@ -103,7 +107,11 @@ impl RequestBody {
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
         let Some(incoming) = &mut self.incoming else { return Ok(self.relayed.take()) };
         self.awaits_continue = false;
-        let result = match timeout(self.idle_timeout, receive_chunk(incoming)).await {
+        let received = timeout(self.idle_timeout, receive_chunk(incoming)).await;
+        if let (Ok(Ok(Some(chunk))), Some(stream)) = (&received, &self.delta_stream) {
+            stream.append_bytes(chunk);
+        }
+        let result = match received {
             Ok(Ok(Some(chunk))) if !incoming.is_end_stream() => return Ok(Some(chunk)),
             Ok(Ok(last_chunk)) => Ok(last_chunk),
             Ok(Err(error)) => Err(ErrorCode::InvalidRequest
