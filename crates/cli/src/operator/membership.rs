@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use deltastore_client::Method;
 use deltastore_model::api::{ClusterReply, LayoutReply, MembershipChange, StatusReply};
-use deltastore_model::{Layout, Name, NodeState, Site, SiteState};
+use deltastore_model::{Layout, Name, NodeState, Site};
 use deltastore_server::provision::{ClusterDirectory, NodeSpecification};
 use serde_json::json;
 
@@ -86,13 +86,13 @@ fn change_membership(request: MembershipChange, context: &Context) -> anyhow::Re
     print_change(&send_request(&request, context)?, &[], context)
 }
 
-/// Returns the nodes of the other active sites that are not ready, if `site` is not yet marked lost.
+/// Returns the nodes of the other voting sites that are not ready, if `site` is not yet marked lost.
 fn list_unready_survivors<'a>(reply: &'a ClusterReply, site: &str) -> Vec<&'a str> {
     if !reply.layout.find_site(site).is_some_and(Site::is_voter) {
         return Vec::new();
     }
     let sites = reply.layout.sites.iter();
-    let survivors = sites.filter(|other| *other.name != *site && other.state == SiteState::Active);
+    let survivors = sites.filter(|other| *other.name != *site && other.is_voter());
     let nodes = survivors.flat_map(|site| &site.nodes).filter(|node| node.state != NodeState::Dead);
     let names = nodes.map(|node| &*node.name);
     names.filter(|name| !reply.find_status(name).is_some_and(StatusReply::is_ready)).collect()
