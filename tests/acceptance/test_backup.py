@@ -236,8 +236,9 @@ async def test_damage_in_a_backup_is_found_repaired_or_left_out(tmp_path):
         )
         assert report["damaged_versions"] == [{"path": "game/damaged", "id": damaged["id"]}]
         await restored.check_version(intact)
-        await run_cli(restored, "purge", "game/damaged", "--yes")
+        await restored.save_file("game/damaged", SECRET, [damaged])
         await target.wait_until_converged()
+        await target.nodes[1].client.check_version(damaged)
 
 
 async def test_workspace_that_is_newer_than_the_backup_loses_no_work(tmp_path):
