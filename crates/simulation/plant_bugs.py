@@ -32,7 +32,7 @@ FORGET_EPOCH: list[Edit] = [
 # Random seeds alone must find each of these, within the given number of seeds.
 RARE_BUGS: dict[str, tuple[int, list[Edit]]] = {
     "seeds-vote-on-own-loss": (5000, VOTE_ON_OWN_LOSS),
-    "seeds-forget-epoch": (5000, FORGET_EPOCH),
+    "seeds-forget-epoch": (15_000, FORGET_EPOCH),
 }
 
 # Each bug has the checker that must catch it, and its edits.

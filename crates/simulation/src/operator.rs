@@ -199,11 +199,9 @@ impl World {
                 machine.get_status().is_some_and(|status| status.epoch >= latest.epoch);
             let mut may_need_force = false;
             if let MembershipChange::MarkLost { site, force } = &mut change {
-                // The manual allows `--force` only at the survivor of two sites.
-                let voters = self
-                    .list_sites(|state| matches!(state, SiteState::Active | SiteState::Joining));
-                *force =
-                    voters.len() == 2 && voters.contains(&machine.site) && machine.site != *site;
+                // The manual allows `--force` only at a survivor that was not marked lost itself.
+                let epoch = machine.get_status().map_or(0, |status| status.epoch);
+                *force = machine.site != *site && self.is_active_since(&machine.site, epoch);
                 may_need_force = true;
             }
             match self.send_membership_change(&machine, &change).await {

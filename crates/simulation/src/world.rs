@@ -213,6 +213,13 @@ impl World {
         self.layouts.lock().values().next_back().expect("there is an initial layout").clone()
     }
 
+    /// Returns whether `site` is active in every known layout from `epoch` on.
+    pub(crate) fn is_active_since(&self, site: &str, epoch: u64) -> bool {
+        self.layouts.lock().range(epoch..).all(|(_, layout)| {
+            layout.find_site(site).is_some_and(|site| site.state == SiteState::Active)
+        })
+    }
+
     /// Returns the machines of `site` in the latest layout, except those removed as dead.
     pub fn list_site_machines(&self, site: &str) -> Vec<Arc<Machine>> {
         let layout = self.get_layout();
