@@ -27,3 +27,16 @@ catch-up and voted with generations, like a record.
 nodes, `node remove --dead` was accepted and never finished, because the fence needs the dead replica. Copying
 from the other sites instead would have needed a second fencing rule, so the command is now refused and names the
 way out.
+
+**A move that began with nodes down.** With site c and node a1 stopped, `node add a4` made 23 of 40 depots refuse saves. The joint
+quorum needed a4, whose covering set needed a1 or site c; a returning a1 then needed a4.
+
+| option | result |
+|---|---|
+| abort a stalled move | takes an epoch, which may need the very quorum that is missing |
+| a learner epoch before the joint one | one more state on every path, and a restart of the joiner stalls again |
+| **begin only if the next sets answer and the epoch can be fenced** | ends the reported case; costs nothing, since a move ends only with every active site |
+| **catch up from the old set alone, once a majority of sites has accepted no next epoch** | ends the case in which they fail during the move; saves of those depots wait for the joiner's copy |
+
+The second answers the first hole above: a record without an old majority needs the final epoch, and the poll shows that there is none.
+With it reverted, its scenario stalls. No scenario shows that the poll is necessary; that rests on this argument.

@@ -1,0 +1,72 @@
+# Erased sites, forgotten epochs and diverged logs
+
+**Problem.** An independent check of 49ab8a7 split the cluster in two ways, both within the fault model, and 100,000 seeds had
+missed both. A third way exceeded the model, but `cluster status` had advised it.
+
+## A site voted on its own loss
+
+`mark-lost` accepts votes of unready acceptors, because the survivors may be waiting for the lost site. That included the
+erased site's own empty acceptors, which then helped to choose an epoch a second time.
+
+| option | result |
+|---|---|
+| require ready voters | `mark-lost` fails exactly when it is needed |
+| drop the site from the voters and the threshold | of four sites split in two, each half marks a site of the other lost |
+| **drop its vote, keep the threshold** | chosen; a running site can no longer help to mark itself lost while a third is down |
+
+## An erased node returned to its first layout
+
+In that layout a site that had been marked lost by force was a covering set, and the two formed a second cluster. No
+rule between nodes can prevent this: every disk that they can read shows a valid past. So the epoch must outlive the disk.
+
+| option | result |
+|---|---|
+| a copy on the content disks | they are erased in the same fault |
+| a second file with its own setting | the same need for a writable directory, and one more thing to install |
+| **rewrite `layout.json`** | chosen; the unit needs `ReadWritePaths=` |
+
+A vote waits for the write, so the fence proves that a quorum of every partition has the file. Saves do not wait, so
+a read-only directory blocks membership changes only. The node writes at every start, to report that before an emergency.
+A machine that is replaced needs the operator: `cluster refresh`. It cannot ask a majority of sites, since of two sites one is
+being installed. It accepts a quorum of the answering node's own active site, which has seen every fenced epoch.
+
+## A diverged log
+
+Logs were compared only when the peer's was longer, and a mismatch was a log line. Now every transfer checks that one log is a
+prefix of the other. The difficulty is who gives way.
+
+| option | result |
+|---|---|
+| the minority of sites | on paper: an empty log agrees with both sides, so an erased site can make the wrong one a majority |
+| discard the log and copy the cluster's | the store has no truncation, and numbers would change without anyone being told |
+| **the replica that contradicts a ready one** | chosen; of two unready ones both wait, and the status says so |
+
+The diverged replica still serves as a source of changes, since it may hold the only copy of acknowledged versions. The mark
+is not stored: a start finds the conflict again. `mark-lost` asks in the CLI and not in the node, which cannot tell
+a restart from a rollback either.
+
+## The simulated operator
+
+It held a lock, acted only through active sites, and removed nodes only from a settled cluster. It now sends any command through any
+running node, while a script stops, erases, rolls back and reinstalls the faulty site. Freedom alone found little:
+
+| operator | seeds that find the vote on its own loss | that find the forgotten epoch |
+|---|---|---|
+| any order, with one site after another cut off | 0 of 2,000 | 1 of 2,000 |
+| and a command just before the fault, with one site cut off | 0 of 1,500 | not run |
+| and the outage moves to another site when the fault begins; the operator is usually outside it | 7 of 6,000 | at least 2 of 6,000 |
+
+The last row counts the violations beyond those of the unchanged build, which then had unrelated failures. A fault begins only when the last has ended,
+which takes an answer from every site. So at its start every site knew the latest epoch, and independent
+draws almost never undid that. The layout file also hides the first hole, unless the site is installed again from a stale site.
+
+| found | seeds | fix |
+|---|---|---|
+| A lost site got replicas on a node whose `node add` had not returned. After `rejoin`, repeating that command waited for the node's vote. | 1 of 24,000 | At a joining site the repeat needs no vote. |
+| A survivor had missed that a third site joined, and asked for `--force`, which the simulated operator withheld. | at least 3 of 60,000 | The operator's fault: the manual allows it there. |
+
+Two more came from reading the code for this operator: a move whose next set kept a dead node never ended, and `--dead` could remove
+the only replica at a joining site.
+
+**Still open by nature.** `--force` at a site that was itself marked lost, and has heard nothing since, splits the cluster; the error and
+the manual say so. A `mark-lost` that ended with status 4 can take effect at any later time; the simulated operator always repeats it.
