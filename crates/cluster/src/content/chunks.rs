@@ -71,8 +71,8 @@ impl Request for ReadLinks {
         let (key, hash) = name.get_id();
         let read_stored = move |reader: &ContentReader| {
             reader.store.access_content((key, hash), |store| {
-                let base = base.map(|base| store.get_info(key, base)).transpose()?.flatten();
-                let base = base.map(|info| info.content.hash);
+                let is_useful = base.map(|base| store.is_useful_base(key, hash, base)).transpose()?;
+                let base = base.filter(|_| is_useful == Some(true));
                 let links = store.open_links(key, hash, base)?;
                 Ok((base, links.map(|links| read_chunk(links, index)).transpose()?))
             })

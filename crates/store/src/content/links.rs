@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{ContentHash, StorageKey};
 
 use super::damage::is_damage;
+use super::policy::CHAIN_BYTES_FACTOR;
 use super::record::Entry;
 use super::{ContentStore, Encoded};
 use crate::{Blob, Result};
@@ -14,6 +16,8 @@ use crate::{Blob, Result};
 const CHAIN_EXCESS_DIVISOR: u64 = 4;
 /// plus this many bytes.
 const CHAIN_EXCESS_BYTES: u64 = 512;
+/// A delta to a content up to this size costs little to try.
+const ALWAYS_ENCODED_BYTES_MAX: u64 = 1 << 20;
 
 /// Encodings that rebuild a content, its own first.
 #[derive(Clone, Debug)]
@@ -55,7 +59,29 @@ fn is_compact(entries: &[Entry]) -> bool {
     chain_bytes <= snapshot_bytes + snapshot_bytes / CHAIN_EXCESS_DIVISOR + CHAIN_EXCESS_BYTES
 }
 
+/// Returns whether the chain of `entries` is long enough for a similar content to become a snapshot.
+fn is_half_full(entries: &[Entry]) -> bool {
+    let chain_bytes: u64 = entries.iter().map(|entry| entry.header.stored_bytes).sum();
+    entries[0].header.rank >= CHAIN_DEPTH_MAX / 2
+        || chain_bytes >= CHAIN_BYTES_FACTOR / 2 * entries[0].header.size
+}
+
 impl ContentStore {
+    /// Returns whether this store holds `base`, and a client's delta from it is worth computing.
+    /// Two short chains that do not meet are on the two sides of a rewrite, and share few bytes.
+    pub fn is_useful_base(&self, key: StorageKey, hash: ContentHash, base: ContentHash) -> Result<bool> {
+        if self.get_info(key, base)?.is_none() {
+            return Ok(false);
+        }
+        let (mut targets, mut bases) = (Vec::new(), Vec::new());
+        self.find_entries(key, hash, &mut targets)?;
+        self.find_entries(key, base, &mut bases)?;
+        Ok(targets.last().map(|entry| entry.id) == bases.last().map(|entry| entry.id)
+            || targets[0].header.size <= ALWAYS_ENCODED_BYTES_MAX
+            || is_half_full(&targets)
+            || is_half_full(&bases))
+    }
+
     /// Returns the stored delta of a content if that has `base`, or without `base`, its whole chain
     /// if that is compact. Nothing is read, so only the encodings' own checksums protect them.
     pub fn open_links(

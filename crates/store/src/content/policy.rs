@@ -5,7 +5,7 @@ use deltastore_model::limits::CHAIN_DEPTH_MAX;
 /// The stored bytes of a chain, which bound what one read touches, are at most this multiple of the
 /// content's size plus `CHAIN_BYTES_ALLOWANCE`. The snapshots that a factor of n forces add at most
 /// 1 / (n - 1) to the stored bytes.
-const CHAIN_BYTES_FACTOR: u64 = 8;
+pub(super) const CHAIN_BYTES_FACTOR: u64 = 8;
 const CHAIN_BYTES_ALLOWANCE: u64 = 16 << 10;
 
 /// A link of the parent's chain.
