@@ -71,7 +71,8 @@ impl Request for ReadLinks {
         let (key, hash) = name.get_id();
         let read_stored = move |reader: &ContentReader| {
             reader.store.access_content((key, hash), |store| {
-                let is_useful = base.map(|base| store.is_useful_base(key, hash, base)).transpose()?;
+                let is_useful =
+                    base.map(|base| store.is_useful_base(key, hash, base)).transpose()?;
                 let base = base.filter(|_| is_useful == Some(true));
                 let links = store.open_links(key, hash, base)?;
                 Ok((base, links.map(|links| read_chunk(links, index)).transpose()?))

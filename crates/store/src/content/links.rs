@@ -69,7 +69,12 @@ fn is_half_full(entries: &[Entry]) -> bool {
 impl ContentStore {
     /// Returns whether this store holds `base`, and a client's delta from it is worth computing.
     /// Two short chains that do not meet are on the two sides of a rewrite, and share few bytes.
-    pub fn is_useful_base(&self, key: StorageKey, hash: ContentHash, base: ContentHash) -> Result<bool> {
+    pub fn is_useful_base(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+        base: ContentHash,
+    ) -> Result<bool> {
         if self.get_info(key, base)?.is_none() {
             return Ok(false);
         }

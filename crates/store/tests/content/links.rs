@@ -26,7 +26,8 @@ fn compact_chain_is_offered_as_stored_and_a_long_one_is_not() {
     let open_encoding = |blob| Arc::new(Encoding::open(Arc::new(blob)).unwrap());
     let chain = Chain::new(links.blobs.iter().cloned().map(open_encoding).collect(), None).unwrap();
     assert_eq!(hashes[2], deltastore_delta::compute_hash(&chain).unwrap().into());
-    let parts = [0..1_500, 1_500..100_000, 100_000..MIB as u64].map(|range| links.read_range(range).unwrap());
+    let parts = [0..1_500, 1_500..100_000, 100_000..MIB as u64]
+        .map(|range| links.read_range(range).unwrap());
     let blobs = links.blobs.iter().map(|blob| blob.read_bytes(0, MIB).unwrap());
     assert!(parts.concat() == Vec::from_iter(blobs).concat());
 

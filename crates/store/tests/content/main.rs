@@ -8,6 +8,7 @@ mod disk_faults;
 mod handoff;
 mod inputs;
 mod large_inputs;
+mod links;
 mod model;
 mod purge;
 mod recovery;
