@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use deltastore_delta::{
-    Encoding, ReadAt, Signature, TokenSignature, encode_delta, encode_from_signature,
+    Encoding, ReadAt, Signature, TokenSignature, derive_delta, encode_delta, encode_from_signature,
     encode_snapshot, try_token_delta, write_signature, write_token_signature,
 };
 use deltastore_model::{ContentHash, StorageKey};
@@ -15,6 +15,10 @@ use super::record::ContentId;
 use super::staging::Base;
 use super::{CacheItem, ContentStore, DeltaKinds, Encoded};
 use crate::{Blob, BlobWriter, Result};
+
+/// A delta to a content up to this size is encoded from the contents, which costs little and gives
+/// the shortest.
+pub(super) const REENCODED_EXPORT_BYTES_MAX: u64 = 1 << 20;
 
 impl DeltaKinds {
     fn includes(self, encoding: &Encoding) -> bool {
@@ -129,23 +133,43 @@ impl ContentStore {
         base: ContentHash,
         kinds: DeltaKinds,
     ) -> Result<Option<Blob>> {
-        let options = self.get_encode_options();
-        let link_count = chain.entries.iter().position(|entry| entry.get_content().hash == base);
-        if let Some(link_count @ 1..) = link_count
-            && chain.get_content(0).size > self.options.reencode_size_max
-            && chain.encodings[..link_count].iter().all(|link| kinds.includes(link))
-        {
-            let view = chain.fold_links(None, 0)?;
-            return Ok(Some(
-                self.write_blob(|output| view.compose(link_count, &options, output))?.0,
-            ));
-        }
         let Some(base_chain) = self.load_base_chain(key, base)? else { return Ok(None) };
+        if let Some(blob) = self.derive_between(&base_chain, chain, kinds) {
+            return Ok(Some(blob));
+        }
         let target = self.open_link_content(chain, 0)?;
         match self.encode_between(&base_chain, &target, kinds) {
             Err(error) if is_damage(&error) && self.diagnose_base_chain(&base_chain)? => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// Composes or inverts the links between two chains that meet, at the cost of their edits. After
+    /// an error, encoding the contents finds any damage.
+    fn derive_between(
+        &self,
+        base: &StoredChain,
+        target: &StoredChain,
+        kinds: DeltaKinds,
+    ) -> Option<Blob> {
+        let pairs = base.entries.iter().rev().zip(target.entries.iter().rev());
+        let shared_count = pairs.take_while(|(left, right)| left.id == right.id).count();
+        let is_usable = |chain: &StoredChain| {
+            chain.encodings.iter().rev().skip(shared_count).all(|link| kinds.includes(link))
+        };
+        let size_min = self.options.reencode_size_max.min(REENCODED_EXPORT_BYTES_MAX);
+        if shared_count == 0
+            || target.get_content(0).size <= size_min
+            || !is_usable(base)
+            || !is_usable(target)
+        {
+            return None;
+        }
+        let options = self.get_encode_options();
+        let derive = |output: &mut dyn Write| {
+            derive_delta(&base.encodings, &target.encodings, shared_count, &options, output)
+        };
+        self.write_blob(derive).ok().map(|(blob, _)| blob)
     }
 
     fn encode_between(

@@ -7,17 +7,16 @@ use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{ContentHash, StorageKey};
 
 use super::damage::is_damage;
+use super::export::REENCODED_EXPORT_BYTES_MAX;
 use super::policy::CHAIN_BYTES_FACTOR;
 use super::record::Entry;
 use super::{ContentStore, Encoded};
 use crate::{Blob, Result};
 
 /// A chain is sent as it is stored while it exceeds a snapshot by at most that divided by this,
-const CHAIN_EXCESS_DIVISOR: u64 = 4;
+const CHAIN_EXCESS_DIVISOR: u64 = 2;
 /// plus this many bytes.
 const CHAIN_EXCESS_BYTES: u64 = 512;
-/// A delta to a content up to this size costs little to try.
-const ALWAYS_ENCODED_BYTES_MAX: u64 = 1 << 20;
 
 /// Encodings that rebuild a content, its own first.
 #[derive(Clone, Debug)]
@@ -82,7 +81,7 @@ impl ContentStore {
         self.find_entries(key, hash, &mut targets)?;
         self.find_entries(key, base, &mut bases)?;
         Ok(targets.last().map(|entry| entry.id) == bases.last().map(|entry| entry.id)
-            || targets[0].header.size <= ALWAYS_ENCODED_BYTES_MAX
+            || targets[0].header.size <= REENCODED_EXPORT_BYTES_MAX
             || is_half_full(&targets)
             || is_half_full(&bases))
     }

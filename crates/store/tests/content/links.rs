@@ -40,7 +40,7 @@ fn compact_chain_is_offered_as_stored_and_a_long_one_is_not() {
 #[test]
 fn base_before_a_rewrite_is_not_useful() {
     let (store, mut rng) = (Fixture::new(), Rng::with_seed(1));
-    let mut versions = create_history(1, 2 * MIB, 2);
+    let mut versions = create_history(2, 2 * MIB, 2);
     versions.push(create_random_bytes(&mut rng, 2 * MIB));
     store.insert_history(KEY, &versions);
     let is_useful = |(index, base): (usize, usize)| {
