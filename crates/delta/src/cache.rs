@@ -3,6 +3,7 @@
 use crate::error::Result;
 use parking_lot::{Condvar, Mutex};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) struct Cache<K, V> {
@@ -75,6 +76,15 @@ impl<K: Copy + Ord, V> Cache<K, V> {
         self.state.lock().loading_keys.retain(|other| *other != key);
         self.load_end.notify_all();
         result
+    }
+
+    pub fn remove_range(&self, keys: Range<K>) {
+        let mut state = self.state.lock();
+        let removed = Vec::from_iter(state.entries.extract_if(keys.clone(), |_, _| true));
+        if !removed.is_empty() {
+            state.queue.retain(|(key, _)| !keys.contains(key));
+            state.used_bytes = state.queue.iter().map(|(_, weight)| weight).sum();
+        }
     }
 
     pub fn get_used_bytes(&self) -> usize {

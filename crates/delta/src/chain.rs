@@ -6,7 +6,7 @@ use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::Reader;
 use crate::frame::{Unit, decode_units};
 use crate::source::{ReadAt, check_range};
-use crate::token::{Boundary, Layout, Space};
+use crate::token::{Boundary, Layout, PieceCache};
 use crate::window::{MAX_SINGLE_FRAME_TARGET_BYTES, WINDOW_BYTES, Window, count_windows};
 use crate::work::WorkMeter;
 use rayon::prelude::*;
@@ -19,8 +19,6 @@ const FRAME_CACHE_BYTES: usize = 12 << 20;
 /// For a target with frames of a whole window. Scattered copies make each of its windows need every
 /// frame of the snapshot, so all of them must fit.
 const WHOLE_FRAME_CACHE_BYTES: usize = MAX_SINGLE_FRAME_TARGET_BYTES as usize + (4 << 20);
-/// Holds the pieces at the edges of the parts that are being read in parallel.
-const PIECE_CACHE_BYTES: usize = 32 << 20;
 /// A read of most of a small content is parallel if the chain's deltas have at least this many bytes,
 const MIN_PARALLEL_DELTA_BYTES: u64 = 192 << 10;
 /// and if every link is this small, so that the decoded links usually fit in the caches.
@@ -44,8 +42,8 @@ pub struct Chain {
     windows: Cache<(usize, usize), Window>,
     /// Keyed by link index and stored offset.
     frames: Cache<(usize, u64), Vec<u8>>,
-    /// Keyed by boundary index, the space converted to, and piece index.
-    pub(crate) pieces: Cache<(usize, Space, usize), Vec<u8>>,
+    /// Present if `boundaries` is not empty.
+    pub(crate) pieces: Option<PieceCache>,
     pub(crate) work: Arc<WorkMeter>,
 }
 
@@ -108,12 +106,12 @@ impl Chain {
         let chain = Self {
             links,
             base,
+            pieces: (!boundaries.is_empty()).then(PieceCache::new),
             boundaries,
             target_size,
             switch_threshold_bytes: DEFAULT_SWITCH_THRESHOLD_BYTES,
             windows: Cache::new(WINDOW_CACHE_BYTES),
             frames: Cache::new(frame_cache_bytes),
-            pieces: Cache::new(PIECE_CACHE_BYTES),
             work,
         };
         if !chain.boundaries.is_empty() {

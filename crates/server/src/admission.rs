@@ -27,7 +27,7 @@ pub use budget::create_overload_error;
 use pending::PendingCeiling;
 
 /// A request that reserves more than this may not use the last quarter of the memory, so large
-/// transfers cannot lock out small ones.
+/// transfers cannot lock out small ones. Scans for compressed streams wait for a part of that quarter.
 const SMALL_REQUEST_BYTES_MAX: usize = 1 << 20;
 /// The TLS handshakes in progress on a node that sheds requests. Each request that waits makes its
 /// client open another connection.
@@ -61,6 +61,7 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(limits: &Limits) -> Arc<Self> {
+        deltastore_delta::limit_scan_memory(limits.request_memory_bytes as u64 / 4);
         let budgets = [
             ("pending_read_count", limits.request_count_max),
             ("pending_save_count", limits.request_count_max),
@@ -214,7 +215,9 @@ impl Permit {
         let held_bytes = self.amounts[Resource::Memory as usize];
         let total_bytes = held_bytes.saturating_add(byte_count).min(limit / 2);
         let is_small = total_bytes <= SMALL_REQUEST_BYTES_MAX;
-        let ceiling = if is_small { limit } else { limit - limit / 4 };
+        let scan_bytes = deltastore_delta::get_scan_memory_bytes() as usize;
+        let ceiling =
+            limit.saturating_sub(if is_small { scan_bytes } else { scan_bytes.max(limit / 4) });
         if total_bytes > held_bytes {
             self.acquire(Resource::Memory, total_bytes - held_bytes, ceiling)?;
         }

@@ -22,7 +22,7 @@ mod zstandard;
 pub use error::{Result, TokenError};
 pub use piece::{BlockCount, Coding, DeflateCoding, EdgeBits, Piece, TableDescriptions};
 pub use scan::{
-    CHUNK_BYTES, Cursor, FoundPiece, START_LOOKAHEAD_BYTES, ScannedChunk, find_restart_point,
-    get_window_range, scan_chunk,
+    CHUNK_BYTES, CHUNK_TOKEN_BYTES_MAX, Cursor, FoundPiece, START_LOOKAHEAD_BYTES, ScannedChunk,
+    find_restart_point, get_window_range, scan_chunk,
 };
 pub use separators::SeparatorRun;

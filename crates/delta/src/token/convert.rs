@@ -2,6 +2,7 @@
 
 use super::boundary::{Frontier, PieceFragment};
 use super::layout::{Entry, Layout, Space};
+use super::memory::{PIECES, PieceKey};
 use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::{Reader, create_fragments};
 use crate::window::WINDOW_BYTES;
@@ -16,6 +17,10 @@ const MAX_BATCH_GAP_BYTES: u64 = 1 << 10;
 /// A part of a well compressed content can have many times the tokens of the others, and would keep
 /// their threads waiting. So more token bytes than this are converted in parallel.
 const MAX_SERIAL_TOKEN_BYTES: usize = 3 << 20;
+/// The pool also converts more token bytes than this plus a multiple of the output's length, so
+/// that the memory of callers follows what they read.
+const MAX_CALLER_TOKEN_BYTES: usize = 512 << 10;
+const CALLER_TOKEN_FACTOR: usize = 3;
 /// What the tables of one block count toward a work limit.
 const BLOCK_WORK_BYTES: usize = 8 << 10;
 
@@ -87,8 +92,7 @@ impl Converter<'_> {
         let (mut batches, mut token_bytes) = (Vec::<Vec<Request>>::new(), 0);
         fragments.sort_by_key(|next| next.piece_index);
         for group in fragments.chunk_by(|left, right| left.piece_index == right.piece_index) {
-            if let Some(converted) = self.reader.chain.pieces.find_value(self.get_cache_key(group))
-            {
+            if let Some(converted) = PIECES.find_value(self.get_cache_key(group)) {
                 write_request(group, &converted, output);
                 continue;
             }
@@ -105,21 +109,24 @@ impl Converter<'_> {
             }
             token_bytes += entry.get_length(Space::Tokens);
         }
+        let is_expanded = token_bytes > MAX_CALLER_TOKEN_BYTES + CALLER_TOKEN_FACTOR * output.len();
         let output = Mutex::new(output);
-        match token_bytes > MAX_SERIAL_TOKEN_BYTES {
-            true => batches.par_iter().try_for_each(|batch| self.write_batch(batch, &output)),
-            false => batches.iter().try_for_each(|batch| self.write_batch(batch, &output)),
+        let write_batch = |batch: &Vec<_>| self.write_batch(batch, &output);
+        match is_expanded || token_bytes > MAX_SERIAL_TOKEN_BYTES {
+            true => rayon::scope(|_| batches.par_iter().try_for_each(write_batch)),
+            false => batches.iter().try_for_each(write_batch),
         }
     }
 
-    fn get_cache_key(self, fragments: &[PieceFragment]) -> (usize, Space, usize) {
-        (self.boundary_index, self.output_space, fragments[0].piece_index)
+    fn get_cache_key(self, fragments: &[PieceFragment]) -> PieceKey {
+        let cache = self.reader.chain.pieces.as_ref().expect("the chain has boundaries");
+        (cache.id, self.boundary_index, self.output_space, fragments[0].piece_index)
     }
 
     fn write_batch(self, batch: &[Request], output: &Mutex<&mut [u8]>) -> Result<()> {
-        let (pieces, input_space) = (&self.reader.chain.pieces, self.output_space.get_other());
+        let input_space = self.output_space.get_other();
         if let [(_, fragments)] = batch
-            && let Some(converted) = pieces.find_value(self.get_cache_key(fragments))
+            && let Some(converted) = PIECES.find_value(self.get_cache_key(fragments))
         {
             // Another thread has converted it since the batches were made.
             write_request(fragments, &converted, &mut output.lock());
@@ -135,7 +142,7 @@ impl Converter<'_> {
             let convert = || self.convert_piece(entry, input).map(|converted| (converted, length));
             let converted = match fragments {
                 [only] if only.fragment.length as usize == length => Arc::new(convert()?.0),
-                _ => pieces.get_or_load_once(self.get_cache_key(fragments), convert)?,
+                _ => PIECES.get_or_load_once(self.get_cache_key(fragments), convert)?,
             };
             write_request(fragments, &converted, &mut output.lock());
         }

@@ -2,6 +2,7 @@
 
 use super::layout::{Layout, LayoutWriter, Location, Space};
 use super::link::write_token_delta;
+use super::memory::Reservation;
 use super::scan::{Scan, ScannedPiece};
 use crate::chain::Chain;
 use crate::edit::{Edit, LongCopy};
@@ -10,6 +11,7 @@ use crate::error::Result;
 use crate::matcher::Effort;
 use crate::source::{ReadAt, check_range};
 use std::io::Write;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub struct TokenForm {
@@ -29,8 +31,10 @@ struct Tokens {
 impl TokenForm {
     /// Finds all streams of `content`. The result depends only on its bytes.
     pub fn scan(content: Arc<dyn ReadAt>) -> Result<Self> {
-        let mut scan = Scan::new(&content);
-        scan.scan_ranges(std::slice::from_ref(&(0..content.get_length())))?;
+        let (mut scan, ranges) =
+            (Scan::new(&content), [Range { start: 0, end: content.get_length() }]);
+        let _memory = Reservation::new(scan.estimate_memory_bytes(&ranges));
+        scan.scan_ranges(&ranges)?;
         Self::new(content.clone(), scan.pieces)
     }
 

@@ -5,14 +5,14 @@ use crate::parallel::map_in_order;
 use crate::ranges::{get_length, intersect_ranges, merge_ranges};
 use crate::source::{ReadAt, read_range};
 use deltastore_tokens::{
-    CHUNK_BYTES, Cursor, FoundPiece, Piece, START_LOOKAHEAD_BYTES, ScannedChunk,
-    find_restart_point, get_window_range, scan_chunk,
+    CHUNK_BYTES, CHUNK_TOKEN_BYTES_MAX, Cursor, FoundPiece, Piece, START_LOOKAHEAD_BYTES,
+    ScannedChunk, find_restart_point, get_window_range, scan_chunk,
 };
 use rayon::prelude::*;
 use std::ops::Range;
 
 /// The chunks or pieces that are converted ahead.
-const MAX_PENDING_COUNT: usize = 16;
+const MAX_PENDING_COUNT: usize = 12;
 /// Nearer ranges are scanned as one region.
 const MAX_MERGED_DISTANCE: u64 = 64 << 10;
 /// What is scanned after a region to complete its last piece, at a time.
@@ -26,6 +26,8 @@ const LOOKBACK_ALLOWANCE_BYTES: u64 = 4 << 20;
 /// `MAX_RETAINED_BYTES`. Later pieces are converted again for each pass over them.
 const RETAINED_SIZE_FACTOR: u64 = 8;
 const MAX_RETAINED_BYTES: u64 = 128 << 20;
+/// For the index, and a base that the matcher loads or the windows in flight.
+const MAX_MATCHING_BYTES: u64 = 16 << 20;
 
 pub(super) struct ScannedPiece {
     pub piece: Piece,
@@ -59,9 +61,29 @@ struct Collector<'a, 'b> {
 
 impl<'a> Scan<'a> {
     pub fn new(content: &'a dyn ReadAt) -> Self {
-        let free_token_bytes =
-            (RETAINED_SIZE_FACTOR * content.get_length()).min(MAX_RETAINED_BYTES);
-        Self { content, pieces: Vec::new(), free_token_bytes }
+        Self { content, pieces: Vec::new(), free_token_bytes: compute_retained_limit(content) }
+    }
+
+    /// Returns a bound on the memory of a scan of `ranges`, and of matching its tokens.
+    pub fn estimate_memory_bytes(&self, ranges: &[Range<u64>]) -> u64 {
+        let size = self.content.get_length();
+        let scanned_bytes: u64 = ranges.iter().map(|range| get_length(range) + CHUNK_BYTES).sum();
+        let chunk_count = scanned_bytes.min(size).div_ceil(CHUNK_BYTES);
+        let pending_bytes = CHUNK_TOKEN_BYTES_MAX * MAX_PENDING_COUNT as u64;
+        (CHUNK_TOKEN_BYTES_MAX * chunk_count)
+            .min(Piece::EXPANSION_MAX as u64 * size)
+            .min(compute_retained_limit(self.content) + pending_bytes)
+            + self.estimate_matching_bytes()
+    }
+
+    /// Returns the memory of the tokens found, and of matching them.
+    pub fn count_memory_bytes(&self) -> u64 {
+        compute_retained_limit(self.content) - self.free_token_bytes
+            + self.estimate_matching_bytes()
+    }
+
+    fn estimate_matching_bytes(&self) -> u64 {
+        compute_retained_limit(self.content).min(MAX_MATCHING_BYTES)
     }
 
     /// Adds the pieces that overlap `ranges`, which are sorted and disjoint. Returns their ranges.
@@ -84,7 +106,7 @@ impl<'a> Scan<'a> {
         };
         map_in_order(
             delimited.len(),
-            |_| 4 * MAX_PENDING_COUNT,
+            |_| 3 * MAX_PENDING_COUNT,
             tokenize,
             |result| {
                 // A malformed piece stays as it is.
@@ -103,6 +125,10 @@ impl<'a> Scan<'a> {
         tokens.shrink_to_fit();
         self.pieces.push(ScannedPiece { piece, token_length, tokens: rest.map(|_| tokens) });
     }
+}
+
+fn compute_retained_limit(content: &dyn ReadAt) -> u64 {
+    (RETAINED_SIZE_FACTOR * content.get_length()).min(MAX_RETAINED_BYTES)
 }
 
 fn list_regions(content: &dyn ReadAt, ranges: &[Range<u64>]) -> Result<Vec<Region>> {

@@ -1,6 +1,7 @@
 //! Token deltas that convert only the pieces that an edit has changed, and when one is worth it.
 
 use super::form::{TokenForm, encode_with_copies};
+use super::memory::Reservation;
 use super::probe::has_streams_near;
 use super::scan::Scan;
 use crate::compression::compress;
@@ -38,6 +39,7 @@ pub struct TokenTrial {
     stream_bytes: u64,
     /// What the changed bytes of the target's pieces probably take in a plain delta.
     plain_stream_bytes: u64,
+    _memory: Reservation,
 }
 
 /// Writes a token delta, and returns true, if that is better than a plain delta. After false, the
@@ -128,6 +130,10 @@ impl TokenTrial {
         if base_ranges.is_empty() || target_ranges.is_empty() {
             return Ok(None);
         }
+        let mut memory = Reservation::new(
+            base_scan.estimate_memory_bytes(&base_ranges)
+                + target_scan.estimate_memory_bytes(&target_ranges),
+        );
         for _ in 0..MAX_SCAN_COUNT {
             let (base_pieces, target_pieces) = rayon::join(
                 || base_scan.scan_ranges(&base_ranges),
@@ -151,6 +157,7 @@ impl TokenTrial {
         if base_scan.pieces.is_empty() || target_scan.pieces.is_empty() {
             return Ok(None);
         }
+        memory.shrink_to(base_scan.count_memory_bytes() + target_scan.count_memory_bytes());
         let target_form = TokenForm::new(target.clone(), target_scan.pieces)?;
         let pieces = merge_ranges(target_form.layout.load_table()?.list_byte_ranges().collect(), 0);
         let changed = pieces.into_iter().flat_map(|range| intersect_ranges(range, &gaps));
@@ -160,6 +167,7 @@ impl TokenTrial {
             base: TokenForm::new(base.clone(), base_scan.pieces)?,
             target: target_form,
             copies: edit.copies.clone(),
+            _memory: memory,
         }))
     }
 

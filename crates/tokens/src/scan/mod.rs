@@ -29,6 +29,8 @@ const OVERRUN_BYTES: u64 = 128 << 10;
 const LOOKAHEAD_BYTES: u64 = 132 << 10;
 /// After this much work, the rest of a chunk is left as it is. A token byte counts as 1.
 const WORK_MAX: usize = 12 << 20;
+/// So the scan of a chunk makes about this many token bytes at most.
+pub const CHUNK_TOKEN_BYTES_MAX: u64 = WORK_MAX as u64;
 /// The work of a signature or a block header, and of the tables of a block.
 const HEADER_WORK: usize = 64;
 const TABLE_WORK: usize = 2 << 10;
