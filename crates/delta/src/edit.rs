@@ -18,6 +18,9 @@ use std::ops::Range;
 const MAX_COPY_COUNT: u64 = 1 << 19;
 /// How far a copy is continued in the base for the gap beside it, even where other copies use that.
 const MAX_CONTINUED_BYTES: u64 = 16 << 10;
+/// The longest of this many copies before a gap predicts its position in the base.
+const HINT_COPY_COUNT: usize = 64;
+const MAX_UNIFIED_GAP_BYTES: u64 = 4 << 10;
 
 /// A range of a target that equals a range of its base.
 #[derive(Clone, Copy)]
@@ -148,8 +151,10 @@ impl<'a> Edit<'a> {
         let used = copies.iter().map(LongCopy::get_target_range);
         let gaps = invert_ranges(std::iter::once(0..range.start).chain(used), range.end);
         let start = gaps.first().map_or(range.start, |gap| gap.start);
-        let previous =
-            self.copies[..self.copies.partition_point(|copy| copy.target_offset < start)].last();
+        let earlier =
+            &self.copies[..self.copies.partition_point(|copy| copy.target_offset < start)];
+        // A short copy may come from a similar record anywhere in the base.
+        let previous = earlier.iter().rev().take(HINT_COPY_COUNT).max_by_key(|copy| copy.length);
         let base_offset =
             previous.map_or(start, |copy| copy.base_offset + start - copy.target_offset);
         let create_match = |copy: LongCopy| {
@@ -180,7 +185,32 @@ impl<'a> Edit<'a> {
             copies.extend(found.filter(|copy| copy.length >= compute_min_copy_bytes(size)));
             Ok(())
         })?;
+        self.unify_diagonals(&mut copies)?;
         Ok(Self::new(self.base, self.target, copies))
+    }
+
+    /// Moves each copy to the diagonal of the next, if it is near and the bytes are equal there too.
+    /// After an edit the search takes any of several duplicates, and leaves the right one unused.
+    fn unify_diagonals(&self, copies: &mut [LongCopy]) -> Result<()> {
+        for index in (1..copies.len()).rev() {
+            let (copy, next) = (copies[index - 1], copies[index]);
+            let distance = next.target_offset - copy.target_offset;
+            let offset =
+                next.base_offset.checked_sub(distance).filter(|offset| *offset != copy.base_offset);
+            let Some(offset) = offset.filter(|_| distance - copy.length <= MAX_UNIFIED_GAP_BYTES)
+            else {
+                continue;
+            };
+            let is_equal = |length: u64| -> Result<bool> {
+                let read =
+                    |start: u64| read_range(self.base, start..start + length.min(copy.length));
+                Ok(read(offset)? == read(copy.base_offset)?)
+            };
+            if is_equal(MIN_KEPT_COPY_BYTES as u64)? && is_equal(copy.length)? {
+                copies[index - 1].base_offset = offset;
+            }
+        }
+        Ok(())
     }
 
     /// Writes a plain delta. Of the target, it reads only the gaps.
