@@ -21,8 +21,8 @@ use std::sync::Arc;
 
 /// A shorter match costs more as an instruction than as literals.
 const MIN_COMPOSED_MATCH_BYTES: usize = 6;
-/// Links are composed if the bytes of pieces that become literals are at most their length divided
-/// by this. Otherwise the changed ranges are encoded again.
+/// `compose` encodes the changed ranges again if the bytes of pieces that would become literals exceed
+/// the length of the links divided by this.
 const MAX_LOST_DIVISOR: u64 = 4;
 
 /// Links as one mapping, between contents or between token forms of those.
@@ -51,7 +51,7 @@ impl Chain {
         if self.links[link_count - 1].is_snapshot() {
             return encode_snapshot(self, options, output);
         }
-        match self.open_prefix(link_count)?.plan_composition()? {
+        match self.open_prefix(link_count)?.plan_composition(0)? {
             Some(composition) => composition.write_delta(options, output),
             None => {
                 let base = self.open_suffix(link_count)?;
@@ -68,8 +68,9 @@ impl Chain {
         Self::assemble(links, Some(base), [None, None], self.work.clone())
     }
 
-    /// Returns `None` if the layouts of the links do not fit together. The chain has a base.
-    pub(crate) fn plan_composition(&self) -> Result<Option<Composition>> {
+    /// Returns `None` if the layouts of the links do not fit together, so that the result would be
+    /// too long even with `allowance_bytes`. The chain has a base.
+    pub(crate) fn plan_composition(&self, allowance_bytes: u64) -> Result<Option<Composition>> {
         let assemble =
             |links, base, layouts| Self::assemble(links, base, layouts, self.work.clone());
         let mut lost_bytes = 0;
@@ -88,7 +89,7 @@ impl Chain {
             }
         };
         let link_bytes: u64 = self.links.iter().map(|link| link.get_encoded_size()).sum();
-        if lost_bytes > link_bytes / MAX_LOST_DIVISOR {
+        if lost_bytes > link_bytes / MAX_LOST_DIVISOR + allowance_bytes {
             return Ok(None);
         }
         let chain = match layouts.clone() {

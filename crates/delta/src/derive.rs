@@ -12,6 +12,9 @@ use crate::token::TokenTrial;
 use std::io::Write;
 use std::sync::Arc;
 
+/// A delta is sent once, so it may be longer by the size divided by this if that saves encoding it.
+const ALLOWANCE_DIVISOR: u64 = 32;
+
 /// Writes a delta from the content of `base_links` to that of `target_links`. Each is a whole chain
 /// down to its snapshot, and their last `shared_link_count` links are the same.
 ///
@@ -33,13 +36,14 @@ pub fn derive_delta(
     let [base, target] =
         chains.each_ref().map(|chain| chain.open_prefix(chain.links.len() - shared_link_count));
     let (base, target) = (base?, target?);
+    let allowance_bytes = target.get_target_size() / ALLOWANCE_DIVISOR;
     if base.links.is_empty()
-        && let Some(composition) = target.plan_composition()?
+        && let Some(composition) = target.plan_composition(allowance_bytes)?
     {
         return composition.write_delta(options, output);
     }
     if target.links.is_empty()
-        && let Some(composition) = base.plan_composition()?
+        && let Some(composition) = base.plan_composition(allowance_bytes)?
     {
         return composition.write_inverse(options, output);
     }
