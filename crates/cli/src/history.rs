@@ -21,7 +21,7 @@ pub enum Command {
     Changes(changes::ChangesArguments),
     /// Show one change with its files
     Show(changes::ShowArguments),
-    /// List the files that differ between two changes or tags
+    /// Show unsaved work, or list the files that differ between two changes or tags
     Diff(diff::DiffArguments),
     /// Reverse a change in the working files, for the next save
     Undo(pick::PickArguments),
@@ -53,7 +53,7 @@ pub enum HeadChoice {
 fn select_prefix(prefix: Option<&str>) -> anyhow::Result<String> {
     Ok(match prefix {
         Some(prefix) => normalize_prefix(prefix)?,
-        None => Workspace::open(Path::new("."))?.get_prefix().into(),
+        None => Workspace::open_for_reading(Path::new("."))?.get_prefix().into(),
     })
 }
 
@@ -61,7 +61,7 @@ pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitSt
     match command {
         Command::Changes(arguments) => changes::run_changes(arguments, context)?,
         Command::Show(arguments) => changes::run_show(arguments, context)?,
-        Command::Diff(arguments) => diff::run_diff(arguments, context)?,
+        Command::Diff(arguments) => return diff::run_diff(arguments, context),
         Command::Undo(arguments) => return pick::run_pick(None, arguments, context),
         Command::CherryPick { source, arguments } => {
             return pick::run_pick(Some(&source), arguments, context);

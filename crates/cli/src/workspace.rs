@@ -3,25 +3,33 @@
 mod arguments;
 mod import;
 mod locks;
+mod merge_tool;
 mod print;
+mod session;
+pub mod store_paths;
 mod templates;
 
 use std::cell::RefCell;
-use std::io::{self, IsTerminal};
+
 use std::path::{Path, PathBuf};
 
-use deltastore_workspace::{
-    Remote, ResolveOptions, STATE_DIRECTORY, SaveOptions, Selection, SyncOptions, Workspace,
+use deltastore_client::Error;
+use deltastore_workspace::commands::{
+    self, MergeInputs, MergeTool, ResolveOptions, SaveOptions, StalePolicy, SyncOptions,
 };
+use deltastore_workspace::{Remote, STATE_DIRECTORY, Selection, Workspace};
 use serde_json::json;
 
 use self::arguments::{CloneArguments, InnerCommand, TargetArguments};
 pub use self::arguments::{Command, parse_time};
+use self::merge_tool::run_merge_tool;
 pub use self::print::Printer;
+pub use self::session::Session;
+use self::session::run_online;
 use self::templates::Template;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
-use crate::output::{ProgressBar, escape_text};
+use crate::output::{ProgressBar, ask_question, escape_text};
 
 /// Runs `operation` with a connection, and with a bar from `create_bar` for each transfer.
 fn run_with_bars<T>(
@@ -34,20 +42,14 @@ fn run_with_bars<T>(
     Ok(context.block_on(operation(Remote { client: &client, start_progress: &start_progress }))?)
 }
 
-pub fn run_remote<T>(
-    context: &Context,
-    label: &str,
-    operation: impl AsyncFnOnce(Remote<'_>) -> deltastore_client::Result<T>,
-) -> anyhow::Result<T> {
-    run_with_bars(context, |total_bytes| ProgressBar::new(label, total_bytes), operation)
-}
-
 pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
     match command {
         Command::Init { prefix, templates } => run_init(&prefix, &templates, context),
         Command::Locks { prefix } => locks::list_locks(prefix, context),
         Command::Clone(arguments) => run_clone(arguments, context),
-        Command::Inner(command) => Session::open(context)?.run_command(command),
+        Command::Status { paths, remote } => run_status(&paths, remote, context),
+        Command::Unlock { paths, force } => locks::run_unlock(&paths, force, context),
+        Command::Inner(command) => run_inner(Session::open(context)?, command),
         Command::Import(command) => import::run_import(command, context),
     }
 }
@@ -74,25 +76,15 @@ fn convert_target(
     Ok(SyncOptions { included, ..target.into() })
 }
 
-/// Asks a user at a terminal whether `missing_count` files are to be deleted.
-fn confirm_deletion(missing_count: usize) -> anyhow::Result<bool> {
-    if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
-        return Ok(false);
-    }
-    eprint!("{missing_count} files are missing here. Delete them for everyone? [y/N] ");
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
-}
-
 fn run_clone(arguments: CloneArguments, context: &Context) -> anyhow::Result<ExitStatus> {
     let CloneArguments { prefix, directory, target } = arguments;
     let (existed, state_directory) = (directory.exists(), directory.join(STATE_DIRECTORY));
     let was_workspace = state_directory.exists();
     let mut workspace = Workspace::create_for_clone(&directory, &prefix)?;
-    let result = run_remote(context, "clone", async |remote| {
-        let options = convert_target(&workspace, workspace.get_root(), target)?;
-        let report = workspace.sync_files(remote, &Selection::select_all(), &options).await?;
+    let result = run_online(context, &mut workspace, "clone", async |workspace, depot| {
+        let options = convert_target(workspace, workspace.get_root(), target)?;
+        let report =
+            commands::sync_files(workspace, depot, &Selection::select_all(), &options).await?;
         Ok((report, options.on_conflict))
     });
     drop(workspace);
@@ -106,161 +98,134 @@ fn run_clone(arguments: CloneArguments, context: &Context) -> anyhow::Result<Exi
     Printer::new(context, "").print_sync(&report, policy)
 }
 
-/// The workspace around the current directory.
-struct Session<'a> {
-    context: &'a Context,
-    workspace: Workspace,
-    current_directory: PathBuf,
-    printer: Printer<'a>,
+fn run_save(
+    session: &mut Session,
+    paths: &[PathBuf],
+    options: SaveOptions,
+) -> anyhow::Result<ExitStatus> {
+    let selection = session.select_paths(paths)?;
+    let report = session.run_online("save", async |workspace, depot| {
+        commands::save_files(workspace, depot, &selection, &options).await
+    })?;
+    let may_ask = report.missing_count > 0 && report.changes.is_empty() && !session.context.json;
+    let question =
+        format!("{} files are missing here. Delete them for everyone?", report.missing_count);
+    if may_ask && ask_question(&question)? {
+        return run_save(session, paths, SaveOptions { allows_mass_deletion: true, ..options });
+    }
+    session.printer.print_save(&report)
 }
 
-impl<'a> Session<'a> {
-    fn open(context: &'a Context) -> anyhow::Result<Self> {
-        let current_directory = std::env::current_dir().map_err(|error| {
-            anyhow::anyhow!(
-                "the current directory was removed or is unreadable ({error}); change to another"
-            )
-        })?;
-        let workspace = Workspace::open(&current_directory)?;
-        let relative_directory = workspace.convert_path(&current_directory, Path::new(""))?;
-        let printer = Printer::new(context, &relative_directory);
-        Ok(Self { context, workspace, current_directory, printer })
-    }
+fn run_status(paths: &[PathBuf], is_remote: bool, context: &Context) -> anyhow::Result<ExitStatus> {
+    let mut session = Session::open_for_reading(context)?;
+    let selection = session.select_paths(paths)?;
+    let report = match is_remote {
+        true => session.run_online("status", async |workspace, depot| {
+            commands::fetch_status(workspace, depot, &selection).await
+        })?,
+        false => commands::get_status(&mut session.workspace, &selection)?,
+    };
+    session.printer.print_status(&report)
+}
 
-    fn convert_path(&self, path: &Path) -> anyhow::Result<String> {
-        Ok(self.workspace.convert_path(&self.current_directory, path)?)
-    }
-
-    fn convert_paths(&self, paths: &[PathBuf]) -> anyhow::Result<Vec<String>> {
-        let expanded = paths.iter().map(|path| self.expand_path(path));
-        Ok(expanded.collect::<anyhow::Result<Vec<_>>>()?.concat())
-    }
-
-    /// Expands wildcards on Windows, where no shell does that and no name contains one.
-    fn expand_path(&self, path: &Path) -> anyhow::Result<Vec<String>> {
-        let has_wildcard = |path: &&Path| {
-            path.file_name().is_some_and(|name| name.to_string_lossy().contains(['*', '?']))
-        };
-        match path.ancestors().filter(has_wildcard).last().and_then(Path::parent) {
-            Some(directory) if cfg!(windows) => {
-                let pattern = path.strip_prefix(directory)?.to_string_lossy().replace('\\', "/");
-                Ok(self.workspace.expand_wildcards(&self.convert_path(directory)?, &pattern)?)
-            }
-            _ => Ok(vec![self.convert_path(path)?]),
-        }
-    }
-
-    fn select_paths(&self, paths: &[PathBuf]) -> anyhow::Result<Selection> {
-        Ok(Selection::new(&self.convert_paths(paths)?))
-    }
-
-    fn run_save(&mut self, paths: &[PathBuf], options: SaveOptions) -> anyhow::Result<ExitStatus> {
-        let selection = self.select_paths(paths)?;
-        let report = run_remote(self.context, "save", async |remote| {
-            self.workspace.save_files(remote, &selection, &options).await
-        })?;
-        let may_ask = report.missing_count > 0 && report.changes.is_empty() && !self.context.json;
-        if may_ask && confirm_deletion(report.missing_count)? {
-            return self.run_save(paths, SaveOptions { allows_mass_deletion: true, ..options });
-        }
-        self.printer.print_save(&report)
-    }
-
-    fn run_command(mut self, command: InnerCommand) -> anyhow::Result<ExitStatus> {
-        let context = self.context;
-        match command {
-            InnerCommand::Status { paths, remote } => {
-                let selection = self.select_paths(&paths)?;
-                let report = match remote {
-                    true => context.block_on(
-                        self.workspace.fetch_status(&context.create_client()?, &selection),
-                    ),
-                    false => self.workspace.get_status(&selection),
-                };
-                self.printer.print_status(&report?)
-            }
-            InnerCommand::Save {
-                paths,
+fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<ExitStatus> {
+    let report = match command {
+        InnerCommand::Save {
+            paths,
+            message,
+            keep_open,
+            allow_mass_deletion,
+            trust_parents,
+            save_stale,
+            force,
+        } => {
+            let on_stale = match (trust_parents, save_stale) {
+                (true, _) => StalePolicy::Trust,
+                (_, true) => StalePolicy::Conflict,
+                _ => StalePolicy::Ask,
+            };
+            let (keeps_open, allows_mass_deletion) = (keep_open, allow_mass_deletion);
+            let options = SaveOptions {
                 message,
-                keep_open,
-                allow_mass_deletion,
-                trust_parents,
-                force,
-            } => {
-                let (keeps_open, allows_mass_deletion) = (keep_open, allow_mass_deletion);
-                self.run_save(
-                    &paths,
-                    SaveOptions {
-                        message,
-                        keeps_open,
-                        allows_mass_deletion,
-                        trusts_parents: trust_parents,
-                        is_forced: force,
-                    },
-                )
-            }
-            InnerCommand::Sync { paths, target, exact } => {
-                let options = convert_target(&self.workspace, &self.current_directory, target)?;
-                let (selection, options) =
-                    (self.select_paths(&paths)?, SyncOptions { is_exact: exact, ..options });
-                let report = run_remote(context, "sync", async |remote| {
-                    self.workspace.sync_files(remote, &selection, &options).await
-                })?;
-                self.printer.print_sync(&report, options.on_conflict)
-            }
-            InnerCommand::Edit { paths, close, no_lock } => {
-                let paths = self.convert_paths(&paths)?;
-                self.run_edit(&paths, close, no_lock)
-            }
-            InnerCommand::Lock { paths } => {
-                let paths = self.convert_paths(&paths)?;
-                let report = run_remote(context, "lock", async |remote| {
-                    self.workspace.lock_paths(remote, &paths).await
-                })?;
-                self.print_locks(&report)
-            }
-            InnerCommand::Unlock { paths, force } => {
-                let (paths, client) = (self.convert_paths(&paths)?, context.create_client()?);
-                let report =
-                    context.block_on(self.workspace.unlock_paths(&client, &paths, force))?;
-                self.print_locks(&report)
-            }
-            InnerCommand::Resolve { path, take, message, into, force } => {
-                let path = self.convert_path(&path)?;
-                let destination = into.map(|path| self.convert_path(&path)).transpose()?;
-                let options = ResolveOptions { message, is_forced: force, destination };
-                self.printer.print_resolve(&run_remote(context, "resolve", async |remote| {
-                    self.workspace.resolve_file(remote, &path, take.as_deref(), &options).await
-                })?)
-            }
-            InnerCommand::Revert { paths } => {
-                let selection = self.select_paths(&paths)?;
-                let report = run_remote(context, "revert", async |remote| {
-                    self.workspace.revert_files(remote, &selection).await
-                })?;
-                self.printer.print_sync(&report, Default::default())
-            }
-            InnerCommand::Restore { path, version, tree, force } => {
-                let path = self.convert_path(&path)?;
-                let (selection, target) = (Selection::new(&[&path]), tree.into());
-                let report = run_remote(context, "restore", async |remote| match version {
-                    Some(id) => self.workspace.restore_file(remote, &path, &id, force).await,
-                    None => self.workspace.restore_tree(remote, &selection, &target, force).await,
-                })?;
-                self.printer.print_unsaved(&report.files, &report.failures)
-            }
-            InnerCommand::Mv { source, destination } => {
-                let paths = [self.convert_path(&source)?, self.convert_path(&destination)?];
-                self.printer.print_unsaved(&self.workspace.move_path(&paths[0], &paths[1])?, &[])
-            }
-            InnerCommand::Cp { source, destination } => {
-                let paths = [self.convert_path(&source)?, self.convert_path(&destination)?];
-                self.printer.print_unsaved(&self.workspace.copy_path(&paths[0], &paths[1])?, &[])
-            }
-            InnerCommand::Rm { paths, force } => {
-                let paths = self.convert_paths(&paths)?;
-                self.printer.print_unsaved(&self.workspace.remove_paths(&paths, force)?, &[])
-            }
+                keeps_open,
+                allows_mass_deletion,
+                on_stale,
+                is_forced: force,
+            };
+            return run_save(&mut session, &paths, options);
         }
-    }
+        InnerCommand::Sync { paths, target, exact } => {
+            let options = convert_target(&session.workspace, &session.current_directory, target)?;
+            let (selection, options) =
+                (session.select_paths(&paths)?, SyncOptions { is_exact: exact, ..options });
+            let report = session.run_online("sync", async |workspace, depot| {
+                commands::sync_files(workspace, depot, &selection, &options).await
+            })?;
+            return session.printer.print_sync(&report, options.on_conflict);
+        }
+        InnerCommand::Edit { paths, close, no_lock, accept_update } => {
+            let paths = session.convert_paths(&paths)?;
+            let report = locks::run_edit(&mut session, &paths, close, no_lock)?;
+            return locks::print_locks(&session, &report, accept_update);
+        }
+        InnerCommand::Lock { paths, accept_update } => {
+            let paths = session.convert_paths(&paths)?;
+            let report = session.run_online("lock", async |workspace, depot| {
+                commands::lock_paths(workspace, depot, &paths).await
+            })?;
+            return locks::print_locks(&session, &report, accept_update);
+        }
+        InnerCommand::Resolve { path, take, message, into, tool, force } => {
+            let path = session.convert_path(&path)?;
+            let destination = into.map(|path| session.convert_path(&path)).transpose()?;
+            let run_tool = tool.map(|tool| {
+                move |inputs: MergeInputs| {
+                    run_merge_tool(&tool, inputs)
+                        .map_err(|error| Error::from_io(Path::new(&tool), error))
+                }
+            });
+            let tool = run_tool.as_ref().map(|run_tool| run_tool as MergeTool);
+            let options = ResolveOptions { message, take, is_forced: force, destination, tool };
+            let report = session.run_online("resolve", async |workspace, depot| {
+                commands::resolve_file(workspace, depot, &path, &options).await
+            })?;
+            return session.printer.print_resolve(&report);
+        }
+        InnerCommand::Revert { paths } => {
+            let selection = session.select_paths(&paths)?;
+            let report = session.run_online("revert", async |workspace, depot| {
+                commands::revert_files(workspace, depot, &selection).await
+            })?;
+            return session.printer.print_sync(&report, Default::default());
+        }
+        InnerCommand::Restore { path, version, tree, force } => {
+            let path = session.convert_path(&path)?;
+            let (selection, target) = (Selection::new(&[&path]), tree.into());
+            session.run_online("restore", async |workspace, depot| match version {
+                Some(id) => commands::restore_file(workspace, depot, &path, &id, force).await,
+                None => commands::restore_tree(workspace, depot, &selection, &target, force).await,
+            })
+        }
+        InnerCommand::Mv { source, destination } => {
+            let [source, destination] =
+                [session.convert_path(&source)?, session.convert_path(&destination)?];
+            session.run_anywhere(async |workspace, depot| {
+                commands::move_path(workspace, depot, &source, &destination).await
+            })
+        }
+        InnerCommand::Cp { source, destination } => {
+            let [source, destination] =
+                [session.convert_path(&source)?, session.convert_path(&destination)?];
+            session.run_anywhere(async |workspace, depot| {
+                commands::copy_path(workspace, depot, &source, &destination).await
+            })
+        }
+        InnerCommand::Rm { paths, force } => {
+            let paths = session.convert_paths(&paths)?;
+            session.run_anywhere(async |workspace, depot| {
+                commands::remove_paths(workspace, depot, &paths, force).await
+            })
+        }
+    };
+    session.printer.print_unsaved(&report?)
 }

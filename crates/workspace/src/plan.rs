@@ -1,170 +1,161 @@
-//! The decision of `sync` for one file. It does no I/O.
+//! The planner: states in, a `Plan` out. Nothing here does I/O.
+//!
+//! Each command has a module that says which files it changes. What holds for all of them is decided
+//! once: renames in `renames`, and includes, pins and locks in `constraints`.
 
-use crate::state::{EarlierBase, FileState, FileValue, Head, is_conflict};
+pub(crate) mod collision;
+pub(crate) mod constraints;
+pub(crate) mod history;
+pub(crate) mod pick;
+pub(crate) mod renames;
+pub(crate) mod resolve;
+pub(crate) mod restore;
+pub(crate) mod save;
+pub(crate) mod spelling;
+pub(crate) mod sync;
+pub(crate) mod text;
+pub(crate) mod transfer;
 
-/// A save may download each of them, as a delta, to find the one that an edit descends from.
-const EARLIER_BASE_COUNT_MAX: usize = 4;
+use deltastore_client::{Error, Result, VersionReference};
 
-impl FileState {
-    /// Returns this state as the successor of `previous`. After an edit, no editor holds an earlier
-    /// version.
-    pub(super) fn succeed_state(mut self, previous: &Self, is_edit: bool) -> Self {
-        let replaced = previous.base.map(|base| EarlierBase { base, may_be_loaded: true });
-        let earlier = replaced.into_iter().chain(previous.earlier_bases.iter().copied());
-        let earlier = earlier.filter(|earlier| Some(earlier.base) != self.base);
-        self.earlier_bases = earlier.take(EARLIER_BASE_COUNT_MAX).collect();
-        self.earlier_bases.iter_mut().for_each(|earlier| earlier.may_be_loaded &= !is_edit);
-        self
+use crate::names::is_marker;
+use crate::plan::text::MergedText;
+use crate::prefix::Prefix;
+use crate::state::Update;
+use crate::state::file::{FileState, FileValue};
+use crate::state::locks::HeldLocks;
+use crate::working_copy::{LocalFile, get_local_value};
+
+/// One file, as it is recorded and as it was found.
+#[derive(Clone)]
+pub struct WorkingFile {
+    pub key: String,
+    pub file: FileState,
+    pub local: Option<LocalFile>,
+}
+
+impl WorkingFile {
+    pub fn get_value(&self) -> Option<FileValue> {
+        get_local_value(&self.local)
     }
-}
 
-/// What `sync` does with a file whose heads differ in content.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum ConflictPolicy {
-    /// Leave the working file as it is.
-    #[default]
-    Fail,
-    /// Write the newest head, preferring any content to a deletion.
-    Newest,
-}
+    /// Returns whether its parent is absent or a deletion.
+    pub fn is_new(&self) -> bool {
+        self.file.get_base_value().is_none()
+    }
 
-#[derive(Debug, PartialEq)]
-pub(super) enum Step {
-    /// Nothing is newer than the file's parent; only its heads are recorded.
-    Record(FileState),
-    /// The working file needs inspection before it moves to this state.
-    Advance(FileState),
-    /// The heads conflict, and the policy chooses none.
-    Undecided,
-}
+    pub fn has_unsaved_work(&self) -> bool {
+        self.file.has_unsaved_work(self.get_value())
+    }
 
-/// Chooses among `heads`. No heads mean that the target has no such file.
-pub(super) fn choose_step(file: &FileState, heads: &[Head], policy: ConflictPolicy) -> Step {
-    let is_parent = |head: &&Head| file.base.is_some_and(|base| base.id == head.base.id);
-    let chosen = match (is_conflict(heads), policy) {
-        (true, ConflictPolicy::Fail) => return Step::Undecided,
-        (true, ConflictPolicy::Newest) => heads.iter().rfind(|head| head.base.value.is_some()),
-        (false, _) => heads.iter().max_by_key(|head| head.base.id),
-    };
-    // Among equal heads the parent stays, unless a clone would spell the path differently.
-    let is_equal = |head: &&Head| {
-        chosen.is_some_and(|c| (c.base.value, &c.path) == (head.base.value, &head.path))
-    };
-    let chosen = heads.iter().find(is_parent).filter(is_equal).or(chosen);
-    let target = match chosen {
-        Some(head) => FileState::create_at_head(head, heads),
-        None => FileState::create_untracked(&file.path),
-    };
-    let target = target.succeed_state(file, false);
-    let record_heads =
-        |FileState { base, equal_heads, shown_heads, earlier_bases, path, .. }| {
-            let has_own_spelling = file.source.is_some() || file.get_base_value().is_none();
-            let path = if has_own_spelling { file.path.clone() } else { path };
-            Step::Record(FileState {
-                path,
-                base,
-                equal_heads,
-                shown_heads,
-                earlier_bases,
-                ..file.clone()
-            })
+    /// Returns whether the working file has content that no version has.
+    pub fn has_unsaved_content(&self) -> bool {
+        let source_content = self.file.source.as_ref().map(|source| source.content);
+        self.get_value().is_some_and(|value| {
+            Some(value) != self.file.get_base_value() && Some(value.content) != source_content
+        })
+    }
+
+    /// Refuses to replace unsaved content, or a file that is open without the lock that would
+    /// entitle a command to write it.
+    pub fn check_replaceable(&self, locks: &HeldLocks) -> Result<()> {
+        let cause = if self.has_unsaved_content() {
+            "has unsaved changes; save it first, or add --force to lose them"
+        } else if self.file.is_open && !locks.holds_exclusive(&self.key) {
+            "is marked as open; run `deltastore edit --close` first, or add --force"
+        } else {
+            return Ok(());
         };
-    match (file.get_base_value(), target.get_base_value()) {
-        _ if file.base == target.base => record_heads(target),
-        // A new working file succeeds whichever deletion is the latest.
-        (None, None) => record_heads(target),
-        _ => Step::Advance(FileState { is_open: file.is_open, ..target }),
+        Err(Error::Workspace(format!("path={:?} {cause}", self.file.path)))
+    }
+
+    /// Returns the write that gives this file the state `target` and the value of its parent.
+    pub fn create_write(self, target: FileState) -> Write {
+        let value = target.get_base_value();
+        self.create_write_from(target, value, WriteSource::Base)
+    }
+
+    pub fn create_write_from(
+        self,
+        target: FileState,
+        value: Option<FileValue>,
+        source: WriteSource,
+    ) -> Write {
+        let Self { key, file, local } = self;
+        let target = FileState { source_mode: value.map(|value| value.mode), ..target };
+        Write { key, file, local, target, value, source, renamed_from: None }
+    }
+
+    /// Returns the write that removes the working file, as an unsaved deletion.
+    pub fn create_removal(self) -> Write {
+        let target = self.file.create_removed();
+        self.create_write_from(target, None, WriteSource::Base)
     }
 }
 
-#[derive(Debug, PartialEq)]
-pub(super) enum Action {
-    /// The working file has the target's value already.
-    Adopt,
-    /// Replace, create or remove the working file.
-    Write,
-    /// The new version has the value of the parent, so unsaved work now derives from it.
-    Rebase,
-    KeepUnsaved,
-    KeepOpen,
-    /// Another program has the file open for writing.
-    KeepBusy,
+/// Where a write takes its bytes from.
+pub enum WriteSource {
+    /// The version `Write::target.base`.
+    Base,
+    Version(Box<VersionReference>),
+    Text(MergedText),
+    /// Another working file, which no write of the plan changes.
+    Copy(Box<LocalFile>),
+    /// The working file of `Write::renamed_from`.
+    Move,
 }
 
-/// Decides how a working file with the value `local` gets from `file` to `target`.
-pub(super) fn choose_action(
-    file: &FileState,
-    local: Option<FileValue>,
-    target: &FileState,
-) -> Action {
-    let target_value = target.get_base_value();
-    match (file.is_open, file.has_unsaved_work(local)) {
-        (true, true) if local != target_value => Action::KeepUnsaved,
-        (true, _) => Action::KeepOpen,
-        _ if local == target_value => Action::Adopt,
-        (false, false) => Action::Write,
-        (false, true) if file.get_base_value() == target_value => Action::Rebase,
-        (false, true) => Action::KeepUnsaved,
-    }
+/// The replacement, creation or removal of one working file.
+pub struct Write {
+    pub key: String,
+    /// The state before the write, and after it if it fails.
+    pub file: FileState,
+    /// The working file that may be overwritten, provided that it has not changed since.
+    pub local: Option<LocalFile>,
+    /// The state after the write.
+    pub target: FileState,
+    /// The new value of the working file.
+    pub value: Option<FileValue>,
+    pub source: WriteSource,
+    /// The index of the removal that is the other half of this rename. It happens if and only if
+    /// this write does.
+    pub renamed_from: Option<usize>,
 }
 
-#[cfg(test)]
-mod tests {
-    use deltastore_model::{ContentHash, StorageKey, VersionId};
-
-    use super::super::state::Base;
-    use super::*;
-
-    fn create_value(byte: u8) -> FileValue {
-        FileValue::new(ContentHash([byte; 32]), 1, &Default::default())
+impl Write {
+    /// Returns whether the new value is a directory, which needs no content.
+    pub fn creates_directory(&self) -> bool {
+        is_marker(&self.key) && self.value == Some(FileValue::create_empty())
     }
 
-    /// The time of a head is its `id`.
-    fn create_head(id: u8, content: Option<u8>) -> Head {
-        let value = content.map(create_value);
-        Head {
-            base: Base { id: VersionId([id; 16]), storage_key: StorageKey([0; 8]), value },
-            path: "a".into(),
-            time_us: id.into(),
-            ..Head::default()
+    /// Returns the version to download, if there is one.
+    pub fn find_version(&self, prefix: &Prefix) -> Result<Option<VersionReference>> {
+        match &self.source {
+            WriteSource::Base if self.value.is_some() => {
+                prefix.create_reference(&self.target.path, self.target.base)
+            }
+            WriteSource::Version(version) => Ok(Some((**version).clone())),
+            _ => Ok(None),
         }
     }
+}
 
-    fn create_file(id: u8, content: Option<u8>) -> FileState {
-        FileState::create_at_head(&create_head(id, content), &[])
+/// What a command changes. The executor commits `update`, and then performs `writes`.
+#[derive(Default)]
+pub struct Plan {
+    pub update: Update,
+    /// At most one for each key.
+    pub writes: Vec<Write>,
+}
+
+impl Plan {
+    pub fn add_rename(&mut self, removal: Write, addition: Write) {
+        let renamed_from = Some(self.writes.len());
+        self.writes.extend([removal, Write { renamed_from, ..addition }]);
     }
 
-    #[test]
-    fn equal_heads_are_no_conflict_and_become_parents() {
-        let heads = [create_head(2, Some(7)), create_head(3, Some(7))];
-        let Step::Record(file) =
-            choose_step(&create_file(3, Some(7)), &heads, ConflictPolicy::Fail)
-        else {
-            panic!("the working file derives from a head");
-        };
-        assert_eq!(file.get_parents(), [VersionId([3; 16]), VersionId([2; 16])]);
-        assert!(file.shown_heads.is_empty());
-    }
-
-    #[test]
-    fn newest_prefers_an_edit_to_a_later_deletion() {
-        let heads = [create_head(2, Some(7)), create_head(3, Some(8)), create_head(4, None)];
-        let file = create_file(1, Some(6));
-        assert_eq!(choose_step(&file, &heads, ConflictPolicy::Fail), Step::Undecided);
-        let expected = FileState::create_at_head(&heads[1], &heads).succeed_state(&file, false);
-        assert_eq!(choose_step(&file, &heads, ConflictPolicy::Newest), Step::Advance(expected));
-    }
-
-    #[test]
-    fn only_a_closed_file_with_its_saved_value_is_ever_written() {
-        let contents = [None, Some(1), Some(2), Some(3)];
-        for index in 0..128 {
-            let [base, local, target] =
-                [index % 4, index / 4 % 4, index / 16 % 4].map(|i| contents[i]);
-            let file = FileState { is_open: index >= 64, ..create_file(1, base) };
-            let action = choose_action(&file, local.map(create_value), &create_file(2, target));
-            let is_write_expected = !file.is_open && local == base && local != target;
-            assert_eq!(action == Action::Write, is_write_expected, "{base:?} {local:?} {target:?}");
-        }
+    /// Returns the removal and the addition of each rename.
+    pub fn list_renames(&self) -> impl Iterator<Item = (&Write, &Write)> {
+        self.writes.iter().filter_map(|new| Some((&self.writes[new.renamed_from?], new)))
     }
 }

@@ -3,15 +3,15 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use deltastore_client::{Error, Lock, describe_causes};
+use deltastore_client::{ChangeDocument, Error, Lock, describe_causes};
 use deltastore_model::api::convert_time;
 use deltastore_model::{ChangeId, VersionId, fold_path};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::pin::Pin;
-use crate::plan::ConflictPolicy;
-use crate::state::Head;
+use crate::plan::sync::ConflictPolicy;
+use crate::state::file::Head;
+use crate::state::pins::Pin;
 
 /// A file that a command could not handle.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -56,10 +56,13 @@ pub struct Conflict {
     /// Where the file is now, if a head deleted it in a rename.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub moved_to: Option<String>,
+    /// Whether the file is pinned, so that it cannot be saved or resolved here.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_pinned: bool,
 }
 
 impl Conflict {
-    pub(super) fn new(path: &str, heads: &[Head], parent: Option<VersionId>) -> Self {
+    pub(crate) fn new(path: &str, heads: &[Head], parent: Option<VersionId>) -> Self {
         let summarize_head = |head: &Head| HeadSummary {
             id: head.base.id,
             deleted: head.base.value.is_none(),
@@ -70,10 +73,16 @@ impl Conflict {
             is_parent: parent == Some(head.base.id),
         };
         let heads = heads.iter().map(summarize_head).collect();
-        Self { path: path.into(), heads, nested_paths: Vec::new(), moved_to: None }
+        Self {
+            path: path.into(),
+            heads,
+            nested_paths: Vec::new(),
+            moved_to: None,
+            is_pinned: false,
+        }
     }
 
-    pub(super) fn get_key(&self) -> String {
+    pub fn get_key(&self) -> String {
         fold_path(&self.path)
     }
 }
@@ -114,12 +123,41 @@ pub struct FileLock {
 /// What a command has done or learned about locks on the side.
 #[derive(Debug, Default, Serialize)]
 pub struct LockNotices {
+    /// The locks that the command took in order to write files.
+    pub acquired: Vec<String>,
     pub released: Vec<String>,
     /// The locks of this workspace that someone has broken.
     pub broken: Vec<FileLock>,
     /// The locks of other holders.
     pub others: Vec<FileLock>,
     pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Rename {
+    pub path: String,
+    pub new_path: String,
+}
+
+/// The result of a command that changes working files for the next save.
+#[derive(Debug, Default, Serialize)]
+pub struct EditReport {
+    pub files: Vec<FileChange>,
+    /// The replaced files that are marked as open. An editor must load them again.
+    pub updated: Vec<String>,
+    pub failures: Vec<Failure>,
+    pub locks: LockNotices,
+}
+
+#[derive(Debug, Serialize)]
+pub struct PickReport {
+    pub change: ChangeDocument,
+    /// The written files that have conflict markers.
+    pub conflicts: Vec<String>,
+    /// Files that cannot be merged. If there are any, no file was written.
+    pub unmergeable: Vec<String>,
+    #[serde(flatten)]
+    pub edit: EditReport,
 }
 
 /// The result of `lock`, `unlock` or `edit`.
@@ -130,6 +168,10 @@ pub struct LockReport {
     pub closed: Vec<String>,
     /// The files that could not be brought up to date. If there are any, nothing was locked.
     pub outdated: Vec<String>,
+    /// The files whose bytes the command replaced with a newer version. An editor must load them again.
+    pub updated: Vec<String>,
+    /// The files that have another path now.
+    pub moved: Vec<Rename>,
     /// The locks of other holders that were ended by force.
     pub ended: Vec<FileLock>,
     /// Bringing the files up to date.
@@ -154,7 +196,7 @@ pub enum ChangeKind {
 }
 
 impl ChangeKind {
-    pub(super) fn classify(existed: bool, exists: bool) -> Self {
+    pub fn classify(existed: bool, exists: bool) -> Self {
         match (existed, exists) {
             (_, false) => Self::Deleted,
             (true, true) => Self::Modified,
@@ -180,6 +222,8 @@ pub struct StatusReport {
     pub prefix: String,
     /// The unsaved changes.
     pub files: Vec<FileChange>,
+    /// Those of them that `save` leaves out, because the workspace does not include them.
+    pub excluded: Vec<String>,
     /// The files marked by `edit`.
     pub open: Vec<String>,
     pub conflicts: Vec<Conflict>,
@@ -214,6 +258,15 @@ pub struct SaveReport {
     pub skipped: Vec<String>,
     /// The files that were saved as edits of an earlier version, because their bytes show that.
     pub stale: Vec<String>,
+    /// The locked files that seem to be edits of an earlier version, each with the version that it
+    /// seems to lack. If there are any, nothing new was saved.
+    pub suspected: Vec<Conflict>,
+    /// The text files whose heads were merged line by line.
+    pub merged: Vec<String>,
+    /// The files with conflict markers. If there are any, nothing new was saved.
+    pub overlapping: Vec<String>,
+    /// The files that were left out because the workspace does not include them.
+    pub excluded: Vec<String>,
     /// The new files that were not saved because they are old versions.
     pub outdated: Vec<String>,
     /// The missing files, if they are so many that `SaveOptions::allows_mass_deletion` is needed.
@@ -243,6 +296,8 @@ pub struct SyncReport {
     pub pin: Option<Pin>,
     /// Whether the token's rights hide, or may hide, files of the target.
     pub is_partial: bool,
+    /// The change up to which the target has only a part of a branch or of a save.
+    pub incomplete_change: Option<u64>,
     /// Whether the depot's log no longer has the position that the last sync saw.
     pub is_cluster_restored: bool,
     /// Whether a release without change numbers stored other manifests under the tag's name too.
@@ -262,10 +317,11 @@ impl SyncReport {
     pub fn needs_decision(&self, policy: ConflictPolicy) -> bool {
         (policy == ConflictPolicy::Fail && !self.conflicts.is_empty())
             || !(self.unsaved.is_empty() && self.differences.is_empty())
+            || self.incomplete_change.is_some()
             || (self.pin.is_some() && (self.is_partial || !self.open.is_empty()))
     }
 
-    pub(super) fn add_differences(
+    pub fn add_differences(
         &mut self,
         kind: DifferenceKind,
         paths: impl IntoIterator<Item = String>,
@@ -273,7 +329,7 @@ impl SyncReport {
         self.differences.extend(paths.into_iter().map(|path| Difference { kind, path }));
     }
 
-    pub(super) fn collect_named_paths(&self) -> HashSet<String> {
+    pub fn collect_named_paths(&self) -> HashSet<String> {
         let kept = self.unsaved.iter().chain(&self.open).map(|file| &file.path);
         let differing = self.differences.iter().map(|difference| &difference.path);
         let failed = self.failures.iter().map(|failure| &failure.path);

@@ -5,13 +5,10 @@ use std::collections::{BTreeSet, HashSet};
 use deltastore_model::fold_path;
 use serde::{Deserialize, Serialize};
 
-/// Returns the directories above `key`, without the root, the outermost first.
-pub(super) fn list_directories(key: &str) -> impl DoubleEndedIterator<Item = &str> {
-    key.match_indices('/').map(|(index, _)| &key[..index])
-}
+use crate::paths::list_directories;
 
 /// A set of files and directories, relative to the workspace root. The empty path is the root.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Selection {
     keys: BTreeSet<String>,
 }
@@ -36,22 +33,24 @@ impl Selection {
         Self { keys: BTreeSet::from([String::new()]) }
     }
 
-    pub(super) fn is_all(&self) -> bool {
+    /// Returns this selection and the folded `keys`.
+    pub fn add_keys(&self, keys: impl IntoIterator<Item = String>) -> Self {
+        self.keys.iter().cloned().chain(keys).collect()
+    }
+
+    pub fn is_all(&self) -> bool {
         self.keys.first().is_some_and(String::is_empty)
     }
 
     /// Returns the selected paths, other than the root, that contain none of `keys`.
-    pub(super) fn list_unmatched<'a>(
-        &'a self,
-        keys: impl Iterator<Item = &'a String>,
-    ) -> Vec<&'a str> {
+    pub fn list_unmatched<'a>(&'a self, keys: impl Iterator<Item = &'a String>) -> Vec<&'a str> {
         let matched: HashSet<_> = keys.flat_map(|key| self.find_matches(key)).collect();
         let paths = self.keys.iter().map(String::as_str);
         paths.filter(|path| !path.is_empty() && !matched.contains(path)).collect()
     }
 
     /// Returns a prefix of every selected key.
-    pub(super) fn get_common_prefix(&self) -> &str {
+    pub fn get_common_prefix(&self) -> &str {
         let (Some(first), Some(last)) = (self.keys.first(), self.keys.last()) else { return "" };
         let pairs = first.chars().zip(last.chars()).take_while(|(left, right)| left == right);
         &first[..pairs.map(|(character, _)| character.len_utf8()).sum()]
@@ -62,12 +61,12 @@ impl Selection {
         list_directories(key).chain([key]).filter(|path| self.keys.contains(*path))
     }
 
-    pub(super) fn contains(&self, key: &str) -> bool {
+    pub fn contains(&self, key: &str) -> bool {
         self.is_all() || self.find_matches(key).next().is_some()
     }
 
     /// Returns whether `key` itself was given.
-    pub(super) fn names_path(&self, key: &str) -> bool {
+    pub fn names_path(&self, key: &str) -> bool {
         self.keys.contains(key)
     }
 
@@ -78,13 +77,13 @@ impl Selection {
         self.keys.iter().map(String::as_str).filter(is_root)
     }
 
-    pub(super) fn intersect(&self, other: &Self) -> Self {
+    pub fn intersect(&self, other: &Self) -> Self {
         let own = self.list_roots().filter(|key| other.contains(key));
         own.chain(other.list_roots().filter(|key| self.contains(key))).map(String::from).collect()
     }
 
     /// Returns whether `key` or any path below it is selected.
-    pub(super) fn intersects(&self, key: &str) -> bool {
+    pub fn intersects(&self, key: &str) -> bool {
         self.contains(key) || {
             let prefix = format!("{key}/");
             self.keys.range(prefix.clone()..).next().is_some_and(|next| next.starts_with(&prefix))

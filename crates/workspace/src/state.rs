@@ -1,237 +1,39 @@
-//! What a workspace remembers: one record for each file, and a few named values.
+//! The records in `.deltastore/`: a `FileState` for each file, and the typed settings.
 
+pub(crate) mod file;
+pub(crate) mod locks;
 mod migration;
+pub(crate) mod numbering;
+pub(crate) mod pending;
+pub(crate) mod pins;
+pub(crate) mod setting;
+pub(crate) mod table;
 
-use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
-use deltastore_client::{Error, FileStat, Result, Version, VersionReference};
-use deltastore_model::{ChangeId, Content, ContentHash, StorageKey, VersionId};
+use deltastore_client::{Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Selection;
-use crate::table::{Batch, Table};
+use crate::names::DIRECTORY_MARKER;
+use crate::paths::{join_path, spell_key};
+use crate::selection::Selection;
+use crate::state::file::{FileState, FileSummary};
+use crate::state::setting::Setting;
+use crate::state::table::{Batch, Table};
 
-pub(super) const EXECUTABLE_ATTRIBUTE: &str = "executable";
-pub(super) const SYMBOLIC_LINK_ATTRIBUTE: &str = "symbolic_link";
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum FileMode {
-    #[default]
-    Regular,
-    Executable,
-    /// The content is the link's target.
-    SymbolicLink,
-}
-
-impl FileMode {
-    const ATTRIBUTES: [(Self, &str); 2] =
-        [(Self::SymbolicLink, SYMBOLIC_LINK_ATTRIBUTE), (Self::Executable, EXECUTABLE_ATTRIBUTE)];
-
-    pub fn from_attributes(attributes: &BTreeMap<String, String>) -> Self {
-        let is_set = |name: &str| attributes.get(name).is_some_and(|text| text == "true");
-        let found = Self::ATTRIBUTES.into_iter().find(|(_, name)| is_set(name));
-        found.map_or(Self::Regular, |(mode, _)| mode)
-    }
-
-    pub fn to_attributes(self) -> BTreeMap<String, String> {
-        let matching = Self::ATTRIBUTES.into_iter().filter(|(mode, _)| *mode == self);
-        matching.map(|(_, name)| (name.into(), "true".into())).collect()
-    }
-}
-
-/// What two copies of a file must share to be equal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileValue {
-    pub content: Content,
-    pub mode: FileMode,
-}
-
-impl FileValue {
-    pub fn create_empty() -> Self {
-        Self::new(ContentHash::compute(&[]), 0, &BTreeMap::new())
-    }
-
-    /// Returns `None` for a deletion.
-    pub fn from_version(version: &Version) -> Option<Self> {
-        version.hash.map(|hash| Self::new(hash, version.size, &version.attributes))
-    }
-
-    pub fn new(hash: ContentHash, size: u64, attributes: &BTreeMap<String, String>) -> Self {
-        Self { content: Content { hash, size }, mode: FileMode::from_attributes(attributes) }
-    }
-}
-
-/// The fields of a version that are needed to compare, download and succeed it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Base {
-    pub id: VersionId,
-    pub storage_key: StorageKey,
-    /// `None` for a deletion.
-    pub value: Option<FileValue>,
-}
-
-impl Base {
-    pub fn from_version(version: &Version) -> Self {
-        let value = FileValue::from_version(version);
-        Self { id: version.id, storage_key: version.storage_key, value }
-    }
-}
-
-/// A head, with what a user needs to choose between several.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Head {
-    pub base: Base,
-    /// The spelling, relative to the workspace root.
-    pub path: String,
-    pub author: Arc<str>,
-    pub site: String,
-    pub time_us: i64,
-    pub message: Arc<str>,
-    pub parents: Vec<VersionId>,
-    /// `None` for the entry of a tag.
-    pub change: Option<ChangeId>,
-}
-
-/// Returns whether `heads` differ in value, so that a user must choose.
-pub(super) fn is_conflict(heads: &[Head]) -> bool {
-    heads.iter().any(|head| head.base.value != heads[0].base.value)
-}
-
-/// A version that a working file derived from before its current one.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct EarlierBase {
-    pub base: Base,
-    /// Whether no edit was saved since, so that an editor may still hold this version.
-    pub may_be_loaded: bool,
-}
-
-/// The state of one file. Its key is its folded path relative to the workspace root.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct FileState {
-    /// While the working file has this metadata, it has the value of `base`.
-    pub stat: Option<FileStat>,
-    /// The spelling, relative to the workspace root.
-    pub path: String,
-    /// The version that the working file derives from.
-    pub base: Option<Base>,
-    /// Other heads with the value of `base`. The next save merges them.
-    pub equal_heads: Vec<VersionId>,
-    /// The heads last shown to the user, if the working file does not derive from all of them.
-    pub shown_heads: Vec<Head>,
-    /// The version that `mv`, `cp` or `restore` put in the working file.
-    pub source: Option<VersionReference>,
-    /// The mode that goes with `source`, if it is not that of `base`.
-    pub source_mode: Option<FileMode>,
-    /// Set by `edit`.
-    pub is_open: bool,
-    /// Set by `rm`: the working file is missing on purpose.
-    pub is_removed: bool,
-    /// The latest first.
-    pub earlier_bases: Vec<EarlierBase>,
-}
-
-impl FileState {
-    pub fn create_untracked(path: &str) -> Self {
-        Self { path: path.into(), ..Self::default() }
-    }
-
-    pub fn get_base_id(&self) -> Option<VersionId> {
-        Some(self.base?.id)
-    }
-
-    pub fn get_base_value(&self) -> Option<FileValue> {
-        self.base?.value
-    }
-
-    /// Returns whether a working file is expected.
-    pub fn is_tracked(&self) -> bool {
-        self.get_base_value().is_some() || self.source.is_some()
-    }
-
-    /// Returns the mode of the version that the working file was written from.
-    pub fn get_recorded_mode(&self) -> FileMode {
-        let base_mode = self.get_base_value().map(|value| value.mode);
-        self.source.as_ref().and(self.source_mode).or(base_mode).unwrap_or_default()
-    }
-
-    pub fn get_parents(&self) -> Vec<VersionId> {
-        self.base.iter().map(|base| base.id).chain(self.equal_heads.iter().copied()).collect()
-    }
-
-    /// Returns whether a working file with the value `local` holds work that no version has.
-    pub fn has_unsaved_work(&self, local: Option<FileValue>) -> bool {
-        local != self.get_base_value() || (local.is_some() && self.source.is_some())
-    }
-
-    /// Returns the state of a working file that has the value of `head`, one of `heads`.
-    pub fn create_at_head(head: &Head, heads: &[Head]) -> Self {
-        let is_equal = |other: &&Head| other.base.value == head.base.value && *other != head;
-        Self {
-            base: Some(head.base),
-            equal_heads: heads.iter().filter(is_equal).map(|other| other.base.id).collect(),
-            shown_heads: if is_conflict(heads) { heads.to_vec() } else { Vec::new() },
-            ..Self::create_untracked(&head.path)
-        }
-    }
-
-    fn encode(&self) -> Vec<u8> {
-        let is_marked = self.is_open || self.source.is_some() || !self.shown_heads.is_empty();
-        encode_value(&(self.is_tracked(), is_marked, self))
-    }
-}
-
-/// The leading fields of an encoded `FileState`: all that a scan needs of an unchanged file.
-#[derive(Clone, Copy, Deserialize)]
-pub(super) struct FileSummary<'a> {
-    /// Whether a working file is expected.
-    pub is_tracked: bool,
-    /// Whether `status` reports the file even if it is unchanged.
-    pub is_marked: bool,
-    pub stat: Option<FileStat>,
-    pub path: &'a str,
-}
-
-/// The values that belong to no file. Their keys start with NUL, which no path contains.
-#[derive(Clone, Copy)]
-pub(super) enum Setting {
-    Prefix,
-    Aliases,
-    ObsoleteDirectories,
-    Checkpoint,
-    Included,
-    Pins,
-    Locks,
-    InheritedPatterns,
-    /// The lockable patterns that the permissions of the working files follow.
-    AppliedPatterns,
-    Numbering,
-    PendingPredecessors,
-    PendingSave,
-    PendingWrites,
-}
-
-impl Setting {
-    fn get_key(self) -> &'static str {
-        match self {
-            Self::Prefix => "\0prefix",
-            Self::Aliases => "\0aliases",
-            Self::ObsoleteDirectories => "\0obsolete_directories",
-            Self::Checkpoint => "\0checkpoint",
-            Self::Included => "\0included",
-            Self::Locks => "\0locks",
-            Self::InheritedPatterns => "\0inherited_patterns",
-            Self::AppliedPatterns => "\0applied_patterns",
-            Self::Pins => "\0pins",
-            Self::Numbering => "\0numbering",
-            Self::PendingPredecessors => "\0pending_predecessors",
-            Self::PendingSave => "\0pending_save",
-            Self::PendingWrites => "\0pending_writes",
-        }
-    }
+/// The bytes of a state. A write is durable when its call returns.
+pub trait StateFile: Send + Sync {
+    /// Names the state in errors.
+    fn get_path(&self) -> &Path;
+    fn read_bytes(&self) -> io::Result<Vec<u8>>;
+    /// Replaces everything from `offset` on with `bytes`.
+    fn write_tail(&self, offset: usize, bytes: &[u8]) -> io::Result<()>;
+    /// Replaces all bytes atomically.
+    fn replace_bytes(&self, bytes: &[u8]) -> io::Result<()>;
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -240,7 +42,7 @@ fn encode_value(value: &impl Serialize) -> Vec<u8> {
 
 /// Changes to the state that become durable together.
 #[derive(Default)]
-pub(super) struct Update(Batch);
+pub struct Update(Batch);
 
 impl Update {
     /// Sets the state of the file `key`, or removes a state that holds no information.
@@ -249,7 +51,7 @@ impl Update {
             && file.source.is_none()
             && file.shown_heads.is_empty()
             && !file.is_open;
-        self.0.put_value(key, &if is_empty { Vec::new() } else { file.encode() });
+        self.0.put_value(key, &if is_empty { Vec::new() } else { encode_file(file) });
     }
 
     /// Returns the spellings of the tracked files that this update sets.
@@ -260,56 +62,63 @@ impl Update {
         summaries.filter(|summary| summary.is_tracked).map(|summary| summary.path)
     }
 
-    pub fn put_setting(&mut self, setting: Setting, value: &impl Serialize) {
-        self.0.put_value(setting.get_key(), &encode_value(value));
+    pub fn put_setting<T: Serialize>(&mut self, setting: Setting<T>, value: &T) {
+        self.0.put_value(setting.key, &encode_value(value));
     }
 
-    pub fn append_update(&mut self, later: Self) {
-        self.0.append_batch(later.0);
-    }
-
-    pub fn remove_setting(&mut self, setting: Setting) {
-        self.0.put_value(setting.get_key(), &[]);
+    pub fn remove_setting<T>(&mut self, setting: Setting<T>) {
+        self.0.put_value(setting.key, &[]);
     }
 }
 
-pub(super) struct State {
-    path: PathBuf,
+fn encode_file(file: &FileState) -> Vec<u8> {
+    let is_marked = file.is_open || file.source.is_some() || !file.shown_heads.is_empty();
+    encode_value(&(file.is_tracked(), is_marked, file))
+}
+
+pub struct State {
+    file: Arc<dyn StateFile>,
     table: Table,
 }
 
 impl State {
-    pub fn create(path: &Path, update: Update) -> Result<Self> {
-        let table = Table::create(path, update.0).map_err(|error| Error::from_io(path, error))?;
-        Ok(Self { path: path.into(), table })
+    pub fn create(file: Arc<dyn StateFile>, update: Update) -> Result<Self> {
+        let table = Table::create(file.clone(), update.0);
+        Ok(Self { table: table.map_err(|error| Error::from_io(file.get_path(), error))?, file })
     }
 
-    /// Opens the state at `path`. One of an older format is replaced atomically by its conversion.
-    pub fn open(path: &Path) -> Result<Self> {
-        let table = Table::open(path).map_err(|error| Error::from_io(path, error))?;
-        let state = Self { path: path.into(), table };
+    /// Opens `file`. A state of an older format is replaced atomically by its conversion.
+    pub fn open(file: Arc<dyn StateFile>) -> Result<Self> {
+        let table =
+            Table::open(file.clone()).map_err(|error| Error::from_io(file.get_path(), error))?;
+        let state = Self { file: file.clone(), table };
         if state.table.has_current_format() {
             return Ok(state);
         }
-        Self::create(path, migration::convert_state(&state)?)
+        Self::create(file, migration::convert_state(&state)?)
     }
 
     pub fn commit_update(&mut self, update: Update) -> Result<()> {
-        self.table.commit_batch(update.0).map_err(|error| Error::from_io(&self.path, error))
+        self.table
+            .commit_batch(update.0)
+            .map_err(|error| Error::from_io(self.file.get_path(), error))
     }
 
     fn decode_value<'a, T: Deserialize<'a>>(&self, bytes: &'a [u8]) -> Result<T> {
         postcard::from_bytes(bytes).map_err(|error| {
-            Error::Workspace(format!("{:?} has a record that is not valid: {error}", self.path))
+            Error::Workspace(format!(
+                "{:?} has a record that is not valid: {error}",
+                self.file.get_path()
+            ))
         })
     }
 
-    pub fn has_setting(&self, setting: Setting) -> bool {
-        self.table.find_value(setting.get_key()).is_some()
+    pub fn has_setting<T>(&self, setting: Setting<T>) -> bool {
+        self.table.find_value(setting.key).is_some()
     }
 
-    pub fn get_setting<T: DeserializeOwned>(&self, setting: Setting) -> Result<Option<T>> {
-        self.table.find_value(setting.get_key()).map(|bytes| self.decode_value(bytes)).transpose()
+    pub fn get_setting<T: DeserializeOwned>(&self, setting: Setting<T>) -> Result<Option<T>> {
+        self.table.find_value(setting.key).map(|bytes| self.decode_value(bytes)).transpose()
     }
 
     /// Returns the indexes of the files whose keys start with `prefix`.
@@ -364,20 +173,35 @@ impl State {
         Ok(files)
     }
 
+    pub fn count_tracked_files(&self) -> Result<usize> {
+        self.find_range("").map(|index| Ok(usize::from(self.get_flags(index)?.0))).sum()
+    }
+
+    pub fn has_tracked_marker(&self, directory_key: &str) -> Result<bool> {
+        Ok(self.find_tracked_path(&join_path(directory_key, DIRECTORY_MARKER))?.is_some())
+    }
+
     /// Returns the state of `key`, or that of an untracked file spelled `path`.
     pub fn find_file(&self, key: &str, path: &str) -> Result<FileState> {
         match self.find_index(key, 0..self.table.get_record_count()) {
             Some(index) => self.get_file(index),
-            None => Ok(FileState::create_untracked(path)),
+            None => Ok(FileState::create_untracked(&if path == key {
+                spell_key(key)
+            } else {
+                path.into()
+            })),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use deltastore_client::FileStat;
+    use deltastore_model::{Content, StorageKey, VersionId};
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
+    use super::file::{Base, FileMode, FileValue};
     use super::*;
 
     #[test]
@@ -394,7 +218,7 @@ mod tests {
             equal_heads: vec![VersionId([3; 16])],
             ..FileState::create_untracked("art/hero.png")
         };
-        let bytes = file.encode();
+        let bytes = encode_file(&file);
         let summary: FileSummary = postcard::from_bytes(&bytes).unwrap();
         assert_eq!((summary.is_tracked, summary.stat), (true, file.stat));
         let mut random = StdRng::seed_from_u64(1);

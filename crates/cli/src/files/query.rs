@@ -2,16 +2,16 @@
 
 use std::collections::HashSet;
 
-use deltastore_client::{Client, ListOptions, ListedFile, Version, list_predecessors};
+use deltastore_client::{ListOptions, ListedFile, Version, list_predecessors};
 use deltastore_model::{ErrorCode, FilePath, VersionId};
-use deltastore_workspace::{Workspace, find_root};
+
 use serde_json::json;
 
 use super::graph::Graph;
-use super::{convert_separators, parse_path};
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::output::{SHORT_ID_DIGITS, describe_version, escape_text, format_bytes};
+use crate::workspace::store_paths::{locate_file, locate_path};
 
 #[derive(clap::Args)]
 pub struct ListArguments {
@@ -23,23 +23,6 @@ pub struct ListArguments {
     /// List the state at an RFC 3339 time, such as 2026-01-31T18:00:00Z
     #[arg(long, value_name = "TIME")]
     at: Option<jiff::Timestamp>,
-}
-
-/// Returns `text` as a path of the store. In a workspace, one that names no readable file there is
-/// relative to the current directory.
-async fn locate_file(text: &str, client: &Client) -> anyhow::Result<FilePath> {
-    let directory = std::env::current_dir().ok().filter(|directory| find_root(directory).is_some());
-    let Some(directory) = directory else { return Ok(parse_path(text)?) };
-    if let Ok(path) = parse_path(text) {
-        match client.get_heads(&path).await {
-            Ok(heads) if heads.is_empty() => {}
-            Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {}
-            heads => return Ok(heads.map(|_| path)?),
-        }
-    }
-    let workspace = Workspace::open(&directory)?;
-    let relative_path = workspace.convert_path(&directory, text.as_ref())?;
-    Ok(FilePath::parse(&[workspace.get_prefix(), &relative_path].concat())?)
 }
 
 pub async fn print_heads(path: &str, context: &Context) -> anyhow::Result<ExitStatus> {
@@ -107,9 +90,10 @@ pub async fn print_listing(
     arguments: ListArguments,
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
-    let prefix = convert_separators(&arguments.prefix.unwrap_or_default());
+    let client = context.create_client()?;
+    let prefix = locate_path(&arguments.prefix.unwrap_or_default(), &client).await?;
     let options = ListOptions { includes_deleted: arguments.deleted, at: arguments.at };
-    let files = context.create_client()?.list_files(&prefix, &options).await?.files;
+    let files = client.list_files(&prefix, &options).await?.files;
     #[derive(serde::Serialize)]
     struct Files<'a> {
         files: &'a [ListedFile],

@@ -13,6 +13,7 @@ use super::select_prefix;
 use crate::context::Context;
 use crate::output::{SHORT_ID_DIGITS, TIME_FORMAT, print_warning, write_line};
 use crate::workspace::parse_time;
+use crate::workspace::store_paths::{check_matched, locate_path};
 
 const FOLLOW_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -129,10 +130,12 @@ async fn follow_changes(
 pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Result<()> {
     let ChangesArguments { prefix, after, follow, author, since, until, limit } = arguments;
     let (client, limit) = (context.create_client()?, limit.map(usize::from));
-    let prefix = match prefix {
-        Some(path) if path.contains('/') => path,
-        depot => select_prefix(depot.as_deref())?,
-    };
+    let is_named = prefix.is_some();
+    let prefix =
+        match prefix.map(|path| context.block_on(locate_path(&path, &client))).transpose()? {
+            Some(path) if path.contains('/') => path,
+            depot => select_prefix(depot.as_deref())?,
+        };
     let mut query = ChangesQuery {
         prefix,
         whole_segments: true,
@@ -150,6 +153,9 @@ pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Re
         };
         if follow {
             return follow_changes(context, &client, query).await;
+        }
+        if is_named {
+            check_matched(&client, &query.prefix).await?;
         }
         print_pages(context, &client, query).await
     })

@@ -1,18 +1,22 @@
-//! `diff`: the files that differ between two changes or tags.
+//! `diff`: the files that differ between two changes or tags, and unsaved work.
+
+use std::path::PathBuf;
 
 use clap::Args;
 use deltastore_client::{
     ChangeSelector, Client, FileDifference, Revision, Version, VersionReference,
 };
 use deltastore_model::{ContentHash, FilePath, VersionId};
-use deltastore_workspace::FileMode;
+use deltastore_workspace::{FileMode, commands};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::json;
 
 use super::select_prefix;
 use crate::context::Context;
+use crate::exit_status::ExitStatus;
 use crate::output::{escape_text, write_line};
+use crate::workspace::Session;
 
 /// Marks a tag whose name looks like a change number or id.
 const TAG_MARKER: &str = "tag:";
@@ -20,11 +24,12 @@ const CONCURRENT_PATCH_COUNT: usize = 8;
 
 #[derive(Args)]
 pub struct DiffArguments {
-    /// A change number, a change id or a tag; `tag:NAME` is always a tag
-    #[arg(value_name = "A")]
-    from: String,
-    #[arg(value_name = "B")]
-    to: String,
+    /// Two change numbers, change ids or tags (`tag:NAME` is always a tag), or one path for its unsaved work
+    #[arg(value_name = "A B", num_args = 0..=2)]
+    revisions: Vec<String>,
+    /// Show the unsaved work of these files or directories [default: the whole workspace]
+    #[arg(last = true, conflicts_with = "revisions")]
+    paths: Vec<PathBuf>,
     /// Compare the files under this prefix [default: that of the workspace, or else of a tag]
     #[arg(long)]
     prefix: Option<String>,
@@ -63,7 +68,7 @@ fn get_tag_name(text: &str) -> &str {
 }
 
 async fn find_prefix(client: &Client, arguments: &DiffArguments) -> anyhow::Result<String> {
-    let mut revisions = [&arguments.to, &arguments.from].into_iter();
+    let mut revisions = arguments.revisions.iter().rev();
     let tag = revisions.find(|text| text.parse::<ChangeSelector>().is_err());
     match (select_prefix(arguments.prefix.as_deref()), tag) {
         (Err(_), Some(tag)) if arguments.prefix.is_none() => {
@@ -111,16 +116,24 @@ async fn create_patch(
     else {
         return Ok(None);
     };
+    Ok(Some(format_patch([file.path.as_str(); 2], [&from, &to])))
+}
+
+fn format_patch([old_path, new_path]: [&str; 2], [from, to]: [&[u8]; 2]) -> String {
     let mut options = diffy::DiffOptions::new();
     options
-        .set_original_filename(format!("a/{}", file.path))
-        .set_modified_filename(format!("b/{}", file.path));
-    Ok(Some(String::from_utf8_lossy(&options.create_patch_bytes(&from, &to).to_bytes()).into()))
+        .set_original_filename(format!("a/{old_path}"))
+        .set_modified_filename(format!("b/{new_path}"));
+    String::from_utf8_lossy(&options.create_patch_bytes(from, to).to_bytes()).into()
 }
 
 fn write_file(text: &mut String, file: &ChangedFile) {
     write_line(text, &format!("{:<9} {}", file.kind, file.path));
-    for line in file.patch.iter().flat_map(|patch| patch.lines()) {
+    write_patch(text, file.patch.as_deref());
+}
+
+fn write_patch(text: &mut String, patch: Option<&str>) {
+    for line in patch.unwrap_or_default().lines() {
         *text += &(line.split('\t').map(escape_text).collect::<Vec<_>>().join("\t") + "\n");
     }
 }
@@ -130,8 +143,8 @@ async fn list_changed_files(
     arguments: &DiffArguments,
 ) -> anyhow::Result<Vec<ChangedFile>> {
     let prefix = find_prefix(client, arguments).await?;
-    let from = resolve_revision(client, &prefix, &arguments.from).await?;
-    let to = resolve_revision(client, &prefix, &arguments.to).await?;
+    let from = resolve_revision(client, &prefix, &arguments.revisions[0]).await?;
+    let to = resolve_revision(client, &prefix, &arguments.revisions[1]).await?;
     let files = client.compare_trees(&prefix, &from, &to).await?;
     let describe_file = async |(kind, file): (_, FileDifference<Version>)| {
         let patch = if arguments.patch { create_patch(client, &file).await? } else { None };
@@ -144,9 +157,43 @@ async fn list_changed_files(
     stream::iter(files).map(describe_file).buffered(CONCURRENT_PATCH_COUNT).try_collect().await
 }
 
-pub fn run_diff(arguments: DiffArguments, context: &Context) -> anyhow::Result<()> {
+fn print_unsaved_work(paths: &[PathBuf], context: &Context) -> anyhow::Result<ExitStatus> {
+    #[derive(Serialize)]
+    struct UnsavedFile {
+        #[serde(flatten)]
+        change: deltastore_workspace::FileChange,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        patch: Option<String>,
+    }
+    let mut session = Session::open_for_reading(context)?;
+    let selection = session.select_paths(paths)?;
+    let (differences, failures) = session.run_online("diff", async |workspace, depot| {
+        commands::list_unsaved_differences(workspace, depot, &selection).await
+    })?;
+    let describe_file = |commands::UnsavedDifference { change, texts }| {
+        let patch = texts
+            .filter(|[from, to]| from != to)
+            .map(|[from, to]| format_patch([&change.path; 2], [&from, &to]));
+        UnsavedFile { change, patch }
+    };
+    let files = Vec::from_iter(differences.into_iter().map(describe_file));
+    context.print(&json!({"files": files, "failures": failures}), |text| {
+        for UnsavedFile { change, patch } in &files {
+            session.printer.write_files(text, std::slice::from_ref(change), 1);
+            write_patch(text, patch.as_deref());
+        }
+    })?;
+    Ok(session.printer.finish_command(&failures, false))
+}
+
+pub fn run_diff(arguments: DiffArguments, context: &Context) -> anyhow::Result<ExitStatus> {
+    if arguments.revisions.len() < 2 {
+        let paths = arguments.revisions.into_iter().map(PathBuf::from).chain(arguments.paths);
+        return print_unsaved_work(&Vec::from_iter(paths), context);
+    }
     let files = context.block_on(list_changed_files(&context.create_client()?, &arguments))?;
     context.print(&json!({"files": files}), |text| {
         files.iter().for_each(|file| write_file(text, file))
-    })
+    })?;
+    Ok(ExitStatus::Done)
 }

@@ -1,15 +1,13 @@
 //! `undo` and `cherry-pick`.
 
-use std::path::Path;
-
 use clap::{Args, ValueEnum};
 use deltastore_client::ChangeSelector;
-use deltastore_workspace::{PickPolicy, PickReport, Workspace};
+use deltastore_workspace::{PickPolicy, PickReport, commands};
 
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::output::write_line;
-use crate::workspace::{Printer, run_remote};
+use crate::workspace::Session;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum OnConflict {
@@ -37,9 +35,9 @@ fn summarize_report(report: &PickReport) -> &'static str {
          again with `--on-conflict keep` or `--on-conflict take`."
     } else if !report.conflicts.is_empty() {
         "Edit the lines between the conflict markers, and then run `deltastore save`."
-    } else if !report.failures.is_empty() {
+    } else if !report.edit.failures.is_empty() {
         "The change is applied only in part."
-    } else if report.files.is_empty() {
+    } else if report.edit.files.is_empty() {
         "No working file needed a change."
     } else {
         "Run `deltastore save` to save the result."
@@ -52,25 +50,24 @@ pub fn run_pick(
     arguments: PickArguments,
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
-    let (directory, change) = (std::env::current_dir()?, arguments.change);
-    let mut workspace = Workspace::open(&directory)?;
-    let printer = Printer::new(context, &workspace.convert_path(&directory, Path::new(""))?);
+    let (mut session, change) = (Session::open(context)?, arguments.change);
     let policy = match arguments.on_conflict {
         OnConflict::Fail => PickPolicy::Report,
         OnConflict::Keep => PickPolicy::Keep,
         OnConflict::Take => PickPolicy::Take,
     };
-    let report = run_remote(context, "apply", async |remote| match source {
-        Some(source) => workspace.pick_change(remote, source, change, policy).await,
-        None => workspace.undo_change(remote, change, policy).await,
+    let report = session.run_online("apply", async |workspace, depot| match source {
+        Some(source) => commands::pick_change(workspace, depot, source, change, policy).await,
+        None => commands::undo_change(workspace, depot, change, policy).await,
     })?;
+    let printer = &session.printer;
     let conflicts = [&report.conflicts[..], &report.unmergeable].concat();
     context.print(&report, |text| {
-        printer.write_files(text, &report.files, usize::MAX);
+        printer.write_edit(text, &report.edit, usize::MAX);
         for path in &conflicts {
             write_line(text, &format!("conflict  {}", printer.format_path(path)));
         }
         write_line(text, summarize_report(&report));
     })?;
-    Ok(printer.finish_command(&report.failures, !conflicts.is_empty()))
+    Ok(printer.finish_edit(&report.edit, !conflicts.is_empty()))
 }

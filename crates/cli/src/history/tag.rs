@@ -5,7 +5,7 @@ use std::path::Path;
 use clap::{Args, Subcommand};
 use deltastore_client::{ChangeSelector, Client, TagSummary, normalize_prefix};
 use deltastore_model::api::TagRequest;
-use deltastore_workspace::{Selection, Workspace};
+use deltastore_workspace::{Selection, Workspace, commands};
 use serde_json::json;
 
 use super::HeadChoice;
@@ -62,15 +62,18 @@ async fn create_tag(client: &Client, arguments: CreateArguments) -> anyhow::Resu
         }
         None => {
             let workspace = Workspace::open(Path::new("."))?;
-            (workspace.create_tag_request()?, Some(workspace))
+            (commands::create_tag_request(&workspace)?, Some(workspace))
         }
     };
     (request.message, request.takes_newest) = (message, on_conflict == HeadChoice::Newest);
     if let Some(change) = change {
         request.number = Some(client.get_position(&request.prefix, change).await?.number);
     } else if let Some(mut workspace) = workspace {
-        let unsaved_count = workspace.get_status(&Selection::select_all())?.files.len();
-        let tag = client.create_tag_from_tree(&name, request, &workspace.list_versions()?).await?;
+        let unsaved_count =
+            commands::get_status(&mut workspace, &Selection::select_all())?.files.len();
+        let tag = client
+            .create_tag_from_tree(&name, request, &commands::list_versions(&workspace)?)
+            .await?;
         if unsaved_count > 0 {
             let files = format_count(unsaved_count, "file");
             print_warning(&format!(

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand, ValueEnum};
 use deltastore_model::api::ChangeSelector;
-use deltastore_workspace::{ConflictPolicy, SyncOptions, SyncTarget};
+use deltastore_workspace::ConflictPolicy;
+use deltastore_workspace::commands::{SyncOptions, SyncTarget};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, civil};
 
@@ -21,8 +22,24 @@ pub enum Command {
     },
     /// Create a workspace and fetch the files under PREFIX
     Clone(CloneArguments),
+    /// Show unsaved changes, open files and conflicts, without using the network
+    Status {
+        paths: Vec<PathBuf>,
+        /// Also ask the server who else has locked or opened the files
+        #[arg(long)]
+        remote: bool,
+    },
     #[command(flatten)]
     Inner(InnerCommand),
+    /// Release locks
+    Unlock {
+        /// Outside a workspace, paths of the store
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+        /// Also those of unsaved files and of your other workspaces; for an admin, those of anyone
+        #[arg(long)]
+        force: bool,
+    },
     /// List who has locked or opened files
     Locks {
         /// [default: the workspace's prefix, or else all depots]
@@ -33,16 +50,9 @@ pub enum Command {
     Import(super::import::ImportCommand),
 }
 
-/// The commands that run inside a workspace.
+/// The commands that change a workspace.
 #[derive(Subcommand)]
 pub enum InnerCommand {
-    /// Show unsaved changes, open files and conflicts, without using the network
-    Status {
-        paths: Vec<PathBuf>,
-        /// Also ask the server who else has locked or opened the files
-        #[arg(long)]
-        remote: bool,
-    },
     /// Save new, changed and deleted files as one atomic change
     Save {
         /// Files or directories [default: the whole workspace]
@@ -58,7 +68,10 @@ pub enum InnerCommand {
         /// Do not check whether an edit was made from a version that `sync` has replaced
         #[arg(long)]
         trust_parents: bool,
-        /// Save files that someone else has locked
+        /// Save a locked file that seems to be such an edit as a second head
+        #[arg(long, conflicts_with = "trust_parents")]
+        save_stale: bool,
+        /// Save files that someone else has locked, and files with conflict markers
         #[arg(long)]
         force: bool,
     },
@@ -82,21 +95,20 @@ pub enum InnerCommand {
         /// Make the files writable without a lock, and without using the network
         #[arg(long, conflicts_with = "close")]
         no_lock: bool,
+        /// Exit with status 0 even if a file was replaced with a newer version
+        #[arg(long)]
+        accept_update: bool,
     },
     /// Lock files at all sites, and bring them up to date
     Lock {
         #[arg(required = true)]
         paths: Vec<PathBuf>,
-    },
-    /// Release locks
-    Unlock {
-        #[arg(required = true)]
-        paths: Vec<PathBuf>,
-        /// Also those of unsaved files and of your other workspaces; for an admin, those of anyone
+        /// Exit with status 0 even if a file was replaced with a newer version
         #[arg(long)]
-        force: bool,
+        accept_update: bool,
     },
-    /// Save working files as the merges of the heads that you were shown
+
+    /// Merge the heads that you were shown: text line by line, and otherwise as the working file
     Resolve {
         /// A file or a directory
         path: PathBuf,
@@ -108,6 +120,9 @@ pub enum InnerCommand {
         /// Save the edit at this path, to which someone else moved the file
         #[arg(long, value_name = "NEW_PATH")]
         into: Option<PathBuf>,
+        /// Decide overlapping edits with this shell command, which gets $BASE, $LOCAL, $REMOTE and $MERGED
+        #[arg(long, value_name = "COMMAND", env = "DELTASTORE_MERGE_TOOL")]
+        tool: Option<String>,
         /// Let --take or --into replace unsaved changes, and save over someone else's lock
         #[arg(long)]
         force: bool,

@@ -3,10 +3,9 @@
 use std::io::Write;
 
 use deltastore_workspace::{
-    ChangeKind, Conflict, ConflictPolicy, DIRECTORY_MARKER, Difference, DifferenceKind, Failure,
-    FileChange, SaveReport, StatusReport, SyncReport, WorkspaceNumber, quote_argument,
+    ChangeKind, Conflict, ConflictPolicy, DIRECTORY_MARKER, Difference, DifferenceKind, EditReport,
+    Failure, FileChange, SaveReport, StatusReport, SyncReport, WorkspaceNumber, quote_argument,
 };
-use serde_json::json;
 
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
@@ -136,6 +135,7 @@ impl<'a> Printer<'a> {
         }
         let argument = quote_path(&path);
         let remedy = match (&file.nested_paths[..], &file.moved_to) {
+_ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write the newest head, or `--exact` to drop an edit; `deltastore sync` returns to the heads.".into(),
             ([first, ..], _) => format!(
                 "It is also a directory with {}, such as {}. Run `deltastore resolve {argument}` to \
                  keep what the working tree has and delete the other.",
@@ -158,7 +158,17 @@ impl<'a> Printer<'a> {
         }
     }
 
-    fn write_paths<'p>(
+    pub(super) fn write_updated(&self, text: &mut String, paths: &[String]) {
+        let explanation = "Its bytes were replaced. If an editor has it loaded, reload it there before you change it.";
+        self.write_paths(text, "reload", paths, explanation);
+    }
+
+    fn write_excluded(&self, text: &mut String, paths: &[String]) {
+        let explanation = "The workspace does not include it, so it is not saved; see `deltastore sync --include`.";
+        self.write_paths(text, "excluded", paths, explanation);
+    }
+
+    pub(super) fn write_paths<'p>(
         &self,
         text: &mut String,
         label: &str,
@@ -175,8 +185,8 @@ impl<'a> Printer<'a> {
     }
 
     fn write_conflicts(&self, text: &mut String, conflicts: &[Conflict]) {
-        let remedy = "Run `deltastore resolve PATH` to keep the working file, or add `--take ID` \
-                      to keep that head.";
+        let remedy = "Run `deltastore resolve PATH` to merge text or else keep the working file, or add \
+                      `--take ID` to keep that head.";
         conflicts.iter().for_each(|file| self.write_heads(text, file, "conflict", remedy));
     }
 
@@ -201,6 +211,7 @@ impl<'a> Printer<'a> {
             for path in &report.open {
                 write_line(text, &format!("open      {}", self.format_path(path)));
             }
+            self.write_excluded(text, &report.excluded);
             self.write_conflicts(text, &report.conflicts);
             for file in &report.outdated {
                 self.write_heads(text, file, "outdated", "`deltastore sync` has not written it.");
@@ -236,11 +247,14 @@ impl<'a> Printer<'a> {
         report: &SaveReport,
         empty_summary: &str,
     ) -> anyhow::Result<ExitStatus> {
+        let is_refused = !(report.failures.is_empty()
+            && report.suspected.is_empty()
+            && report.overlapping.is_empty());
         let printed = self.context.print(report, |text| {
             self.write_files(text, &report.files, LISTED_FILE_COUNT_MAX);
             let files = format_count(report.files.len(), "file");
             let summary = match report.changes[..] {
-                [] if !report.failures.is_empty() => "Nothing was saved.".into(),
+                [] if is_refused =>  "Nothing was saved.".into(),
                 [] => empty_summary.into(),
                 [change] => {
 let number = report.change_number.map(|number| format!(", number {number}"));
@@ -261,14 +275,25 @@ format!("Saved {files} as change {change:.SHORT_ID_DIGITS$}{}.", number.unwrap_o
             self.write_paths(text, "outdated", &report.outdated, explanation);
             let explanation = "Another program denies reading it, so it was not saved.";
             self.write_paths(text, "skipped", &report.skipped, explanation);
+self.write_excluded(text, &report.excluded);
+self.write_labeled(text, "merged", &report.merged);
+let explanation = "Edits overlap. Edit the lines between the conflict markers, or use `resolve --tool`, and \
+ run the command again.";
+self.write_paths(text, "overlap", &report.overlapping, explanation);
+let remedy = "Your file seems to lack this change, as when an editor kept an older version loaded. If you \
+ did start from it, save again with --trust-parents. If not, --save-stale keeps both as heads, or \
+ `deltastore revert PATH` lets you redo your edit.";
+report.suspected.iter().for_each(|file| self.write_heads(text, file, "stale", remedy));
             self.write_conflicts(text, &report.conflicts);
             self.write_lock_notices(text, &report.locks);
         });
         self.print_lock_warnings(&report.locks);
-        let needs_decision = !(report.conflicts.is_empty()
-            && report.outdated.is_empty()
-            && report.stale.is_empty()
-            && report.skipped.is_empty());
+        let needs_decision = is_refused
+            || !(report.conflicts.is_empty()
+                && report.excluded.is_empty()
+                && report.outdated.is_empty()
+                && report.stale.is_empty()
+                && report.skipped.is_empty());
         let status = self.finish_command(&report.failures, needs_decision);
         if report.changes.is_empty() {
             return printed.map(|()| status);
@@ -317,6 +342,9 @@ format!("Saved {files} as change {change:.SHORT_ID_DIGITS$}{}.", number.unwrap_o
             write_line(text, &format!("Updated {}.", format_count(report.files.len(), "file")));
             write_number(text, report.number);
             self.write_kept_files(text, report);
+if let Some(number) = report.incomplete_change {
+write_line(text, &format!("Change {number} is incomplete: it has only a part of a branch or of a save. Use a later one."));
+}
             self.write_lock_notices(text, &report.locks);
         })?;
         print_sync_warnings(report);
@@ -325,18 +353,25 @@ format!("Saved {files} as change {change:.SHORT_ID_DIGITS$}{}.", number.unwrap_o
     }
 
     /// Prints changes to working files that the next save records.
-    pub fn print_unsaved(
-        &self,
-        files: &[FileChange],
-        failures: &[Failure],
-    ) -> anyhow::Result<ExitStatus> {
-        self.context.print(&json!({"files": files, "failures": failures}), |text| {
-            self.write_files(text, files, LISTED_FILE_COUNT_MAX);
-            if !files.is_empty() {
+    pub fn print_unsaved(&self, report: &EditReport) -> anyhow::Result<ExitStatus> {
+        self.context.print(report, |text| {
+            self.write_edit(text, report, LISTED_FILE_COUNT_MAX);
+            if !report.files.is_empty() {
                 write_line(text, "Run `deltastore save -m TEXT` to save this.");
             }
         })?;
-        Ok(self.finish_command(failures, false))
+        Ok(self.finish_edit(report, false))
+    }
+
+    pub fn write_edit(&self, text: &mut String, report: &EditReport, count_max: usize) {
+        self.write_files(text, &report.files, count_max);
+        self.write_lock_notices(text, &report.locks);
+        self.write_updated(text, &report.updated);
+    }
+
+    pub fn finish_edit(&self, report: &EditReport, needs_decision: bool) -> ExitStatus {
+        self.print_lock_warnings(&report.locks);
+        self.finish_command(&report.failures, needs_decision)
     }
 }
 

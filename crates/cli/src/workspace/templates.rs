@@ -8,8 +8,10 @@ use anyhow::Context;
 use clap::ValueEnum;
 use deltastore_workspace::{IGNORE_FILE, LOCKABLE_FILE};
 
+// A pattern with a final `/` would not match a cache that is a symbolic link to another disk.
 const SYSTEM_FILES: &str = ".DS_Store Thumbs.db desktop.ini";
-const IDE_FILES: &str = ".vs/ .idea/ *.sln *.suo *.user";
+const BACKUP_FILES: &str = "*.blend[0-9]* *.blend@ *.bak *~ *.swp *_autosave_*.spp";
+const IDE_FILES: &str = ".vs .idea *.sln *.suo *.user";
 const SOURCE_ASSETS: &str = "*.blend *.fbx *.glb *.ma *.mb *.max *.psd *.spp *.ztl *.dds *.exr *.hdr \
                              *.jpg *.png *.tga *.tif *.tiff *.mp3 *.ogg *.wav *.mp4";
 
@@ -28,28 +30,32 @@ impl Template {
             Self::Unreal => [
                 &[
                     SYSTEM_FILES,
+                    BACKUP_FILES,
                     IDE_FILES,
-                    "/Binaries/ /DerivedDataCache/ /Intermediate/ /Saved/",
-                    "/Plugins/**/Intermediate/",
+                    "/Binaries /DerivedDataCache /Intermediate /Saved",
+                    "/Plugins/**/Intermediate",
                 ],
                 &["*.uasset *.umap", SOURCE_ASSETS],
             ],
             Self::Unity => [
                 &[
                     SYSTEM_FILES,
+                    BACKUP_FILES,
                     IDE_FILES,
-                    "/Library/ /Temp/ /Obj/ /Build/ /Builds/ /Logs/",
-                    "/UserSettings/ /MemoryCaptures/ /*.csproj",
+                    "/Library /Temp /Obj /Build /Builds /Logs",
+                    "/UserSettings /MemoryCaptures /*.csproj *.blend[0-9]*.meta",
                 ],
                 &["*.unity *.prefab *.asset *.anim *.controller", SOURCE_ASSETS],
             ],
             Self::Godot => [
-                &[SYSTEM_FILES, ".godot/ .import/ .mono/ *.translation export_credentials.cfg"],
+                &[
+                    SYSTEM_FILES,
+                    BACKUP_FILES,
+                    ".godot .import .mono *.translation export_credentials.cfg",
+                ],
                 &["*.scn *.res", SOURCE_ASSETS],
             ],
-            Self::Blender => {
-                [&[SYSTEM_FILES, "*.blend[0-9]* *.blend@ blendcache_*/"], &[SOURCE_ASSETS]]
-            }
+            Self::Blender => [&[SYSTEM_FILES, BACKUP_FILES, "blendcache_*"], &[SOURCE_ASSETS]],
         }
     }
 

@@ -178,18 +178,24 @@ fn init_adopts_equal_files_and_continues_deleted_ones() {
 }
 
 #[test]
-fn a_second_command_is_refused_while_one_runs() {
-    let (cluster, ann, _) = start_pair(&[]);
+fn only_reading_commands_work_while_another_runs() {
+    let (cluster, ann, _) = start_pair(&[("a", "1\n")]);
+    ann.write_file("a", "2\n");
     let (sender, receiver) = std::sync::mpsc::channel();
     let second = ann.clone();
     let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
-        if line.starts_with("GET /v1/feed") {
-            let _ = sender.send(second.run_text(&["status"], 1));
+        if line.starts_with("PUT /v1/files") || line.starts_with("POST /v1/changes") {
+            let commands =
+                [(&["status"][..], 0), (&["locks"], 0), (&["diff"], 0), (&["rm", "a"], 1)];
+            let _ =
+                sender.send(commands.map(|(arguments, status)| second.run_text(arguments, status)));
         }
         Verdict::Forward
     });
-    ann.use_proxy(&proxy).create_command(&["sync"]).output().unwrap();
-    let text = receiver.try_recv().unwrap();
+    ann.use_proxy(&proxy).create_command(&["save", "-m", "edit"]).output().unwrap();
+    let [status, _, diff, text] = receiver.try_recv().unwrap();
+    assert!(status.starts_with("modified  a\n") && !status.contains("run it again"), "{status}");
+    assert!(diff.ends_with("-1\n+2\n"), "{diff}");
     assert!(
         text.contains("Waiting for another command") && text.contains("another command is running")
     );

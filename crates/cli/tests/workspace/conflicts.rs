@@ -138,7 +138,8 @@ fn random_commands_of_two_users_lose_no_work_and_converge() {
         let after = user.take_snapshot();
         for (path, file) in before.iter().filter(|(path, file)| after.get(*path) != Some(file)) {
             let hash = ContentHash::compute(&file.0).to_string();
-            let is_saved = user.get_log(path).iter().any(|version| version["hash"] == hash);
+            let is_saved = file.0.starts_with(b"<<<<<<<")
+                || user.get_log(path).iter().any(|version| version["hash"] == hash);
             assert!(is_saved, "step={step}: `{command}` lost {path}");
         }
     }
@@ -148,6 +149,7 @@ fn random_commands_of_two_users_lose_no_work_and_converge() {
     }
     let report = ann.run_json(&["sync", "--on-conflict", "newest"], 0);
     for path in list_fields(&report["conflicts"], "path") {
+        ann.write_file(path, "merged by hand");
         ann.run_json(&["resolve", path], 0);
     }
     bob.run_json(&["sync"], 0);
@@ -160,6 +162,7 @@ fn a_repeated_resolve_succeeds_without_another_version() {
     bob.run_json(&["resolve", "a"], 1);
     ann.save_file("a", "ann", 0);
     bob.save_file("a", "bob", 3);
+    bob.write_file("a", "ann and bob");
     for expected_count in [1, 0] {
         let report = bob.run_json(&["resolve", "a", "-m", "merge\nof both"], 0);
         assert_eq!(list_fields(&report["files"], "path").len(), expected_count);

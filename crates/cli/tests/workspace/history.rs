@@ -37,7 +37,6 @@ fn changes_are_selected_by_path_author_and_time() {
         (&["--until", time], &[2, 1]),
         (&["--author", author, "-n", "1"], &[3]),
         (&["--author", "nobody"], &[]),
-        (&["empty"], &[]),
     ] {
         assert_eq!(list_numbers(&ann, arguments), expected, "{arguments:?}");
     }

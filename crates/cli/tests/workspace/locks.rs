@@ -45,8 +45,9 @@ fn edit_locks_and_updates_a_lockable_file_and_save_releases_it() {
     bob.run_json(&["lock", "art/a.map"], 3);
     ann.save_file("art/a.map", "3", 0);
     assert!(is_read_only(&ann, "art/a.map"));
+    assert!(bob.run_text(&["edit", "art"], 3).contains("reload    art/a.map\n"));
+    assert_eq!((bob.read_text("art/a.map"), list_locks(&bob).len()), ("3".into(), 2));
     bob.run_json(&["edit", "art"], 0);
-    assert_eq!(bob.read_text("art/a.map"), "3");
     bob.write_file("art/a.map", "4");
     assert!(bob.run_text(&["unlock", "art"], 1).contains("has unsaved changes"));
     bob.run_json(&["edit", "--close", "art"], 0);
@@ -150,15 +151,14 @@ fn a_lost_reply_neither_refuses_the_winner_nor_ends_a_later_lock() {
     ann.run_json(&["lock", "notes"], 0);
     ann.write_file("notes", "ann");
     assert!(unlucky.run_text(&["save", "-m", "edit"], 0).contains("tries again"));
-    bob.run_json(&["lock", "notes"], 0);
+    assert_eq!(bob.run_json(&["lock", "notes"], 3)["locked"][0], "notes");
     assert_eq!(ann.run_json(&["sync"], 0)["locks"]["released"][0], "notes");
     ann.run_json(&["lock", "notes"], 3);
     // A rebuilt state still releases the lock.
     fs::remove_dir_all(bob.root.join(".deltastore")).unwrap();
     bob.run_json(&["init", "game"], 0);
     bob.run_json(&["sync"], 0);
-    bob.save_file("notes", "bob", 0);
-    ann.run_json(&["lock", "notes"], 0);
+    bob.save_file("notes", "bob", 0); ann.run_json(&["lock", "notes", "--accept-update"], 0);
 }
 
 #[test]
@@ -219,7 +219,7 @@ fn a_lagging_site_gets_the_last_holders_version_and_an_isolated_one_says_so() {
         at_a.save_file("level", round, 0);
         // Site c may have led the log, so that the release has to wait for a takeover.
         at_a.run_json(&["unlock", "level"], 0);
-        at_c.run_json(&["edit", "level"], 0);
+        assert_eq!(at_c.run_json(&["edit", "level", "--accept-update"], 0)["updated"][0], "level");
         assert_eq!(at_c.read_text("level"), round);
         at_c.run_json(&["unlock", "level"], 0);
     }

@@ -78,6 +78,8 @@ struct Model<'a> {
     actors: Vec<Actor>,
     /// The options that select each tag and change number seen so far.
     targets: Vec<[String; 2]>,
+    /// The contents with conflict markers that commands have written.
+    marked_hashes: BTreeSet<String>,
     has_backup: bool,
     kill_probability: f64,
     last_duration: Duration,
@@ -110,6 +112,7 @@ impl<'a> Model<'a> {
             observer,
             actors,
             targets: Vec::new(),
+            marked_hashes: BTreeSet::new(),
             has_backup: false,
             kill_probability: 0.15,
             last_duration: Duration::ZERO,
@@ -130,6 +133,10 @@ impl<'a> Model<'a> {
         let is_killed =
             self.random.random_bool(self.kill_probability) && !has_option(&["--include"]);
         let delay = self.last_duration.mul_f64(self.random.random());
+        let root = &self.actors[index].user.root;
+        let texts = KEYS.iter().filter_map(|key| fs::read(locate_key(root, key)).ok());
+        let marked = texts.filter(|text| text.starts_with(b"<<<<<<<"));
+        self.marked_hashes.extend(marked.map(|text| blake3::hash(&text).to_hex()[..12].into()));
         let (user, start) = (&self.actors[index].user, Instant::now());
         let before = read_tree(&user.root);
         let mut command = user.create_command(arguments);
@@ -208,7 +215,9 @@ impl<'a> Model<'a> {
         let actor = &mut self.actors[index];
         actor.may_have_pending_save &= outcome.status == 1;
         if outcome.status != 1 && paths.is_empty() && !actor.may_have_lost_versions {
-            actor.changed_keys.clear();
+            let is_refused = !outcome.report["overlapping"][0].is_null();
+            let included = KEYS.map(|key| actor.includes_key(key).then_some(key));
+            actor.changed_keys.retain(|key| is_refused || !included.contains(&Some(key)));
         }
         Some(outcome.status)
     }
@@ -283,10 +292,14 @@ impl<'a> Model<'a> {
             let id = list_fields(&conflict["heads"], "id").choose(&mut self.random).copied();
             let take = id.filter(|_| self.random.random()).map(|id| format!("--take={id}"));
             self.actors[index].mark_changed(&path.to_lowercase());
-            self.run_command(
-                index,
-                &Vec::from_iter(["resolve", path].into_iter().chain(take.as_deref())),
-            );
+            let arguments = Vec::from_iter(["resolve", path].into_iter().chain(take.as_deref()));
+            let outcome = self.run_command(index, &arguments);
+            if outcome.is_some_and(|outcome| !outcome.report["overlapping"][0].is_null()) {
+                let text = self.create_unique_text();
+                fs::write(clear_path(&self.actors[index].user.root, &path.to_lowercase()), text)
+                    .unwrap();
+                self.run_command(index, &arguments);
+            }
         }
     }
 

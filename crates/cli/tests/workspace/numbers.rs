@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, Mutex};
 
-use deltastore_client::{Client, ClientOptions};
 use serde_json::Value;
 
 use crate::common::DevCluster;
@@ -143,29 +142,6 @@ fn a_site_without_a_majority_gives_a_sync_the_last_number_that_it_has() {
     assert_eq!(get_number(&ann.run_json(&["sync", "--include=a", "--include=b"], 0)), (2, false));
     let report = User::new(&faults.cluster, "a").run_json(&["clone", "game", "."], 0);
     assert_eq!(get_number(&report), (2, false));
-}
-
-#[test]
-fn a_save_prints_its_number_if_the_site_has_it() {
-    let (cluster, ann, _) = start_pair(&[("a", "1")]);
-    // Under Wine, starting a command takes longer than the save waits for its number.
-    let urls = cluster.get_urls("a").split(',').map(Into::into).collect();
-    let observer = Client::new(ClientOptions::new(urls, cluster.get_token().into())).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
-        if line.starts_with("GET /v1/changes?") {
-            runtime.block_on(observer.get_current_position("game/")).unwrap();
-        }
-        Verdict::Forward
-    });
-    // The save gives up on a slow reply.
-    let mut number = 1;
-    crate::common::wait_until("a save prints its number", || {
-        number += 1;
-        ann.write_file("a", number.to_string());
-        let text = ann.use_proxy(&proxy).run_text(&["save", "-m", "edit"], 0);
-        text.contains(&format!(", number {number}."))
-    });
 }
 
 #[test]

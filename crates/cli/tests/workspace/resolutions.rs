@@ -66,7 +66,7 @@ fn a_directory_is_resolved_as_one_change() {
     let paths = ["art/a", "art/b", "art/outdated", "other"];
     let (_cluster, ann, bob) = start_pair(&paths.map(|path| (path, "1")));
     for path in paths {
-        ann.save_file(path, "ann", 0);
+        ann.save_file(path, "ann\0", 0);
     }
     for path in ["art/a", "art/b", "other"] {
         bob.save_file(path, "bob", 3);
@@ -99,6 +99,7 @@ fn an_edit_of_a_moved_file_is_resolved_into_its_new_path() {
     }
     // Ann's edit after the move is still a head.
     assert_eq!(list_fields(&ann.run_json(&["sync"], 3)["conflicts"], "path"), ["new/both"]);
+    bob.write_file("new/both", "ann and bob");
     bob.run_json(&["resolve", "new/both"], 0);
     for user in [&ann, &bob] {
         user.run_json(&["sync"], 0);

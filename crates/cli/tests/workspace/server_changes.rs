@@ -119,12 +119,15 @@ fn a_number_that_was_given_again_after_a_restore_is_noticed() {
 fn a_lost_version_that_an_earlier_token_hid_is_kept() {
     let mut faults = FaultyCluster::start();
     let ann = User::new(&faults.cluster, "a");
-    ann.run_json(&["clone", "game", ".", "--include", "art"], 0);
+    ann.run_json(&["clone", "game", "."], 0);
     let restricted = ann.use_token(&ann.create_token(&["--read=game/art"]));
     faults.take_backup();
     ann.save_file("excluded", "1", 0);
     faults.restore_backup();
-    assert_eq!(list_differences(&restricted.run_json(&["sync"], 3)), ["unreadable excluded"]);
+    assert_eq!(
+        list_differences(&restricted.run_json(&["sync", "--include", "art"], 3)),
+        ["unreadable excluded"]
+    );
     assert_eq!(list_differences(&ann.run_json(&["sync"], 3)), ["lost excluded"]);
     assert_eq!(ann.list_unsaved(), ["added excluded"]);
 }

@@ -78,8 +78,18 @@ fn a_workspace_holds_only_its_included_directories() {
     assert_eq!(list_paths(), ["art/a", "art/new", "maps/c", "maps/new"]);
     farm.write_file("maps/c", "unsaved");
     farm.run_json(&["sync", "--include", "art"], 3);
+    farm.write_file("art.meta", "guid: 2");
+    assert_eq!(
+        farm.run_json(&["save", "-m", "kept"], 3)["excluded"],
+        serde_json::json!(["maps/c"])
+    );
+    farm.run_json(&["save", "art.meta", "-m", "named"], 1);
+    farm.run_json(&["mv", "art/a", "code/a"], 1);
+    assert!(ann.get_heads("art.meta").is_empty());
+    fs::remove_file(farm.root.join("art.meta")).unwrap();
+    farm.run_json(&["sync", "--include", "art", "--include", "maps"], 0);
     farm.run_json(&["save", "-m", "kept"], 0);
-    farm.run_json(&["sync"], 0);
+    farm.run_json(&["sync", "--include", "art"], 0);
     assert_eq!(list_paths(), ["art/a", "art/new"]);
     assert!(farm.run_text(&["sync", "--include", "typo"], 0).contains("\"typo\" has no files"));
     farm.run_json(&["sync", "--include", ".", "--on-conflict", "newest"], 0);
@@ -119,14 +129,10 @@ fn ignore_files_above_a_partial_workspace_apply() {
 }
 
 #[test]
-fn an_exact_sync_keeps_the_files_that_are_ignored_before_or_after_it() {
+fn one_exact_sync_keeps_only_the_files_that_its_target_ignores() {
     let (_cluster, ann, _) = start_pair(&[(".deltastoreignore", "after")]);
     ann.save_file(".deltastoreignore", "before", 0);
     ["after", "before/a", "never"].iter().for_each(|path| ann.write_file(path, "local"));
-    let report = ann.run_json(&["sync", "--exact", "--change", "1"], 3);
-    assert_eq!(list_differences(&report), ["untracked before/a"]);
-    assert_eq!(
-        Vec::from_iter(ann.take_snapshot().into_keys()),
-        [".deltastoreignore", "after", "before/a"]
-    );
+    ann.run_json(&["sync", "--exact", "--change", "1"], 0);
+    assert_eq!(Vec::from_iter(ann.take_snapshot().into_keys()), [".deltastoreignore", "after"]);
 }

@@ -122,7 +122,12 @@ fn a_file_that_is_open_for_writing_is_neither_replaced_nor_removed() {
 #[test]
 fn a_sync_that_is_killed_at_any_change_of_the_tree_ends_with_the_tree_of_a_clone() {
     let (cluster, ann, _) = start_pair(&[("art/maps/a", "1"), ("art/b", "2"), ("old/c", "3")]);
+    ann.save_file("removed", "5", 0);
+    ann.save_file("edited", "6", 0);
     ann.run_json(&["tag", "create", "old"], 0);
+    ann.run_json(&["rm", "removed"], 0);
+    ann.run_json(&["mv", "edited", "renamed"], 0);
+    ann.write_file("renamed", "7");
     for [source, destination] in [["art/b", "art/B"], ["art", "Art"], ["old", "new/er"]] {
         ann.run_json(&["mv", source, destination], 0);
     }

@@ -6,7 +6,9 @@ use deltastore_client::{Result, VersionReference};
 use deltastore_model::{Content, StorageKey, VersionId};
 use serde::Deserialize;
 
-use super::{Base, FileMode, FileState, FileValue, Head, Setting, State, Update};
+use crate::state::file::{Base, FileMode, FileState, FileValue, Head};
+use crate::state::setting::Setting;
+use crate::state::{State, Update, setting};
 
 #[derive(Deserialize)]
 struct FileValueV1 {
@@ -77,7 +79,7 @@ impl From<FileStateV1> for FileState {
 
 /// Returns the records of `old`, which has format 1, in the current format. The feed cursor is
 /// dropped, so that the next sync lists all versions and finds those that are symbolic links.
-pub(super) fn convert_state(old: &State) -> Result<Update> {
+pub fn convert_state(old: &State) -> Result<Update> {
     let mut update = Update::default();
     for index in old.find_range("") {
         let (_, _, file): (bool, bool, FileStateV1) =
@@ -85,17 +87,17 @@ pub(super) fn convert_state(old: &State) -> Result<Update> {
         update.put_file(old.get_key(index), &file.into());
     }
     // These have the same encoding in both formats.
-    for key in [Setting::Prefix, Setting::PendingSave].map(Setting::get_key) {
+    for key in [setting::PREFIX.key, setting::PENDING_SAVE.key] {
         update.0.put_value(key, old.table.find_value(key).unwrap_or_default());
     }
     let writes: Option<Vec<(String, FileStateV1, Option<FileValueV1>)>> =
-        old.get_setting(Setting::PendingWrites)?;
+        old.get_setting(Setting::new(setting::PENDING_WRITES.key))?;
     if let Some(writes) = writes {
         let writes: Vec<_> = writes
             .into_iter()
             .map(|(key, file, value)| (key, FileState::from(file), value.map(FileValue::from)))
             .collect();
-        update.put_setting(Setting::PendingWrites, &writes);
+        update.put_setting(setting::PENDING_WRITES, &writes);
     }
     Ok(update)
 }
@@ -122,7 +124,7 @@ mod tests {
 
     fn check_workspace(root: &Path) {
         let mut workspace = Workspace::open(root).unwrap();
-        let status = workspace.get_status(&Selection::select_all()).unwrap();
+        let status = crate::commands::get_status(&mut workspace, &Selection::select_all()).unwrap();
         let changes: Vec<_> =
             status.files.iter().map(|file| (&*file.path, file.copied_from.as_deref())).collect();
         let expected =

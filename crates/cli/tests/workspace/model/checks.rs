@@ -54,7 +54,10 @@ impl Model<'_> {
         let actor = &self.actors[index];
         let after = list_files(&read_tree(&actor.user.root));
         for (key, value) in list_files(before) {
-            if after.values().all(|kept| kept.hash != value.hash) {
+            // Conflict markers are the work of `resolve`, not of a user.
+            if !self.marked_hashes.contains(&value.hash)
+                && after.values().all(|kept| kept.hash != value.hash)
+            {
                 let sites = if must_advance && actor.includes_key(&key) {
                     &[actor.site][..]
                 } else {
@@ -87,7 +90,9 @@ impl Model<'_> {
         for (key, value) in
             files.iter().filter(|(key, _)| actor.changed_keys.contains(key.as_str()))
         {
-            let must_be_stored = is_whole && !actor.may_have_lost_versions;
+            let is_refused = !outcome.report["overlapping"][0].is_null();
+            let must_be_stored =
+                is_whole && !is_refused && actor.includes_key(key) && !actor.may_have_lost_versions;
             let is_stored = || SITES.iter().any(|site| self.has_content(site, key, value));
             assert!(!must_be_stored || is_stored(), "{key} is not stored");
         }

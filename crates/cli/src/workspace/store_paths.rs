@@ -1,0 +1,74 @@
+//! Reading a path of the store. In a workspace, it may also be relative to the current directory.
+
+use std::path::{Path, PathBuf};
+
+use deltastore_client::{Client, Method, encode_url_text, ignore_error};
+use deltastore_model::api::ListReply;
+use deltastore_model::{ErrorCode, FilePath, fold_path};
+use deltastore_workspace::{Workspace, find_root};
+
+/// Returns the current directory, if it is in a workspace.
+pub fn find_workspace_directory() -> Option<PathBuf> {
+    std::env::current_dir().ok().filter(|directory| find_root(directory).is_some())
+}
+
+async fn has_prefix(client: &Client, prefix: &str) -> anyhow::Result<bool> {
+    let target = format!("/v1/list?deleted=true&limit=1&prefix={}", encode_url_text(prefix));
+    let page = client.call_json::<ListReply>(Method::GET, &target, None::<&()>).await;
+    let page = ignore_error(page, ErrorCode::Forbidden)?;
+    Ok(page.is_some_and(|page| !page.files.is_empty() || page.next_cursor.is_some()))
+}
+
+async fn has_file(client: &Client, path: &FilePath) -> anyhow::Result<bool> {
+    let heads = ignore_error(client.get_heads(path).await, ErrorCode::Forbidden)?;
+    Ok(heads.is_some_and(|heads| !heads.is_empty()))
+}
+
+/// Returns whether the store has or had the file or the directory `path`.
+async fn has_path(client: &Client, path: &str) -> anyhow::Result<bool> {
+    let Ok(path) = FilePath::parse(path.trim_end_matches('/')) else { return Ok(false) };
+    let directory = format!("{path}/");
+    let (is_file, is_directory) =
+        tokio::try_join!(has_file(client, &path), has_prefix(client, &directory))?;
+    Ok(is_file || is_directory)
+}
+
+fn create_unmatched_error(text: &str) -> anyhow::Error {
+    ErrorCode::NotFound
+        .with_message(format!("path={text:?} matches no file; `deltastore ls` lists what exists"))
+        .into()
+}
+
+/// Fails unless the store has or had a file whose path starts with `prefix`.
+pub async fn check_matched(client: &Client, prefix: &str) -> anyhow::Result<()> {
+    has_prefix(client, prefix).await?.then_some(()).ok_or_else(|| create_unmatched_error(prefix))
+}
+
+/// Returns `text` as a path or a prefix of the store. Unless the store has that path, one that the
+/// workspace around the current directory has is relative. A relative directory gets a final `/`.
+pub async fn locate_path(text: &str, client: &Client) -> anyhow::Result<String> {
+    let literal = text.replace(std::path::is_separator, "/");
+    let Some(directory) = find_workspace_directory().filter(|_| !text.is_empty()) else {
+        return Ok(literal);
+    };
+    let workspace = Workspace::open_for_reading(&directory)?;
+    let (prefix, relative) =
+        (workspace.get_prefix().to_owned(), workspace.convert_path(&directory, Path::new(text)));
+    let is_known = relative.as_ref().is_ok_and(|path| workspace.has_path(path));
+    drop(workspace);
+    let is_in_depot = fold_path(&literal).split('/').next() == fold_path(&prefix).split('/').next();
+    if (is_in_depot && !is_known) || has_path(client, &literal).await? {
+        return Ok(literal);
+    }
+    let path = prefix + &relative?;
+    if is_known || has_path(client, &path).await? {
+        let is_directory = directory.join(text).is_dir() || literal.ends_with('/');
+        return Ok(if is_directory && !path.ends_with('/') { path + "/" } else { path });
+    }
+    check_matched(client, &literal).await.map(|()| literal)
+}
+
+/// Like `locate_path`, for one file.
+pub async fn locate_file(text: &str, client: &Client) -> anyhow::Result<FilePath> {
+    Ok(FilePath::parse(&locate_path(text, client).await?)?)
+}

@@ -1,0 +1,33 @@
+//! One function for each command. Each observes the three states, asks the planner, and gives the
+//! plan to the executor.
+
+pub(crate) mod diff;
+pub(crate) mod edit;
+pub(crate) mod executor;
+pub(crate) mod held_locks;
+pub(crate) mod lock;
+pub(crate) mod observe;
+pub(crate) mod pick;
+pub(crate) mod resolve;
+pub(crate) mod restore;
+pub(crate) mod save;
+pub(crate) mod status;
+pub(crate) mod sync;
+pub(crate) mod tag;
+pub(crate) mod transfer;
+
+pub use self::diff::{UnsavedDifference, list_unsaved_differences};
+pub use self::edit::{close_paths, has_lockable_files, mark_files, open_paths};
+pub use self::held_locks::settle_locks;
+pub use self::lock::{lock_paths, unlock_paths};
+pub use self::pick::{pick_change, undo_change};
+pub use self::resolve::{MergeInputs, MergeTool, ResolveOptions, resolve_file};
+pub use self::restore::{restore_file, restore_tree, revert_files};
+pub use self::save::{SaveOptions, StalePolicy, save_files};
+pub use self::status::{fetch_status, get_status};
+pub use self::sync::target::SyncTarget;
+pub use self::sync::{SyncOptions, sync_files};
+pub use self::tag::{create_tag_request, list_versions};
+pub use self::transfer::{copy_path, move_path, remove_paths};
+pub use crate::remote::locks::end_locks_anywhere;
+pub use crate::working_copy::wildcards::expand_wildcards;

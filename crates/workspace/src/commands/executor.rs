@@ -1,0 +1,197 @@
+//! Applying a `Plan`, so that a kill or a power loss at any point loses nothing.
+//!
+//! The intended states are made durable first. Each file is then written into `.deltastore/`, synced
+//! and renamed into place, and the new states are recorded once the renames are durable. After an
+//! interruption, `recover_writes` decides which writes happened. Last, empty directories are removed
+//! and names get their case; both steps depend on the state alone, so that they can be repeated.
+
+pub(crate) mod aliases;
+pub(crate) mod permissions;
+pub(crate) mod prune;
+pub(crate) mod recovery;
+pub(crate) mod writer;
+
+use std::collections::HashSet;
+
+use deltastore_client::Result;
+use deltastore_model::fold_path;
+
+use crate::commands::executor::aliases::{record_aliases, rename_aliases};
+use crate::commands::executor::permissions::update_moved_permissions;
+use crate::commands::executor::prune::prune_directories;
+use crate::commands::executor::writer::{WriteResult, get_download_directory, perform_writes};
+use crate::commands::held_locks::{lock_for_edit, release_keys};
+use crate::commands::observe::load_constraints;
+use crate::plan::constraints::LockChanges;
+use crate::plan::renames::{pair_renames, record_renames};
+use crate::plan::{Plan, Write, WriteSource};
+use crate::remote::depot::Depot;
+use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
+use crate::state::file::FileState;
+use crate::state::pending::PendingRename;
+use crate::state::{State, Update, setting};
+use crate::working_copy::get_local_value;
+use crate::workspace::Workspace;
+
+/// What a plan has done to the working files.
+#[derive(Default)]
+pub struct Applied {
+    pub files: Vec<FileChange>,
+    pub failures: Vec<Failure>,
+}
+
+/// Adds the state after `result` to `update`, and the outcome to `applied`.
+fn record_result(write: &Write, result: &WriteResult, update: &mut Update, applied: &mut Applied) {
+    let Write { key, file, local, target, value, source, .. } = write;
+    match result {
+        Ok(stat) => {
+            let stat = stat.filter(|_| *value == target.get_base_value());
+            update.put_file(key, &FileState { stat, ..target.clone() });
+            let kind = ChangeKind::classify(local.is_some(), value.is_some());
+            let id = match source {
+                WriteSource::Version(version) => Some(version.id),
+                _ => target.get_base_id().filter(|_| *value == target.get_base_value()),
+            };
+            let origin = target.source.as_ref().filter(|origin| Some(origin.id) != id);
+            let copied_from = origin.map(|origin| origin.path.to_string());
+            applied.files.push(FileChange { path: target.path.clone(), kind, id, copied_from });
+        }
+        Err(error) => {
+            // The failure may have shown that the metadata hides an edit.
+            update.put_file(key, &FileState { stat: None, ..file.clone() });
+            applied.failures.push(Failure::new(&target.path, error));
+        }
+    }
+}
+
+/// Returns the keys to which `plan` writes conflict markers, or moves a file that has them.
+fn list_marked_keys(state: &State, plan: &Plan) -> Result<HashSet<String>> {
+    let marked = state.get_or_default(setting::CONFLICT_MARKERS)?;
+    let has_markers = |write: &&Write| match (&write.source, write.renamed_from) {
+        (WriteSource::Text(text), _) => text.has_conflicts,
+        (WriteSource::Move, Some(old)) => marked.contains_key(&plan.writes[old].key),
+        _ => false,
+    };
+    Ok(plan.writes.iter().filter(has_markers).map(|write| write.key.clone()).collect())
+}
+
+/// Commits `plan.update`, and what `recover_writes` needs to know of the writes.
+fn commit_intentions(
+    workspace: &mut Workspace,
+    plan: &mut Plan,
+    marked_keys: &HashSet<String>,
+) -> Result<()> {
+    let mut update = std::mem::take(&mut plan.update);
+    let written = plan.writes.iter().filter(|write| write.value.is_some());
+    record_aliases(
+        workspace,
+        &mut update,
+        &Vec::from_iter(written.map(|write| &*write.target.path)),
+    )?;
+    if !plan.writes.is_empty() {
+        let writes = plan.writes.iter().map(|w| (w.key.clone(), w.target.clone(), w.value));
+        update.put_setting(setting::PENDING_WRITES, &writes.collect());
+        let renames = plan.list_renames().filter_map(|(old, new)| {
+            let old_value = get_local_value(&old.local)?;
+            Some(PendingRename { old_key: old.key.clone(), old_value, new_key: new.key.clone() })
+        });
+        update.put_setting(setting::PENDING_RENAMES, &renames.collect());
+        workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
+            marked.extend(marked_keys.iter().map(|key| (key.clone(), false)));
+        })?;
+        workspace.files.clear_write_log();
+    }
+    workspace.state.commit_update(update)
+}
+
+/// Applies `plan`. A file that fails keeps the state `Write::file`. Without `depot`, no write may
+/// need a download.
+pub async fn execute_plan(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    mut plan: Plan,
+) -> Result<Applied> {
+    pair_renames(&mut plan);
+    let marked_keys = list_marked_keys(&workspace.state, &plan)?;
+    commit_intentions(workspace, &mut plan, &marked_keys)?;
+    let (mut update, mut applied, mut absent_keys) =
+        (Update::default(), Applied::default(), HashSet::new());
+    let results = perform_writes(workspace, depot, &plan.writes).await?;
+    for (write, result) in plan.writes.iter().zip(&results) {
+        record_result(write, result, &mut update, &mut applied);
+        absent_keys.extend((write.value.is_none() || result.is_err()).then_some(&*write.key));
+    }
+    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
+        for (Write { key, .. }, _) in
+            plan.writes.iter().zip(&results).filter(|(_, result)| result.is_ok())
+        {
+            match marked_keys.contains(key) {
+                true => marked.insert(key.clone(), true),
+                false => marked.remove(key),
+            };
+        }
+    })?;
+    workspace.state.commit_update(update)?;
+    if applied.failures.is_empty() && !plan.writes.is_empty() {
+        // Otherwise, the next command resumes the downloads.
+        workspace.files.remove_temporary_directory(&get_download_directory(workspace));
+    }
+    let renames = Vec::from_iter(plan.list_renames().map(|(old, new)| (&*old.key, &*new.key)));
+    update_moved_permissions(workspace, plan.writes.iter().map(|write| &*write.key), &renames)?;
+    finish_writes(workspace, &absent_keys, &mut applied).map(|()| applied)
+}
+
+/// Applies a plan that makes unsaved work, under the locks that it needs. A lock that another holder
+/// has refuses the plan. If the cluster does not answer, the plan is applied with a warning.
+pub async fn execute_edit(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    mut plan: Plan,
+) -> Result<EditReport> {
+    pair_renames(&mut plan);
+    record_renames(&workspace.prefix, &mut plan)?;
+    let LockChanges { needed, mut obsolete } = load_constraints(workspace)?.admit_plan(&plan)?;
+    let mut locks = LockNotices::default();
+    let is_rewritten =
+        |write: &&Write| write.file.is_open && write.local.is_some() && write.value.is_some();
+    let updated =
+        plan.writes.iter().filter(is_rewritten).map(|write| write.target.path.clone()).collect();
+    lock_for_edit(workspace, depot, &needed, &mut locks).await?;
+    let result = execute_plan(workspace, depot, plan).await;
+    let failed: Option<HashSet<_>> = result
+        .as_ref()
+        .ok()
+        .map(|applied| applied.failures.iter().map(|f| fold_path(&f.path)).collect());
+    let has_failed = |key: &String| failed.as_ref().is_none_or(|keys| keys.contains(key));
+    obsolete.retain(|key| !has_failed(key));
+    obsolete.extend(needed.into_keys().filter(has_failed));
+    locks.acquired.retain(|path| !has_failed(&fold_path(path)));
+    release_keys(workspace, depot, &obsolete, &mut locks).await?;
+    result.map(|Applied { files, failures }| EditReport { files, failures, updated, locks })
+}
+
+/// Brings the directories and the spellings to the committed state, and ends the pending writes.
+pub fn finish_writes(
+    workspace: &mut Workspace,
+    absent_keys: &HashSet<&str>,
+    applied: &mut Applied,
+) -> Result<()> {
+    let mut update = Update::default();
+    prune_directories(workspace, absent_keys, &mut update)?;
+    rename_aliases(workspace, &mut update, applied)?;
+    if workspace.state.has_setting(setting::PENDING_WRITES) {
+        update.remove_setting(setting::PENDING_WRITES);
+        update.remove_setting(setting::PENDING_RENAMES);
+        workspace.files.clear_write_log();
+    }
+    workspace.state.commit_update(update)
+}
+
+/// Gives `files` other versions or shown heads, without touching their working files.
+pub fn commit_files(workspace: &mut Workspace, files: Vec<(String, FileState)>) -> Result<()> {
+    let mut update = Update::default();
+    files.iter().for_each(|(key, file)| update.put_file(key, file));
+    record_aliases(workspace, &mut update, &[])?;
+    workspace.state.record_moved_keys(&mut update, files.into_iter().map(|(key, _)| key))?;
+    workspace.state.commit_update(update)
+}

@@ -1,0 +1,46 @@
+//! Removing the directories that no version needs.
+
+use std::collections::{BTreeSet, HashSet};
+
+use deltastore_client::Result;
+
+use crate::names::DIRECTORY_MARKER;
+use crate::paths::{join_path, list_ancestors};
+use crate::state::{Update, setting};
+use crate::working_copy::locator::Locator;
+use crate::working_copy::sync_ancestors;
+use crate::workspace::Workspace;
+
+/// Removes the empty directories above the absent files `keys`, except those with a tracked
+/// marker that is not in `keys`.
+pub fn prune_directories(
+    workspace: &Workspace,
+    keys: &HashSet<&str>,
+    update: &mut Update,
+) -> Result<()> {
+    let previous = workspace.state.get_or_default(setting::OBSOLETE_DIRECTORIES)?;
+    let retried: Vec<_> = previous.iter().map(|key| join_path(key, DIRECTORY_MARKER)).collect();
+    let directories = list_ancestors(retried.iter().map(String::as_str).chain(keys.clone()));
+
+    let (mut locator, mut obsolete) = (Locator::new(&*workspace.files), BTreeSet::new());
+    let mut removed = Vec::new();
+    for key in directories.into_iter().rev().filter(|key| !key.is_empty()) {
+        if workspace.state.has_tracked_marker(key)?
+            && !keys.contains(&*join_path(key, DIRECTORY_MARKER))
+        {
+            continue;
+        }
+        for location in locator.find_directories(key).unwrap_or_default() {
+            let is_current = workspace.files.is_current_directory(&location);
+            if !is_current && workspace.files.remove_directory(&location).is_ok() {
+                removed.push(key);
+            } else if workspace.files.is_empty_directory(&location) {
+                obsolete.insert(key.to_owned());
+            }
+        }
+    }
+    if obsolete != previous {
+        update.put_setting(setting::OBSOLETE_DIRECTORIES, &obsolete);
+    }
+    sync_ancestors(&*workspace.files, removed.into_iter())
+}

@@ -1,0 +1,254 @@
+//! Changing the working files, in an order that leaves every renamed file one name.
+
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use deltastore_client::{Download, Error, FileStat, LocalBase, Result, VersionReference};
+use deltastore_model::VersionId;
+use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
+
+use crate::content_cache::ReplacedFile;
+use crate::names::STATE_DIRECTORY;
+use crate::plan::{Write, WriteSource};
+use crate::remote::depot::Depot;
+use crate::state::file::{FileMode, FileValue};
+use crate::working_copy::installer::Installer;
+use crate::working_copy::locator::Locator;
+use crate::working_copy::{
+    Installation, WorkingCopy, get_local_value, map_in_parallel, sync_ancestors,
+};
+use crate::workspace::Workspace;
+
+/// A file system creates one file at a time in a directory, so many small downloads are spread over
+/// up to this many subdirectories.
+const SHARD_COUNT_MAX: usize = 32;
+const FILE_COUNT_PER_SHARD: usize = 64;
+
+/// The metadata of the written file, if any later write changes it.
+pub type WriteResult = Result<Option<FileStat>>;
+
+pub fn get_download_directory(workspace: &Workspace) -> PathBuf {
+    workspace.get_root().join(STATE_DIRECTORY).join("downloads")
+}
+
+/// Returns the working file of `write` if it holds its parent version.
+fn find_local_base(workspace: &Workspace, write: &Write) -> Option<LocalBase> {
+    let local = write.local.as_ref().filter(|local| local.value.mode != FileMode::SymbolicLink)?;
+    let version = workspace.prefix.create_reference(&write.file.path, write.file.base).ok()??;
+    let file = workspace.files.get_path(&local.location);
+    (version.content == local.value.content).then_some(LocalBase { file, version })
+}
+
+struct Writer<'a> {
+    workspace: &'a Workspace,
+    writes: &'a [Write],
+    locator: Locator<'a>,
+    directory: PathBuf,
+    shard_count: usize,
+    /// By the version that a replaced file holds.
+    retained_paths: HashMap<VersionId, PathBuf>,
+    /// With the index of the write of each.
+    installations: Vec<(usize, Installation)>,
+    /// With the index of the installation of each.
+    downloads: Vec<(usize, Download)>,
+    used_ids: HashSet<VersionId>,
+}
+
+impl Writer<'_> {
+    /// A large version has the same path in every command, so that its download resumes.
+    fn choose_output_path(&mut self, index: usize, version: &VersionReference) -> PathBuf {
+        let is_small = version.content.size <= BATCH_CONTENT_BYTES_MAX;
+        let shard = if is_small { usize::from(version.id.0[0]) % self.shard_count } else { 0 };
+        let name = if self.used_ids.insert(version.id) {
+            version.id.to_string()
+        } else {
+            format!("copy-{index}")
+        };
+        self.directory.join(shard.to_string()).join(name)
+    }
+
+    /// Performs the write `index`, or queues its installation.
+    fn start_write(&mut self, index: usize, value: FileValue) -> WriteResult {
+        let (workspace, write) = (self.workspace, &self.writes[index]);
+        let (files, old) = (&workspace.files, write.renamed_from.map(|old| &self.writes[old]));
+        let location = match &write.local {
+            Some(local) => local.location.clone(),
+            None => self.locator.reserve_file(&write.target.path)?,
+        };
+        let (mut retained_path, moved) = (None, old.and_then(|old| old.local.as_ref()));
+        let temporary_path = match (&write.source, moved) {
+            (WriteSource::Move, Some(moved)) => {
+                write.local.iter().try_for_each(|replaced| files.remove_file(replaced))?;
+                return files.move_file(moved, &location);
+            }
+            _ if write.creates_directory() || get_local_value(&write.local) == Some(value) => {
+                return Ok(None);
+            }
+            (WriteSource::Copy(source), _) => {
+                return files.copy_file(source, &location).map(|()| None);
+            }
+            (WriteSource::Text(text), _) => {
+                let path = self.directory.join(format!("merge-{index}"));
+                files.write_temporary_file(&path, &text.bytes).map(|()| path)?
+            }
+            _ => {
+                let message = || {
+                    Error::Workspace(format!(
+                        "path={:?} has no version to write",
+                        write.target.path
+                    ))
+                };
+                let version = write.find_version(&workspace.prefix)?.ok_or_else(message)?;
+                let (output, base) =
+                    (self.choose_output_path(index, &version), find_local_base(workspace, write));
+                retained_path =
+                    base.as_ref().and_then(|base| self.retained_paths.remove(&base.version.id));
+                let base = base.or_else(|| find_local_base(workspace, old?));
+                self.downloads.push((
+                    self.installations.len(),
+                    Download { version, output: output.clone(), base },
+                ));
+                output
+            }
+        };
+        let (size, expected, mode) = (value.content.size, write.local.clone(), value.mode);
+        self.installations.push((
+            index,
+            Installation { temporary_path, size, location, expected, mode, retained_path },
+        ));
+        Ok(None)
+    }
+
+    /// Downloads and installs the queued files.
+    async fn install_files(self, depot: Option<&Depot<'_>>, results: &mut [WriteResult]) {
+        let (write_indexes, installations): (Vec<_>, Vec<_>) =
+            self.installations.into_iter().unzip();
+        let (download_indexes, downloads): (Vec<_>, Vec<_>) = self.downloads.into_iter().unzip();
+        let installer = Arc::new(Installer::new(self.workspace.files.clone(), installations));
+        let texts =
+            (0..write_indexes.len()).filter(|index| download_indexes.binary_search(index).is_err());
+        texts.for_each(|index| installer.queue_file(index));
+        let (shared, indexes) = (installer.clone(), download_indexes.clone());
+        let finish = Arc::new(move |index: usize| {
+            shared.queue_file(indexes[index]);
+            Ok(())
+        });
+        let outcomes = match depot.filter(|_| !downloads.is_empty()) {
+            Some(depot) => depot.cluster.download_files(downloads, finish).await,
+            None => vec![
+                Err(Error::Workspace("it needs a connection to the cluster".into()));
+                downloads.len()
+            ],
+        };
+        installer.install_batch();
+        for (index, outcome) in download_indexes.into_iter().zip(outcomes) {
+            results[write_indexes[index]] = outcome.map(|()| None);
+        }
+        for (index, write_index) in write_indexes.into_iter().enumerate() {
+            if results[write_index].is_ok() {
+                results[write_index] = installer.get_result(index);
+            }
+        }
+    }
+}
+
+fn plan_retention(workspace: &Workspace, writes: &[Write]) -> HashMap<VersionId, PathBuf> {
+    let replaced = writes.iter().filter(|write| write.value.is_some()).filter_map(
+        |Write { file, local, .. }| {
+            let local =
+                local.as_ref().filter(|local| Some(local.value) == file.get_base_value())?;
+            Some(ReplacedFile {
+                id: file.get_base_id()?,
+                local,
+                earlier_bases: &file.earlier_bases,
+            })
+        },
+    );
+    workspace.cache.plan_retention(replaced.collect())
+}
+
+fn remove_files(
+    files: &dyn WorkingCopy,
+    writes: &[Write],
+    indexes: Vec<usize>,
+    results: &mut [WriteResult],
+) {
+    let remove_file = |index: usize| {
+        (index, writes[index].local.iter().try_for_each(|local| files.remove_file(local)))
+    };
+    for (index, result) in map_in_parallel(indexes, remove_file) {
+        results[index] = result.map(|()| None);
+    }
+}
+
+/// Removes the old path of each rename whose new path was written.
+fn finish_renames(
+    files: &dyn WorkingCopy,
+    writes: &[Write],
+    results: &mut [WriteResult],
+) -> Result<()> {
+    let (mut removals, mut new_keys) = (Vec::new(), Vec::new());
+    for (index, new) in writes.iter().enumerate() {
+        let Some(old) = new.renamed_from else { continue };
+        if results[index].is_err() {
+            let message =
+                format!("it is kept, because its new path {:?} was not written", new.target.path);
+            results[old] = Err(Error::Workspace(message));
+        } else if !matches!(new.source, WriteSource::Move) {
+            removals.push(old);
+            new_keys.push(&*new.key);
+        }
+    }
+    sync_ancestors(files, new_keys.into_iter())?;
+    remove_files(files, writes, removals, results);
+    Ok(())
+}
+
+/// Changes the working files, and makes that durable.
+pub async fn perform_writes(
+    workspace: &Workspace,
+    depot: Option<&Depot<'_>>,
+    writes: &[Write],
+) -> Result<Vec<WriteResult>> {
+    if writes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (files, directory) = (&*workspace.files, get_download_directory(workspace));
+    let shard_count = (writes.len() / FILE_COUNT_PER_SHARD).clamp(1, SHARD_COUNT_MAX);
+    (0..shard_count).try_for_each(|shard| {
+        files.create_temporary_directory(&directory.join(shard.to_string()))
+    })?;
+    let mut results = vec![Ok(None); writes.len()];
+    let renamed: HashSet<_> = writes.iter().filter_map(|write| write.renamed_from).collect();
+    let is_removal = |index: &usize| {
+        (writes[*index].value.is_none() || writes[*index].creates_directory())
+            && !renamed.contains(index)
+    };
+    remove_files(files, writes, (0..writes.len()).filter(is_removal).collect(), &mut results);
+    let (retained_paths, locator) = (plan_retention(workspace, writes), Locator::new(files));
+    let retains_files = !retained_paths.is_empty();
+    let (installations, downloads, used_ids) = Default::default();
+    let mut writer = Writer {
+        workspace,
+        writes,
+        locator,
+        directory,
+        shard_count,
+        retained_paths,
+        installations,
+        downloads,
+        used_ids,
+    };
+    for (index, write) in writes.iter().enumerate() {
+        if let Some(value) = write.value.filter(|_| results[index].is_ok()) {
+            results[index] = writer.start_write(index, value);
+        }
+    }
+    writer.install_files(depot, &mut results).await;
+    finish_renames(files, writes, &mut results)?;
+    if retains_files {
+        workspace.cache.evict_files();
+    }
+    sync_ancestors(files, writes.iter().map(|write| write.key.as_str())).map(|()| results)
+}

@@ -1,0 +1,363 @@
+//! The locks of a workspace: taking them, releasing them, and learning that one was broken.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use deltastore_client::{Error, Lock, Result, describe_causes};
+use deltastore_model::api::{AcquireRequest, EndedLocksReply, LockReference, ReleaseRequest};
+use deltastore_model::limits::LOCK_PATH_COUNT_MAX;
+use deltastore_model::{ErrorCode, LockRequestId};
+
+use crate::commands::executor::permissions::update_permissions;
+use crate::plan::constraints::PathsByKey;
+use crate::plan::history::collect_ancestors;
+use crate::remote::depot::Depot;
+use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
+use crate::report::LockNotices;
+use crate::selection::Selection;
+use crate::state::State;
+use crate::state::file::{Head, HeadsByKey, has_content, is_conflict};
+use crate::state::locks::{Grant, HeldLocks};
+use crate::workspace::Workspace;
+
+pub fn describe_kept_lock(lock: &Lock) -> String {
+    format!(
+        "path={:?} stays locked by {lock}, because the token is that of another user; run \
+         `deltastore unlock` with the holder's token",
+        lock.path
+    )
+}
+
+/// Takes the locks of `files`, at most `LOCK_PATH_COUNT_MAX`, and returns the number of the grant.
+pub async fn acquire_locks(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    files: &PathsByKey,
+    is_shared: bool,
+) -> Result<u64> {
+    let paths =
+        files.values().map(|path| [workspace.prefix.as_str(), path.as_str()].concat()).collect();
+    let request =
+        AcquireRequest { paths, workspace: workspace.get_holder_name(), shared: is_shared };
+    let reply = depot.cluster.acquire_locks(&request).await?;
+    let grant = Grant { id: reply.grant, is_shared };
+    workspace
+        .state
+        .commit_locks(|locks| files.keys().for_each(|key| locks.add_grant(key, grant)))?;
+    Ok(reply.number)
+}
+
+/// Returns the heads of `files` in the tree at `number`. That makes a lagging site fetch its changes.
+pub async fn read_granted_heads(
+    depot: &Depot<'_>,
+    files: &PathsByKey,
+    number: u64,
+) -> Result<HeadsByKey> {
+    if files.len() > CONCURRENT_REQUEST_COUNT {
+        return depot
+            .read_tree(
+                Selection::from_iter(files.keys().cloned()).get_common_prefix(),
+                None,
+                number,
+            )
+            .await;
+    }
+    let read_file = async |key: &String| Ok((key.clone(), depot.read_heads_at(key, number).await?));
+    Ok(map_concurrently(files.keys(), read_file).await?.into_iter().collect())
+}
+
+/// Returns whether a save of `key` would succeed `heads` and every head that was shown.
+async fn descends_from_heads(
+    state: &State,
+    depot: &Depot<'_>,
+    key: &str,
+    heads: &[Head],
+) -> Result<bool> {
+    let file = state.find_file(key, key)?;
+    if file.get_base_value().is_none() && !has_content(heads) && !has_content(&file.shown_heads) {
+        return Ok(true);
+    }
+    let ids = heads.iter().chain(&file.shown_heads).map(|head| head.base.id);
+    let parents = BTreeSet::from_iter(file.get_parents());
+    if is_conflict(&file.shown_heads) || ids.clone().all(|id| parents.contains(&id)) {
+        return Ok(!is_conflict(&file.shown_heads));
+    }
+    let ancestors = collect_ancestors(&depot.fetch_log(key, None).await?, parents);
+    Ok(ids.into_iter().all(|id| ancestors.contains(&id)))
+}
+
+/// Returns those of `files` whose next save would not succeed the `granted` heads.
+pub async fn list_outdated_paths(
+    state: &State,
+    depot: &Depot<'_>,
+    files: &PathsByKey,
+    granted: &HeadsByKey,
+) -> Result<Vec<String>> {
+    let check_file = async |(key, path): (&String, &String)| {
+        let heads = granted.get(key).map_or(&[][..], Vec::as_slice);
+        Ok((!descends_from_heads(state, depot, key, heads).await?).then(|| path.clone()))
+    };
+    Ok(map_concurrently(files, check_file).await?.into_iter().flatten().collect())
+}
+
+/// Locks `files`, and fails unless they are up to date.
+async fn lock_current_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    files: &PathsByKey,
+) -> Result<()> {
+    let mut number = 0;
+    for part in Vec::from_iter(files.clone()).chunks(LOCK_PATH_COUNT_MAX) {
+        number =
+            limit_wait(acquire_locks(workspace, depot, &part.iter().cloned().collect(), false))
+                .await?;
+    }
+    let granted = read_granted_heads(depot, files, number).await?;
+    let Some(path) = list_outdated_paths(&workspace.state, depot, files, &granted).await?.pop()
+    else {
+        return Ok(());
+    };
+    let message = format!(
+        "nothing was changed, because the lockable path={path:?} is outdated; run `deltastore sync` first"
+    );
+    Err(Error::Locked { message, locks: Vec::new() })
+}
+
+/// Takes the locks that a command needs to write `files`. It fails, holding none of them, if one is
+/// locked or outdated; any other failure is a warning.
+pub async fn lock_for_edit(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    files: &PathsByKey,
+    notices: &mut LockNotices,
+) -> Result<()> {
+    let result = match depot {
+        _ if files.is_empty() => return Ok(()),
+        Some(depot) => lock_current_files(workspace, depot, files).await,
+        None => Err(Error::Workspace("no cluster is configured".into())),
+    };
+    let Err(error) = result else {
+        notices.acquired.extend(files.values().cloned());
+        return Ok(());
+    };
+    if error.get_code() == Some(ErrorCode::Locked) {
+        return release_keys(workspace, depot, &Vec::from_iter(files.keys().cloned()), notices)
+            .await
+            .and(Err(error));
+    }
+    let cause = describe_causes(&error);
+    notices.warnings.push(format!(
+        "the lockable files were changed without a lock ({cause}); run `deltastore lock` for them"
+    ));
+    Ok(())
+}
+
+/// Ends those of `keys` that are locked. Without `depot`, a later command sends the release.
+pub async fn release_keys(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    keys: &[String],
+    notices: &mut LockNotices,
+) -> Result<()> {
+    let held = workspace.state.get_locks()?.held;
+    if keys.iter().any(|key| held.contains_key(key)) {
+        workspace
+            .state
+            .commit_locks(|locks| keys.iter().for_each(|key| locks.start_release(key)))?;
+        if let Some(depot) = depot {
+            settle_locks(workspace, depot, notices).await;
+        }
+    }
+    Ok(())
+}
+
+/// Returns this site's locks on the selected files: those of this workspace, and the others.
+pub async fn fetch_locks(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    user: &str,
+) -> Result<(Vec<Lock>, Vec<Lock>)> {
+    let listed = depot.list_selected_locks(selection).await?;
+    let (locks, name) = (workspace.state.get_locks()?, workspace.get_holder_name());
+    Ok(listed.into_values().partition(|lock| {
+        let has_grant = || locks.has_grant(&workspace.prefix.get_key(&lock.path), lock.grant);
+        *lock.user == *user && (*lock.workspace == name || has_grant())
+    }))
+}
+
+/// Returns the error of a save that `locks` refuse.
+pub fn create_lock_refusal(first: &Lock, locks: &[Lock]) -> Error {
+    let message = format!(
+        "nothing was saved, because path={:?} is locked by {first}; save other paths, or add \
+         --force to save it nevertheless",
+        first.path
+    );
+    Error::Locked { message, locks: locks.into() }
+}
+
+/// Refuses `keys` if another holder has locked one, before a command that takes several steps to
+/// save them. If the locks cannot be listed, the node that stores the save still checks them.
+pub async fn check_unlocked(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    keys: Selection,
+    user: &str,
+) -> Result<()> {
+    let (_, mut locks) =
+        limit_wait(fetch_locks(workspace, depot, &keys, user)).await.unwrap_or_default();
+    locks.retain(|lock| !lock.shared);
+    locks.first().map_or(Ok(()), |first| Err(create_lock_refusal(first, &locks)))
+}
+
+/// Records those of this workspace's `locks` that an interruption or a rebuild left out of the state.
+pub fn adopt_locks(workspace: &mut Workspace, locks: &[Lock]) -> Result<()> {
+    let convert = |lock: &Lock| {
+        (workspace.prefix.get_key(&lock.path), Grant { id: lock.grant, is_shared: lock.shared })
+    };
+    let listed = Vec::from_iter(locks.iter().map(convert));
+    workspace.state.commit_locks(|locks| {
+        let ending: BTreeSet<_> =
+            locks.releasing.iter().map(|(key, grant)| (key.clone(), grant.id)).collect();
+        for (key, grant) in
+            listed.into_iter().filter(|(key, grant)| !ending.contains(&(key.clone(), grant.id)))
+        {
+            locks.add_grant(&key, grant);
+        }
+    })
+}
+
+/// Releases the locks that have ended here.
+pub async fn send_releases(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    notices: &mut LockNotices,
+) -> Result<()> {
+    let HeldLocks { releasing, saved_change, .. } = workspace.state.get_locks()?;
+    for part in releasing.chunks(LOCK_PATH_COUNT_MAX) {
+        update_permissions(workspace, part.iter().map(|(key, _)| key.as_str()))?;
+        let convert = |(key, grant): &(String, Grant)| LockReference {
+            path: workspace.prefix.join_key(key),
+            grant: grant.id,
+            shared: grant.is_shared,
+        };
+        let request = ReleaseRequest { locks: part.iter().map(convert).collect(), saved_change };
+        let EndedLocksReply { ended_count, broken } = depot.cluster.release_locks(&request).await?;
+        notices.broken.extend(broken.into_iter().map(|lock| workspace.prefix.describe_lock(lock)));
+        let kept = match ended_count < part.len() {
+            true => depot.find_kept_locks(part).await?,
+            false => BTreeMap::new(),
+        };
+        for (key, _) in
+            part.iter().filter(|(key, grant)| !grant.is_shared && !kept.contains_key(key))
+        {
+            notices.released.push(workspace.state.find_file(key, key)?.path);
+        }
+        notices.released.dedup();
+        notices.warnings.extend(kept.values().map(describe_kept_lock));
+        workspace.state.commit_locks(|locks| {
+            locks.releasing.drain(..part.len());
+            let grants = part.iter().filter(|(key, _)| kept.contains_key(key));
+            grants.for_each(|(key, grant)| locks.add_grant(key, *grant));
+        })?;
+        update_permissions(workspace, kept.keys().map(String::as_str))?;
+    }
+    Ok(())
+}
+
+/// What this site says about the locks that a workspace holds.
+pub struct LockListing {
+    held: BTreeMap<(String, LockRequestId), Lock>,
+    broken: Vec<Lock>,
+}
+
+/// Returns `None` if there are no `locks`, or if they cannot be listed now.
+pub async fn prefetch_locks(depot: &Depot<'_>, locks: HeldLocks) -> Option<LockListing> {
+    let selection = Some(locks.held).filter(|held| !held.is_empty())?.into_keys().collect();
+    let lists = futures::future::try_join(
+        depot.list_selected_locks(&selection),
+        depot.cluster.list_locks(depot.prefix.as_str(), true),
+    );
+    limit_wait(lists).await.ok().map(|(held, broken)| LockListing { held, broken })
+}
+
+async fn fetch_listing(workspace: &Workspace, depot: &Depot<'_>) -> Result<LockListing> {
+    // In this order, a lock that is broken meanwhile is in one of the lists.
+    let held =
+        depot.list_selected_locks(&workspace.state.get_locks()?.held.into_keys().collect()).await?;
+    Ok(LockListing { held, broken: depot.cluster.list_locks(depot.prefix.as_str(), true).await? })
+}
+
+/// Ends the grants that were broken. Returns the other keys for which `listing` has no grant.
+fn check_held_locks(workspace: &mut Workspace, listing: LockListing) -> Result<Vec<String>> {
+    let Workspace { prefix, state, .. } = workspace;
+    state.commit_locks(|locks| {
+        listing
+            .broken
+            .iter()
+            .for_each(|lock| locks.end_broken_grant(&prefix.get_key(&lock.path), lock.grant))
+    })?;
+    let mut held = state.get_locks()?.held;
+    held.retain(|key, grants| {
+        !grants.iter().any(|grant| listing.held.contains_key(&(key.clone(), grant.id)))
+    });
+    Ok(held.into_keys().collect())
+}
+
+/// Forgets the locks that the cluster does not have.
+async fn forget_ended_locks(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    listing: Option<LockListing>,
+    notices: &mut LockNotices,
+) -> Result<()> {
+    if workspace.state.get_locks()?.held.is_empty() {
+        return Ok(());
+    }
+    let listing = match listing {
+        Some(listing) => listing,
+        None => fetch_listing(workspace, depot).await?,
+    };
+    if check_held_locks(workspace, listing)?.is_empty() {
+        return Ok(());
+    }
+    // This site may only lag. The request makes it apply the whole log.
+    depot.cluster.get_current_position(workspace.prefix.as_str()).await?;
+    let listing = fetch_listing(workspace, depot).await?;
+    let keys = check_held_locks(workspace, listing)?;
+    workspace.state.commit_locks(|locks| keys.iter().for_each(|key| _ = locks.held.remove(key)))?;
+    notices.warnings.extend(keys.iter().map(|key| {
+        format!(
+            "your lock on path={key:?} no longer exists, as after a restore from a backup or \
+             `unlock --force`; run `deltastore edit` or `deltastore lock` again"
+        )
+    }));
+    update_permissions(workspace, keys.iter().map(String::as_str))
+}
+
+/// Sends the pending releases, and ends the locks that were broken or no longer exist. A failure is
+/// only a warning, and a workspace without locks sends nothing.
+pub async fn settle_locks(workspace: &mut Workspace, depot: &Depot<'_>, notices: &mut LockNotices) {
+    settle_listed_locks(workspace, depot, None, notices).await;
+}
+
+/// Like `settle_locks`, with the result of `prefetch_locks`.
+pub async fn settle_listed_locks(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    listing: Option<LockListing>,
+    notices: &mut LockNotices,
+) {
+    if workspace.is_snapshot {
+        return;
+    }
+    let settle = async {
+        forget_ended_locks(workspace, depot, listing, notices).await?;
+        send_releases(workspace, depot, notices).await
+    };
+    if let Err(error) = limit_wait(settle).await {
+        notices.warnings.push(format!(
+            "this workspace's locks were not updated, and the next save or sync tries again: {}",
+            describe_causes(&error)
+        ));
+    }
+}

@@ -1,0 +1,216 @@
+//! Reading the working files and the state together, as the input of the planner.
+
+use std::collections::BTreeMap;
+
+use deltastore_client::{Error, Result, UploadInput};
+use deltastore_model::fold_path;
+use rayon::prelude::*;
+
+use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
+use crate::paths::split_path;
+use crate::plan::WorkingFile;
+use crate::plan::constraints::{Constraints, LockableRules};
+use crate::plan::renames::{list_unsaved_renames, select_renames};
+use crate::plan::text::{has_conflict_markers, is_text};
+use crate::remote::depot::TEXT_BYTES_MAX;
+use crate::report::{Failure, SaveReport};
+use crate::selection::Selection;
+use crate::state::file::FileState;
+use crate::state::setting::PatternFile;
+use crate::state::{State, Update, setting};
+use crate::working_copy::ignore::PATTERN_FILE_BYTES_MAX;
+use crate::working_copy::locator::Locator;
+use crate::working_copy::scan::{Candidate, scan_files};
+use crate::working_copy::{Hasher, LocalFile, get_local_value, inspect_files};
+use crate::workspace::Workspace;
+
+/// Inspects the working file of each of `files`. A failure names its file.
+pub fn observe_each(
+    workspace: &Workspace,
+    files: Vec<(String, FileState)>,
+) -> Vec<std::result::Result<WorkingFile, (String, Error)>> {
+    let locals =
+        inspect_files(&*workspace.files, files.iter().map(|(key, file)| (key.as_str(), file)));
+    let combine = |((key, file), local): ((String, FileState), _)| match local {
+        Ok(local) => Ok(WorkingFile { key, file, local }),
+        Err(error) => Err((file.path, error)),
+    };
+    files.into_iter().zip(locals).map(combine).collect()
+}
+
+pub fn observe_files(
+    workspace: &Workspace,
+    files: Vec<(String, FileState)>,
+) -> Result<Vec<WorkingFile>> {
+    observe_each(workspace, files)
+        .into_iter()
+        .map(|result| result.map_err(|(_, error)| error))
+        .collect()
+}
+
+pub fn observe_keys<'a>(
+    workspace: &Workspace,
+    keys: impl IntoIterator<Item = &'a str>,
+) -> Result<Vec<WorkingFile>> {
+    let files = keys.into_iter().map(|key| Ok((key.into(), workspace.state.find_file(key, key)?)));
+    observe_files(workspace, files.collect::<Result<_>>()?)
+}
+
+/// Observes the file that is spelled `path`, unless the state spells it otherwise.
+pub fn observe_path(workspace: &Workspace, path: &str) -> Result<WorkingFile> {
+    let key = fold_path(path);
+    let file = workspace.state.find_file(&key, path)?;
+    Ok(observe_files(workspace, vec![(key, file)])?.remove(0))
+}
+
+/// Returns the working files in `selection` that are tracked or not ignored, without inspecting them.
+/// It fails if a selected path has none.
+pub fn list_working_files(
+    workspace: &Workspace,
+    selection: &Selection,
+) -> Result<Vec<(String, FileState)>> {
+    let scan = scan_files(workspace, selection)?;
+    if let Some(failure) = scan.failures.first() {
+        return Err(Error::Workspace(format!("path={:?}: {}", failure.path, failure.message)));
+    }
+    let mut files =
+        BTreeMap::from_iter(workspace.state.list_files(selection, |summary| summary.is_tracked)?);
+    files.extend(scan.candidates.into_iter().map(|candidate| (candidate.key, candidate.file)));
+    let (mut locator, mut present) = (Locator::new(&*workspace.files), Vec::new());
+    for (key, file) in files {
+        present.extend(locator.find_file(&key)?.map(|_| (key, file)));
+    }
+    match selection.list_unmatched(present.iter().map(|(key, _)| key)).first() {
+        Some(path) => Err(Error::Workspace(format!("path={path:?} matches no working file"))),
+        None => Ok(present),
+    }
+}
+
+/// Returns a failure for each selected path that matches no known file and none of `keys`.
+pub fn find_unmatched_paths<'a>(
+    state: &State,
+    selection: &'a Selection,
+    keys: impl Iterator<Item = &'a String>,
+) -> Vec<Failure> {
+    if selection.is_all() {
+        return Vec::new();
+    }
+    let is_known = |path: &str| {
+        state.find_index(path, state.find_range(path)).is_some()
+            || !state.find_range(&format!("{path}/")).is_empty()
+    };
+    let message = format!("matches no file, or only files that {IGNORE_FILE} lists");
+    let unmatched = selection.list_unmatched(keys).into_iter().filter(|path| !is_known(path));
+    unmatched.map(|path| Failure { path: path.into(), message: message.clone() }).collect()
+}
+
+/// Records in `update` what inspecting a file without unsaved work has shown.
+pub fn refresh_file(update: &mut Update, candidate: &Candidate, local: &Option<LocalFile>) {
+    let stat = local.as_ref().and_then(LocalFile::get_reliable_stat);
+    if (stat, &None) != (candidate.file.stat, &candidate.file.source) {
+        let file = FileState { stat, source: None, ..candidate.file.clone() };
+        update.put_file(&candidate.key, &file);
+    }
+}
+
+/// Inspects `candidates` and returns those with unsaved work. It adds to `update` what it learned of
+/// the others, and to `report` the files that it cannot read.
+pub fn find_unsaved_files(
+    workspace: &Workspace,
+    candidates: Vec<Candidate>,
+    hasher: Option<Hasher>,
+    update: &mut Update,
+    SaveReport { failures, skipped, .. }: &mut SaveReport,
+) -> Vec<WorkingFile> {
+    let files = &*workspace.files;
+    let inspect = |Candidate { location, file, .. }: &Candidate| {
+        location.clone().map(|location| files.inspect_file(location, file, hasher)).transpose()
+    };
+    let locals: Vec<_> = candidates.par_iter().map(inspect).collect();
+    let mut unsaved = Vec::new();
+    for (candidate, local) in candidates.into_iter().zip(locals) {
+        match local {
+            Err(error) if error.is_file_busy() && !candidate.file.is_tracked() => {
+                skipped.push(candidate.file.path)
+            }
+            Err(error) => failures.push(Failure::new(&candidate.file.path, &error)),
+            Ok(local) if candidate.file.has_unsaved_work(get_local_value(&local)) => {
+                unsaved.push(WorkingFile { key: candidate.key, file: candidate.file, local });
+            }
+            Ok(local) => refresh_file(update, &candidate, &local),
+        }
+    }
+    unsaved
+}
+
+pub fn find_unsaved_renames(workspace: &Workspace) -> Result<Vec<(String, String)>> {
+    let mut locator = Locator::new(&*workspace.files);
+    list_unsaved_renames(&workspace.prefix, &workspace.state, |key| {
+        !matches!(locator.find_file(key), Ok(None))
+    })
+}
+
+/// Returns `selection` with both paths of each unsaved rename of which it has one.
+pub fn expand_selection(workspace: &Workspace, selection: &Selection) -> Result<Selection> {
+    match selection.is_all() {
+        true => Ok(selection.clone()),
+        false => Ok(select_renames(selection, &find_unsaved_renames(workspace)?)),
+    }
+}
+
+/// Returns the lockable files that apply to the workspace, a directory's before those below it.
+pub fn list_pattern_files(workspace: &Workspace) -> Result<Vec<PatternFile>> {
+    let (state, mut locator) = (&workspace.state, Locator::new(&*workspace.files));
+    let mut files = state.get_or_default(setting::INHERITED_PATTERNS)?.lockable_files;
+    for key in state.find_range("").map(|index| state.get_key(index)) {
+        if let Some(directory) = key.strip_suffix(LOCKABLE_FILE)
+            && split_path(key).1 == LOCKABLE_FILE
+            && let Some(location) = locator.find_file(key)?
+        {
+            let content = workspace.files.read_file(&location, PATTERN_FILE_BYTES_MAX)?;
+            files.push(PatternFile {
+                prefix: fold_path(workspace.prefix.as_str()) + directory,
+                content,
+            });
+        }
+    }
+    files.sort();
+    Ok(files)
+}
+
+pub fn load_constraints(workspace: &Workspace) -> Result<Constraints> {
+    let state = &workspace.state;
+    Ok(Constraints {
+        prefix: workspace.prefix.clone(),
+        included: state.get_included()?,
+        pins: state.get_pins()?,
+        locks: state.get_locks()?,
+        rules: LockableRules::parse(&list_pattern_files(workspace)?)?,
+    })
+}
+
+/// Returns the content of the working file, or `None` if it is not text.
+pub fn read_local_text(workspace: &Workspace, local: &LocalFile) -> Result<Option<Vec<u8>>> {
+    if local.value.content.size > TEXT_BYTES_MAX {
+        return Ok(None);
+    }
+    let bytes = match workspace.files.create_upload_input(&local.location)? {
+        UploadInput::Bytes(bytes) => bytes.into(),
+        _ => workspace.files.read_file(&local.location, TEXT_BYTES_MAX)?,
+    };
+    Ok(Some(bytes).filter(|bytes| is_text(bytes)))
+}
+
+/// Returns the paths of those of `files` that still have the conflict markers of a merge.
+pub fn list_undecided_paths(workspace: &Workspace, files: &[WorkingFile]) -> Result<Vec<String>> {
+    let (marked, mut paths) =
+        (workspace.state.get_or_default(setting::CONFLICT_MARKERS)?, Vec::new());
+    for WorkingFile { file, local, .. } in
+        files.iter().filter(|file| marked.contains_key(&file.key))
+    {
+        let text =
+            local.as_ref().map(|local| read_local_text(workspace, local)).transpose()?.flatten();
+        paths.extend(text.filter(|text| has_conflict_markers(text)).map(|_| file.path.clone()));
+    }
+    Ok(paths)
+}

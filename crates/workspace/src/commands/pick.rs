@@ -1,0 +1,300 @@
+//! `undo` and `cherry-pick`: applying a saved change, backward or forward, to the working files.
+//!
+//! All files are planned before any is written, so a refusal leaves the workspace as it was.
+
+use std::collections::BTreeSet;
+
+use deltastore_client::{ChangeDocument, ChangeSelector, Error, FileDifference, Result, Version};
+use deltastore_model::{ContentHash, VersionId, fold_path};
+
+use crate::commands::executor::execute_edit;
+use crate::commands::observe::{load_constraints, observe_keys, observe_path};
+use crate::commands::resolve::merge::merge_heads;
+use crate::commands::transfer::respell_path;
+use crate::plan::constraints::{Constraints, check_included, check_unpinned};
+use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value, plan_pick};
+use crate::plan::text::{MergedText, merge_modes, merge_texts};
+use crate::plan::{Plan, WorkingFile, Write, WriteSource};
+use crate::prefix::Prefix;
+use crate::remote::depot::Depot;
+use crate::remote::map_concurrently;
+use crate::report::{EditReport, Failure, PickReport};
+use crate::state::file::{FileMode, FileState, has_content, is_conflict};
+use crate::workspace::Workspace;
+
+/// Returns the edits of `change` in `source`, each from the first parent to the saved version.
+async fn list_edits(
+    source: &Depot<'_>,
+    change: ChangeSelector,
+) -> Result<(ChangeDocument, Vec<Edit>)> {
+    let (cluster, prefix) = (source.cluster, source.prefix.as_str());
+    let details = cluster.get_change(prefix, change).await?;
+    let number = details.change.number;
+    if details.is_partial {
+        return Err(Error::Workspace(format!(
+            "change={number} has files under prefix={prefix:?} that the token may not read"
+        )));
+    }
+    let create_edit = async |FileDifference { mut from, mut to, path }: FileDifference<Version>| {
+        let after = to.pop();
+        let before = match after.as_ref().and_then(|version| version.parents.first()) {
+            None => None,
+            Some(&id) => match from.iter().position(|head| head.id == id) {
+                Some(index) => Some(from.swap_remove(index)),
+                None => Some(cluster.get_version(&path, id).await?),
+            },
+        };
+        let get_path = |version: &Option<Version>| {
+            source.prefix.get_relative_path(version.as_ref().map_or(&path, |v| &v.path)).to_owned()
+        };
+        Result::Ok(Edit {
+            old_path: get_path(&before),
+            new_path: get_path(&after),
+            before,
+            after,
+            restored_text: None,
+        })
+    };
+    let files = cluster.compare_trees(prefix, number - 1, number).await?;
+    Ok((details.change, map_concurrently(files, create_edit).await?))
+}
+
+/// If `edit` merged heads that differ, returns the text that has the edits of all. Fails if there is
+/// none, or if the merge dropped nothing.
+async fn find_dropped_text(
+    depot: &Depot<'_>,
+    constraints: &Constraints,
+    edit: &Edit,
+) -> Result<Option<Vec<u8>>> {
+    let Some(merge) = edit.after.as_ref().filter(|version| version.parents.len() > 1) else {
+        return Ok(None);
+    };
+    let (key, get_parent) = (fold_path(&edit.new_path), async |id: &VersionId| {
+        depot.cluster.get_version(&merge.path, *id).await
+    });
+    let heads = depot.prefix.convert_versions(&map_concurrently(&merge.parents, get_parent).await?);
+    if !is_conflict(&heads) {
+        return Ok(None);
+    }
+    let merged = match constraints.is_lockable(&key) || merge.deleted {
+        true => None,
+        false => merge_heads(depot, &key, &Vec::from_iter(&heads)).await?,
+    };
+    let drops_edits = |text: &MergedText| {
+        !text.has_conflicts && merge.hash != Some(ContentHash::compute(&text.bytes))
+    };
+    if let Some(text) = merged.map(|merged| merged.text).filter(drops_edits) {
+        return Ok(Some(text.bytes));
+    }
+    let ids = Vec::from_iter(
+        heads
+            .iter()
+            .filter(|head| head.base.value.is_some())
+            .map(|head| format!("{:.12}", head.base.id)),
+    );
+    Err(Error::Workspace(format!(
+        "the change merged heads of path={:?}, and cannot be undone without choosing one; run \
+         `deltastore restore PATH --version ID` with one of {}",
+        edit.new_path,
+        ids.join(", ")
+    )))
+}
+
+/// Reverses `change` in the working files. Later edits of the same text files are kept, and so are
+/// later renames. Undoing a merge restores the lines that it dropped.
+pub async fn undo_change(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    change: ChangeSelector,
+    policy: PickPolicy,
+) -> Result<PickReport> {
+    let depot_prefix = workspace.get_prefix().split_inclusive('/').next().unwrap_or_default();
+    let (whole, (change, edits)) = futures::try_join!(
+        depot.cluster.get_change(depot_prefix, change.clone()),
+        list_edits(depot, change)
+    )?;
+    if whole.is_partial || edits.len() < whole.versions.len() {
+        return Err(Error::Workspace(format!(
+            "change={} also has files outside prefix={:?}; undo it in a workspace with all of them",
+            change.number,
+            workspace.get_prefix()
+        )));
+    }
+    let constraints = load_constraints(workspace)?;
+    let prepare_edit = async |mut edit: Edit| {
+        edit.restored_text = find_dropped_text(depot, &constraints, &edit).await?;
+        edit.reverse_direction();
+        let current = observe_path(workspace, &edit.old_path)?;
+        let start = edit
+            .before
+            .as_ref()
+            .filter(|version| !version.deleted && current.file.get_base_id() != Some(version.id));
+        let path = match start {
+            Some(version) => depot.follow_renames(&current.key, Some(version.id)).await?,
+            None => None,
+        };
+        let current = path.map_or(Ok(current), |path| observe_path(workspace, &path))?;
+        create_subject(workspace, depot, &constraints, edit, current).await
+    };
+    let subjects = map_concurrently(combine_renames(edits), prepare_edit).await?;
+    apply_subjects(workspace, depot, &constraints, change, subjects, policy).await
+}
+
+/// Returns the working file that `edit` of the branch `source` applies to. Either branch may have
+/// renamed it since they parted.
+async fn locate_file(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    source: &Depot<'_>,
+    edit: &Edit,
+) -> Result<WorkingFile> {
+    let named = observe_path(workspace, &edit.old_path)?;
+    let Some(before) = edit.before.as_ref().filter(|version| !version.deleted && named.is_new())
+    else {
+        return Ok(named);
+    };
+    for key in
+        [named.key.clone()].into_iter().chain(source.list_former_keys(&named.key, before.id).await?)
+    {
+        let working = observe_keys(workspace, [&*key])?.remove(0);
+        if !working.is_new() {
+            return Ok(working);
+        }
+        if let Some(path) = depot.follow_renames(&key, None).await? {
+            return observe_path(workspace, &path);
+        }
+    }
+    Ok(named)
+}
+
+/// Applies the part of `change` under `source`, another branch, to the working files.
+pub async fn pick_change(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    source: &str,
+    change: ChangeSelector,
+    policy: PickPolicy,
+) -> Result<PickReport> {
+    let (source, constraints) =
+        (Depot::new(depot.cluster, Prefix::parse(source)?), load_constraints(workspace)?);
+    let (change, edits) = list_edits(&source, change).await?;
+    let prepare_edit = async |edit: Edit| {
+        let current = locate_file(workspace, depot, &source, &edit).await?;
+        create_subject(workspace, depot, &constraints, edit, current).await
+    };
+    let subjects = map_concurrently(combine_renames(edits), prepare_edit).await?;
+    apply_subjects(workspace, depot, &constraints, change, subjects, policy).await
+}
+
+/// An outdated working file could make an edit look as if it were already applied.
+async fn check_synced(
+    depot: &Depot<'_>,
+    WorkingFile { key, file, .. }: &WorkingFile,
+) -> Result<()> {
+    let heads = depot.fetch_heads(key).await?;
+    if (!has_content(&heads) && file.base.is_none())
+        || heads.iter().any(|head| head.base.value == file.get_base_value())
+    {
+        return Ok(());
+    }
+    Err(Error::Workspace(format!("path={:?} is outdated; run `deltastore sync` first", file.path)))
+}
+
+/// Returns `None` unless the file is text on all three sides.
+async fn merge_edit(
+    depot: &Depot<'_>,
+    edit: &Edit,
+    file: &FileState,
+) -> Result<Option<(MergedText, FileMode)>> {
+    let ours = depot.prefix.create_reference(&file.path, file.base)?.zip(file.get_base_value());
+    let sides = [get_saved_value(&edit.before), ours, get_saved_value(&edit.after)];
+    let [Some(base), Some(ours), Some(theirs)] =
+        sides.map(|side| side.filter(|(_, value)| value.mode != FileMode::SymbolicLink))
+    else {
+        return Ok(None);
+    };
+    let Some(base_text) = depot.read_text(&base.0).await? else { return Ok(None) };
+    let (our_text, their_text) =
+        futures::try_join!(depot.read_text(&ours.0), depot.read_text(&theirs.0))?;
+    let their_text = edit.restored_text.as_deref().or(their_text.as_deref());
+    let mode = merge_modes(base.1.mode, ours.1.mode, theirs.1.mode);
+    Ok(our_text
+        .zip(their_text)
+        .map(|(ours, theirs)| (merge_texts(&base_text, &ours, theirs), mode)))
+}
+
+async fn create_subject(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    constraints: &Constraints,
+    edit: Edit,
+    mut current: WorkingFile,
+) -> Result<Subject> {
+    let mut destination =
+        edit.is_rename().then(|| observe_path(workspace, &edit.new_path)).transpose()?;
+    // The file may have the new path already, saved or not.
+    if let Some(moved) = destination
+        .take_if(|new| new.key == current.key || (current.local.is_none() && new.local.is_some()))
+    {
+        current = moved;
+    }
+    for WorkingFile { key, file, .. } in [&current].into_iter().chain(&destination) {
+        check_included(&constraints.included, key, &file.path)?;
+        check_unpinned(&constraints.prefix, &constraints.pins, [key.as_str()].into_iter())?;
+    }
+    if current.get_value() != edit.get_values()[0] || destination.is_some() {
+        check_synced(depot, &current).await?;
+    }
+    let is_lockable = [&current]
+        .into_iter()
+        .chain(&destination)
+        .any(|working| constraints.is_lockable(&working.key));
+    let merged = match edit.needs_merge(current.get_value()) && !is_lockable {
+        true => merge_edit(depot, &edit, &current.file).await?,
+        false => None,
+    };
+    Ok(Subject { edit, current, destination, merged })
+}
+
+async fn apply_subjects(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    constraints: &Constraints,
+    change: ChangeDocument,
+    subjects: Vec<Subject>,
+    policy: PickPolicy,
+) -> Result<PickReport> {
+    let (mut plan, mut respelled_paths) = (Plan::default(), BTreeSet::new());
+    let mut report = PickReport {
+        change,
+        conflicts: Vec::new(),
+        unmergeable: Vec::new(),
+        edit: EditReport::default(),
+    };
+    for subject in subjects {
+        let file = Some(&subject.current.file).filter(|file| file.is_tracked());
+        respelled_paths.extend(
+            file.into_iter().flat_map(|file| subject.edit.list_respelled_paths(&file.path)),
+        );
+        report.unmergeable.extend(plan_pick(&mut plan, constraints, subject, policy)?);
+    }
+    if !report.unmergeable.is_empty() {
+        return Ok(report);
+    }
+    let has_conflicts =
+        |write: &&Write| matches!(&write.source, WriteSource::Text(text) if text.has_conflicts);
+    report.conflicts =
+        plan.writes.iter().filter(has_conflicts).map(|write| write.target.path.clone()).collect();
+    report.edit = execute_edit(workspace, Some(depot), plan).await?;
+    for path in respelled_paths {
+        match respell_path(workspace, &path) {
+            Ok(files) => {
+                let keys = BTreeSet::from_iter(files.iter().map(|file| fold_path(&file.path)));
+                report.edit.files.retain(|file| !keys.contains(&fold_path(&file.path)));
+                report.edit.files.extend(files);
+            }
+            Err(error) => report.edit.failures.push(Failure::new(&path, &error)),
+        }
+    }
+    Ok(report)
+}

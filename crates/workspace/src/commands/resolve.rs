@@ -1,0 +1,277 @@
+//! `resolve`: saving the merges of the heads that the user was shown.
+
+pub(crate) mod conflicts;
+pub(crate) mod merge;
+
+use std::collections::{BTreeSet, HashSet};
+
+use deltastore_client::{Error, Result};
+use deltastore_model::fold_path;
+
+pub use self::merge::{MergeInputs, MergeTool};
+use crate::commands::executor::execute_plan;
+use crate::commands::held_locks::check_unlocked;
+use crate::commands::observe::{
+    list_undecided_paths, load_constraints, observe_keys, observe_path,
+};
+use crate::commands::resolve::conflicts::show_conflicts;
+use crate::commands::resolve::merge::merge_files;
+use crate::commands::save::finish_save;
+use crate::commands::save::submit::{settle_pending_save, submit_change};
+use crate::commands::status::collect_status;
+use crate::plan::collision::{find_collisions, list_opposing_keys};
+use crate::plan::constraints::{check_included, check_unpinned};
+use crate::plan::history::collect_ancestors;
+use crate::plan::resolve::{find_head, plan_merges};
+use crate::plan::save::{check_message, plan_entry};
+use crate::plan::{Plan, WorkingFile, WriteSource};
+use crate::remote::depot::Depot;
+use crate::report::{Failure, SaveReport};
+use crate::selection::Selection;
+use crate::state::file::{Base, FileState, Head, HeadsByKey, has_content};
+use crate::state::pending::{PendingEntry, PendingSave};
+use crate::workspace::Workspace;
+
+#[derive(Clone, Default)]
+pub struct ResolveOptions<'a> {
+    pub message: String,
+    /// A prefix of the id of the head whose content is saved.
+    pub take: Option<String>,
+    /// Allows a taken head or a moved edit to replace unsaved changes, and a save over a lock or
+    /// with conflict markers.
+    pub is_forced: bool,
+    /// The path that the file was moved to. The working file is saved there, and its old path ends.
+    pub destination: Option<String>,
+    /// Decides overlapping edits.
+    pub tool: Option<MergeTool<'a>>,
+}
+
+/// Saves one change with a version of each conflicting file at or below `path`, whose parents are the
+/// heads that `save`, `sync` or `status` last showed. Text that the user has not merged by hand is
+/// merged line by line; any other content is that of the working file, or of `options.take`. Of a
+/// file and a directory with one path, the one that the working tree lacks is deleted.
+///
+/// Nothing is saved if edits overlap, or if no heads were shown: the current ones are reported.
+pub async fn resolve_file(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    path: &str,
+    options: &ResolveOptions<'_>,
+) -> Result<SaveReport> {
+    let mut report = SaveReport::default();
+    let result = resolve_path(workspace, depot, &fold_path(path), options, &mut report).await;
+    finish_save(workspace, depot, None, report, result).await
+}
+
+async fn resolve_path(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    key: &str,
+    options: &ResolveOptions<'_>,
+    report: &mut SaveReport,
+) -> Result<()> {
+    check_message(&options.message)?;
+    let (selection, destination) =
+        (Selection::from_iter([key.into()]), options.destination.as_deref().map(fold_path));
+    settle_pending_save(
+        workspace,
+        depot,
+        &selection.add_keys(destination.clone()),
+        &options.message,
+        report,
+    )
+    .await?;
+    if report.files.iter().any(|saved| selection.contains(&fold_path(&saved.path))) {
+        return Ok(());
+    }
+    let marked = workspace.state.list_files(&selection, |summary| summary.is_marked)?;
+    let mut shown: HeadsByKey =
+        marked.into_iter().map(|(key, file)| (key, file.shown_heads)).collect();
+    shown.retain(|_, heads| !heads.is_empty());
+    let (keys, constraints) =
+        (Vec::from_iter(shown.keys().chain(&destination).cloned()), load_constraints(workspace)?);
+    check_unpinned(
+        &workspace.prefix,
+        &constraints.pins,
+        keys.iter().map(String::as_str).chain([key]),
+    )?;
+    if shown.is_empty() {
+        report.conflicts = show_conflicts(workspace, depot, key).await?;
+        if report.conflicts.is_empty() && !is_resolved(workspace, depot, key, options).await? {
+            return Err(Error::Workspace(format!(
+                "path={key:?} has no conflicting heads to resolve"
+            )));
+        }
+        return Ok(());
+    }
+    keys.iter().try_for_each(|key| check_included(&constraints.included, key, key))?;
+    let rights = depot.fetch_rights().await?;
+    report.failures.extend(keys.iter().filter_map(|key| rights.find_write_failure(key, key)));
+    if !report.failures.is_empty() {
+        return Ok(());
+    }
+    check_unlocked(
+        workspace,
+        depot,
+        keys.into_iter().filter(|_| !options.is_forced).collect(),
+        &rights.user,
+    )
+    .await?;
+    let (keys, colliding) =
+        prepare_contents(workspace, depot, &selection, shown, options, report).await?;
+    if !(report.failures.is_empty() && report.overlapping.is_empty()) {
+        return Ok(());
+    }
+    let mut entries = Vec::new();
+    if let Some(destination) = &options.destination {
+        entries.push(move_edit(workspace, depot, key, destination, options.is_forced).await?);
+    }
+    let files = observe_keys(workspace, keys.union(&colliding).map(String::as_str))?;
+    entries.extend(plan_merges(&workspace.prefix, files, &colliding)?);
+    if entries.is_empty() {
+        let message = format!("path={key:?} is only outdated; run `deltastore sync`");
+        return options.take.as_ref().map(drop).ok_or(Error::Workspace(message));
+    }
+    let save = PendingSave::new(&options.message, false, entries);
+    submit_change(workspace, depot, save, options.is_forced, report).await
+}
+
+/// Gives the working files of `shown` the contents to save. Returns their keys, and those of the files
+/// that are deleted if they are absent.
+async fn prepare_contents(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    shown: HeadsByKey,
+    options: &ResolveOptions<'_>,
+    report: &mut SaveReport,
+) -> Result<(BTreeSet<String>, BTreeSet<String>)> {
+    let collisions = find_collisions(&workspace.state, &shown)?;
+    if let Some(id_prefix) = &options.take {
+        let (key, head) = find_head(&shown, id_prefix)?;
+        let colliding = list_opposing_keys(&collisions, key).cloned().collect();
+        report.failures =
+            take_head(workspace, depot, key, head, &colliding, options.is_forced).await?;
+        return Ok(([key.into()].into(), colliding));
+    }
+    let colliding = collisions.keys().chain(collisions.values().flatten());
+    let colliding = BTreeSet::from_iter(colliding.filter(|key| selection.contains(key)).cloned());
+    let files = observe_keys(
+        workspace,
+        shown.keys().filter(|key| !colliding.contains(*key)).map(String::as_str),
+    )?;
+    match (&options.destination, &files[..]) {
+        // The user is the one who moved the file, so the edit to carry over is the other head.
+        (Some(_), [WorkingFile { key, local: None, .. }]) => {
+            if let [head] =
+                Vec::from_iter(shown[key].iter().filter(|head| head.base.value.is_some()))[..]
+            {
+                report.failures =
+                    take_head(workspace, depot, key, head, &BTreeSet::new(), options.is_forced)
+                        .await?;
+            }
+        }
+        _ => merge_files(workspace, depot, files, options, report).await?,
+    }
+    Ok((shown.into_keys().collect(), colliding))
+}
+
+/// Returns whether an earlier run of this command has saved the working files at or below `key`.
+async fn is_resolved(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    key: &str,
+    options: &ResolveOptions<'_>,
+) -> Result<bool> {
+    let selection = Selection::from_iter([key.into()]);
+    for (key, heads) in depot.list_heads(key).await?.0 {
+        let base = workspace.state.find_file(&key, "")?.base;
+        let is_result = |head: &Head| Some(head.base) == base && *head.message == *options.message;
+        if selection.contains(&key) && heads.iter().any(is_result) {
+            return Ok(collect_status(workspace, &selection)?.files.is_empty());
+        }
+    }
+    Ok(false)
+}
+
+/// Gives the working file `key` the value of `head`, and removes the files `opposing`.
+async fn take_head(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    key: &str,
+    head: &Head,
+    opposing: &BTreeSet<String>,
+    is_forced: bool,
+) -> Result<Vec<Failure>> {
+    let (mut plan, locks) = (Plan::default(), workspace.state.get_locks()?);
+    for working in observe_keys(workspace, opposing.iter().map(String::as_str).chain([key]))? {
+        let file = &working.file;
+        let (target, value) = match working.key == key {
+            true => (FileState::create_at_head(head, &file.shown_heads), head.base.value),
+            false => (FileState { is_removed: true, ..file.clone() }, None),
+        };
+        let target = target.succeed_state(file, false);
+        if working.get_value() == value {
+            plan.update.put_file(&working.key, &target);
+            continue;
+        }
+        // Conflict markers that are still there hold no decision of the user.
+        if !is_forced && list_undecided_paths(workspace, std::slice::from_ref(&working))?.is_empty()
+        {
+            working.check_replaceable(&locks)?;
+            depot.check_stored(&working.key, file).await?;
+        }
+        plan.writes.push(working.create_write_from(target, value, WriteSource::Base));
+    }
+    workspace.state.record_moved_keys(&mut plan.update, [key.into()])?;
+    Ok(execute_plan(workspace, Some(depot), plan).await?.failures)
+}
+
+/// Moves the working file `key` to `destination`. There its parent is the latest version with a
+/// content that the edit descends from, so any other edit of `destination` stays a head.
+async fn move_edit(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    key: &str,
+    destination: &str,
+    is_forced: bool,
+) -> Result<PendingEntry> {
+    let (old, new) =
+        (observe_keys(workspace, [key])?.remove(0), observe_path(workspace, destination)?);
+    let refuse = |cause: String| Err(Error::Workspace(cause));
+    if old.local.is_none() {
+        return refuse(format!("path={key:?} has no working file; choose one with --take ID"));
+    }
+    let (heads, log, new_log) = futures::try_join!(
+        depot.fetch_heads(&new.key),
+        depot.fetch_log(key, None),
+        depot.fetch_log(&new.key, None)
+    )?;
+    if new.key == key || !has_content(&heads) {
+        return refuse(format!("--into={destination:?} must name another saved file"));
+    }
+    if !is_forced {
+        new.check_replaceable(&workspace.state.get_locks()?)?;
+        depot.check_stored(&new.key, &new.file).await?;
+    }
+    let ancestors = collect_ancestors(&log, old.file.get_base_id());
+    let ancestors = log.iter().filter(|version| ancestors.contains(&version.id));
+    let hashes: HashSet<_> = ancestors.filter_map(|version| version.hash).collect();
+    let parent =
+        new_log.iter().find(|version| version.hash.is_some_and(|hash| hashes.contains(&hash)));
+    let path = if new.file.is_tracked() { &new.file.path } else { &heads[0].path };
+    let target = FileState {
+        base: parent.map(Base::from_version),
+        shown_heads: heads.clone(),
+        ..FileState::create_untracked(path)
+    };
+    let (mut plan, new_key, value) = (Plan::default(), new.key.clone(), old.get_value());
+    workspace.state.record_moved_keys(&mut plan.update, [new_key.clone()])?;
+    plan.add_rename(old.create_removal(), new.create_write_from(target, value, WriteSource::Move));
+    if let Some(Failure { path, message }) =
+        execute_plan(workspace, Some(depot), plan).await?.failures.pop()
+    {
+        return refuse(format!("path={path:?}: {message}"));
+    }
+    plan_entry(&workspace.prefix, observe_keys(workspace, [&*new_key])?.remove(0))
+}

@@ -1,0 +1,138 @@
+//! Merging the heads of a text file.
+
+use deltastore_client::Result;
+
+use crate::commands::executor::execute_plan;
+use crate::commands::observe::{list_undecided_paths, load_constraints};
+use crate::commands::resolve::ResolveOptions;
+use crate::paths::spell_key;
+use crate::plan::history::list_merge_bases;
+use crate::plan::resolve::{create_merge_write, list_mergeable_heads};
+use crate::plan::text::{MergedText, has_conflict_markers, merge_modes, merge_texts};
+use crate::plan::{Plan, WorkingFile};
+use crate::remote::depot::{Depot, TEXT_BYTES_MAX};
+use crate::report::SaveReport;
+use crate::state::file::{Base, FileMode, Head};
+use crate::state::setting;
+use crate::workspace::Workspace;
+
+/// The texts of a merge whose edits overlap.
+pub struct MergeInputs<'a> {
+    pub path: &'a str,
+    pub base: &'a [u8],
+    pub ours: &'a [u8],
+    pub theirs: &'a [u8],
+    /// The merge so far, with conflict markers.
+    pub marked: &'a [u8],
+}
+
+/// Returns the text that the user decided on, or `None` if the user gave up.
+pub type MergeTool<'a> = &'a dyn Fn(MergeInputs) -> Result<Option<Vec<u8>>>;
+
+pub struct MergedHeads {
+    pub text: MergedText,
+    mode: FileMode,
+    /// The base, ours and theirs of the last step.
+    inputs: [Vec<u8>; 3],
+}
+
+/// Merges `heads` of `key`. Returns `None` unless they are text with a common ancestor. With several
+/// such ancestors, every difference is an overlap.
+pub async fn merge_heads(
+    depot: &Depot<'_>,
+    key: &str,
+    heads: &[&Head],
+) -> Result<Option<MergedHeads>> {
+    let read_text = async |base: Base| match depot
+        .prefix
+        .create_reference(&spell_key(key), Some(base))?
+        .zip(base.value)
+    {
+        Some((version, value)) if value.mode != FileMode::SymbolicLink => {
+            Ok(depot.read_text(&version).await?.map(|text| (Vec::from(text), value.mode)))
+        }
+        _ => Result::Ok(None),
+    };
+    let log = depot.fetch_log(key, None).await?;
+    let ancestors = list_merge_bases(&log, &Vec::from_iter(heads.iter().map(|head| head.base.id)));
+    let Some(ancestor) = ancestors.first() else { return Ok(None) };
+    let Some((mut base, base_mode)) = read_text(Base::from_version(ancestor)).await? else {
+        return Ok(None);
+    };
+    if ancestors.iter().any(|other| other.hash != ancestor.hash) {
+        base.clear();
+    }
+    let Some((bytes, mode)) = read_text(heads[0].base).await? else { return Ok(None) };
+    let mut merged = MergedHeads {
+        text: MergedText { bytes, has_conflicts: false },
+        mode,
+        inputs: Default::default(),
+    };
+    for head in &heads[1..] {
+        let Some((theirs, mode)) = read_text(head.base).await? else { return Ok(None) };
+        let mut text = merge_texts(&base, &merged.text.bytes, &theirs);
+        text.has_conflicts |= merged.text.has_conflicts;
+        let inputs = [base.clone(), merged.text.bytes, theirs];
+        merged = MergedHeads { text, mode: merge_modes(base_mode, merged.mode, mode), inputs };
+    }
+    Ok(Some(merged))
+}
+
+/// Writes the merge of each of `files` that is text, is not lockable and was not merged by hand. Adds
+/// to `report` the files that were merged, and those whose overlapping edits need a decision.
+pub async fn merge_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    files: Vec<WorkingFile>,
+    options: &ResolveOptions<'_>,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let (constraints, mut plan) = (load_constraints(workspace)?, Plan::default());
+    let (marked, undecided) = (
+        workspace.state.get_or_default(setting::CONFLICT_MARKERS)?,
+        list_undecided_paths(workspace, &files)?,
+    );
+    for working in files.into_iter().filter(|working| !constraints.is_lockable(&working.key)) {
+        let (path, is_undecided) =
+            (working.file.path.clone(), undecided.contains(&working.file.path));
+        let mut heads = Vec::from_iter(&working.file.shown_heads);
+        heads.sort_by_key(|head| Some(head.base) != working.file.base);
+        let heads = match is_undecided {
+            true => options.tool.map(|_| heads),
+            false => {
+                list_mergeable_heads(&working).filter(|_| marked.get(&working.key) != Some(&true))
+            }
+        };
+        let merged = match heads {
+            Some(heads) => merge_heads(depot, &working.key, &heads).await?,
+            None => None,
+        };
+        let Some(MergedHeads { mut text, mode, inputs: [base, ours, theirs] }) = merged else {
+            report.overlapping.extend((is_undecided && !options.is_forced).then_some(path));
+            continue;
+        };
+        if let Some(local) = working.local.as_ref().filter(|_| is_undecided) {
+            text = MergedText {
+                bytes: workspace.files.read_file(&local.location, TEXT_BYTES_MAX)?,
+                has_conflicts: true,
+            };
+        }
+        if let Some(tool) = options.tool.filter(|_| text.has_conflicts)
+            && let Some(bytes) = tool(MergeInputs {
+                path: &path,
+                base: &base,
+                ours: &ours,
+                theirs: &theirs,
+                marked: &text.bytes,
+            })?
+        {
+            text = MergedText { has_conflicts: has_conflict_markers(&bytes), bytes };
+        }
+        if text.has_conflicts { &mut report.overlapping } else { &mut report.merged }.push(path);
+        plan.writes.push(create_merge_write(working, text, mode));
+    }
+    if !plan.writes.is_empty() {
+        report.failures = execute_plan(workspace, Some(depot), plan).await?.failures;
+    }
+    Ok(())
+}

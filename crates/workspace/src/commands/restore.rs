@@ -1,0 +1,235 @@
+//! `revert` and `restore`: giving working files the value of a saved version again.
+
+use std::collections::BTreeMap;
+
+use deltastore_client::{Error, Result};
+use deltastore_model::fold_path;
+
+use crate::commands::executor::aliases::record_local_spellings;
+use crate::commands::executor::permissions::update_permissions;
+use crate::commands::executor::{execute_edit, execute_plan};
+use crate::commands::held_locks::settle_locks;
+use crate::commands::observe::{
+    find_unsaved_renames, observe_each, observe_files, observe_keys, observe_path,
+};
+use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
+use crate::plan::pick::get_saved_value;
+use crate::plan::renames::select_renames;
+use crate::plan::restore::{SavedValue, create_restore_write, plan_revert};
+use crate::plan::{Plan, WorkingFile};
+use crate::remote::depot::Depot;
+use crate::remote::map_concurrently;
+use crate::report::{EditReport, Failure, SyncReport};
+use crate::selection::Selection;
+use crate::state::file::Head;
+use crate::workspace::Workspace;
+
+/// Gives the selected files the value of their parents again, and ends their marks and locks. A
+/// renamed file gets its saved path again, whichever of the two is selected.
+pub async fn revert_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    named: &Selection,
+) -> Result<SyncReport> {
+    record_local_spellings(workspace, named)?;
+    let renames = find_unsaved_renames(workspace)?;
+    let (selection, held) = (select_renames(named, &renames), workspace.state.get_locks()?.held);
+    let files = workspace
+        .state
+        .list_files(&selection, |summary| summary.is_tracked || summary.is_marked)?;
+    if let Some(path) =
+        named.list_unmatched(files.iter().map(|(key, _)| key).chain(held.keys())).first()
+    {
+        return Err(Error::Workspace(format!(
+            "path={path:?} has no saved version to revert to; to delete a new file, run \
+             `deltastore rm --force`"
+        )));
+    }
+    let open_keys = files.iter().filter(|(_, file)| file.is_open).map(|(key, _)| key.clone());
+    let mut keys = Vec::from_iter(held.into_keys().chain(open_keys));
+    let (mut observed, mut failures) = (Vec::new(), Vec::new());
+    for result in observe_each(workspace, files) {
+        match result {
+            Ok(working) => observed.push(working),
+            Err((path, error)) => failures.push(Failure::new(&path, &error)),
+        }
+    }
+    let plan = plan_revert(&workspace.prefix, observed, &renames, named)?;
+    let applied = execute_plan(workspace, Some(depot), plan).await?;
+    failures.extend(applied.failures);
+    let failed: Selection = failures.iter().map(|failure| fold_path(&failure.path)).collect();
+    keys.retain(|key| selection.contains(key) && !failed.contains(key));
+    workspace.state.commit_locks(|locks| keys.iter().for_each(|key| locks.start_release(key)))?;
+    update_permissions(workspace, keys.iter().map(String::as_str))?;
+    let mut report = SyncReport { files: applied.files, failures, ..SyncReport::default() };
+    settle_locks(workspace, depot, &mut report.locks).await;
+    Ok(report)
+}
+
+/// Gives the working file the content of the version whose id starts with `id_prefix`. The file
+/// keeps its parent, so the next save makes that content its newest version.
+pub async fn restore_file(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    path: &str,
+    id_prefix: &str,
+    is_forced: bool,
+) -> Result<EditReport> {
+    let version =
+        depot.cluster.resolve_version(&workspace.prefix.get_server_path(path)?, id_prefix).await?;
+    let id = version.id;
+    let Some(saved) = get_saved_value(&Some(version)) else {
+        return Err(Error::Workspace(format!("version={id} is a deletion; choose its parent")));
+    };
+    let files = vec![(observe_path(workspace, path)?, Some(saved))];
+    restore_values(workspace, depot, &Selection::new(&[path]), files, is_forced).await
+}
+
+/// Returns the newest content of each selected file in `target`, and the part that `target` covers.
+async fn fetch_values(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    target: &SyncTarget,
+) -> Result<(BTreeMap<String, (String, SavedValue)>, Selection)> {
+    let included = &workspace.state.get_included()?;
+    let request = TargetRequest { selection, included, target, needs_all_files: true };
+    let Target { heads, tag_scope, readable, .. } =
+        fetch_target(&workspace.state, depot, &request).await?;
+    let covered = selection.intersect(&included.intersect(&readable));
+    let (covered, mut values) =
+        (tag_scope.map_or(covered.clone(), |scope| scope.intersect(&covered)), BTreeMap::new());
+    for (key, heads) in heads.into_iter().filter(|(key, _)| covered.contains(key)) {
+        if let Some(Head { path, base, .. }) =
+            heads.into_iter().rfind(|head| head.base.value.is_some())
+        {
+            let saved = workspace.prefix.create_reference(&path, Some(base))?.zip(base.value);
+            values.extend(saved.map(|saved| (key, (path, saved))));
+        }
+    }
+    Ok((values, covered))
+}
+
+/// Gives each of `files` that `target` lacks the value that it has there under an earlier path,
+/// if that is outside `selection`.
+async fn add_former_values(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    (selection, target): (&Selection, &SyncTarget),
+    files: &mut [(WorkingFile, Option<SavedValue>)],
+) -> Result<()> {
+    let renames = find_unsaved_renames(workspace)?;
+    let list_keys = async |(WorkingFile { key, file, .. }, _): &&mut (WorkingFile, _)| {
+        let old_key =
+            renames.iter().find(|(_, new_key)| new_key == key).map(|(old_key, _)| old_key);
+        let id = if old_key.is_some() {
+            file.source.as_ref().map(|source| source.id)
+        } else {
+            file.get_base_id()
+        };
+        let Some(id) = id else { return Ok(Vec::new()) };
+        let earlier = depot.list_former_keys(old_key.unwrap_or(key), id).await?;
+        Ok(Vec::from_iter(old_key.cloned().into_iter().chain(earlier)))
+    };
+    let absent = Vec::from_iter(files.iter_mut().filter(|(_, saved)| saved.is_none()));
+    let former_keys = map_concurrently(&absent, list_keys).await?;
+    if former_keys.iter().all(Vec::is_empty) {
+        return Ok(());
+    }
+    let (values, _) =
+        fetch_values(workspace, depot, &former_keys.iter().flatten().cloned().collect(), target)
+            .await?;
+    for ((_, saved), keys) in absent.into_iter().zip(former_keys) {
+        let found = keys.iter().find_map(|key| values.get_key_value(key));
+        *saved =
+            found.filter(|(key, _)| !selection.contains(key)).map(|(_, (_, saved))| saved.clone());
+    }
+    Ok(())
+}
+
+/// Makes the selected files equal to those of `target`, removing those that it lacks. They keep
+/// their parents, so the next save makes that tree the newest.
+pub async fn restore_tree(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    target: &SyncTarget,
+    is_forced: bool,
+) -> Result<EditReport> {
+    let (mut values, covered) = fetch_values(workspace, depot, selection, target).await?;
+    let mut states =
+        BTreeMap::from_iter(workspace.state.list_files(&covered, |summary| summary.is_tracked)?);
+    for (key, (path, _)) in &values {
+        states.insert(key.clone(), workspace.state.find_file(key, path)?);
+    }
+    if let Some(path) = selection.list_unmatched(states.keys()).first() {
+        return Err(Error::Workspace(format!(
+            "path={path:?} matches no file, now or in that tree"
+        )));
+    }
+    let add_value = |working: WorkingFile| {
+        let saved = values.remove(&working.key).map(|(_, saved)| saved);
+        (working, saved)
+    };
+    let mut files = Vec::from_iter(
+        observe_files(workspace, states.into_iter().collect())?.into_iter().map(add_value),
+    );
+    if !selection.is_all() {
+        add_former_values(workspace, depot, (selection, target), &mut files).await?;
+    }
+    restore_values(workspace, depot, selection, files, is_forced).await
+}
+
+/// Returns the working file outside `selection` to which the absent file `working` was renamed since
+/// the version `id`.
+async fn find_renamed_file(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    (selection, renames): (&Selection, &[(String, String)]),
+    working: &WorkingFile,
+) -> Result<Option<WorkingFile>> {
+    if selection.is_all() || working.local.is_some() || working.file.base.is_none() {
+        return Ok(None);
+    }
+    let saved_path = match working.is_new() {
+        true => depot.follow_renames(&working.key, None).await?,
+        false => None,
+    };
+    let saved_key = saved_path.map_or_else(|| working.key.clone(), |path| fold_path(&path));
+    let key = renames
+        .iter()
+        .find(|(old_key, _)| *old_key == saved_key)
+        .map_or(&saved_key, |(_, new_key)| new_key);
+    let current =
+        observe_keys(workspace, (!selection.contains(key)).then_some(key.as_str()))?.pop();
+    Ok(current.filter(|current| current.local.is_some() && current.file.is_tracked()))
+}
+
+/// Gives each of `files` its value. One that was renamed since gets its path back. If one is refused,
+/// none is written.
+async fn restore_values(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    mut files: Vec<(WorkingFile, Option<SavedValue>)>,
+    is_forced: bool,
+) -> Result<EditReport> {
+    files.retain(|(working, saved)| working.get_value() != saved.as_ref().map(|(_, value)| *value));
+    let (locks, renames) = (workspace.state.get_locks()?, find_unsaved_renames(workspace)?);
+    let prepare_file = async |(working, _): &(WorkingFile, _)| {
+        let renamed = find_renamed_file(workspace, depot, (selection, &renames), working).await?;
+        for replaced in [working].into_iter().chain(&renamed).filter(|_| !is_forced) {
+            replaced.check_replaceable(&locks)?;
+            depot.check_stored(&replaced.key, &replaced.file).await?;
+        }
+        Ok(renamed)
+    };
+    let (renamed, mut plan) = (map_concurrently(&files, prepare_file).await?, Plan::default());
+    for ((working, saved), renamed) in files.into_iter().zip(renamed) {
+        match (renamed, create_restore_write(working, saved)) {
+            (Some(renamed), write) => plan.add_rename(renamed.create_removal(), write),
+            (None, write) => plan.writes.push(write),
+        }
+    }
+    execute_edit(workspace, Some(depot), plan).await
+}

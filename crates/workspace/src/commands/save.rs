@@ -1,0 +1,465 @@
+//! `save`: turning the unsaved changes of a workspace into one atomic change.
+//!
+//! The node that stores a change checks its rights, its locks and its parents. So a save asks nothing
+//! first, unless it has new files, is large, or was refused and needs to say why.
+
+pub(crate) mod parents;
+pub(crate) mod stale;
+pub(crate) mod submit;
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use deltastore_client::{Lock, Result, describe_causes};
+use deltastore_model::api::{Continuity, PollRequest};
+use deltastore_model::{ErrorCode, fold_path};
+use futures::future::{Either, select};
+
+use crate::commands::edit::set_marks;
+use crate::commands::executor::aliases::record_aliases;
+use crate::commands::executor::permissions::update_permissions;
+use crate::commands::held_locks::{
+    LockListing, acquire_locks, adopt_locks, check_unlocked, prefetch_locks, settle_listed_locks,
+};
+use crate::commands::observe::{
+    expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
+};
+use crate::commands::resolve::conflicts::{find_moves, show_conflicts};
+use crate::commands::save::parents::{choose_parents, fetch_neighbors};
+use crate::commands::save::submit::{settle_pending_save, submit_change};
+use crate::commands::sync::verify::forget_lost_versions;
+use crate::names::LOCKABLE_FILE;
+use crate::paths::{spell_key, split_path};
+use crate::plan::WorkingFile;
+use crate::plan::collision::predict_collisions;
+use crate::plan::constraints::{PathsByKey, check_included, check_unpinned};
+use crate::plan::history::names_base;
+use crate::plan::renames::detect_renames;
+use crate::plan::save::{
+    check_deletions, check_message, find_early_failure, is_surely_changed, is_worth_reporting,
+    list_saved_renames, plan_changes,
+};
+use crate::remote::depot::Depot;
+use crate::remote::rights::Rights;
+use crate::report::{Failure, SaveReport};
+use crate::selection::Selection;
+use crate::state::Update;
+use crate::state::file::FileState;
+use crate::state::pending::{PendingEntry, PendingSave};
+use crate::working_copy::ignore::{IgnoreRules, PATTERN_FILE_BYTES_MAX};
+use crate::working_copy::scan::{Candidate, Scan, scan_files};
+use crate::working_copy::{Hasher, WorkingCopy};
+use crate::workspace::Workspace;
+
+/// A save with more changed files or bytes checks the token's rights before it hashes them.
+const UNCHECKED_FILE_COUNT_MAX: usize = 1000;
+const UNCHECKED_BYTES_MAX: u64 = 4 << 30;
+/// How long a stored save waits for the requests that run beside it.
+const STORED_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The sites load the bases of this many files while those are hashed.
+const PRELOADED_BASE_COUNT: usize = 8;
+
+/// What `save` does with an edit whose bytes seem to descend from a version that was replaced since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StalePolicy {
+    /// Stores nothing if the workspace has locked the file, and otherwise acts like `Conflict`.
+    #[default]
+    Ask,
+    /// Takes every edit for one of the synced version, without comparing bytes.
+    Trust,
+    /// Saves it as an edit of that earlier version, which gives a second head.
+    Conflict,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct SaveOptions {
+    pub message: String,
+    /// Keeps the locks and the marks of `edit`, which a save otherwise removes from the files that it saves.
+    pub keeps_open: bool,
+    /// Saves the deletions of missing files even if they are much of the tree.
+    pub allows_mass_deletion: bool,
+    pub on_stale: StalePolicy,
+    /// Saves files that another holder has locked, and files with conflict markers.
+    pub is_forced: bool,
+}
+
+/// What a save learns from the requests that run beside it.
+#[derive(Default)]
+struct Probe {
+    /// The readable files, if the cluster was restored since the last sync.
+    restored: Option<Selection>,
+    /// The locks on the saved files that are in this workspace's name.
+    own_locks: Vec<Lock>,
+    listing: Option<LockListing>,
+}
+
+fn start_probe<'a>(
+    workspace: &Workspace,
+    depot: &'a Depot<'_>,
+    keys: Selection,
+) -> Result<impl Future<Output = Probe> + use<'a>> {
+    let (position, locks) =
+        (workspace.state.get_numbering()?.position, workspace.state.get_locks()?);
+    let (name, depot): (_, &'a Depot<'a>) = (workspace.get_holder_name(), depot);
+    let check_log = async move {
+        let request = PollRequest {
+            prefix: depot.prefix.as_str().into(),
+            position: Some(position?),
+            keeps_position: true,
+            ..Default::default()
+        };
+        let polled = depot.cluster.poll_depot(&request).await.ok()?;
+        (polled.continuity == Continuity::Broken)
+            .then(|| Rights::new(&depot.prefix, polled.identity).readable)
+    };
+    Ok(async move {
+        let (restored, listed, listing) = futures::join!(
+            check_log,
+            depot.list_selected_locks(&keys),
+            prefetch_locks(depot, locks)
+        );
+        let own_locks = listed
+            .unwrap_or_default()
+            .into_values()
+            .filter(|lock| *lock.workspace == name)
+            .collect();
+        Probe { restored, own_locks, listing }
+    })
+}
+
+/// Saves the selected new, changed and deleted files as one atomic change. A rename is saved whole,
+/// whichever of its paths is selected.
+///
+/// If they exceed the limits of a change, new files are saved first, in changes of their own, and all
+/// edits and deletions are in the last.
+pub async fn save_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    options: &SaveOptions,
+) -> Result<SaveReport> {
+    let (mut report, selection) = (SaveReport::default(), expand_selection(workspace, selection)?);
+    let (listing, result) =
+        match save_selection(workspace, depot, &selection, options, &mut report).await {
+            Ok(listing) => (listing, Ok(())),
+            Err(error) => (None, Err(error)),
+        };
+    finish_save(workspace, depot, listing, report, result).await
+}
+
+/// Makes the saved files read-only again, and releases their locks. An error means that nothing was
+/// stored, so one after a stored change goes into the report.
+pub async fn finish_save(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    listing: Option<LockListing>,
+    mut report: SaveReport,
+    result: Result<()>,
+) -> Result<SaveReport> {
+    match result {
+        Err(error) if report.changes.is_empty() => return Err(error),
+        result => report.interruption = result.err().map(|error| describe_causes(&error)),
+    }
+    let keys = Vec::from_iter(report.files.iter().map(|file| fold_path(&file.path)));
+    if let Err(error) = update_permissions(workspace, keys.iter().map(String::as_str)) {
+        report.locks.warnings.push(describe_causes(&error));
+    }
+    settle_listed_locks(workspace, depot, listing, &mut report.locks).await;
+    workspace.cache.evict_files();
+    report.number = workspace.state.get_number().unwrap_or_default();
+    Ok(report)
+}
+
+async fn save_selection(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    options: &SaveOptions,
+    report: &mut SaveReport,
+) -> Result<Option<LockListing>> {
+    check_message(&options.message)?;
+    settle_pending_save(workspace, depot, selection, &options.message, report).await?;
+    let mut rights = None;
+    loop {
+        let unsaved =
+            select_unsaved_files(workspace, depot, selection, &mut rights, options, report).await?;
+        if !(report.failures.is_empty() && report.overlapping.is_empty()) {
+            return Ok(None);
+        }
+        let has_version =
+            |working: &&WorkingFile| working.file.base.is_some() || working.file.source.is_some();
+        let derived = Vec::from_iter(
+            unsaved.iter().filter(has_version).map(|u| (u.key.clone(), u.file.clone())),
+        );
+        let probe = start_probe(
+            workspace,
+            depot,
+            unsaved.iter().map(|working| working.key.clone()).collect(),
+        )?;
+        let timeout = if unsaved.is_empty() { PROBE_TIMEOUT } else { STORED_PROBE_TIMEOUT };
+        let user = rights.as_ref().map(|rights: &Rights| &*rights.user);
+        let (result, probe) = match select(
+            pin!(probe),
+            pin!(save_unsaved(workspace, depot, unsaved, user, options, report)),
+        )
+        .await
+        {
+            Either::Left((probe, save)) => (save.await, probe),
+            Either::Right((result, probe)) => {
+                (result, tokio::time::timeout(timeout, probe).await.unwrap_or_default())
+            }
+        };
+        adopt_locks(workspace, &probe.own_locks)?;
+        let Err(error) = result else {
+            if !options.keeps_open && report.suspected.is_empty() {
+                close_saved_files(workspace, selection, report)?;
+            }
+            match probe.restored {
+                Some(readable)
+                    if find_lost_versions(workspace, depot, &selection.intersect(&readable))
+                        .await? =>
+                {
+                    continue;
+                }
+                _ => return Ok(probe.listing),
+            }
+        };
+        match error.get_code() {
+            Some(ErrorCode::Forbidden) if rights.is_none() => {
+                rights = Some(depot.fetch_rights().await?)
+            }
+            Some(ErrorCode::UnknownParent | ErrorCode::NotFound)
+                if forget_lost_versions(workspace, depot, &derived).await? => {}
+            _ => return Err(error),
+        }
+    }
+}
+
+/// After a restore of the cluster, makes unsaved work of the selected files whose versions are gone.
+/// Returns whether there were any.
+async fn find_lost_versions(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+) -> Result<bool> {
+    workspace.state.commit_broken_log()?;
+    let mut files = workspace.state.list_files(selection, |_| true)?;
+    let (heads, _) = depot.list_heads(selection.get_common_prefix()).await?;
+    files.retain(|(key, file)| !heads.get(key).is_some_and(|heads| names_base(heads, file)));
+    forget_lost_versions(workspace, depot, &files).await
+}
+
+/// Ends the marks and locks of the files that a save has stored, or that it names.
+fn close_saved_files(
+    workspace: &mut Workspace,
+    selection: &Selection,
+    report: &SaveReport,
+) -> Result<()> {
+    let mut keys = Vec::from_iter(workspace.state.get_locks()?.held.into_keys());
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let saved: HashSet<_> = report.files.iter().map(|file| fold_path(&file.path)).collect();
+    keys.retain(|key| selection.names_path(key) || saved.contains(key));
+    set_marks(workspace, &keys.iter().cloned().collect(), false)?;
+    workspace.state.commit_locks(|locks| keys.iter().for_each(|key| locks.start_release(key)))
+}
+
+/// Returns the selected files that may have changed, without those that the workspace does not include.
+fn list_candidates(
+    workspace: &Workspace,
+    selection: &Selection,
+    report: &mut SaveReport,
+) -> Result<Vec<Candidate>> {
+    let (Scan { mut candidates, failures }, included) =
+        (scan_files(workspace, selection)?, workspace.state.get_included()?);
+    report.failures = failures;
+    if report.failures.is_empty() {
+        let held = workspace.state.get_locks()?.held;
+        let keys = candidates.iter().map(|candidate| &candidate.key).chain(held.keys());
+        report.failures = find_unmatched_paths(&workspace.state, selection, keys);
+    }
+    report.excluded.clear();
+    for Candidate { key, file, .. } in
+        candidates.extract_if(.., |candidate| !included.contains(&candidate.key))
+    {
+        match check_included(&included, &key, &file.path) {
+            Err(error) if selection.names_path(&key) => {
+                report.failures.push(Failure::new(&file.path, &error))
+            }
+            _ => report.excluded.extend(is_worth_reporting(&included, &key).then_some(file.path)),
+        }
+    }
+    let changed = candidates.iter().filter(|candidate| is_surely_changed(candidate));
+    check_unpinned(
+        &workspace.prefix,
+        &workspace.state.get_pins()?,
+        changed.map(|candidate| &*candidate.key),
+    )?;
+    Ok(candidates)
+}
+
+/// Fails if the working file at `location` is a `LOCKABLE_FILE` that others could not use.
+fn check_pattern_file(files: &dyn WorkingCopy, location: &str) -> Result<()> {
+    if fold_path(split_path(location).1) != LOCKABLE_FILE {
+        return Ok(());
+    }
+    let rules = IgnoreRules::parse(&files.read_file(location, PATTERN_FILE_BYTES_MAX)?, "", None);
+    rules.map(drop).map_err(|error| files.describe_error(location, error))
+}
+
+/// Hashes `candidates`, in a pass that also prepares the uploads of the large ones.
+fn hash_candidates(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    candidates: Vec<Candidate>,
+    report: &mut SaveReport,
+) -> Result<Vec<WorkingFile>> {
+    let (prefix, mut update) = (&workspace.prefix, Update::default());
+    let present = candidates.iter().filter(|candidate| candidate.location.is_some());
+    let bases = present.filter_map(|Candidate { file, .. }| {
+        prefix.create_reference(&file.path, file.base).ok()?
+    });
+    bases.take(PRELOADED_BASE_COUNT).for_each(|base| depot.cluster.preload_base(&base));
+    let hasher = depot.cluster.create_hasher().map(|hasher| {
+        move |file: &FileState, input: &File| {
+            let path = prefix.get_server_path(&file.path).map_err(io::Error::other)?;
+            hasher(
+                &path,
+                input,
+                prefix.create_reference(&file.path, file.base).map_err(io::Error::other)?.as_ref(),
+            )
+        }
+    });
+    report.skipped.clear();
+    let unsaved = find_unsaved_files(
+        workspace,
+        candidates,
+        hasher.as_ref().map(|hasher| hasher as Hasher),
+        &mut update,
+        report,
+    );
+    record_aliases(workspace, &mut update, &[])?;
+    workspace.state.commit_update(update).map(|()| unsaved)
+}
+
+/// Returns the files to save, unless it adds failures or overlapping edits to `report`. It fetches
+/// `rights` for a large save.
+async fn select_unsaved_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    rights: &mut Option<Rights>,
+    options: &SaveOptions,
+    report: &mut SaveReport,
+) -> Result<Vec<WorkingFile>> {
+    let candidates = list_candidates(workspace, selection, report)?;
+    let total_bytes: u64 = candidates.iter().filter_map(|candidate| candidate.size).sum();
+    if rights.is_none()
+        && (candidates.len() > UNCHECKED_FILE_COUNT_MAX || total_bytes > UNCHECKED_BYTES_MAX)
+    {
+        *rights = Some(depot.fetch_rights().await?);
+    }
+    let assumed = Rights::assume_all();
+    let rights = rights.as_ref().unwrap_or(&assumed);
+    report
+        .failures
+        .extend(candidates.iter().filter_map(|candidate| find_early_failure(rights, candidate)));
+    if !report.failures.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut unsaved = hash_candidates(workspace, depot, candidates, report)?;
+    check_unpinned(
+        &workspace.prefix,
+        &workspace.state.get_pins()?,
+        unsaved.iter().map(|unsaved| &*unsaved.key),
+    )?;
+    for WorkingFile { key, file, local } in &mut unsaved {
+        let error = local
+            .as_ref()
+            .and_then(|local| check_pattern_file(&*workspace.files, &local.location).err());
+        report.failures.extend(error.map(|error| Failure::new(&file.path, &error)));
+        report.failures.extend(rights.find_write_failure(key, &file.path));
+        file.source.take_if(|source| {
+            workspace
+                .prefix
+                .find_key(&source.path)
+                .is_some_and(|key| !rights.readable.contains(&key))
+        });
+    }
+    if report.failures.is_empty() && !options.allows_mass_deletion {
+        check_deletions(&workspace.state, selection, &unsaved, report)?;
+    }
+    if !options.is_forced {
+        report.overlapping = list_undecided_paths(workspace, &unsaved)?;
+    }
+    Ok(unsaved)
+}
+
+/// Locks the new path of each rename among `entries` whose old path is locked.
+async fn move_locks(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    entries: &[PendingEntry],
+) -> Result<()> {
+    let (locks, mut files) = (workspace.state.get_locks()?, PathsByKey::new());
+    for (old_key, new_key) in list_saved_renames(&workspace.prefix, entries) {
+        if locks.holds_exclusive(&old_key) && !locks.holds_exclusive(&new_key) {
+            files.insert(new_key.clone(), spell_key(&new_key));
+        }
+    }
+    match files.is_empty() {
+        true => Ok(()),
+        false => acquire_locks(workspace, depot, &files, false).await.map(drop),
+    }
+}
+
+/// Stores `unsaved`. `user` is known if they may need several changes.
+async fn save_unsaved(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    mut unsaved: Vec<WorkingFile>,
+    user: Option<&str>,
+    options: &SaveOptions,
+    report: &mut SaveReport,
+) -> Result<()> {
+    detect_renames(&workspace.prefix, &mut unsaved)?;
+    let heads = fetch_neighbors(workspace, depot, &unsaved).await?;
+    choose_parents(workspace, depot, &mut unsaved, &heads, options.on_stale, report).await?;
+    if !report.suspected.is_empty() {
+        return Ok(());
+    }
+    let colliding_keys = predict_collisions(&workspace.state, &unsaved, heads)?;
+    let changes = plan_changes(&workspace.prefix, unsaved)?;
+    if let Some(user) = user.filter(|_| changes.len() > 1 && !options.is_forced) {
+        check_unlocked(
+            workspace,
+            depot,
+            changes.iter().flatten().map(|entry| fold_path(&entry.path)).collect(),
+            user,
+        )
+        .await?;
+    }
+    let change_count = changes.len();
+    for (index, entries) in changes.into_iter().enumerate() {
+        if options.keeps_open {
+            move_locks(workspace, depot, &entries).await?;
+        }
+        let mut save = PendingSave::new(&options.message, options.keeps_open, entries);
+        if index + 1 < change_count {
+            save.mark_incomplete();
+        }
+        submit_change(workspace, depot, save, options.is_forced, report).await?;
+    }
+    for key in colliding_keys {
+        let conflicts = show_conflicts(workspace, depot, &key).await?;
+        report.conflicts.retain(|conflict| conflict.get_key() != key);
+        report.conflicts.extend(conflicts.into_iter().filter(|conflict| conflict.get_key() == key));
+    }
+    find_moves(depot, report.conflicts.iter_mut()).await;
+    Ok(())
+}

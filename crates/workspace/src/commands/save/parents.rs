@@ -1,0 +1,132 @@
+//! Choosing the parents of the files of a save.
+
+use std::collections::BTreeSet;
+
+use deltastore_client::{Result, ignore_error};
+use deltastore_model::ErrorCode;
+
+use crate::commands::executor::commit_files;
+use crate::commands::save::StalePolicy;
+use crate::commands::save::stale::find_stale_edits;
+use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
+use crate::paths::list_directories;
+use crate::plan::WorkingFile;
+use crate::remote::depot::Depot;
+use crate::remote::{CONCURRENT_REQUEST_COUNT, map_concurrently};
+use crate::report::{Conflict, SaveReport};
+use crate::selection::Selection;
+use crate::state::file::{FileState, Head, HeadsByKey, is_conflict};
+use crate::workspace::Workspace;
+
+/// Returns the heads that this workspace may not know at, above and below its new files.
+pub async fn fetch_neighbors(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    unsaved: &[WorkingFile],
+) -> Result<HeadsByKey> {
+    let keys = Vec::from_iter(
+        unsaved.iter().filter(|working| working.is_new()).map(|working| &*working.key),
+    );
+    let selection = &keys.iter().map(|key| key.to_string()).collect::<Selection>();
+    let is_bulk = keys.len() > CONCURRENT_REQUEST_COUNT;
+    let fetch_listings = async {
+        if !is_bulk {
+            return map_concurrently(&keys, async |key| {
+                Ok(depot.list_heads(&format!("{key}/")).await?.0)
+            })
+            .await;
+        }
+        let included = &workspace.state.get_included()?;
+        let request = TargetRequest {
+            selection,
+            included,
+            target: &SyncTarget::Heads,
+            needs_all_files: false,
+        };
+        Ok(vec![fetch_target(&workspace.state, depot, &request).await?.heads])
+    };
+    let paths: BTreeSet<_> = match is_bulk {
+        true => list_directories(selection.get_common_prefix()).collect(),
+        false => keys.iter().flat_map(|key| list_directories(key).chain([*key])).collect(),
+    };
+    let fetch_heads = async |key: &str| {
+        Ok((
+            key.to_owned(),
+            ignore_error(depot.fetch_heads(key).await, ErrorCode::Forbidden)?.unwrap_or_default(),
+        ))
+    };
+    let (listings, files) =
+        futures::try_join!(fetch_listings, map_concurrently(paths, fetch_heads))?;
+    Ok(listings.into_iter().flatten().chain(files).filter(|(_, heads)| !heads.is_empty()).collect())
+}
+
+/// Corrects and records the parents of `unsaved`, and removes the files that need no save. If it adds
+/// to `report.suspected`, nothing may be saved.
+pub async fn choose_parents(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    unsaved: &mut Vec<WorkingFile>,
+    heads: &HeadsByKey,
+    policy: StalePolicy,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let known =
+        unsaved.iter_mut().filter(|working| working.is_new() && heads.contains_key(&working.key));
+    let adopt = async |working: &mut WorkingFile| {
+        working.file = adopt_heads(depot, working, &heads[&working.key]).await?;
+        Ok((working.key.clone(), working.file.clone()))
+    };
+    let mut changed = map_concurrently(known, adopt).await?;
+    let saved =
+        unsaved.extract_if(.., |working| !working.has_unsaved_work()).map(|working| working.file);
+    report.outdated.extend(saved.filter(|file| !file.shown_heads.is_empty()).map(|file| file.path));
+    let compared = if policy == StalePolicy::Trust { &[] } else { &unsaved[..] };
+    let (stale, locks) =
+        (find_stale_edits(workspace, depot, compared).await?, workspace.state.get_locks()?);
+    for WorkingFile { key, file, .. } in stale.iter().map(|(index, _)| &unsaved[*index]) {
+        if let Some(base) =
+            file.base.filter(|_| policy == StalePolicy::Ask && locks.holds_exclusive(key))
+        {
+            let version =
+                depot.cluster.get_version(&depot.prefix.get_key_path(key)?, base.id).await?;
+            report.suspected.push(Conflict::new(
+                &file.path,
+                &depot.prefix.convert_heads(&[version]),
+                None,
+            ));
+        }
+    }
+    for (index, base) in stale.into_iter().filter(|_| report.suspected.is_empty()) {
+        let WorkingFile { key, file, .. } = &mut unsaved[index];
+        *file = FileState { base: Some(base), stat: None, equal_heads: Vec::new(), ..file.clone() };
+        report.stale.push(file.path.clone());
+        changed.push((key.clone(), file.clone()));
+    }
+    commit_files(workspace, changed)
+}
+
+/// Returns the state of a new file that has `heads` on the server. One that is equal there needs
+/// no save, an old version is only outdated, and any other continues a history that was deleted.
+async fn adopt_heads(
+    depot: &Depot<'_>,
+    unsaved: &WorkingFile,
+    heads: &[Head],
+) -> Result<FileState> {
+    let (WorkingFile { key, local: Some(local), .. }, [.., head]) = (unsaved, heads) else {
+        return Ok(unsaved.file.clone());
+    };
+    let (mut file, adopted) = (unsaved.file.clone(), FileState::create_at_head(head, heads));
+    if !is_conflict(heads) && head.base.value == Some(local.value) {
+        return Ok(FileState { stat: local.get_reliable_stat(), is_open: file.is_open, ..adopted });
+    }
+    if file.base.is_none() && file.source.is_none() {
+        file = depot.identify_file(key, &file, local).await?;
+        if file.base.is_some() {
+            return Ok(FileState { shown_heads: heads.to_vec(), ..file });
+        }
+    }
+    if !is_conflict(heads) && head.base.value.is_none() {
+        (file.base, file.equal_heads) = (adopted.base, adopted.equal_heads);
+    }
+    Ok(file)
+}

@@ -1,0 +1,123 @@
+//! Finding the edits that an editor wrote from a version that `sync` has replaced since.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use deltastore_client::{Download, Error, LocalBase, Result, VersionReference};
+use deltastore_system::run_blocking;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::descent::{ChunkedFile, Parameters, descends_from};
+use crate::names::STATE_DIRECTORY;
+use crate::plan::WorkingFile;
+use crate::plan::save::list_loaded_versions;
+use crate::remote::depot::Depot;
+use crate::state::file::Base;
+use crate::workspace::Workspace;
+
+/// Bounds the memory of the comparisons, and the disk space of the downloaded versions.
+const CONCURRENT_FILE_COUNT: usize = 4;
+
+/// Starts reading `path` at once.
+fn start_reading(
+    path: &Path,
+    parameters: Parameters,
+    directory: &Path,
+) -> impl Future<Output = Result<Arc<ChunkedFile>>> + use<> {
+    let (path, directory) = (path.to_owned(), directory.to_owned());
+    let task = tokio::task::spawn_blocking(move || {
+        let file = ChunkedFile::read(&path, parameters, &directory);
+        file.map(Arc::new).map_err(|error| Error::from_io(&path, error))
+    });
+    async { task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
+}
+
+/// Returns `None` if the cluster will never serve `version`, which then gives no evidence.
+async fn download_version(
+    depot: &Depot<'_>,
+    version: VersionReference,
+    directory: &Path,
+    base: Option<LocalBase>,
+) -> Result<Option<LocalBase>> {
+    let file = directory.join(version.id.to_string());
+    let downloads = vec![Download { version: version.clone(), output: file.clone(), base }];
+
+    match depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await.remove(0) {
+        Err(error) if error.get_code().is_some() && !error.is_transient() => Ok(None),
+        result => result.map(|()| Some(LocalBase { file, version })),
+    }
+}
+
+/// Returns the index of each file whose bytes descend from an earlier version, and that version.
+pub async fn find_stale_edits(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    unsaved: &[WorkingFile],
+) -> Result<Vec<(usize, Base)>> {
+    let directory = workspace.get_root().join(STATE_DIRECTORY).join("compared");
+    // An interrupted command may have left downloads. Creating new ones reports any real fault.
+    workspace.files.remove_temporary_directory(&directory);
+    let checks = stream::iter(unsaved)
+        .map(|working| find_loaded_base(workspace, depot, working, &directory));
+    let bases: Vec<_> = checks.buffered(CONCURRENT_FILE_COUNT).try_collect().await?;
+    Ok(bases.into_iter().enumerate().filter_map(|(index, base)| Some((index, base?))).collect())
+}
+
+async fn find_loaded_base(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    unsaved: &WorkingFile,
+    directory: &Path,
+) -> Result<Option<Base>> {
+    let (candidates, file) = (list_loaded_versions(unsaved), &unsaved.file);
+    let Some(local) = unsaved.local.as_ref().filter(|_| !candidates.is_empty()) else {
+        return Ok(None);
+    };
+    let directory = std::fs::create_dir_all(directory)
+        .and_then(|()| tempfile::tempdir_in(directory))
+        .map_err(|error| Error::from_io(directory, error))?;
+    let sizes = candidates.iter().chain(&file.base).filter_map(|base| base.value);
+    let size = sizes.fold(local.value.content.size, |size, value| size.max(value.content.size));
+    let (path, directory) = (workspace.files.get_path(&local.location), directory.path());
+    let convert_error = |error| Error::from_io(&path, error);
+    let owned_path = path.clone();
+    let parameters =
+        run_blocking(move || Parameters::choose(&owned_path, size)).await.map_err(convert_error)?;
+    let reading = start_reading(&path, parameters, directory);
+    // The version that the sync replaced is usually retained, so all others arrive as deltas.
+    let mut delta_base = None;
+    let mut fetch_base = async |base: Base| -> Result<_> {
+        let Some(version) = workspace.prefix.create_reference(&file.path, Some(base))? else {
+            return Ok(None);
+        };
+        let copy = match workspace.cache.find_retained_file(&version).await {
+            None => download_version(depot, version, directory, delta_base.clone()).await?,
+            retained => retained,
+        };
+        delta_base = copy.clone().or(delta_base.take());
+        Ok(copy.map(|copy| start_reading(&copy.file, parameters, directory)))
+    };
+    let mut first = Some(fetch_base(candidates[0]).await?);
+    let mut newer = match file.base.filter(|base| base.value.is_some()) {
+        Some(base) => match fetch_base(base).await? {
+            Some(reading) => reading.await?,
+            None => return Ok(None),
+        },
+        None => ChunkedFile::new(Arc::new(Vec::new()), parameters).map_err(convert_error)?.into(),
+    };
+    let (edited, mut closest) = (reading.await?, None);
+    for candidate in candidates {
+        let reading = match first.take() {
+            Some(reading) => reading,
+            None => fetch_base(candidate).await?,
+        };
+        let Some(reading) = reading else { continue };
+        let older = reading.await?;
+        let files = [&edited, &older, &newer].map(Arc::clone);
+        let compare = move || descends_from(&files[0], &files[1], &files[2]);
+        if run_blocking(compare).await.map_err(convert_error)? {
+            (closest, newer) = (Some(candidate), older);
+        }
+    }
+    Ok(closest)
+}

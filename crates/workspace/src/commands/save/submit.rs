@@ -1,0 +1,316 @@
+//! Sending one change, and learning its outcome after an interruption.
+//!
+//! A change and its idempotency key are durable in the workspace before it is sent. Sending it
+//! again therefore gives the same versions, whatever happened to the first attempt.
+
+use deltastore_client::{
+    CommitOptions, Error, Result, SaveEntry, SaveSource, SavedVersion, Upload, Version,
+    ignore_error,
+};
+use deltastore_model::{ChangeId, CopySource, ErrorCode, fold_path};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::commands::executor::aliases::record_aliases;
+use crate::commands::held_locks::create_lock_refusal;
+use crate::plan::save::{create_copy_source, list_saved_renames};
+use crate::remote::CONCURRENT_REQUEST_COUNT;
+use crate::remote::depot::Depot;
+use crate::report::{ChangeKind, Conflict, FileChange, SaveReport};
+use crate::selection::Selection;
+use crate::state::file::{FileState, is_conflict};
+use crate::state::pending::{PendingEntry, PendingSave};
+use crate::state::{Update, setting};
+use crate::working_copy::{get_local_value, inspect_files};
+use crate::workspace::Workspace;
+
+fn create_save_entry(workspace: &Workspace, entry: &PendingEntry) -> Result<SaveEntry> {
+    let copied_from = entry.origin.as_ref().filter(|_| entry.is_copy).map(create_copy_source);
+    let origin_content = entry.origin.as_ref().map(|origin| origin.content);
+    let source = match (entry.value, copied_from) {
+        (None, _) => SaveSource::Deletion,
+        (Some(value), Some(source)) if origin_content == Some(value.content) => {
+            SaveSource::Copy(source)
+        }
+        (Some(value), copied_from) => {
+            let location = entry.local.as_ref().map_or(&entry.path, |local| &local.location);
+            SaveSource::Upload(Upload {
+                input: workspace.files.create_upload_input(location)?,
+                base: entry.origin.clone(),
+                copied_from,
+                expected_hash: Some(value.content.hash),
+            })
+        }
+    };
+    let attributes = entry.value.map(|value| value.mode.to_attributes()).unwrap_or_default();
+    let path = workspace.prefix.get_server_path(&entry.path)?;
+    Ok(SaveEntry { path, parents: entry.get_parents(0).to_vec(), attributes, source })
+}
+
+async fn send_change(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    save: &PendingSave,
+) -> Result<Vec<SavedVersion>> {
+    let entries = save.entries.iter().map(|entry| create_save_entry(workspace, entry));
+    let request = save.create_request(entries.collect::<Result<_>>()?);
+    let is_upload = |(_, entry): &(_, &SaveEntry)| matches!(entry.source, SaveSource::Upload(_));
+    let uploads = save.entries.iter().zip(&request.entries).filter(is_upload);
+    let upload_bytes = uploads.filter_map(|(entry, _)| Some(entry.value?.content.size)).sum();
+    let (state, prefix) = (&workspace.state, fold_path(workspace.prefix.as_str()));
+    let grants = state.get_locks()?.held.into_iter().filter_map(|(key, grants)| {
+        Some(([&*prefix, &key].concat(), grants.iter().rfind(|grant| !grant.is_shared)?.id))
+    });
+    let options = CommitOptions {
+        predecessors: state.get_or_default(setting::PENDING_PREDECESSORS)?,
+        is_forced: state.get_or_default(setting::PENDING_FORCE)?,
+        grants: grants.collect(),
+        workspace: Some(workspace.get_holder_name()),
+    };
+    match depot.cluster.save_change(request, &options, upload_bytes).await {
+        Err(Error::Locked { mut locks, .. }) if !locks.is_empty() => {
+            locks.sort_by(|left, right| left.path.get_folded().cmp(right.path.get_folded()));
+            Err(create_lock_refusal(&locks[0], &locks))
+        }
+        Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {
+            let mut update = Update::default();
+            update.put_setting(setting::PENDING_FORCE, &true);
+            // Without the record, a lock that is taken meanwhile refuses the repetition.
+            let _ = workspace.state.commit_update(update);
+            Err(error)
+        }
+        result => result,
+    }
+}
+
+/// Saves `save` as one change and records its versions.
+pub async fn submit_change(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    save: PendingSave,
+    is_forced: bool,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let mut update = Update::default();
+    update.put_setting(setting::PENDING_FORCE, &is_forced);
+    update.put_setting(setting::PENDING_SAVE, &save);
+    update.put_setting(setting::PENDING_PREDECESSORS, &workspace.state.get_numbering()?.unnumbered);
+    workspace.state.commit_update(update)?;
+    match send_change(workspace, depot, &save).await {
+        Ok(versions) => complete_save(workspace, depot, save, versions, report).await,
+        Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => Err(error),
+        Err(error) => discard_pending_save(workspace).and(Err(error)),
+    }
+}
+
+fn discard_pending_save(workspace: &mut Workspace) -> Result<()> {
+    let mut update = Update::default();
+    update.remove_setting(setting::PENDING_SAVE);
+    workspace.state.commit_update(update)
+}
+
+/// Settles a save whose outcome is unknown. It is sent again if this command repeats it: the
+/// same message, files and contents. Otherwise it is recorded if the server has it, and
+/// discarded if not; should it arrive later, its versions are heads like any others.
+pub async fn settle_pending_save(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    message: &str,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let Some(mut save) = workspace.state.get_setting(setting::PENDING_SAVE)? else { return Ok(()) };
+    let keys: Vec<_> = save.entries.iter().map(|entry| fold_path(&entry.path)).collect();
+    let files = keys.iter().map(|key| workspace.state.find_file(key, key));
+    let files = files.collect::<Result<Vec<_>>>()?;
+    let locals = inspect_files(&*workspace.files, keys.iter().map(String::as_str).zip(&files));
+    let mut is_repeated = save.message == message && keys.iter().all(|k| selection.contains(k));
+    for (entry, local) in save.entries.iter_mut().zip(locals) {
+        is_repeated &= local.as_ref().is_ok_and(|local| get_local_value(local) == entry.value);
+        entry.local = local.ok().flatten();
+    }
+    if is_repeated {
+        match send_change(workspace, depot, &save).await {
+            Ok(versions) => {
+                return complete_save(workspace, depot, save, versions, report).await;
+            }
+            Err(error) if error.is_transient() => return Err(report_unknown_outcome(&error)),
+            Err(_) => {}
+        }
+    }
+    match find_saved_versions(workspace, depot, &save).await {
+        Ok(Some(versions)) => complete_save(workspace, depot, save, versions, report).await,
+        Ok(None) => discard_pending_save(workspace),
+        Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {
+            discard_pending_save(workspace)
+        }
+        Err(error) if error.is_transient() => Err(report_unknown_outcome(&error)),
+        Err(error) => Err(error),
+    }
+}
+
+/// Records a save whose outcome is unknown if this site has it, and otherwise leaves it pending.
+pub async fn record_stored_save(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
+    let Some(save) = workspace.state.get_setting(setting::PENDING_SAVE)? else { return Ok(()) };
+    let Ok(Some(versions)) = find_saved_versions(workspace, depot, &save).await else {
+        return Ok(());
+    };
+    record_versions(workspace, depot, save, versions, &mut SaveReport::default()).await
+}
+
+/// Returns the versions of `save`, if this site has a change with the same entries.
+async fn find_saved_versions(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    save: &PendingSave,
+) -> Result<Option<Vec<SavedVersion>>> {
+    let paths = save.entries.iter().map(|entry| workspace.prefix.get_server_path(&entry.path));
+    let paths = paths.collect::<Result<Vec<_>>>()?;
+    let Some(first_path) = paths.first() else { return Ok(None) };
+    let mut sorted: Vec<_> = paths.iter().map(|path| path.get_folded()).collect();
+    sorted.sort_unstable();
+    let fetch_version = async |change: ChangeId, index: usize| {
+        let path = &paths[index];
+        let id = change.get_version_id(sorted.partition_point(|&key| key < path.get_folded()));
+        let version = depot.cluster.get_version(path, id).await?;
+        let heads = depot.cluster.get_heads(path).await?.into_iter().map(|head| head.id);
+        Ok(SavedVersion {
+            version,
+            number: None,
+            other_heads: heads.filter(|head| *head != id).collect(),
+        })
+    };
+    for candidate in
+        ignore_error(depot.cluster.get_log(first_path, None).await, ErrorCode::NotFound)?
+            .unwrap_or_default()
+    {
+        if *candidate.message != save.message || !save.entries[0].matches_version(&candidate) {
+            continue;
+        }
+        let versions = stream::iter(0..paths.len())
+            .map(|index| fetch_version(candidate.change, index))
+            .buffered(CONCURRENT_REQUEST_COUNT)
+            .try_collect::<Vec<_>>();
+        if let Some(versions) = ignore_error(versions.await, ErrorCode::NotFound)?
+            && save.entries.iter().zip(&versions).all(|(e, v)| e.matches_version(&v.version))
+        {
+            return Ok(Some(versions));
+        }
+    }
+    Ok(None)
+}
+
+/// Merges the parents that did not fit in `versions`, which it replaces by the last merges.
+async fn merge_remaining_parents(
+    depot: &Depot<'_>,
+    save: &PendingSave,
+    versions: &mut [SavedVersion],
+) -> Result<()> {
+    let mut indexes = Vec::from_iter(0..versions.len());
+    for round in 1.. {
+        indexes.retain(|&index| !save.entries[index].get_parents(round).is_empty());
+        let create_entry = |&index: &usize| {
+            let Version { path, id, attributes, deleted, .. } = versions[index].version.clone();
+            let copy = SaveSource::Copy(CopySource { path: path.clone(), id });
+            let parents = [&[id], save.entries[index].get_parents(round)].concat();
+            let source = if deleted { SaveSource::Deletion } else { copy };
+            SaveEntry { path, parents, attributes, source }
+        };
+        if indexes.is_empty() {
+            break;
+        }
+        let mut request = save.create_request(indexes.iter().map(create_entry).collect());
+        request.idempotency_key += &format!("-{round}");
+        let options = CommitOptions { is_forced: true, ..Default::default() };
+        let merges = depot.cluster.save_change(request, &options, 0).await?;
+        indexes.iter().zip(merges).for_each(|(&index, merge)| versions[index] = merge);
+    }
+    Ok(())
+}
+
+/// Completes a save whose `versions` are stored. The same command recovers from any failure.
+async fn complete_save(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    save: PendingSave,
+    mut versions: Vec<SavedVersion>,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let complete = async {
+        merge_remaining_parents(depot, &save, &mut versions).await?;
+        record_versions(workspace, depot, save, versions, report).await
+    };
+    complete.await.map_err(|error| report_unknown_outcome(&error))
+}
+
+/// Makes `versions` the parents of their working files, and reports the other heads.
+async fn record_versions(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    save: PendingSave,
+    versions: Vec<SavedVersion>,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let fetch_heads =
+        async |saved: &SavedVersion| depot.cluster.get_heads(&saved.version.path).await;
+    let forked = versions.iter().filter(|saved| !saved.other_heads.is_empty());
+    let all_heads: Vec<_> =
+        stream::iter(forked).map(fetch_heads).buffered(CONCURRENT_REQUEST_COUNT).collect().await;
+    let (mut all_heads, mut update) = (all_heads.into_iter(), Update::default());
+    workspace
+        .state
+        .record_moved_keys(&mut update, save.entries.iter().map(|e| fold_path(&e.path)))?;
+    if let Some(saved) = versions.first() {
+        workspace.state.record_saved_change(&mut update, saved.version.change)?;
+        workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
+            marked.retain(|key, _| save.entries.iter().all(|entry| fold_path(&entry.path) != *key))
+        })?;
+        workspace.state.change_setting(&mut update, setting::LOCKS, |locks| {
+            // The lock of a renamed file has moved with it.
+            list_saved_renames(&workspace.prefix, &save.entries)
+                .iter()
+                .for_each(|(old_key, _)| locks.start_release(old_key));
+            locks.saved_change = Some(saved.version.change);
+            let closed = save.entries.iter().filter(|_| !save.keeps_open);
+            closed.for_each(|entry| locks.start_release(&fold_path(&entry.path)));
+        })?;
+        report.changes.push(saved.version.change);
+        report.change_number = saved.number;
+    }
+    for (entry, SavedVersion { version, other_heads, .. }) in save.entries.into_iter().zip(versions)
+    {
+        let key = fold_path(&entry.path);
+        let previous = workspace.state.find_file(&key, &entry.path)?;
+        let fetched = if other_heads.is_empty() { None } else { all_heads.next() };
+        let is_unreadable = matches!(fetched, Some(Err(_)));
+        let heads =
+            workspace.prefix.convert_heads(&fetched.and_then(Result::ok).unwrap_or_default());
+        let own_head = &workspace.prefix.convert_heads(std::slice::from_ref(&version))[0];
+        let is_edit = !entry.is_copy || entry.parents.len() < 2;
+        let mut file =
+            FileState::create_at_head(own_head, &heads).succeed_state(&previous, is_edit);
+        if is_conflict(&heads) || is_unreadable {
+            report.conflicts.push(Conflict::new(&entry.path, &heads, Some(version.id)));
+        }
+        let local = entry.local.filter(|local| Some(local.value) == entry.value);
+        // A sync since the interruption may have moved the working file on.
+        if previous.get_base_id() == entry.base_id {
+            file.is_open = previous.is_open && save.keeps_open;
+            file.stat = local.and_then(|local| local.get_reliable_stat());
+            update.put_file(&key, &file);
+        }
+        report.files.push(FileChange {
+            kind: ChangeKind::classify(previous.get_base_value().is_some(), !version.deleted),
+            path: entry.path,
+            id: Some(version.id),
+            copied_from: version.copied_from.map(|source| source.path),
+        });
+    }
+    record_aliases(workspace, &mut update, &[])?;
+    update.remove_setting(setting::PENDING_SAVE);
+    workspace.state.commit_update(update)
+}
+
+fn report_unknown_outcome(cause: &Error) -> Error {
+    let message = format!("an earlier save may have been stored; run the command again ({cause})");
+    ErrorCode::OutcomeUnknown.with_message(message).into()
+}

@@ -1,0 +1,315 @@
+//! `sync`: bringing working files to a target, and naming every file that still differs from it.
+
+pub(crate) mod leftovers;
+pub(crate) mod target;
+pub(crate) mod verify;
+
+use std::collections::BTreeSet;
+
+use deltastore_client::{Error, Result};
+
+use crate::commands::executor::execute_plan;
+use crate::commands::held_locks::{prefetch_locks, settle_listed_locks};
+use crate::commands::observe::find_unmatched_paths;
+use crate::commands::resolve::conflicts::find_moves;
+use crate::commands::save::submit::record_stored_save;
+use crate::commands::sync::leftovers::{
+    discard_changes, report_blocked_files, report_local_changes,
+};
+use crate::commands::sync::target::{Scope, SyncTarget, Target, TargetRequest, fetch_target};
+use crate::commands::sync::verify::verify_target;
+use crate::plan::collision::{Collisions, find_collisions, report_collisions};
+use crate::plan::sync::{ConflictPolicy, SyncPlanner};
+use crate::plan::{Plan, WorkingFile};
+use crate::remote::depot::Depot;
+use crate::remote::map_concurrently;
+use crate::report::{Difference, DifferenceKind, SyncReport};
+use crate::selection::Selection;
+use crate::state::file::{FileState, HeadsByKey, has_content};
+use crate::state::numbering::{Checkpoint, Numbering, collect_changes};
+use crate::state::{State, Update, setting};
+use crate::working_copy::inspect_files;
+use crate::working_copy::locator::Locator;
+use crate::workspace::Workspace;
+
+#[derive(Clone, Debug, Default)]
+pub struct SyncOptions {
+    pub target: SyncTarget,
+    pub on_conflict: ConflictPolicy,
+    /// Discards unsaved changes, and untracked files that are not ignored.
+    pub is_exact: bool,
+    /// Replaces the stored list of the directories that the workspace holds.
+    pub included: Option<Selection>,
+}
+
+/// Brings the selected files to the target. Files that hold unsaved work, that are open, that
+/// are newer than this site's heads or that cannot be written keep their content and their
+/// parent, and are reported.
+pub async fn sync_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    options: &SyncOptions,
+) -> Result<SyncReport> {
+    let listing = prefetch_locks(depot, workspace.state.get_locks()?);
+    let (listing, report) =
+        futures::join!(listing, update_files(workspace, depot, selection, options));
+    let mut report = report?;
+    settle_listed_locks(workspace, depot, listing, &mut report.locks).await;
+    Ok(report)
+}
+
+/// Like `sync_files`, without checking this workspace's locks.
+pub async fn update_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    options: &SyncOptions,
+) -> Result<SyncReport> {
+    if options.included.is_some() && !selection.is_all() {
+        let message = "--include applies to the whole workspace; give no PATH with it";
+        return Err(Error::InvalidOptions(message.into()));
+    }
+    record_stored_save(workspace, depot).await?;
+    let included = &options.included.clone().map_or_else(|| workspace.state.get_included(), Ok)?;
+    let request =
+        TargetRequest { selection, included, target: &options.target, needs_all_files: false };
+    let (target, inherited) = futures::try_join!(
+        fetch_target(&workspace.state, depot, &request),
+        depot.fetch_inherited_files(included)
+    )?;
+    let mut update = Update::default();
+    if inherited != workspace.state.get_or_default(setting::INHERITED_PATTERNS)? {
+        update.put_setting(setting::INHERITED_PATTERNS, &inherited);
+    }
+    workspace.state.commit_update(update)?;
+    let is_restored = target.is_restored;
+    let mut report = apply_target(workspace, depot, &request, target, options).await?;
+    // Only now are the ignore files those of the target. What is discarded may have blocked a file,
+    // or hidden others.
+    while options.is_exact && discard_changes(workspace, depot, selection, &mut report).await? {
+        let (files, target) =
+            (report.files, fetch_target(&workspace.state, depot, &request).await?);
+        report = apply_target(workspace, depot, &request, target, options).await?;
+        report.files.splice(..0, files);
+    }
+    report_blocked_files(workspace, &mut report)?;
+    if report.pin.is_some() && !options.is_exact {
+        report_local_changes(workspace, selection, &mut report)?;
+    }
+    (report.is_cluster_restored, report.number) = (is_restored, workspace.state.get_number()?);
+    report.differences.sort();
+    let is_pinned = report.pin.is_some();
+    report
+        .conflicts
+        .iter_mut()
+        .chain(&mut report.unsaved)
+        .for_each(|file| file.is_pinned = is_pinned);
+    find_moves(
+        depot,
+        report.conflicts.iter_mut().chain(&mut report.unsaved).filter(|_| !is_pinned),
+    )
+    .await;
+    Ok(report)
+}
+
+/// Like `find_collisions`, and adds the file of each collision to `heads` if it is not there.
+async fn fetch_collisions(
+    state: &State,
+    depot: &Depot<'_>,
+    heads: &mut HeadsByKey,
+) -> Result<Collisions> {
+    let collisions = find_collisions(state, heads)?;
+    for key in collisions.keys() {
+        if !heads.contains_key(key) {
+            let (file, path) = (state.find_file(key, key)?, depot.prefix.get_key_path(key)?);
+            let fetch_version = async |id| depot.cluster.get_version(&path, id).await;
+            let file_heads = match file.shown_heads.is_empty() {
+                true => depot
+                    .prefix
+                    .convert_heads(&map_concurrently(file.get_parents(), fetch_version).await?),
+                false => file.shown_heads,
+            };
+            heads.insert(key.clone(), file_heads);
+        }
+    }
+    Ok(collisions)
+}
+
+fn plan_files(
+    workspace: &Workspace,
+    heads: &HeadsByKey,
+    collisions: &Collisions,
+    options: &SyncOptions,
+    report: &mut SyncReport,
+) -> Result<Plan> {
+    let Workspace { state, files, .. } = workspace;
+    let observe_file = |key: &String| {
+        let file = state.find_file(key, key)?;
+        let local = inspect_files(&**files, [(&**key, &file)]).remove(0).unwrap_or_default();
+        Ok(WorkingFile { key: key.clone(), file, local })
+    };
+    let colliding = collisions.keys().map(observe_file).collect::<Result<_>>()?;
+    let mut planner = SyncPlanner {
+        policy: options.on_conflict,
+        is_exact: options.is_exact,
+        plan: Plan::default(),
+        report,
+    };
+    let advances = planner.list_advances(state, heads, collisions, colliding)?;
+    let locals =
+        inspect_files(&**files, advances.iter().map(|advance| (advance.key, &advance.file)));
+    for (advance, local) in advances.into_iter().zip(locals) {
+        let is_busy =
+            matches!(&local, Ok(Some(local)) if files.is_open_for_writing(&local.location));
+        planner.add_advance(advance, local, is_busy);
+    }
+    Ok(planner.plan)
+}
+
+async fn apply_target(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    request: &TargetRequest<'_>,
+    mut target: Target,
+    options: &SyncOptions,
+) -> Result<SyncReport> {
+    if target.is_restored {
+        workspace.state.commit_broken_log()?;
+    }
+    let scope = &Scope {
+        selection: request.selection,
+        included: request.included,
+        readable: &target.readable.clone(),
+    };
+    let mut report = complete_target(workspace, scope, &mut target)?;
+    let is_behind = verify_target(workspace, depot, scope, &mut target, &mut report).await?;
+    let collisions = fetch_collisions(&workspace.state, depot, &mut target.heads).await?;
+    let mut plan = plan_files(workspace, &target.heads, &collisions, options, &mut report)?;
+    if is_behind {
+        // This site lacks changes of the workspace, so it cannot tell which have numbers.
+        target.numbering =
+            workspace.state.get_numbering()?.add_changes(&collect_changes(&target.heads), None);
+    }
+    if let Some(included) = &options.included {
+        plan.update.put_setting(setting::INCLUDED, included);
+    }
+    record_start(workspace, &mut plan.update, scope, &target)?;
+    let applied = execute_plan(workspace, Some(depot), plan).await?;
+    record_end(workspace, scope, &target, is_behind)?;
+    report_collisions(&workspace.state, &collisions, &target.heads, &mut report.conflicts)?;
+    (report.files, report.incomplete_change) = (applied.files, target.incomplete_change);
+    report.failures.extend(applied.failures);
+    Ok(report)
+}
+
+/// Adds to `update` what must be durable before the first working file moves to `target`.
+fn record_start(
+    workspace: &Workspace,
+    update: &mut Update,
+    scope: &Scope<'_>,
+    target: &Target,
+) -> Result<()> {
+    if target.pin.is_some() {
+        let covered = target.tag_scope.as_ref().unwrap_or(scope.selection);
+        let pinned = covered.intersect(scope.selection);
+        workspace.state.change_setting(update, setting::PINS, |pins| {
+            pins.set_pin(&pinned, target.pin.as_ref())
+        })?;
+    }
+    if !target.heads.is_empty() {
+        // Until the last write, the files are at no number.
+        let numbering = Numbering { number: Default::default(), ..target.numbering.clone() };
+        update.put_setting(setting::NUMBERING, &numbering);
+    }
+    workspace.state.record_moved_keys(update, target.heads.keys().cloned())
+}
+
+fn record_end(
+    workspace: &mut Workspace,
+    scope: &Scope<'_>,
+    target: &Target,
+    is_behind: bool,
+) -> Result<()> {
+    let (mut update, numbering) = (Update::default(), &target.numbering);
+    if target.pin.is_none() {
+        workspace.state.change_setting(&mut update, setting::PINS, |pins| {
+            pins.set_pin(scope.selection, None)
+        })?;
+    }
+    if *numbering != workspace.state.get_numbering()? {
+        update.put_setting(setting::NUMBERING, numbering);
+    }
+    let is_at_number = target.has_number && !numbering.number.has_later_changes;
+    let mut checkpoint = Checkpoint {
+        cursors: target.cursors.clone(),
+        position: numbering.position.clone().filter(|_| is_at_number),
+        scope: scope.get_visible(),
+        moved_keys: BTreeSet::new(),
+    };
+    // A file that was kept although the target lacks it has no heads to show.
+    for (key, _) in target.heads.iter().filter(|(_, heads)| heads.is_empty()) {
+        checkpoint.moved_keys.extend(workspace.state.find_file(key, "")?.base.map(|_| key.clone()));
+    }
+    if scope.selection.is_all()
+        && !is_behind
+        && workspace.state.get_checkpoint()?.as_ref() != Some(&checkpoint)
+    {
+        update.put_setting(setting::CHECKPOINT, &checkpoint);
+    }
+    workspace.state.commit_update(update)
+}
+
+/// Limits `target` to `scope`, and adds the recorded files that it does not list: those that an
+/// earlier sync postponed, or those that must not exist.
+fn complete_target(
+    workspace: &mut Workspace,
+    scope: &Scope<'_>,
+    target: &mut Target,
+) -> Result<SyncReport> {
+    let Target { heads, tag_scope, .. } = target;
+    heads.retain(|key, _| scope.selection.contains(key) && scope.included.contains(key));
+    let is_complete = target.checkpoint.is_none();
+    let mut report = SyncReport {
+        pin: target.pin.clone(),
+        is_partial: target.is_partial,
+        is_tag_ambiguous: target.is_tag_ambiguous,
+        is_empty: is_complete && !heads.values().any(|heads| has_content(heads)),
+        failures: find_unmatched_paths(&workspace.state, scope.selection, heads.keys()),
+        ..SyncReport::default()
+    };
+    if is_complete && scope.selection.is_all() {
+        let unmatched = scope.included.list_unmatched(heads.keys());
+        report.unmatched_includes = unmatched.into_iter().map(Into::into).collect();
+    }
+    let (mut update, mut locator) = (Update::default(), Locator::new(&*workspace.files));
+    let needs_only_marked = !is_complete && tag_scope.is_none() && scope.get_visible().is_all();
+    for index in workspace.state.find_range("") {
+        let (is_tracked, is_marked) = workspace.state.get_flags(index)?;
+        if needs_only_marked && !is_marked {
+            continue;
+        }
+        let key = workspace.state.get_key(index);
+        let is_outside_tag = tag_scope.as_ref().is_some_and(|covered| !covered.contains(key));
+        if !scope.selection.contains(key) {
+            continue;
+        } else if is_outside_tag || !scope.readable.contains(key) {
+            let path = workspace.state.get_file(index)?.path;
+            if is_outside_tag {
+                let kind = DifferenceKind::OutsideTag;
+                report.differences.extend(is_tracked.then_some(Difference { path, kind }));
+            } else if matches!(locator.find_file(key), Ok(None)) {
+                update.put_file(key, &FileState::default());
+                update.remove_setting(setting::CHECKPOINT);
+            } else {
+                report.differences.push(Difference { path, kind: DifferenceKind::Unreadable });
+            }
+        } else if (is_complete || !scope.included.contains(key)) && !heads.contains_key(key) {
+            heads.insert(key.into(), Vec::new());
+        } else if is_marked && !heads.contains_key(key) {
+            let shown_heads = workspace.state.get_file(index)?.shown_heads;
+            heads.extend((!shown_heads.is_empty()).then(|| (key.into(), shown_heads)));
+        }
+    }
+    workspace.state.commit_update(update).map(|()| report)
+}

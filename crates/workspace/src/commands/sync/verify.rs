@@ -1,0 +1,162 @@
+//! Checking the versions of working files against the history that the cluster has now.
+//!
+//! A site may lag, a cluster may be restored from a backup, and `.deltastore/` may be rebuilt. So a
+//! head is not always newer than a working file, and a recorded version is not always stored.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+
+use deltastore_client::{Error, Result, ignore_error};
+use deltastore_model::ErrorCode;
+
+use crate::commands::executor::commit_files;
+use crate::commands::sync::target::{Scope, Target};
+use crate::paths::list_directories;
+use crate::plan::history::names_base;
+use crate::remote::depot::Depot;
+use crate::remote::history::{LOOKUP_TIMEOUT, SHORT_LOOKUP_TIMEOUT};
+use crate::remote::map_concurrently;
+use crate::report::{DifferenceKind, SyncReport};
+use crate::state::file::{FileState, Head, HeadsByKey};
+use crate::working_copy::{LocalFile, inspect_files};
+use crate::workspace::Workspace;
+
+#[derive(Default)]
+struct Verdicts {
+    /// The files whose versions this site lacks, by key.
+    pub ahead: HashMap<String, FileState>,
+    /// The paths of the files whose versions no site has. They are unsaved work now.
+    pub lost_paths: Vec<String>,
+}
+
+/// Makes unsaved work of those `files` whose parents or copy sources no site has. Returns
+/// whether there were any.
+pub async fn forget_lost_versions(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    files: &[(String, FileState)],
+) -> Result<bool> {
+    let check_file = async |entry: &(String, FileState)| {
+        let (key, mut file) = entry.clone();
+        if let Some(stored) = depot.find_stored_base(entry, LOOKUP_TIMEOUT).await? {
+            return Ok(Some((key, stored)));
+        }
+        for id in std::mem::take(&mut file.equal_heads) {
+            file.equal_heads.extend(depot.is_stored(&key, id).await?.then_some(id));
+        }
+        if let Some(source) = &file.source {
+            let version = depot.cluster.get_version(&source.path, source.id).await;
+            let is_stored = ignore_error(version, ErrorCode::NotFound)?.is_some();
+            file.source = file.source.filter(|_| is_stored);
+        }
+        Ok((file != entry.1).then_some((key, file)))
+    };
+    let changed = Vec::from_iter(map_concurrently(files, check_file).await?.into_iter().flatten());
+    let has_changed = !changed.is_empty();
+    commit_files(workspace, changed).map(|()| has_changed)
+}
+
+/// Checks the parent of each file in `heads` before the file is replaced. `needs_check` tells
+/// whether the parent of a synced file may be lost, and `must_advance` whether `heads` must descend from it.
+async fn verify_bases(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    heads: &HeadsByKey,
+    needs_check: impl Fn(&str) -> bool,
+    must_advance: impl Fn(&str) -> bool,
+) -> Result<Verdicts> {
+    let mut files = Vec::new();
+    for (key, heads) in heads {
+        let file = workspace.state.find_file(key, "")?;
+        let was_postponed = !file.shown_heads.is_empty();
+        if (was_postponed || needs_check(key)) && !names_base(heads, &file) {
+            files.push((key.clone(), file));
+        }
+    }
+    let lookup_error = RefCell::new(None::<Error>);
+    let verify_file = async |entry: &(String, FileState)| {
+        let must_advance = must_advance(&entry.0);
+        if must_advance && depot.is_ancestor(entry, &heads[&entry.0]).await? {
+            return Ok((None, false));
+        }
+        let earlier_error = lookup_error.borrow().clone();
+        let lookup = match earlier_error {
+            Some(error) => Err(error),
+            None if must_advance => depot.find_stored_base(entry, SHORT_LOOKUP_TIMEOUT).await,
+            None => depot.find_stored_base(entry, LOOKUP_TIMEOUT).await,
+        };
+        match lookup {
+            Err(error) if must_advance && error.is_transient() => {
+                lookup_error.replace(Some(error));
+                Ok((None, true))
+            }
+            lookup => Ok((lookup?, must_advance)),
+        }
+    };
+    let results = map_concurrently(&files, verify_file).await?;
+    let (mut verdicts, mut lost) = (Verdicts::default(), Vec::new());
+    for ((key, file), (stored, is_ahead)) in files.into_iter().zip(results) {
+        if let Some(stored) = stored {
+            verdicts.lost_paths.push(file.path);
+            lost.push((key, stored));
+        } else if is_ahead {
+            verdicts.ahead.insert(key, file);
+        }
+    }
+    commit_files(workspace, lost).map(|()| verdicts)
+}
+
+/// Gives a parent to each working file in `heads` that has none, such as after `init`.
+async fn identify_untracked_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    heads: &HeadsByKey,
+) -> Result<()> {
+    let has_history =
+        |heads: &[Head]| heads.len() > 1 || heads.iter().any(|h| !h.parents.is_empty());
+    let mut files = Vec::new();
+    for (key, heads) in heads.iter().filter(|(_, heads)| has_history(heads)) {
+        let file = workspace.state.find_file(key, &heads[0].path)?;
+        if file.base.is_none() && file.source.is_none() {
+            files.push((key, FileState { shown_heads: heads.clone(), ..file }));
+        }
+    }
+    let locals =
+        inspect_files(&*workspace.files, files.iter().map(|(key, file)| (key.as_str(), file)));
+    let present = files.iter().zip(locals).filter_map(|(entry, local)| Some((entry, local.ok()??)));
+    let identify = async |((key, file), local): (&(&String, FileState), LocalFile)| {
+        Ok((key.to_string(), depot.identify_file(key, file, &local).await?))
+    };
+    let identified = map_concurrently(present, identify).await?;
+    commit_files(workspace, identified)
+}
+
+/// Corrects the recorded versions of the files of `target`, and takes out of it those that it
+/// would move backward. Returns whether there are any.
+pub async fn verify_target(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    scope: &Scope<'_>,
+    target: &mut Target,
+    report: &mut SyncReport,
+) -> Result<bool> {
+    identify_untracked_files(workspace, depot, &target.heads).await?;
+    // The server accepted the checkpoint, so it has the versions that the checkpoint covers.
+    let accepted = workspace.state.get_checkpoint()?.filter(|_| target.checkpoint.is_some());
+    let needs_check = |key: &str| {
+        accepted.as_ref().is_none_or(|checkpoint| {
+            !checkpoint.scope.contains(key) || checkpoint.moved_keys.contains(key)
+        })
+    };
+    let must_advance = |key: &str| target.pin.is_none() && scope.included.contains(key);
+    let verdicts = verify_bases(workspace, depot, &target.heads, needs_check, must_advance).await?;
+    // A directory must not displace a file that this site has yet to learn of.
+    let is_file_ahead = |key: &str| verdicts.ahead.get(key).is_some_and(FileState::is_tracked);
+    target.heads.retain(|key, _| {
+        !verdicts.ahead.contains_key(key) && !list_directories(key).any(is_file_ahead)
+    });
+    let is_behind = !verdicts.ahead.is_empty();
+    report.add_differences(DifferenceKind::Lost, verdicts.lost_paths);
+    report.add_differences(DifferenceKind::Ahead, verdicts.ahead.into_values().map(|f| f.path));
+    Ok(is_behind)
+}

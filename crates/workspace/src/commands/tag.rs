@@ -1,0 +1,32 @@
+//! What a tag of a workspace consists of.
+
+use deltastore_client::Result;
+use deltastore_model::api::TagRequest;
+use deltastore_model::{FilePath, VersionId};
+
+use crate::selection::Selection;
+use crate::workspace::Workspace;
+
+/// Returns the request for a tag of the included paths at the number of the last sync.
+pub fn create_tag_request(workspace: &Workspace) -> Result<TagRequest> {
+    let mut includes = Vec::new();
+    for root in workspace.state.get_included()?.list_roots().filter(|root| !root.is_empty()) {
+        let is_file = workspace.state.find_file(root, root)?.get_base_value().is_some();
+        includes.push([&*workspace.prefix.join_key(root), if is_file { "" } else { "/" }].concat());
+    }
+    let (prefix, known) = (workspace.prefix.as_str().to_owned(), workspace.state.get_numbering()?);
+    let number = known.number.number.or(known.position.map(|position| position.number));
+    Ok(TagRequest { prefix, number, includes, ..TagRequest::default() })
+}
+
+/// Returns the saved version that each working file derives from.
+pub fn list_versions(workspace: &Workspace) -> Result<Vec<(FilePath, VersionId)>> {
+    let mut versions = Vec::new();
+    for (_, file) in
+        workspace.state.list_files(&Selection::select_all(), |summary| summary.is_tracked)?
+    {
+        let reference = workspace.prefix.create_reference(&file.path, file.base)?;
+        versions.extend(reference.map(|version| (version.path, version.id)));
+    }
+    Ok(versions)
+}

@@ -1,0 +1,163 @@
+//! `mv`, `cp` and `rm`: changes to working files that the next save records. They use the cluster
+//! only to lock lockable files.
+
+use deltastore_client::{Error, Result};
+use deltastore_model::fold_path;
+
+use crate::commands::executor::aliases::record_local_spellings;
+use crate::commands::executor::execute_edit;
+use crate::commands::observe::{list_working_files, observe_files, observe_path, read_local_text};
+use crate::names::{check_portable_path, is_marker};
+use crate::paths::{join_path, split_path};
+use crate::plan::transfer::{Transfer, plan_transfer};
+use crate::plan::{Plan, WorkingFile};
+use crate::remote::depot::Depot;
+use crate::report::{ChangeKind, EditReport, FileChange};
+use crate::selection::Selection;
+use crate::state::file::FileState;
+use crate::working_copy::locator::Locator;
+use crate::working_copy::{Kind, LocalFile, sync_ancestors};
+use crate::workspace::Workspace;
+
+/// Unity keeps the identity and the settings of each file and directory in one with this suffix.
+const META_SUFFIX: &str = ".meta";
+
+/// Returns whether `path` has a Unity `.meta` file, which goes wherever it goes.
+fn has_meta_file(workspace: &Workspace, path: &str) -> bool {
+    let meta =
+        observe_path(workspace, &format!("{path}{META_SUFFIX}")).ok().and_then(|file| file.local);
+    let is_asset = fold_path(&[workspace.get_prefix(), path].concat()).contains("/assets/") && {
+        let mut locator = Locator::new(&*workspace.files);
+        locator.is_directory("projectsettings").unwrap_or_default()
+    };
+    let has_guid =
+        |text: Vec<u8>| text.split(|&byte| byte == b'\n').any(|line| line.starts_with(b"guid:"));
+    meta.is_some_and(|meta| {
+        is_asset || read_local_text(workspace, &meta).ok().flatten().is_some_and(has_guid)
+    })
+}
+
+/// Deletes the working files at or below `paths`. Unless `is_forced`, it deletes none if one holds
+/// unsaved content.
+pub async fn remove_paths(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    paths: &[String],
+    is_forced: bool,
+) -> Result<EditReport> {
+    let metas = paths.iter().filter(|path| has_meta_file(workspace, path));
+    let selection = Selection::new(paths).add_keys(metas.map(|path| fold_path(path) + META_SUFFIX));
+    let (mut plan, locks) = (Plan::default(), workspace.state.get_locks()?);
+    for working in observe_files(workspace, list_working_files(workspace, &selection)?)? {
+        if !is_forced && !working.local.as_ref().is_some_and(LocalFile::is_directory) {
+            working.check_replaceable(&locks)?;
+        }
+        plan.writes.push(working.create_removal());
+    }
+    execute_edit(workspace, depot, plan).await
+}
+
+/// Gives a working file or a directory the spelling of the last segment of `path`.
+pub fn respell_path(workspace: &mut Workspace, path: &str) -> Result<Vec<FileChange>> {
+    let (key, selection) = (fold_path(path), Selection::new(&[path]));
+    list_working_files(workspace, &selection)?;
+    let mut locator = Locator::new(&*workspace.files);
+    for kind in [Kind::File, Kind::Directory] {
+        workspace
+            .files
+            .respell_entries(&locator.find_locations(&key, kind)?, split_path(path).1)?;
+    }
+    sync_ancestors(&*workspace.files, [key.as_str()].into_iter())?;
+    let describe_file = |FileState { path, source, .. }| {
+        let copied_from = source.map(|source| source.path.to_string());
+        FileChange { path, kind: ChangeKind::Modified, id: None, copied_from }
+    };
+    Ok(record_local_spellings(workspace, &selection)?.into_iter().map(describe_file).collect())
+}
+
+/// Adds to `plan` the transfer of each file at or below `source`.
+fn add_transfers(
+    workspace: &Workspace,
+    plan: &mut Plan,
+    [source, destination]: [&str; 2],
+    transfer: Transfer,
+) -> Result<()> {
+    let mut locator = Locator::new(&*workspace.files);
+    for working in
+        observe_files(workspace, list_working_files(workspace, &Selection::new(&[source]))?)?
+    {
+        let Some(local) = &working.local else { continue };
+        let suffix = local.location.split('/').skip(source.split('/').count());
+        let path = locator.find_spelling(
+            &suffix.fold(destination.into(), |path: String, name| join_path(&path, name)),
+        )?;
+        let key = workspace.prefix.get_key(&workspace.prefix.get_server_path(&path)?);
+        check_portable_path(&path)?;
+        if !is_marker(&path) && locator.find_file(&key)?.is_some() {
+            return Err(Error::Workspace(format!("destination={path:?} exists; remove it first")));
+        }
+        let file = FileState { path, ..workspace.state.find_file(&key, "")? };
+        plan_transfer(
+            &workspace.prefix,
+            plan,
+            working,
+            WorkingFile { key, file, local: None },
+            transfer,
+        )?;
+    }
+    Ok(())
+}
+
+async fn transfer_files(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    [source, destination]: [&str; 2],
+    transfer: Transfer,
+) -> Result<EditReport> {
+    let destination = match Locator::new(&*workspace.files).is_directory(&fold_path(destination))? {
+        true => join_path(destination, split_path(source).1),
+        false => destination.into(),
+    };
+    if source.is_empty() || fold_path(&destination).starts_with(&format!("{}/", fold_path(source)))
+    {
+        return Err(Error::Workspace(format!(
+            "destination={destination:?} is inside source={source:?}"
+        )));
+    }
+    let mut plan = Plan::default();
+    add_transfers(workspace, &mut plan, [source, &destination], transfer)?;
+    if has_meta_file(workspace, source) {
+        let paths = [source, &destination].map(|path| format!("{path}{META_SUFFIX}"));
+        add_transfers(workspace, &mut plan, [&paths[0], &paths[1]], transfer)?;
+    }
+    let mut report = execute_edit(workspace, depot, plan).await?;
+    report.files.retain(|file| file.kind != ChangeKind::Deleted);
+    Ok(report)
+}
+
+/// Renames a working file or a directory. The next save stores no content for it.
+pub async fn move_path(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    source: &str,
+    destination: &str,
+) -> Result<EditReport> {
+    if fold_path(source) != fold_path(destination) {
+        return transfer_files(workspace, depot, [source, destination], Transfer::Move).await;
+    }
+    let mut files = respell_path(workspace, destination)?;
+    if has_meta_file(workspace, destination) {
+        files.extend(respell_path(workspace, &format!("{destination}{META_SUFFIX}"))?);
+    }
+    Ok(EditReport { files, ..EditReport::default() })
+}
+
+/// Copies a working file or a directory. The next save stores no content for it.
+pub async fn copy_path(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    source: &str,
+    destination: &str,
+) -> Result<EditReport> {
+    transfer_files(workspace, depot, [source, destination], Transfer::Copy).await
+}

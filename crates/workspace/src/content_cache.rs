@@ -1,0 +1,130 @@
+//! `.deltastore/cache/`: the large files that commands replaced, and what the client library keeps
+//! for later transfers. All of it is only a hint: it is checked before use, and may be removed.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{fs, io};
+
+use deltastore_client::{LocalBase, VersionReference};
+use deltastore_model::VersionId;
+use deltastore_system::run_blocking;
+
+use crate::state::file::EarlierBase;
+use crate::working_copy::LocalFile;
+use crate::working_copy::disk::inspect::hash_file;
+
+/// A smaller file costs little more to download than its delta.
+const FILE_BYTES_MIN: u64 = 256 << 10;
+/// Beyond this total, the files that were written last stay.
+const TOTAL_BYTES_MAX: u64 = 3 << 30;
+/// What one command may retain, so that it leaves room for the bases of the next saves.
+const RETAINED_BYTES_MAX: u64 = 2 << 30;
+
+/// A working file that a command replaces, and that holds the version `id`.
+pub struct ReplacedFile<'a> {
+    pub id: VersionId,
+    pub local: &'a LocalFile,
+    pub earlier_bases: &'a [EarlierBase],
+}
+
+pub struct ContentCache {
+    directory: PathBuf,
+}
+
+fn list_files(directory: &Path, files: &mut Vec<(SystemTime, u64, PathBuf)>) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let (metadata, path) = entry.and_then(|entry| Ok((entry.metadata()?, entry.path())))?;
+        match metadata.is_dir() {
+            true => list_files(&path, files)?,
+            false => files.push((metadata.modified()?, metadata.len(), path)),
+        }
+    }
+    Ok(())
+}
+
+impl ContentCache {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory }
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    fn get_retained_path(&self, id: VersionId) -> PathBuf {
+        self.directory.join("replaced").join(id.to_string())
+    }
+
+    /// Returns where to keep those of `files` that are worth it. Removes their predecessors.
+    pub fn plan_retention(&self, mut files: Vec<ReplacedFile>) -> HashMap<VersionId, PathBuf> {
+        files.retain(|file| file.local.stat.size >= FILE_BYTES_MIN);
+        files.sort_by_key(|file| Reverse(file.local.stat.modified_ns));
+        let (mut paths, mut total_bytes) = (HashMap::new(), 0);
+        for ReplacedFile { id, local, earlier_bases } in files {
+            for earlier in earlier_bases {
+                let _ = fs::remove_file(self.get_retained_path(earlier.base.id));
+            }
+            let path = self.get_retained_path(id);
+            if total_bytes + local.stat.size <= RETAINED_BYTES_MAX
+                && path.parent().is_some_and(|directory| fs::create_dir_all(directory).is_ok())
+            {
+                total_bytes += local.stat.size;
+                paths.insert(id, path);
+            }
+        }
+        paths
+    }
+
+    /// Removes the oldest files beyond the budget. After a failure, the next call tries again.
+    pub fn evict_files(&self) {
+        self.evict_beyond(TOTAL_BYTES_MAX);
+    }
+
+    fn evict_beyond(&self, total_bytes_max: u64) {
+        let (mut files, mut total_bytes) = (Vec::new(), 0);
+        let _ = list_files(&self.directory, &mut files);
+        files.sort();
+        for (_, size, path) in files.into_iter().rev() {
+            total_bytes += size;
+            if total_bytes > total_bytes_max {
+                let _ = fs::remove_file(path);
+            }
+        }
+    }
+
+    /// Returns the retained file of `version`, if it is intact.
+    pub async fn find_retained_file(&self, version: &VersionReference) -> Option<LocalBase> {
+        let (file, version) = (self.get_retained_path(version.id), version.clone());
+        let verify = move || {
+            let (input, content) = (File::open(&file).ok()?, version.content);
+            let is_intact = input.metadata().ok()?.len() == content.size
+                && hash_file(&input, content.size).ok()? == content.hash;
+            is_intact.then_some(LocalBase { file, version })
+        };
+        run_blocking(verify).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn one_budget_covers_all_directories_and_the_newest_files_stay() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["replaced/a", "bases/b", "replaced/c"].map(|name| directory.path().join(name));
+        for (age, path) in (0..).zip(&paths) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            let file = File::create(path).unwrap();
+            file.set_len(10).unwrap();
+            file.set_modified(SystemTime::now() - Duration::from_secs(age * 60)).unwrap();
+        }
+        ContentCache::new(directory.path().into()).evict_beyond(25);
+        assert_eq!(paths.map(|path| path.exists()), [true, true, false]);
+    }
+}

@@ -1,0 +1,65 @@
+//! Operations on `/`-separated relative paths.
+
+use std::collections::BTreeSet;
+
+use deltastore_model::fold_path;
+
+/// Splits `path` into its directory, which is empty for the root, and its name.
+pub fn split_path(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+pub fn join_path(directory: &str, name: &str) -> String {
+    if directory.is_empty() { name.into() } else { [directory, "/", name].concat() }
+}
+
+/// Returns all directories above `paths`, including the root.
+pub fn list_ancestors<'a>(paths: impl Iterator<Item = &'a str>) -> BTreeSet<&'a str> {
+    let mut ancestors = BTreeSet::new();
+    for mut path in paths {
+        while !path.is_empty() && ancestors.insert(split_path(path).0) {
+            path = split_path(path).0;
+        }
+    }
+    ancestors
+}
+
+/// Returns the directories above `key`, without the root, the outermost first.
+pub fn list_directories(key: &str) -> impl DoubleEndedIterator<Item = &str> {
+    key.match_indices('/').map(|(index, _)| &key[..index])
+}
+
+/// Returns `text` as one argument of a suggested shell command.
+pub fn quote_argument(text: &str) -> String {
+    if text.chars().all(|character| character.is_alphanumeric() || "._-/".contains(character)) {
+        return text.into();
+    }
+    format!("'{}'", text.replace('\'', r"'\''"))
+}
+
+/// Returns a spelling that folds to `key`. That is `key` itself, unless it has a letter such as `J̌`,
+/// which composes with its accent only in lower case.
+pub fn spell_key(key: &str) -> String {
+    if key.is_ascii() || fold_path(key) == key {
+        return key.into();
+    }
+    let mut spelling = String::new();
+    for (index, character) in key.char_indices().rev() {
+        let folds_back = |first: &char| fold_path(&format!("{first}{spelling}")) == key[index..];
+        let first = [character].into_iter().chain(character.to_uppercase()).find(folds_back);
+        spelling.insert(0, first.unwrap_or(character));
+    }
+    spelling
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_spelling_of_a_key_folds_to_that_key() {
+        for path in ["Art/J\u{30c}.png", "j\u{30c}/CAFE\u{301}", "W\u{30a}/T\u{308}H\u{331}", "A"] {
+            assert_eq!(fold_path(&spell_key(&fold_path(path))), fold_path(path));
+        }
+    }
+}

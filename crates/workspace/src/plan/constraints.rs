@@ -1,0 +1,142 @@
+//! What includes, pins and locks allow a command to change.
+
+use std::collections::{BTreeMap, HashSet};
+
+use deltastore_client::{Error, Result};
+use deltastore_model::fold_path;
+
+use crate::names::{LOCKABLE_FILE, is_marker};
+use crate::paths::{list_directories, quote_argument};
+use crate::plan::{Plan, Write};
+use crate::prefix::Prefix;
+use crate::selection::Selection;
+use crate::state::locks::HeldLocks;
+use crate::state::pins::Pins;
+use crate::state::setting::PatternFile;
+use crate::working_copy::ignore::IgnoreRules;
+
+/// The spellings of files, by key.
+pub type PathsByKey = BTreeMap<String, String>;
+
+/// The rules of each directory, a parent before its children.
+pub struct LockableRules(Vec<(String, IgnoreRules<'static>)>);
+
+impl LockableRules {
+    pub fn parse(files: &[PatternFile]) -> Result<Self> {
+        let parse_file = |PatternFile { prefix, content }: &PatternFile| {
+            let describe_error =
+                |error| Error::Workspace(format!("{prefix}{LOCKABLE_FILE}: {error}"));
+            Ok((prefix.clone(), IgnoreRules::parse(content, prefix, None).map_err(describe_error)?))
+        };
+        files.iter().map(parse_file).collect::<Result<_>>().map(Self)
+    }
+
+    pub fn is_lockable(&self, prefix: &Prefix, key: &str) -> bool {
+        !self.0.is_empty()
+            && !is_marker(key)
+            && self.matches_path(&(fold_path(prefix.as_str()) + key))
+    }
+
+    /// A pattern that matches the folded server `path` overrides one that matches a directory of it.
+    fn matches_path(&self, path: &str) -> bool {
+        let find_decision = |(path, is_directory): (&str, bool)| {
+            let levels = self.0.iter().rev().filter(|(prefix, _)| path.starts_with(prefix));
+            levels.filter_map(|(_, rules)| rules.match_path(path, is_directory)).next()
+        };
+        let directories = list_directories(path).rev().map(|directory| (directory, true));
+        [(path, false)].into_iter().chain(directories).find_map(find_decision) == Some(true)
+    }
+}
+
+/// The locks that a plan needs, and those that it makes useless.
+#[derive(Default)]
+pub struct LockChanges {
+    pub needed: PathsByKey,
+    pub obsolete: Vec<String>,
+}
+
+pub struct Constraints {
+    pub prefix: Prefix,
+    pub included: Selection,
+    pub pins: Pins,
+    pub locks: HeldLocks,
+    pub rules: LockableRules,
+}
+
+impl Constraints {
+    pub fn is_lockable(&self, key: &str) -> bool {
+        self.rules.is_lockable(&self.prefix, key)
+    }
+
+    /// Checks a plan that makes unsaved work, and returns the locks that go with it.
+    pub fn admit_plan(&self, plan: &Plan) -> Result<LockChanges> {
+        let (mut changes, mut keys) = (LockChanges::default(), HashSet::new());
+        for Write { key, file, target, value, renamed_from, .. } in &plan.writes {
+            if !keys.insert(key) {
+                let message =
+                    format!("path={:?} would get two contents; nothing was changed", target.path);
+                return Err(Error::Workspace(message));
+            }
+            if value.is_some() || file.get_base_value().is_some() {
+                check_included(&self.included, key, &target.path)?;
+            }
+            let has_moved_lock =
+                renamed_from.is_some_and(|old| self.locks.holds_exclusive(&plan.writes[old].key));
+            if value.is_none() && file.get_base_value().is_none() {
+                changes.obsolete.push(key.clone());
+            } else if (has_moved_lock
+                || (self.is_lockable(key) && (file.is_tracked() || target.is_tracked())))
+                && !self.locks.holds_exclusive(key)
+                && self.pins.find_pin(key).is_none()
+            {
+                changes.needed.insert(key.clone(), target.path.clone());
+            }
+        }
+        Ok(changes)
+    }
+}
+
+pub fn check_included(included: &Selection, key: &str, path: &str) -> Result<()> {
+    match included.contains(key) {
+        true => Ok(()),
+        false => Err(Error::Workspace(format!(
+            "this workspace does not include path={path:?}; add its directory with `deltastore sync --include`"
+        ))),
+    }
+}
+
+pub fn check_unpinned<'a>(
+    prefix: &Prefix,
+    pins: &Pins,
+    mut keys: impl Iterator<Item = &'a str>,
+) -> Result<()> {
+    let Some((path, pin)) = keys.find_map(|key| Some((key, pins.find_pin(key)?))) else {
+        return Ok(());
+    };
+    let source = quote_argument(prefix.as_str().trim_end_matches('/'));
+    Err(Error::Workspace(format!(
+        "nothing was saved, because path={path:?} is pinned to `{pin}`; to change that tree, \
+         run `deltastore branch create {source} DESTINATION {pin}` and clone DESTINATION; to \
+         change the current one, run `deltastore sync` first, which keeps your edits"
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_nearest_pattern_decides() {
+        let files = [("game/", "\u{feff}*.PSD\r\n/Maps/\r\n!*.txt\r\n"), ("game/ui/", "!icon.psd")];
+        let files =
+            files.map(|(prefix, text)| PatternFile { prefix: prefix.into(), content: text.into() });
+        let rules = LockableRules::parse(&files).unwrap();
+        assert!(
+            ["game/ui/a.psd", "game/icon.psd", "game/maps/x/a"]
+                .iter()
+                .all(|p| rules.matches_path(p))
+        );
+        let others = ["game/ui/icon.psd", "game/maps/a.txt", "game/ui/maps/a", "other/a.psd"];
+        assert!(!others.iter().any(|path| rules.matches_path(path)));
+    }
+}

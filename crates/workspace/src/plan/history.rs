@@ -1,0 +1,67 @@
+//! Questions about one file's log, which has children before parents.
+
+use std::collections::HashSet;
+
+use deltastore_client::Version;
+use deltastore_model::VersionId;
+
+use crate::state::file::{FileState, Head};
+
+/// Returns `ids` and their ancestors in `log`, which has children before parents.
+pub fn collect_ancestors(
+    log: &[Version],
+    ids: impl IntoIterator<Item = VersionId>,
+) -> HashSet<VersionId> {
+    let mut ancestors = HashSet::from_iter(ids);
+    for version in log {
+        if ancestors.contains(&version.id) {
+            ancestors.extend(&version.parents);
+        }
+    }
+    ancestors
+}
+
+/// Returns whether `heads` alone show that the cluster has the parent of `file`, if it has one, and
+/// that they are not older.
+pub fn names_base(heads: &[Head], file: &FileState) -> bool {
+    let names_id = |id| heads.iter().any(|head| head.base.id == id || head.parents.contains(&id));
+    file.get_base_id().is_none_or(names_id)
+}
+
+/// Returns whether a head of `log` has content.
+pub fn has_live_head(log: &[Version]) -> bool {
+    let parents: HashSet<_> = log.iter().flat_map(|version| &version.parents).collect();
+    log.iter().any(|version| !version.deleted && !parents.contains(&version.id))
+}
+
+/// Returns the deletions that descend from `start`, oldest first. Without `start`, it returns those
+/// from which no content descends. A deletion that lost a merge is omitted.
+pub fn list_later_deletions(log: &[Version], start: Option<VersionId>) -> Vec<&Version> {
+    let is_continuation =
+        |version: &&Version| !version.deleted && (start.is_none() || version.parents.len() > 1);
+    let undone: HashSet<_> = match start {
+        None => {
+            collect_ancestors(log, log.iter().filter(is_continuation).map(|version| version.id))
+        }
+        Some(_) => {
+            log.iter().filter(is_continuation).flat_map(|version| version.parents.clone()).collect()
+        }
+    };
+    let (mut descendants, mut deletions) = (HashSet::<_>::from_iter(start), Vec::new());
+    for version in log.iter().rev() {
+        if start.is_none() || version.parents.iter().any(|id| descendants.contains(id)) {
+            descendants.insert(version.id);
+            deletions.extend((version.deleted && !undone.contains(&version.id)).then_some(version));
+        }
+    }
+    deletions
+}
+
+/// Returns the common ancestors of `ids` from which no other common ancestor descends.
+pub fn list_merge_bases<'a>(log: &'a [Version], ids: &[VersionId]) -> Vec<&'a Version> {
+    let sets = ids.iter().map(|id| collect_ancestors(log, [*id]));
+    let common = sets.reduce(|left, right| &left & &right).unwrap_or_default();
+    let versions = log.iter().filter(|version| common.contains(&version.id));
+    let parents: HashSet<_> = versions.clone().flat_map(|version| &version.parents).collect();
+    versions.filter(|version| !parents.contains(&version.id)).collect()
+}

@@ -1,0 +1,99 @@
+//! The decisions of `resolve`.
+
+use std::collections::BTreeSet;
+
+use deltastore_client::{Error, Result};
+
+use crate::plan::save::plan_entry;
+use crate::plan::text::MergedText;
+use crate::plan::{WorkingFile, Write, WriteSource};
+use crate::prefix::Prefix;
+use crate::state::file::{FileMode, FileState, FileValue, Head, HeadsByKey, is_conflict};
+use crate::state::pending::PendingEntry;
+use crate::working_copy::LocalFile;
+
+/// Returns the head whose id starts with `id_prefix`, and the key of its file.
+pub fn find_head<'a>(shown: &'a HeadsByKey, id_prefix: &str) -> Result<(&'a str, &'a Head)> {
+    let id_prefix = id_prefix.to_ascii_lowercase();
+    let heads = shown.iter().flat_map(|(key, heads)| heads.iter().map(|head| (key.as_str(), head)));
+    let mut matches = heads.filter(|(_, head)| head.base.id.to_string().starts_with(&id_prefix));
+    match (matches.next(), matches.next()) {
+        (Some(found), None) => Ok(found),
+        _ => Err(Error::Workspace(format!(
+            "id={id_prefix:?} does not name exactly one of the heads shown; `deltastore status` \
+             lists them"
+        ))),
+    }
+}
+
+/// Returns the shown heads of `working` with the user's own first, if they all may be text and the
+/// working file holds nothing that the user has merged by hand.
+pub fn list_mergeable_heads(working: &WorkingFile) -> Option<Vec<&Head>> {
+    let (file, value) = (&working.file, working.get_value());
+    let mut heads = Vec::from_iter(&file.shown_heads);
+    let is_regular =
+        |head: &&Head| head.base.value.is_some_and(|value| value.mode != FileMode::SymbolicLink);
+    let is_untouched =
+        !working.has_unsaved_work() || heads.iter().any(|head| head.base.value == value);
+    heads.sort_by_key(|head| head.base.value != value);
+    (is_conflict(&file.shown_heads) && heads.iter().all(is_regular) && is_untouched)
+        .then_some(heads)
+}
+
+/// Returns the write that gives `working` the result of a merge, as unsaved work.
+pub fn create_merge_write(working: WorkingFile, text: MergedText, mode: FileMode) -> Write {
+    // A merge may undo a change on purpose, which `save` must not take for a stale edit.
+    let target =
+        FileState { source: None, ..working.file.clone() }.succeed_state(&working.file, true);
+    let value = FileValue::from_bytes(&text.bytes, mode);
+    working.create_write_from(target, Some(value), WriteSource::Text(text))
+}
+
+/// Returns an entry for each of `files` that is not just outdated, and a deletion for each of
+/// `colliding` that has no working file.
+pub fn plan_merges(
+    prefix: &Prefix,
+    files: Vec<WorkingFile>,
+    colliding: &BTreeSet<String>,
+) -> Result<Vec<PendingEntry>> {
+    let mut entries = Vec::new();
+    for working in files {
+        let WorkingFile { key, file, local } = &working;
+        let is_displaced = local.is_none() && colliding.contains(key);
+        let has_conflict = is_conflict(&file.shown_heads);
+        if has_conflict && local.is_none() && file.base.is_none() && !is_displaced {
+            return Err(Error::Workspace(format!(
+                "path={:?} has no working file; choose a head with --take ID",
+                file.path
+            )));
+        }
+        if is_displaced || has_conflict || working.has_unsaved_work() {
+            entries.push(plan_merge(prefix, working.key, &working.file, working.local)?);
+        }
+    }
+    Ok(entries)
+}
+
+fn plan_merge(
+    prefix: &Prefix,
+    key: String,
+    file: &FileState,
+    local: Option<LocalFile>,
+) -> Result<PendingEntry> {
+    if file.shown_heads.is_empty() {
+        return plan_entry(prefix, WorkingFile { key, file: file.clone(), local });
+    }
+    // The first parent is the base of the delta: a head with content, if possible the own one.
+    let mut heads = file.shown_heads.clone();
+    heads.sort_by_key(|head| (head.base.value.is_none(), Some(head.base) != file.base));
+    let content = local.as_ref().map(|local| local.value.content);
+    let equal = heads.iter().find(|head| head.base.value.map(|value| value.content) == content);
+    let merged = FileState {
+        base: Some(heads[0].base),
+        equal_heads: heads[1..].iter().map(|head| head.base.id).collect(),
+        source: prefix.create_reference(&file.path, equal.map(|head| head.base))?,
+        ..FileState::create_untracked(&file.path)
+    };
+    let entry = plan_entry(prefix, WorkingFile { key, file: merged, local })?;
+    Ok(PendingEntry { base_id: file.get_base_id(), ..entry })
+}

@@ -1,0 +1,63 @@
+//! The decisions of `revert` and `restore`.
+
+use std::collections::HashMap;
+
+use deltastore_client::{Error, Result, VersionReference};
+
+use crate::plan::{Plan, WorkingFile, Write, WriteSource};
+use crate::prefix::Prefix;
+use crate::selection::Selection;
+use crate::state::file::{FileState, FileValue};
+
+/// Returns `file` without its marks, and with the spelling of its parent.
+pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
+    let mut target = FileState { source: None, is_open: false, is_removed: false, ..file.clone() };
+    if let Some(source) = file.source.as_ref().filter(|s| Some(s.id) == file.get_base_id()) {
+        target.path = prefix.get_relative_path(&source.path).into();
+    }
+    target
+}
+
+/// Gives `files` the values of their parents. A file that was never saved is kept, unless it is an
+/// unchanged result of `cp`, or the new path of one of `renames`.
+pub fn plan_revert(
+    prefix: &Prefix,
+    files: Vec<WorkingFile>,
+    renames: &[(String, String)],
+    named: &Selection,
+) -> Result<Plan> {
+    let old_keys: HashMap<_, _> = renames.iter().map(|(old, new)| (new, old)).collect();
+    let mut plan = Plan::default();
+    for working in files {
+        let (target, old_key) =
+            (create_reverted_state(prefix, &working.file), old_keys.get(&working.key));
+        if let Some(old_key) =
+            old_key.filter(|_| working.has_unsaved_content() && !named.contains(&working.key))
+        {
+            return Err(Error::Workspace(format!(
+                "path={old_key:?} was renamed to {:?} and edited there; revert that path to drop the edit \
+                 too, or move it back with `deltastore mv`",
+                working.file.path
+            )));
+        }
+        let is_only_copy = working.is_new() && working.has_unsaved_content() && old_key.is_none();
+        if working.has_unsaved_work() && !is_only_copy {
+            plan.writes.push(working.create_write(target));
+        } else if target != working.file {
+            plan.update.put_file(&working.key, &target);
+        }
+    }
+    Ok(plan)
+}
+
+/// A saved version with its value.
+pub type SavedValue = (VersionReference, FileValue);
+
+/// Returns the write that gives `working` the value `saved`, or removes it. It keeps its parent, so
+/// the next save makes that value the newest.
+pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> Write {
+    let Some((version, value)) = saved else { return working.create_removal() };
+    let source = Some(version.clone()).filter(|_| Some(value) != working.file.get_base_value());
+    let target = FileState { source, is_removed: false, ..working.file.clone() };
+    working.create_write_from(target, Some(value), WriteSource::Version(version.into()))
+}

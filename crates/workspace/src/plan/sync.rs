@@ -1,0 +1,296 @@
+//! The decisions of `sync`.
+
+use std::collections::HashSet;
+
+use deltastore_client::Result;
+
+use crate::plan::collision::Collisions;
+use crate::plan::{Plan, WorkingFile};
+use crate::report::{Conflict, Difference, DifferenceKind, Failure, SyncReport};
+use crate::state::State;
+use crate::state::file::{FileState, FileValue, Head, HeadsByKey, is_conflict};
+use crate::working_copy::{LocalFile, get_local_value};
+
+/// What `sync` does with a file whose heads differ in content.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ConflictPolicy {
+    /// Leave the working file as it is.
+    #[default]
+    Fail,
+    /// Write the newest head, preferring any content to a deletion.
+    Newest,
+}
+
+#[derive(Debug, PartialEq)]
+enum Step {
+    /// Nothing is newer than the file's parent; only its heads are recorded.
+    Record(FileState),
+    /// The working file needs inspection before it moves to this state.
+    Advance(FileState),
+    /// The heads conflict, and the policy chooses none.
+    Undecided,
+}
+
+/// Chooses among `heads`. No heads mean that the target has no such file.
+fn choose_step(file: &FileState, heads: &[Head], policy: ConflictPolicy) -> Step {
+    let is_parent = |head: &&Head| file.base.is_some_and(|base| base.id == head.base.id);
+    let chosen = match (is_conflict(heads), policy) {
+        (true, ConflictPolicy::Fail) => return Step::Undecided,
+        (true, ConflictPolicy::Newest) => heads.iter().rfind(|head| head.base.value.is_some()),
+        (false, _) => heads.iter().max_by_key(|head| head.base.id),
+    };
+    // Among equal heads the parent stays, unless a clone would spell the path differently.
+    let is_equal = |head: &&Head| {
+        chosen.is_some_and(|c| (c.base.value, &c.path) == (head.base.value, &head.path))
+    };
+    let chosen = heads.iter().find(is_parent).filter(is_equal).or(chosen);
+    let target = match chosen {
+        Some(head) => FileState::create_at_head(head, heads),
+        None => FileState::create_untracked(&file.path),
+    };
+    let target = target.succeed_state(file, false);
+    let record_heads =
+        |FileState { base, equal_heads, shown_heads, earlier_bases, path, .. }| {
+            let has_own_spelling = file.source.is_some() || file.get_base_value().is_none();
+            let path = if has_own_spelling { file.path.clone() } else { path };
+            Step::Record(FileState {
+                path,
+                base,
+                equal_heads,
+                shown_heads,
+                earlier_bases,
+                ..file.clone()
+            })
+        };
+    match (file.get_base_value(), target.get_base_value()) {
+        _ if file.base == target.base => record_heads(target),
+        // A new working file succeeds whichever deletion is the latest.
+        (None, None) => record_heads(target),
+        _ => Step::Advance(FileState { is_open: file.is_open, ..target }),
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum Action {
+    /// The working file has the target's value already.
+    Adopt,
+    /// Replace, create or remove the working file.
+    Write,
+    /// The new version has the value of the parent, so unsaved work now derives from it.
+    Rebase,
+    KeepUnsaved,
+    KeepOpen,
+    /// Another program has the file open for writing.
+    KeepBusy,
+}
+
+/// Decides how a working file with the value `local` gets from `file` to `target`.
+fn choose_action(file: &FileState, local: Option<FileValue>, target: &FileState) -> Action {
+    let target_value = target.get_base_value();
+    match (file.is_open, file.has_unsaved_work(local)) {
+        (true, true) if local != target_value => Action::KeepUnsaved,
+        (true, _) => Action::KeepOpen,
+        _ if local == target_value => Action::Adopt,
+        (false, false) => Action::Write,
+        (false, true) if file.get_base_value() == target_value => Action::Rebase,
+        (false, true) => Action::KeepUnsaved,
+    }
+}
+
+/// A file whose target is not its parent. Its working file must be inspected.
+pub struct Advance<'a> {
+    pub key: &'a str,
+    pub file: FileState,
+    heads: &'a [Head],
+    target: FileState,
+}
+
+/// Returns `file` with `heads` recorded, so that the next sync considers it again.
+fn postpone_file(file: FileState, heads: &[Head]) -> FileState {
+    FileState { shown_heads: heads.to_vec(), ..file }
+}
+
+/// What a sync has decided so far.
+pub struct SyncPlanner<'a> {
+    pub policy: ConflictPolicy,
+    /// Discards unsaved work.
+    pub is_exact: bool,
+    pub plan: Plan,
+    pub report: &'a mut SyncReport,
+}
+
+impl SyncPlanner<'_> {
+    fn report_conflict(&mut self, heads: &[Head], parent: &FileState) {
+        if is_conflict(heads) {
+            self.report.conflicts.push(Conflict::new(&heads[0].path, heads, parent.get_base_id()));
+        }
+    }
+
+    /// Returns the files that cannot be written because of `collisions`, whose files are `colliding`.
+    /// The directory is written, unless the working tree has the file and must keep it.
+    fn find_blocked_keys<'a>(
+        &mut self,
+        collisions: &'a Collisions,
+        colliding: Vec<WorkingFile>,
+    ) -> HashSet<&'a String> {
+        let mut blocked = HashSet::new();
+        for ((key, nested_keys), working) in collisions.iter().zip(colliding) {
+            let is_protected =
+                !self.is_exact && (working.file.is_open || working.has_unsaved_work());
+            if working.local.is_some() && (is_protected || self.policy == ConflictPolicy::Fail) {
+                blocked.extend(nested_keys);
+                self.report.add_differences(
+                    DifferenceKind::Modified,
+                    is_protected.then_some(working.file.path),
+                );
+            } else {
+                blocked.insert(key);
+            }
+        }
+        blocked
+    }
+
+    /// Plans the files of `heads` whose working files stay, and returns the others.
+    pub fn list_advances<'a>(
+        &mut self,
+        state: &State,
+        heads: &'a HeadsByKey,
+        collisions: &Collisions,
+        colliding: Vec<WorkingFile>,
+    ) -> Result<Vec<Advance<'a>>> {
+        let (blocked, mut advances) = (self.find_blocked_keys(collisions, colliding), Vec::new());
+        for (key, heads) in heads {
+            let file = state.find_file(key, heads.first().map_or("", |head| &head.path))?;
+            let is_blocked = blocked.contains(key);
+            let show_collision = |target| match is_blocked || collisions.contains_key(key) {
+                true => postpone_file(target, heads),
+                false => target,
+            };
+            let writable_heads = if is_blocked { &[][..] } else { heads };
+            let recorded = match choose_step(&file, writable_heads, self.policy) {
+                Step::Advance(target) => {
+                    advances.push(Advance { key, file, heads, target: show_collision(target) });
+                    continue;
+                }
+                Step::Record(target) => show_collision(target),
+                Step::Undecided => postpone_file(file.clone(), heads),
+            };
+            self.report_conflict(heads, &recorded);
+            if recorded != file {
+                self.plan.update.put_file(key, &recorded);
+            }
+        }
+        Ok(advances)
+    }
+
+    fn choose_action(&self, advance: &Advance, value: Option<FileValue>, is_busy: bool) -> Action {
+        let action = match choose_action(&advance.file, value, &advance.target) {
+            action @ (Action::Write | Action::Adopt) => action,
+            _ if self.is_exact && value == advance.target.get_base_value() => Action::Adopt,
+            _ if self.is_exact => Action::Write,
+            action => action,
+        };
+        if action == Action::Write && is_busy { Action::KeepBusy } else { action }
+    }
+
+    /// Plans `advance`, whose working file is `local`. `is_busy` tells whether that has a writer.
+    pub fn add_advance(
+        &mut self,
+        advance: Advance,
+        local: Result<Option<LocalFile>>,
+        is_busy: bool,
+    ) {
+        let action = local
+            .as_ref()
+            .map(|local| self.choose_action(&advance, get_local_value(local), is_busy));
+        let Advance { key, file, heads, target } = advance;
+        let is_advanced = matches!(action, Ok(Action::Adopt | Action::Rebase | Action::Write));
+        self.report_conflict(heads, if is_advanced { &target } else { &file });
+        let describe_file = || Conflict::new(&file.path, heads, None);
+        match action {
+            Err(error) => self.report.failures.push(Failure::new(&file.path, error)),
+            Ok(Action::KeepOpen) => self.report.open.push(describe_file()),
+            Ok(Action::KeepUnsaved) => self.report.unsaved.push(describe_file()),
+            Ok(Action::KeepBusy) => {
+                let path = file.path.clone();
+                self.report.differences.push(Difference { path, kind: DifferenceKind::Busy });
+            }
+            Ok(Action::Adopt) => {
+                let stat = local.ok().flatten().and_then(|local| local.get_reliable_stat());
+                return self.plan.update.put_file(key, &FileState { stat, ..target });
+            }
+            Ok(Action::Rebase) => {
+                let FileState { source, source_mode, is_removed, .. } = file;
+                let rebased = FileState { source, source_mode, is_removed, ..target };
+                return self.plan.update.put_file(key, &rebased);
+            }
+            Ok(Action::Write) => {
+                let file = postpone_file(file, heads);
+                let working = WorkingFile { key: key.into(), file, local: local.ok().flatten() };
+                return self.plan.writes.push(working.create_write(target));
+            }
+        }
+        self.plan.update.put_file(key, &postpone_file(file, heads));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_model::{ContentHash, StorageKey, VersionId};
+
+    use super::*;
+    use crate::state::file::Base;
+
+    fn create_value(byte: u8) -> FileValue {
+        FileValue::new(ContentHash([byte; 32]), 1, &Default::default())
+    }
+
+    /// The time of a head is its `id`.
+    fn create_head(id: u8, content: Option<u8>) -> Head {
+        let value = content.map(create_value);
+        Head {
+            base: Base { id: VersionId([id; 16]), storage_key: StorageKey([0; 8]), value },
+            path: "a".into(),
+            time_us: id.into(),
+            ..Head::default()
+        }
+    }
+
+    fn create_file(id: u8, content: Option<u8>) -> FileState {
+        FileState::create_at_head(&create_head(id, content), &[])
+    }
+
+    #[test]
+    fn equal_heads_are_no_conflict_and_become_parents() {
+        let heads = [create_head(2, Some(7)), create_head(3, Some(7))];
+        let Step::Record(file) =
+            choose_step(&create_file(3, Some(7)), &heads, ConflictPolicy::Fail)
+        else {
+            panic!("the working file derives from a head");
+        };
+        assert_eq!(file.get_parents(), [VersionId([3; 16]), VersionId([2; 16])]);
+        assert!(file.shown_heads.is_empty());
+    }
+
+    #[test]
+    fn newest_prefers_an_edit_to_a_later_deletion() {
+        let heads = [create_head(2, Some(7)), create_head(3, Some(8)), create_head(4, None)];
+        let file = create_file(1, Some(6));
+        assert_eq!(choose_step(&file, &heads, ConflictPolicy::Fail), Step::Undecided);
+        let expected = FileState::create_at_head(&heads[1], &heads).succeed_state(&file, false);
+        assert_eq!(choose_step(&file, &heads, ConflictPolicy::Newest), Step::Advance(expected));
+    }
+
+    #[test]
+    fn only_a_closed_file_with_its_saved_value_is_ever_written() {
+        let contents = [None, Some(1), Some(2), Some(3)];
+        for index in 0..128 {
+            let [base, local, target] =
+                [index % 4, index / 4 % 4, index / 16 % 4].map(|i| contents[i]);
+            let file = FileState { is_open: index >= 64, ..create_file(1, base) };
+            let action = choose_action(&file, local.map(create_value), &create_file(2, target));
+            let is_write_expected = !file.is_open && local == base && local != target;
+            assert_eq!(action == Action::Write, is_write_expected, "{base:?} {local:?} {target:?}");
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Merging text line by line.
+
+use crate::state::file::FileMode;
+
+const FIRST_MARKER: &[u8] = b"<<<<<<< ours";
+const LAST_MARKER: &[u8] = b">>>>>>> theirs";
+const MARKERS: [&[u8]; 4] = [FIRST_MARKER, b"||||||| original", b"=======", LAST_MARKER];
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct MergedText {
+    pub bytes: Vec<u8>,
+    /// Whether `bytes` has conflict markers.
+    pub has_conflicts: bool,
+}
+
+pub fn is_text(bytes: &[u8]) -> bool {
+    !bytes.contains(&0)
+}
+
+fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes.split_inclusive(|&byte| byte == b'\n')
+}
+
+pub fn has_conflict_markers(bytes: &[u8]) -> bool {
+    split_lines(bytes).any(|line| [FIRST_MARKER, LAST_MARKER].contains(&line.trim_ascii_end()))
+}
+
+/// Applies the edit from `base` to `theirs` to `ours`. Markers get the line ending of `ours`.
+pub fn merge_texts(base: &[u8], ours: &[u8], theirs: &[u8]) -> MergedText {
+    let mut options = diffy::MergeOptions::new();
+    options.set_incomplete_hunk_style(diffy::IncompleteHunkStyle::Git);
+    let marked = match options.merge_bytes(base, ours, theirs) {
+        Ok(bytes) => return MergedText { bytes, has_conflicts: false },
+        Err(marked) => marked,
+    };
+    let has_crlf = split_lines(ours).next().is_some_and(|line| line.ends_with(b"\r\n"));
+    let mut bytes = Vec::with_capacity(marked.len());
+    for line in split_lines(&marked) {
+        match line.strip_suffix(b"\n").filter(|text| has_crlf && MARKERS.contains(text)) {
+            Some(marker) => bytes.extend([marker, b"\r\n"].concat()),
+            None => bytes.extend(line),
+        }
+    }
+    MergedText { bytes, has_conflicts: true }
+}
+
+/// Returns the mode of the side that changed it.
+pub fn merge_modes(base: FileMode, ours: FileMode, theirs: FileMode) -> FileMode {
+    if theirs == base { ours } else { theirs }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_merge_keeps_crlf_a_byte_order_mark_and_a_missing_last_newline() {
+        let merged = merge_texts(
+            "\u{feff}a\r\nb\r\nc".as_bytes(),
+            "\u{feff}A\r\nb\r\nc".as_bytes(),
+            "\u{feff}a\r\nb\r\nC".as_bytes(),
+        );
+        assert_eq!(
+            merged,
+            MergedText { bytes: "\u{feff}A\r\nb\r\nC".into(), has_conflicts: false }
+        );
+    }
+
+    #[test]
+    fn markers_have_the_line_ending_of_the_file() {
+        let merged = merge_texts(b"a\r\n", b"b\r\n", b"c\r\n");
+        assert!(merged.has_conflicts && has_conflict_markers(&merged.bytes));
+        assert!(split_lines(&merged.bytes).all(|line| line.ends_with(b"\r\n")));
+        assert!(!has_conflict_markers(b"Title\n=======\n"));
+    }
+}

@@ -1,0 +1,42 @@
+//! The decisions of `mv` and `cp`.
+
+use deltastore_client::Result;
+
+use crate::plan::renames::create_renamed_state;
+use crate::plan::{Plan, WorkingFile, WriteSource};
+use crate::prefix::Prefix;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Transfer {
+    Move,
+    Copy,
+}
+
+/// Adds to `plan` the move or the copy of the working file `source` to the absent `destination`.
+pub fn plan_transfer(
+    prefix: &Prefix,
+    plan: &mut Plan,
+    source: WorkingFile,
+    destination: WorkingFile,
+    transfer: Transfer,
+) -> Result<()> {
+    let (mut target, value) =
+        (create_renamed_state(prefix, &source.file, &destination.file)?, source.get_value());
+    target.is_open &= transfer == Transfer::Move;
+    match (source.local.clone().filter(|local| !local.is_directory()), transfer) {
+        (Some(_), Transfer::Move) => plan.add_rename(
+            source.create_removal(),
+            destination.create_write_from(target, value, WriteSource::Move),
+        ),
+        (Some(local), Transfer::Copy) => plan.writes.push(destination.create_write_from(
+            target,
+            value,
+            WriteSource::Copy(local.into()),
+        )),
+        (None, _) => {
+            plan.writes.extend((transfer == Transfer::Move).then(|| source.create_removal()));
+            plan.writes.push(destination.create_write_from(target, value, WriteSource::Base));
+        }
+    }
+    Ok(())
+}

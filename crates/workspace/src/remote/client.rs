@@ -1,0 +1,202 @@
+//! `Cluster` on the client library.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltastore_client::{
+    ChangeDetails, ChangeDocument, ChangeSelector, Client, CommitOptions, DeltaCache,
+    DepotPosition, DepotState, Download, Error, FileDifference, FinishDownload, ListOptions,
+    ListedFile, Listing, Lock, Method, Progress, Result, Revision, SaveRequest, SaveSource,
+    SavedVersion, Tag, Version, VersionReference,
+};
+use deltastore_delta::FileSource;
+use deltastore_model::api::{
+    AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PollRequest,
+    ReleaseRequest, TreeQuery, TreeReply,
+};
+use deltastore_model::{FilePath, VersionId};
+use jiff::Timestamp;
+
+use crate::remote::{Cluster, UploadHasher};
+
+/// The server side of a command.
+#[derive(Clone, Copy)]
+pub struct Remote<'a> {
+    pub client: &'a Client,
+    /// Called with the total of each transfer when it starts.
+    pub start_progress: &'a dyn Fn(u64) -> Progress,
+}
+
+/// A client that uses the cache of one workspace, for one command.
+pub struct Connection<'a> {
+    client: Client,
+    start_progress: &'a dyn Fn(u64) -> Progress,
+    delta_cache: Option<Arc<DeltaCache>>,
+}
+
+impl<'a> Connection<'a> {
+    pub(crate) fn new(
+        Remote { client, start_progress }: Remote<'a>,
+        cache_directory: Option<&Path>,
+    ) -> Self {
+        let Some(directory) = cache_directory else {
+            return Self { client: client.clone(), start_progress, delta_cache: None };
+        };
+        let cache = Arc::new(DeltaCache::new(directory));
+        let client = client.with_cache_directory(directory).with_delta_cache(cache.clone());
+        Self { client, start_progress, delta_cache: Some(cache) }
+    }
+}
+
+#[async_trait(?Send)]
+impl Cluster for Connection<'_> {
+    async fn find_incomplete_change(
+        &self,
+        prefix: &str,
+        number: u64,
+    ) -> Result<Option<ChangeDocument>> {
+        self.client.find_incomplete_change(prefix, number).await
+    }
+
+    async fn poll_depot(&self, request: &PollRequest) -> Result<DepotState> {
+        self.client.poll_depot(request).await
+    }
+
+    async fn get_identity(&self) -> Result<Identity> {
+        self.client.call_json(Method::GET, "/v1/whoami", None::<&()>).await
+    }
+
+    async fn get_heads(&self, path: &FilePath) -> Result<Vec<Version>> {
+        self.client.get_heads(path).await
+    }
+
+    async fn get_version(&self, path: &FilePath, id: VersionId) -> Result<Version> {
+        self.client.get_version(path, id).await
+    }
+
+    async fn get_log(&self, path: &FilePath, limit: Option<usize>) -> Result<Vec<Version>> {
+        self.client.get_log(path, limit).await
+    }
+
+    async fn resolve_version(&self, path: &FilePath, id_prefix: &str) -> Result<Version> {
+        self.client.resolve_version(path, id_prefix).await
+    }
+
+    async fn list_files(&self, prefix: &str) -> Result<Listing> {
+        let options = ListOptions { includes_deleted: true, ..ListOptions::default() };
+        self.client.list_files(prefix, &options).await
+    }
+
+    async fn get_current_position(&self, prefix: &str) -> Result<DepotPosition> {
+        self.client.get_current_position(prefix).await
+    }
+
+    async fn get_position(&self, prefix: &str, change: ChangeSelector) -> Result<DepotPosition> {
+        self.client.get_position(prefix, change).await
+    }
+
+    async fn get_position_at(&self, prefix: &str, time: Timestamp) -> Result<DepotPosition> {
+        self.client.get_position_at(prefix, time).await
+    }
+
+    async fn get_change(&self, prefix: &str, change: ChangeSelector) -> Result<ChangeDetails> {
+        self.client.get_change(prefix, change).await
+    }
+
+    async fn get_tree(&self, prefix: &str, number: u64) -> Result<Vec<ListedFile>> {
+        self.client.get_tree(prefix, number, true).await
+    }
+
+    /// A file is the first of those that have its path as a prefix.
+    async fn get_heads_at(&self, path: &FilePath, number: u64) -> Result<Vec<Version>> {
+        let prefix = path.to_string();
+        let mut query = TreeQuery { prefix, number, deleted: true, limit: Some(1), cursor: None };
+        loop {
+            let page: TreeReply =
+                self.client.query_depot("/v1/tree", &query.prefix, &query).await?;
+            query.cursor = page.next_cursor;
+            if query.cursor.is_none() || !page.files.is_empty() {
+                let file =
+                    page.files.into_iter().find(|file| file.path.get_folded() == path.get_folded());
+                let heads = file.into_iter().flat_map(|file| file.heads);
+                let versions: Option<_> =
+                    heads.map(|head| page.changes.join_version(head)).collect();
+                let message = || format!("a page lacks a change of path={path:?}");
+                return versions.ok_or_else(|| Error::InvalidReply(message()));
+            }
+        }
+    }
+
+    async fn compare_trees(
+        &self,
+        prefix: &str,
+        from: u64,
+        to: u64,
+    ) -> Result<Vec<FileDifference<Version>>> {
+        self.client.compare_trees(prefix, &Revision::Number(from), &Revision::Number(to)).await
+    }
+
+    async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag> {
+        self.client.get_tag_under(name, prefix).await
+    }
+
+    async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes> {
+        self.client.read_bytes(version).await
+    }
+
+    async fn download_files(
+        &self,
+        downloads: Vec<Download>,
+        finish: FinishDownload,
+    ) -> Vec<Result<()>> {
+        let total_bytes = downloads.iter().map(|download| download.version.content.size).sum();
+        self.client.download_files(downloads, finish, &(self.start_progress)(total_bytes)).await
+    }
+
+    fn preload_base(&self, base: &VersionReference) {
+        self.client.preload_base(base);
+    }
+
+    fn create_hasher(&self) -> Option<UploadHasher> {
+        let cache = self.delta_cache.clone()?;
+        Some(Arc::new(move |path, file, base| {
+            cache.hash_and_encode(
+                path,
+                &FileSource::new(file.try_clone()?)?,
+                base.map(|base| base.content.hash),
+            )
+        }))
+    }
+
+    async fn save_change(
+        &self,
+        request: SaveRequest,
+        options: &CommitOptions,
+        upload_bytes: u64,
+    ) -> Result<Vec<SavedVersion>> {
+        let deletions =
+            request.entries.iter().filter(|entry| matches!(entry.source, SaveSource::Deletion));
+        if let Some(cache) = &self.delta_cache {
+            deletions.for_each(|entry| cache.remove_signature(&entry.path));
+        }
+        self.client.save_change_with(request, options, &(self.start_progress)(upload_bytes)).await
+    }
+
+    async fn acquire_locks(&self, request: &AcquireRequest) -> Result<GrantReply> {
+        self.client.acquire_locks(request).await
+    }
+
+    async fn release_locks(&self, request: &ReleaseRequest) -> Result<EndedLocksReply> {
+        self.client.release_locks(request).await
+    }
+
+    async fn break_locks(&self, request: &BreakRequest) -> Result<EndedLocksReply> {
+        self.client.break_locks(request).await
+    }
+
+    async fn list_locks(&self, prefix: &str, broken: bool) -> Result<Vec<Lock>> {
+        self.client.list_locks(prefix, broken).await
+    }
+}

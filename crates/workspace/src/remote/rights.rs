@@ -1,0 +1,71 @@
+//! The parts of a workspace that the current token may read and write.
+
+use deltastore_model::api::Identity;
+use deltastore_model::fold_path;
+
+use crate::prefix::Prefix;
+use crate::report::Failure;
+use crate::selection::Selection;
+
+pub struct Rights {
+    pub user: String,
+    pub readable: Selection,
+    pub writable: Selection,
+}
+
+/// Returns what the granted prefixes `rights` cover below the folded `prefix`.
+fn select_granted<'a>(prefix: &str, rights: impl Iterator<Item = &'a String>) -> Selection {
+    let convert_right = |right: &String| {
+        let directory = format!("{}/", fold_path(right.trim_end_matches('/')));
+        match right.is_empty() || prefix.starts_with(&directory) {
+            true => Some(String::new()),
+            false => Some(directory.strip_prefix(prefix)?.trim_end_matches('/').into()),
+        }
+    };
+    rights.filter_map(convert_right).collect()
+}
+
+impl Rights {
+    pub fn new(prefix: &Prefix, Identity { grant, .. }: Identity) -> Self {
+        let prefix = fold_path(prefix.as_str());
+        Self {
+            readable: select_granted(&prefix, grant.read.iter().chain(&grant.write)),
+            writable: select_granted(&prefix, grant.write.iter()),
+            user: grant.user,
+        }
+    }
+
+    /// Returns the rights that a command assumes until a node refuses it.
+    pub fn assume_all() -> Self {
+        Self {
+            user: String::new(),
+            readable: Selection::select_all(),
+            writable: Selection::select_all(),
+        }
+    }
+
+    pub fn find_write_failure(&self, key: &str, path: &str) -> Option<Failure> {
+        (!self.writable.contains(key)).then(|| Failure {
+            path: path.into(),
+            message: format!(
+                "user={:?} may not write it; save other paths only, or ask an operator for a token \
+             with that right",
+                self.user
+            ),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rights_end_at_a_segment_boundary() {
+        let select = |right: &str| select_granted("game/art/", [right.to_owned()].iter());
+        assert!(["", "game", "Game/", "game/ART", "game/art/"].iter().all(|r| select(r).is_all()));
+        assert!(["ga", "game/a", "game/artwork"].iter().all(|r| !select(r).intersects("work")));
+        let hero = select("game/art/Hero/");
+        assert!(hero.contains("hero/a") && !hero.contains("heroes/a") && !hero.is_all());
+    }
+}

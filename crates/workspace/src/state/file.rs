@@ -1,0 +1,216 @@
+//! What a workspace records of one file.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use deltastore_client::{FileStat, Version, VersionReference};
+use deltastore_model::{ChangeId, Content, ContentHash, StorageKey, VersionId};
+use serde::{Deserialize, Serialize};
+
+/// A save may download each of them, as a delta, to find the one that an edit descends from.
+const EARLIER_BASE_COUNT_MAX: usize = 4;
+const EXECUTABLE_ATTRIBUTE: &str = "executable";
+
+const SYMBOLIC_LINK_ATTRIBUTE: &str = "symbolic_link";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FileMode {
+    #[default]
+    Regular,
+    Executable,
+    /// The content is the link's target.
+    SymbolicLink,
+}
+
+impl FileMode {
+    const ATTRIBUTES: [(Self, &str); 2] =
+        [(Self::SymbolicLink, SYMBOLIC_LINK_ATTRIBUTE), (Self::Executable, EXECUTABLE_ATTRIBUTE)];
+
+    pub fn from_attributes(attributes: &BTreeMap<String, String>) -> Self {
+        let is_set = |name: &str| attributes.get(name).is_some_and(|text| text == "true");
+        let found = Self::ATTRIBUTES.into_iter().find(|(_, name)| is_set(name));
+        found.map_or(Self::Regular, |(mode, _)| mode)
+    }
+
+    pub fn to_attributes(self) -> BTreeMap<String, String> {
+        let matching = Self::ATTRIBUTES.into_iter().filter(|(mode, _)| *mode == self);
+        matching.map(|(_, name)| (name.into(), "true".into())).collect()
+    }
+}
+
+/// What two copies of a file must share to be equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileValue {
+    pub content: Content,
+    pub mode: FileMode,
+}
+
+impl FileValue {
+    pub fn create_empty() -> Self {
+        Self::from_bytes(&[], FileMode::Regular)
+    }
+
+    pub fn from_bytes(bytes: &[u8], mode: FileMode) -> Self {
+        Self {
+            content: Content { hash: ContentHash::compute(bytes), size: bytes.len() as u64 },
+            mode,
+        }
+    }
+
+    /// Returns `None` for a deletion.
+    pub fn from_version(version: &Version) -> Option<Self> {
+        version.hash.map(|hash| Self::new(hash, version.size, &version.attributes))
+    }
+
+    pub fn new(hash: ContentHash, size: u64, attributes: &BTreeMap<String, String>) -> Self {
+        Self { content: Content { hash, size }, mode: FileMode::from_attributes(attributes) }
+    }
+}
+
+/// The fields of a version that are needed to compare, download and succeed it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    pub id: VersionId,
+    pub storage_key: StorageKey,
+    /// `None` for a deletion.
+    pub value: Option<FileValue>,
+}
+
+impl Base {
+    pub fn from_version(version: &Version) -> Self {
+        let value = FileValue::from_version(version);
+        Self { id: version.id, storage_key: version.storage_key, value }
+    }
+}
+
+/// A head, with what a user needs to choose between several.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub base: Base,
+    /// The spelling, relative to the workspace root.
+    pub path: String,
+    pub author: Arc<str>,
+    pub site: String,
+    pub time_us: i64,
+    pub message: Arc<str>,
+    pub parents: Vec<VersionId>,
+    /// `None` for the entry of a tag.
+    pub change: Option<ChangeId>,
+}
+
+/// The heads of files by key, the newest last. No heads mean that the file must not exist.
+pub type HeadsByKey = BTreeMap<String, Vec<Head>>;
+
+pub fn has_content(heads: &[Head]) -> bool {
+    heads.iter().any(|head| head.base.value.is_some())
+}
+
+/// Returns whether `heads` differ in value, so that a user must choose.
+pub fn is_conflict(heads: &[Head]) -> bool {
+    heads.iter().any(|head| head.base.value != heads[0].base.value)
+}
+
+/// A version that a working file derived from before its current one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierBase {
+    pub base: Base,
+    /// Whether no edit was saved since, so that an editor may still hold this version.
+    pub may_be_loaded: bool,
+}
+
+/// The state of one file. Its key is its folded path relative to the workspace root.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FileState {
+    /// While the working file has this metadata, it has the value of `base`.
+    pub stat: Option<FileStat>,
+    /// The spelling, relative to the workspace root.
+    pub path: String,
+    /// The version that the working file derives from.
+    pub base: Option<Base>,
+    /// Other heads with the value of `base`. The next save merges them.
+    pub equal_heads: Vec<VersionId>,
+    /// The heads last shown to the user, if the working file does not derive from all of them.
+    pub shown_heads: Vec<Head>,
+    /// The version that `mv`, `cp` or `restore` put in the working file.
+    pub source: Option<VersionReference>,
+    /// The mode that goes with `source`, if it is not that of `base`.
+    pub source_mode: Option<FileMode>,
+    /// Set by `edit`.
+    pub is_open: bool,
+    /// Set by `rm`: the working file is missing on purpose.
+    pub is_removed: bool,
+    /// The latest first.
+    pub earlier_bases: Vec<EarlierBase>,
+}
+
+impl FileState {
+    pub fn create_untracked(path: &str) -> Self {
+        Self { path: path.into(), ..Self::default() }
+    }
+
+    pub fn get_base_id(&self) -> Option<VersionId> {
+        Some(self.base?.id)
+    }
+
+    pub fn get_base_value(&self) -> Option<FileValue> {
+        self.base?.value
+    }
+
+    /// Returns whether a working file is expected.
+    pub fn is_tracked(&self) -> bool {
+        self.get_base_value().is_some() || self.source.is_some()
+    }
+
+    /// Returns the mode of the version that the working file was written from.
+    pub fn get_recorded_mode(&self) -> FileMode {
+        let base_mode = self.get_base_value().map(|value| value.mode);
+        self.source.as_ref().and(self.source_mode).or(base_mode).unwrap_or_default()
+    }
+
+    pub fn get_parents(&self) -> Vec<VersionId> {
+        self.base.iter().map(|base| base.id).chain(self.equal_heads.iter().copied()).collect()
+    }
+
+    /// Returns whether a working file with the value `local` holds work that no version has.
+    pub fn has_unsaved_work(&self, local: Option<FileValue>) -> bool {
+        local != self.get_base_value() || (local.is_some() && self.source.is_some())
+    }
+
+    /// Returns the state of a working file that has the value of `head`, one of `heads`.
+    pub fn create_at_head(head: &Head, heads: &[Head]) -> Self {
+        let is_equal = |other: &&Head| other.base.value == head.base.value && *other != head;
+        Self {
+            base: Some(head.base),
+            equal_heads: heads.iter().filter(is_equal).map(|other| other.base.id).collect(),
+            shown_heads: if is_conflict(heads) { heads.to_vec() } else { Vec::new() },
+            ..Self::create_untracked(&head.path)
+        }
+    }
+
+    /// Returns this state without a working file.
+    pub fn create_removed(&self) -> Self {
+        Self { source: None, is_open: false, is_removed: true, ..self.clone() }
+    }
+
+    /// Returns this state as the successor of `previous`. After an edit, no editor holds an earlier
+    /// version.
+    pub fn succeed_state(mut self, previous: &Self, is_edit: bool) -> Self {
+        let replaced = previous.base.map(|base| EarlierBase { base, may_be_loaded: true });
+        let earlier = replaced.into_iter().chain(previous.earlier_bases.iter().copied());
+        let earlier = earlier.filter(|earlier| Some(earlier.base) != self.base);
+        self.earlier_bases = earlier.take(EARLIER_BASE_COUNT_MAX).collect();
+        self.earlier_bases.iter_mut().for_each(|earlier| earlier.may_be_loaded &= !is_edit);
+        self
+    }
+}
+
+/// The leading fields of an encoded `FileState`: all that a scan needs of an unchanged file.
+#[derive(Clone, Copy, Deserialize)]
+pub struct FileSummary<'a> {
+    /// Whether a working file is expected.
+    pub is_tracked: bool,
+    /// Whether `status` reports the file even if it is unchanged.
+    pub is_marked: bool,
+    pub stat: Option<FileStat>,
+    pub path: &'a str,
+}

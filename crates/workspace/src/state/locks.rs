@@ -1,0 +1,54 @@
+//! The locks that a workspace holds, and those that it has yet to release.
+
+use std::collections::BTreeMap;
+
+use deltastore_model::{ChangeId, LockRequestId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub id: LockRequestId,
+    pub is_shared: bool,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeldLocks {
+    /// By key, every grant that may be the current one. Releasing an earlier one has no effect.
+    pub held: BTreeMap<String, Vec<Grant>>,
+    /// The locks to release, by key. Each later command tries that again.
+    pub releasing: Vec<(String, Grant)>,
+    /// The last save, which the next holder of a lock must get.
+    pub saved_change: Option<ChangeId>,
+}
+
+impl HeldLocks {
+    pub fn holds_exclusive(&self, key: &str) -> bool {
+        self.held.get(key).is_some_and(|grants| grants.iter().any(|grant| !grant.is_shared))
+    }
+
+    pub fn add_grant(&mut self, key: &str, grant: Grant) {
+        if !self.has_grant(key, grant.id) {
+            self.held.entry(key.into()).or_default().push(grant);
+        }
+    }
+
+    pub fn has_grant(&self, key: &str, id: LockRequestId) -> bool {
+        self.held.get(key).is_some_and(|grants| grants.iter().any(|grant| grant.id == id))
+    }
+
+    /// Ends the grant `id` of `key` and those before it. A later one stays.
+    pub fn end_broken_grant(&mut self, key: &str, id: LockRequestId) {
+        let Some(grants) = self.held.get_mut(key) else { return };
+        let ended_count =
+            grants.iter().position(|grant| grant.id == id).map_or(0, |index| index + 1);
+        self.releasing.extend(grants.drain(..ended_count).map(|grant| (key.into(), grant)));
+        if grants.is_empty() {
+            self.held.remove(key);
+        }
+    }
+
+    pub fn start_release(&mut self, key: &str) {
+        let grants = self.held.remove(key).into_iter().flatten();
+        self.releasing.extend(grants.map(|grant| (key.into(), grant)));
+    }
+}

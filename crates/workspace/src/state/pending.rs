@@ -1,0 +1,76 @@
+//! The intentions that are durable before a command acts on them.
+
+use deltastore_client::{SaveEntry, SaveRequest, Version, VersionReference};
+use deltastore_model::VersionId;
+use deltastore_model::limits::PARENT_COUNT_MAX;
+use serde::{Deserialize, Serialize};
+
+use crate::state::file::{Base, FileState, FileValue};
+use crate::working_copy::LocalFile;
+
+/// The key of a file, its state after a write, and the value that the write gives it.
+pub type PendingWrite = (String, FileState, Option<FileValue>);
+
+/// A file that is removed once its successor is in place.
+#[derive(Serialize, Deserialize)]
+pub struct PendingRename {
+    pub old_key: String,
+    pub old_value: FileValue,
+    pub new_key: String,
+}
+
+/// One version to create.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PendingEntry {
+    pub path: String,
+    /// Those beyond `PARENT_COUNT_MAX` are merged by further versions.
+    pub parents: Vec<VersionId>,
+    /// `None` for a deletion.
+    pub value: Option<FileValue>,
+    /// The first parent, or the source of a copy: the content that the server has already.
+    pub origin: Option<VersionReference>,
+    pub is_copy: bool,
+    /// The version that the working file derived from when the entry was planned.
+    pub base_id: Option<VersionId>,
+    /// The working file. It is found again after an interruption.
+    #[serde(skip)]
+    pub local: Option<LocalFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct PendingSave {
+    pub idempotency_key: String,
+    pub message: String,
+    pub keeps_open: bool,
+    pub entries: Vec<PendingEntry>,
+}
+
+impl PendingSave {
+    pub fn new(message: &str, keeps_open: bool, entries: Vec<PendingEntry>) -> Self {
+        let idempotency_key = deltastore_client::create_idempotency_key();
+        Self { idempotency_key, message: message.into(), keeps_open, entries }
+    }
+
+    /// Marks the change as one that a further change of the same save completes.
+    pub fn mark_incomplete(&mut self) {
+        self.idempotency_key.insert_str(0, deltastore_model::IdempotencyKey::INCOMPLETE_PREFIX);
+    }
+
+    pub fn create_request(&self, entries: Vec<SaveEntry>) -> SaveRequest {
+        let (idempotency_key, message) = (self.idempotency_key.clone(), self.message.clone());
+        SaveRequest { idempotency_key, message, author: None, time: None, entries }
+    }
+}
+
+impl PendingEntry {
+    /// Returns the parents that the version number `round` merges, apart from the previous version.
+    pub fn get_parents(&self, round: usize) -> &[VersionId] {
+        let get_end =
+            |round: usize| (1 + (round + 1) * (PARENT_COUNT_MAX - 1)).min(self.parents.len());
+        &self.parents[round.checked_sub(1).map_or(0, get_end)..get_end(round)]
+    }
+
+    pub fn matches_version(&self, version: &Version) -> bool {
+        version.parents == self.get_parents(0) && Base::from_version(version).value == self.value
+    }
+}

@@ -1,0 +1,113 @@
+//! The records that belong to no file, each with its type.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::marker::PhantomData;
+
+use deltastore_client::Result;
+use deltastore_model::ChangeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::selection::Selection;
+use crate::state::locks::HeldLocks;
+use crate::state::numbering::{Checkpoint, Numbering};
+use crate::state::pending::{PendingRename, PendingSave, PendingWrite};
+use crate::state::pins::Pins;
+use crate::state::{State, Update};
+
+/// The key of a value of type `T`. It starts with NUL, which no path contains.
+pub struct Setting<T> {
+    pub key: &'static str,
+    value: PhantomData<T>,
+}
+
+impl<T> Setting<T> {
+    pub const fn new(key: &'static str) -> Self {
+        Self { key, value: PhantomData }
+    }
+}
+
+pub const PREFIX: Setting<String> = Setting::new("\0prefix");
+pub const ALIASES: Setting<Aliases> = Setting::new("\0aliases");
+pub const OBSOLETE_DIRECTORIES: Setting<ObsoleteDirectories> =
+    Setting::new("\0obsolete_directories");
+pub const CHECKPOINT: Setting<Checkpoint> = Setting::new("\0checkpoint");
+pub const INCLUDED: Setting<Selection> = Setting::new("\0included");
+pub const LOCKS: Setting<HeldLocks> = Setting::new("\0locks");
+pub const INHERITED_PATTERNS: Setting<InheritedFiles> = Setting::new("\0inherited_patterns");
+/// The lockable patterns that the permissions of the working files follow.
+pub const APPLIED_PATTERNS: Setting<Vec<PatternFile>> = Setting::new("\0applied_patterns");
+pub const PINS: Setting<Pins> = Setting::new("\0pins");
+pub const NUMBERING: Setting<Numbering> = Setting::new("\0numbering");
+/// The files that a merge gives conflict markers, each with whether they are known to be written.
+pub const CONFLICT_MARKERS: Setting<BTreeMap<String, bool>> = Setting::new("\0conflict_markers");
+pub const PENDING_PREDECESSORS: Setting<Vec<ChangeId>> = Setting::new("\0pending_predecessors");
+pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
+/// Whether the pending save is repeated over the locks of others: it was forced, or it has passed
+/// the check of a node that could not tell its outcome.
+pub const PENDING_FORCE: Setting<bool> = Setting::new("\0pending_force");
+pub const PENDING_WRITES: Setting<Vec<PendingWrite>> = Setting::new("\0pending_writes");
+pub const PENDING_RENAMES: Setting<Vec<PendingRename>> = Setting::new("\0pending_renames");
+
+/// The names on disk that differ from a version's although the user did not rename them, by key.
+/// The key of a directory ends with `/`. `None` stands for any name, until the entry is created.
+pub type Aliases = BTreeMap<String, Option<String>>;
+
+/// The keys of the empty directories that a command had to leave, such as its current directory or
+/// a mount point. They are not unsaved work, and each later removal tries them again.
+pub type ObsoleteDirectories = BTreeSet<String>;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PatternFile {
+    /// The folded server path of its directory, with a final `/`.
+    pub prefix: String,
+    pub content: Vec<u8>,
+}
+
+/// In each list, a directory's file precedes those below it.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct InheritedFiles {
+    pub lockable_files: Vec<PatternFile>,
+    pub ignore_files: Vec<PatternFile>,
+}
+
+impl State {
+    pub fn get_or_default<T: DeserializeOwned + Default>(&self, setting: Setting<T>) -> Result<T> {
+        Ok(self.get_setting(setting)?.unwrap_or_default())
+    }
+
+    /// Adds the result of `change` to `update`. Call it once for a setting and an update.
+    pub fn change_setting<T: Clone + Default + PartialEq + Serialize + DeserializeOwned>(
+        &self,
+        update: &mut Update,
+        setting: Setting<T>,
+        change: impl FnOnce(&mut T),
+    ) -> Result<()> {
+        let previous: T = self.get_or_default(Setting::new(setting.key))?;
+        let mut value = previous.clone();
+        change(&mut value);
+        if value != previous {
+            update.put_setting(setting, &value);
+        }
+        Ok(())
+    }
+
+    /// Returns the directories that the workspace holds.
+    pub fn get_included(&self) -> Result<Selection> {
+        Ok(self.get_setting(INCLUDED)?.unwrap_or_else(Selection::select_all))
+    }
+
+    pub fn get_locks(&self) -> Result<HeldLocks> {
+        self.get_or_default(LOCKS)
+    }
+
+    pub fn commit_locks(&mut self, change: impl FnOnce(&mut HeldLocks)) -> Result<()> {
+        let mut update = Update::default();
+        self.change_setting(&mut update, LOCKS, change)?;
+        self.commit_update(update)
+    }
+
+    pub fn get_pins(&self) -> Result<Pins> {
+        self.get_or_default(PINS)
+    }
+}

@@ -1,0 +1,353 @@
+//! `WorkingCopy` on a file system.
+
+mod durability;
+pub(crate) mod inspect;
+pub(crate) mod platform;
+pub(crate) mod replace;
+mod respell;
+pub(crate) mod write_log;
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{DirEntry, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use deltastore_client::{Error, FileStat, Result, UploadInput};
+use deltastore_model::fold_path;
+use parking_lot::Mutex;
+
+use self::platform::{Capabilities, Directory};
+use crate::names::{STATE_DIRECTORY, create_temporary_name, is_marker};
+use crate::paths::{join_path, split_path};
+use crate::state::file::{FileMode, FileState};
+use crate::working_copy::disk::inspect::Clock;
+use crate::working_copy::disk::replace::StagedFile;
+use crate::working_copy::disk::write_log::WriteLog;
+use crate::working_copy::{
+    Entry, Hasher, Installation, Kind, LocalFile, WorkingCopy, map_in_parallel, sync_ancestors,
+};
+
+pub struct Disk {
+    root: PathBuf,
+    directory: Directory,
+    capabilities_by_volume: Mutex<HashMap<u64, Capabilities>>,
+    clock: Clock,
+    write_log: WriteLog,
+}
+
+fn convert_entry(entry: io::Result<DirEntry>) -> io::Result<Entry> {
+    let entry = entry?;
+    let file_type = entry.file_type()?;
+    let kind = match (file_type.is_file() || file_type.is_symlink(), file_type.is_dir()) {
+        (true, _) => Kind::File,
+        (_, true) => Kind::Directory,
+        _ => Kind::Special,
+    };
+    Ok(Entry {
+        name: entry.file_name(),
+        kind,
+        is_link: file_type.is_symlink(),
+        handle: Some(entry),
+    })
+}
+
+impl Disk {
+    pub fn open(root: &Path) -> Result<Self> {
+        Ok(Self {
+            root: root.into(),
+            directory: Directory::open(root).map_err(|error| Error::from_io(root, error))?,
+            capabilities_by_volume: Mutex::default(),
+            clock: Clock::new(root.join(STATE_DIRECTORY).join("clock")),
+            write_log: WriteLog::new(root),
+        })
+    }
+
+    fn get_capabilities(&self, directory: &Path) -> io::Result<Capabilities> {
+        let volume_id = platform::get_volume_id(directory)?;
+        let mut known = self.capabilities_by_volume.lock();
+        if let Some(&capabilities) = known.get(&volume_id) {
+            return Ok(capabilities);
+        }
+        let state_directory = self.root.join(STATE_DIRECTORY);
+        let is_state_volume = platform::get_volume_id(&state_directory)? == volume_id;
+        let directory = if is_state_volume { &state_directory } else { directory };
+        // A command that only reads may run at the same time.
+        let name = create_temporary_name(&format!("/{}", std::process::id()));
+        let capabilities = platform::probe_volume(&directory.join(name))?;
+        Ok(*known.entry(volume_id).or_insert(capabilities))
+    }
+
+    /// Returns `mode`, or `FileMode::Regular` if the volume of `location` is known to lack it.
+    fn get_storable_mode(&self, location: &str, mode: FileMode) -> FileMode {
+        let get_capabilities =
+            || self.get_capabilities(&self.get_path(split_path(location).0)).ok();
+        let is_storable = match mode {
+            FileMode::Regular => true,
+            FileMode::Executable => get_capabilities().is_none_or(|c| c.has_executable_bit),
+            FileMode::SymbolicLink => get_capabilities().is_none_or(|c| c.has_symbolic_links),
+        };
+        if is_storable { mode } else { FileMode::Regular }
+    }
+
+    /// Calls `change` with the directory and the name of `location`, following no symbolic link.
+    fn change_entry(
+        &self,
+        location: &str,
+        change: impl FnOnce(&Directory, &str) -> io::Result<()>,
+    ) -> Result<()> {
+        let (directory_location, name) = split_path(location);
+        let apply_change = || {
+            let mut directory = None;
+            for segment in directory_location.split_terminator('/') {
+                directory =
+                    Some(directory.as_ref().unwrap_or(&self.directory).open_child(segment)?);
+            }
+            change(directory.as_ref().unwrap_or(&self.directory), name)
+        };
+        apply_change().map_err(|error| self.describe_error(location, error))
+    }
+
+    /// Renames the file or the directory `source` to `location`, which must not exist.
+    fn move_entry(&self, source: &str, location: &str) -> Result<()> {
+        let path = self.get_path(source);
+        self.change_entry(location, |directory, name| directory.add_file(name, &path))
+    }
+}
+
+impl WorkingCopy for Disk {
+    fn get_root(&self) -> &Path {
+        &self.root
+    }
+
+    fn list_directory(&self, location: &str) -> Result<Vec<Entry>> {
+        fs::read_dir(self.get_path(location))
+            .and_then(|entries| entries.map(convert_entry).collect())
+            .map_err(|error| self.describe_error(location, error))
+    }
+
+    fn is_empty_directory(&self, location: &str) -> bool {
+        fs::read_dir(self.get_path(location)).is_ok_and(|mut entries| entries.next().is_none())
+    }
+
+    fn is_root_or_mount_point(&self, location: &str) -> bool {
+        let get_volume_id = |location| platform::get_volume_id(&self.get_path(location)).ok();
+        location.is_empty() || get_volume_id(location) != get_volume_id(split_path(location).0)
+    }
+
+    fn remove_directory(&self, location: &str) -> Result<()> {
+        self.change_entry(location, Directory::remove_child)
+    }
+
+    fn is_current_directory(&self, location: &str) -> bool {
+        fs::canonicalize(".").is_ok_and(|path| path == self.get_path(location))
+    }
+
+    fn has_entry(&self, location: &str) -> bool {
+        self.get_path(location).symlink_metadata().is_ok()
+    }
+
+    fn read_stat(&self, location: &str, entry: &Entry) -> Result<Option<FileStat>> {
+        let get_path = || self.get_path(location).join(&entry.name);
+        match entry
+            .handle
+            .as_ref()
+            .map_or_else(|| FileStat::from_path(&get_path()), FileStat::from_entry)
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).map_err(|error| Error::from_io(&get_path(), error)),
+        }
+    }
+
+    /// Windows sets no timestamp for a write through a mapping until it flushes the page.
+    fn may_hide_write(&self, directory: &str, name: &str) -> bool {
+        cfg!(windows) && self.is_open_for_writing(&join_path(directory, name))
+    }
+
+    fn is_open_for_writing(&self, location: &str) -> bool {
+        let path = self.get_path(location);
+        !path.is_symlink()
+            && File::open(&path).map_or_else(
+                |error| Error::from_io(&path, error).is_file_busy(),
+                |file| platform::has_writer(&path, &file) == Some(true),
+            )
+    }
+
+    fn create_upload_input(&self, location: &str) -> Result<UploadInput> {
+        let path = self.get_path(location);
+        if path.is_symlink() {
+            let target =
+                platform::read_link(&path).map_err(|error| Error::from_io(&path, error))?;
+            Ok(UploadInput::Bytes(target.into()))
+        } else if is_marker(location) && !path.exists() {
+            Ok(UploadInput::Bytes(Default::default()))
+        } else {
+            Ok(UploadInput::File(path))
+        }
+    }
+
+    fn inspect_file(
+        &self,
+        location: String,
+        file: &FileState,
+        hasher: Option<Hasher>,
+    ) -> Result<LocalFile> {
+        self.read_value(location, file, hasher)
+    }
+
+    fn read_file(&self, location: &str, size_max: u64) -> Result<Vec<u8>> {
+        let (path, mut bytes) = (self.get_path(location), Vec::new());
+        let mut read_bytes = || {
+            if !path.symlink_metadata()?.is_file() {
+                return Err(io::Error::other("it must be a regular file"));
+            }
+            match File::open(&path)?.take(size_max.saturating_add(1)).read_to_end(&mut bytes)? {
+                size if size as u64 <= size_max => Ok(()),
+                _ => Err(io::Error::other(format!("it must have at most {size_max} bytes"))),
+            }
+        };
+        read_bytes().map_err(|error| Error::from_io(&path, error)).map(|()| bytes)
+    }
+
+    fn create_directory(&self, location: &str) -> Result<()> {
+        self.change_entry(location, Directory::create_child)
+    }
+
+    fn respell_entries(&self, locations: &[String], name: &str) -> Result<()> {
+        self.rename_entries(locations, name)
+    }
+
+    fn move_file(&self, source: &LocalFile, location: &str) -> Result<Option<FileStat>> {
+        let path = self.get_path(&source.location);
+        let is_unchanged = FileStat::from_path(&path).is_ok_and(|stat| stat == source.stat);
+        let result = self.write_log.record_move(location, &path, source.stat.inode, || {
+            self.move_entry(&source.location, location)
+        });
+        match result {
+            Err(Error::Io { source: error, .. })
+                if error.kind() == io::ErrorKind::CrossesDevices =>
+            {
+                self.copy_file(source, location)?;
+                sync_ancestors(self, [fold_path(location).as_str()].into_iter())?;
+                return self.remove_file(source).map(|()| None);
+            }
+            result => result?,
+        }
+        self.write_log.record_completion(&source.location);
+        let stat = FileStat::from_path(&self.get_path(location)).ok();
+        Ok(stat.filter(|stat| {
+            is_unchanged && source.is_stat_reliable && stat.is_same_after_rename(&source.stat)
+        }))
+    }
+
+    fn copy_file(&self, source: &LocalFile, location: &str) -> Result<()> {
+        let mode = self.get_storable_mode(location, source.value.mode);
+        let temporary_path = self.root.join(STATE_DIRECTORY).join("copy");
+        let staged =
+            StagedFile::create_copy(&self.get_path(&source.location), temporary_path, mode)
+                .map_err(|error| self.describe_error(&source.location, error))?;
+        self.install_file(staged, location, None).map(drop)
+    }
+
+    fn remove_file(&self, expected: &LocalFile) -> Result<()> {
+        self.remove_verified_file(expected)
+    }
+
+    fn set_read_only(&self, location: &str, is_read_only: bool) -> io::Result<Option<FileStat>> {
+        let path = self.get_path(location);
+        let write_bits = match is_read_only {
+            true => 0,
+            false => {
+                self.get_capabilities(&self.get_path(split_path(location).0))
+                    .unwrap_or_default()
+                    .write_bits
+            }
+        };
+        platform::set_read_only(&path, is_read_only, write_bits)?
+            .then(|| FileStat::from_path(&path))
+            .transpose()
+    }
+
+    fn create_temporary_directory(&self, directory: &Path) -> Result<()> {
+        fs::create_dir_all(directory).map_err(|error| Error::from_io(directory, error))
+    }
+
+    fn write_temporary_file(&self, path: &Path, bytes: &[u8]) -> Result<()> {
+        fs::write(path, bytes).map_err(|error| Error::from_io(path, error))
+    }
+
+    fn remove_temporary_directory(&self, directory: &Path) {
+        let _ = fs::remove_dir_all(directory);
+    }
+
+    /// A rename may reach the disk before the bytes of the renamed file. After a power loss, the
+    /// truncated working file would look like an edit, and the next save would store it.
+    fn install_files(&self, installations: &[&Installation]) -> Vec<Result<Option<FileStat>>> {
+        let staged = map_in_parallel(installations.to_vec(), |installation| {
+            let Installation { temporary_path, location, mode, retained_path, .. } = installation;
+            let staged =
+                StagedFile::create(temporary_path.clone(), self.get_storable_mode(location, *mode));
+            (installation, staged.map(|staged| staged.with_retained_path(retained_path.clone())))
+        });
+        let synced = durability::map_syncs(staged, |(installation, staged)| {
+            (installation, staged.and_then(|staged| staged.sync_content().map(|()| staged)))
+        });
+        map_in_parallel(synced, |(Installation { location, expected, .. }, staged)| {
+            let staged = staged.map_err(|error| self.describe_error(location, error))?;
+            self.install_file(staged, location, expected.as_ref())
+        })
+    }
+
+    fn sync_directories(&self, locations: Vec<String>) -> Result<()> {
+        let sync_directory = |location: String| match Directory::open(&self.get_path(&location)) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+            directory => directory
+                .and_then(|directory| directory.sync_entries())
+                .map_err(|error| self.describe_error(&location, error)),
+        };
+        durability::map_syncs(locations, sync_directory).into_iter().collect()
+    }
+
+    fn clear_write_log(&self) {
+        self.write_log.clear_records();
+    }
+
+    fn read_write_log(&self) -> HashSet<String> {
+        self.write_log.list_written_locations()
+    }
+
+    fn recover_files(&self, locations: &[String]) -> Result<()> {
+        locations.iter().for_each(|location| self.remove_staged_siblings(location));
+        self.complete_rename()
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+    use crate::working_copy::locator::Locator;
+
+    pub fn create_tree() -> (tempfile::TempDir, Disk) {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir_all(directory.path().join("root").join(STATE_DIRECTORY)).unwrap();
+        let tree = Disk::open(&directory.path().join("root")).unwrap();
+        (directory, tree)
+    }
+
+    #[test]
+    fn directories_that_differ_in_case_are_one() {
+        let (_directory, tree) = create_tree();
+        assert_eq!(Locator::new(&tree).reserve_file("Art/E\u{301}/a").unwrap(), "Art/E\u{301}/a");
+        assert_eq!(Locator::new(&tree).reserve_file("ART/\u{e9}/B").unwrap(), "Art/E\u{301}/B");
+    }
+
+    #[test]
+    fn no_path_reaches_a_state_directory_or_a_git_repository() {
+        let (_directory, tree) = create_tree();
+        let paths = [".deltastore/state", "a/.DeltaStore/state", ".delta\u{17f}tore/lock"];
+        for path in paths.into_iter().chain([".Git/hooks/pre-commit", "a/.git"]) {
+            assert!(Locator::new(&tree).reserve_file(path).is_err(), "{path:?}");
+        }
+        assert_eq!(fs::read_dir(tree.get_root()).unwrap().count(), 1);
+    }
+}

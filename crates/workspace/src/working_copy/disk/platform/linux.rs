@@ -1,0 +1,152 @@
+//! The calls that only Linux has.
+
+use std::collections::HashSet;
+use std::fs::{self, File, FileTimes};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use deltastore_client::{FileStat, get_unread_time};
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+
+const F_SETSIG: libc::c_int = 10;
+const TMPFS_MAGIC: u32 = 0x0102_1994;
+const OVERLAYFS_MAGIC: u32 = 0x794c_7630;
+const FS_IOC_FIEMAP: u32 = 0xc020_660b;
+/// The mappings of all processes are read again after this time.
+const MAPPINGS_AGE_MAX: Duration = Duration::from_secs(1);
+/// NFS, CIFS and SMB2, which also refuse a lease that their server has not delegated.
+const NETWORK_MAGICS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+
+fn get_file_system_magic(file: &File) -> Option<u32> {
+    Some(rustix::fs::fstatfs(file).ok()?.f_type as u32)
+}
+
+/// The files that processes have mapped shared, by inode number and name.
+struct Mappings {
+    files: HashSet<(u64, String)>,
+    /// Whether every process could be inspected.
+    is_complete: bool,
+    time: SystemTime,
+}
+
+impl Mappings {
+    fn read_all() -> Self {
+        let mut mappings = Self {
+            files: HashSet::new(),
+            is_complete: Path::new("/proc/self/maps").exists(),
+            time: SystemTime::now(),
+        };
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        for entry in
+            entries.filter(|entry| entry.file_name().to_string_lossy().parse::<u32>().is_ok())
+        {
+            match fs::read(entry.path().join("maps")) {
+                Ok(text) => mappings
+                    .files
+                    .extend(String::from_utf8_lossy(&text).lines().filter_map(parse_mapping)),
+                Err(error) => {
+                    mappings.is_complete &= error.kind() != io::ErrorKind::PermissionDenied
+                }
+            }
+        }
+        mappings
+    }
+}
+
+/// Parses a line of `/proc/PID/maps`, if it is of a shared mapping that is writable.
+fn parse_mapping(line: &str) -> Option<(u64, String)> {
+    let mut fields = line.split_whitespace();
+    fields.nth(1).filter(|permissions| permissions.contains('w') && permissions.ends_with('s'))?;
+    Some((fields.nth(2)?.parse().ok()?, line.rsplit_once('/')?.1.into()))
+}
+
+/// Returns whether a process has `file` mapped for writing, or `None` if that is unknown. Only the name
+/// and the inode number are compared, because kernels differ in the device and the path that they list.
+fn has_mapping(path: &Path, file: &File) -> Option<bool> {
+    static MAPPINGS: Mutex<Option<Mappings>> = Mutex::new(None);
+    let (metadata, mut known) = (file.metadata().ok()?, MAPPINGS.lock());
+    let modified = metadata.modified().ok()?;
+    known.take_if(|known| {
+        known.time <= modified || !known.time.elapsed().is_ok_and(|age| age < MAPPINGS_AGE_MAX)
+    });
+    let mappings = known.get_or_insert_with(Mappings::read_all);
+    let name = path.file_name()?.to_string_lossy();
+    let is_mapped =
+        mappings.files.iter().any(|(inode, other)| *other == name && *inode == metadata.ino());
+    (is_mapped || mappings.is_complete).then_some(is_mapped)
+}
+
+/// Returns whether any process has the read-only `file` open or mapped for writing, or `None` if that
+/// is unknown. On overlayfs a mapping holds only the file of the upper layer, which a lease does not see.
+pub fn has_writer(path: &Path, file: &File) -> Option<bool> {
+    match refuses_lease(file) {
+        Some(true) => Some(true),
+        result if get_file_system_magic(file) == Some(OVERLAYFS_MAGIC) => {
+            match has_mapping(path, file) {
+                Some(true) => Some(true),
+                mapped => mapped.and(result),
+            }
+        }
+        result => result,
+    }
+}
+
+/// The kernel refuses a read lease on a file that has a writer.
+fn refuses_lease(file: &File) -> Option<bool> {
+    let control_file = |command, argument: libc::c_int| {
+        // SAFETY: the descriptor is open, and each of these commands takes one integer.
+        let status = unsafe { libc::fcntl(file.as_raw_fd(), command, argument) };
+        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    };
+    // A writer that arrives during the lease raises a signal. Unlike SIGIO, SIGURG is ignored.
+    control_file(F_SETSIG, libc::SIGURG).ok()?;
+    match control_file(libc::F_SETLEASE, libc::F_RDLCK) {
+        Ok(()) => control_file(libc::F_SETLEASE, libc::F_UNLCK).ok().map(|()| false),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            (!NETWORK_MAGICS.contains(&get_file_system_magic(file)?)).then_some(true)
+        }
+        Err(_) => None,
+    }
+}
+
+/// Returns whether `file` is on tmpfs, or on an overlay of it, which has no extents to list.
+fn is_in_memory(file: &File) -> bool {
+    let lacks_extents = || {
+        // `struct fiemap` for the first byte, with room for no extent.
+        let mut request: [u64; 4] = [0, 1, 0, 0];
+        // SAFETY: the descriptor is open, and `request` has the size that the call reads and writes.
+        unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP as _, request.as_mut_ptr()) != 0 }
+    };
+    match get_file_system_magic(file) {
+        Some(OVERLAYFS_MAGIC) => lacks_extents(),
+        magic => magic == Some(TMPFS_MAGIC),
+    }
+}
+
+/// Returns a value that differs after each restart of the machine.
+pub fn get_boot_id() -> Option<String> {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}
+
+/// Sets `FileStat::is_unread` if `file` is on tmpfs, where a write through a mapping changes no
+/// timestamp, but creating the mapping changes the access time. Reads through `file` keep the mark.
+pub fn mark_unread(file: &File) {
+    // Only the owner may do this. Other users' files are still hashed before they are replaced.
+    if is_in_memory(file)
+        && rustix::fs::fcntl_setfl(file, OFlags::NOATIME).is_ok()
+        && FileStat::from_file(file).is_ok_and(|stat| !stat.is_unread)
+    {
+        let _ = file.set_times(FileTimes::new().set_accessed(get_unread_time()));
+    }
+}
+
+/// Starts writing `file` to disk, so that one journal commit covers the later syncs of many files.
+/// Those syncs report any error.
+pub fn start_writeback(file: &File) {
+    // SAFETY: the descriptor is open, and the call takes no pointer.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}

@@ -1,0 +1,125 @@
+//! Linux and macOS.
+
+use std::ffi::OsStr;
+use std::fs::{self, File, Metadata, Permissions};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags};
+use rustix::io::Errno;
+
+use super::Capabilities;
+
+pub fn is_executable(metadata: &Metadata) -> bool {
+    metadata.mode() & 0o100 != 0
+}
+
+/// Grants execution to whoever may read `file`.
+pub fn set_executable(file: &File) -> io::Result<()> {
+    let mode = file.metadata()?.mode() & 0o666;
+    file.set_permissions(Permissions::from_mode(mode | (mode & 0o444) >> 2))
+}
+
+pub fn read_link(path: &Path) -> io::Result<Vec<u8>> {
+    Ok(fs::read_link(path)?.into_os_string().into_vec())
+}
+
+pub fn create_link(target: &[u8], path: &Path) -> io::Result<()> {
+    std::os::unix::fs::symlink(OsStr::from_bytes(target), path)
+}
+
+pub fn get_volume_id(directory: &Path) -> io::Result<u64> {
+    Ok(directory.metadata()?.dev())
+}
+
+/// Finds what a volume can store by creating `temporary_path` on it.
+pub fn probe_volume(temporary_path: &Path) -> io::Result<Capabilities> {
+    let _ = fs::remove_file(temporary_path);
+    let file = File::create_new(temporary_path)?;
+    let write_bits = file.metadata()?.mode() & 0o222;
+    let keeps_mode = |mode: u32| {
+        file.set_permissions(Permissions::from_mode(mode)).is_ok()
+            && file.metadata().is_ok_and(|metadata| metadata.mode() & 0o100 == mode & 0o100)
+    };
+    let has_executable_bit = keeps_mode(0o700) && keeps_mode(0o600);
+    drop(file);
+    fs::remove_file(temporary_path)?;
+    let has_symbolic_links = match rustix::fs::symlink("target", temporary_path) {
+        Ok(()) => fs::remove_file(temporary_path).map(|()| true)?,
+        Err(Errno::PERM | Errno::NOTSUP | Errno::NOSYS | Errno::ACCESS) => false,
+        Err(error) => return Err(error.into()),
+    };
+    Ok(Capabilities { has_executable_bit, has_symbolic_links, write_bits })
+}
+
+/// An open directory. Its operations never follow a symbolic link, even one that appears
+/// while a command runs.
+pub struct Directory(OwnedFd);
+
+const OPEN_FLAGS: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+
+impl Directory {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self(rustix::fs::open(path, OPEN_FLAGS, Mode::empty())?))
+    }
+
+    pub fn open_child(&self, name: &str) -> io::Result<Self> {
+        let flags = OPEN_FLAGS | OFlags::NOFOLLOW;
+        Ok(Self(rustix::fs::openat(&self.0, name, flags, Mode::empty())?))
+    }
+
+    pub fn create_child(&self, name: &str) -> io::Result<()> {
+        Ok(rustix::fs::mkdirat(&self.0, name, Mode::from_raw_mode(0o777))?)
+    }
+
+    pub fn remove_child(&self, name: &str) -> io::Result<()> {
+        Ok(rustix::fs::unlinkat(&self.0, name, AtFlags::REMOVEDIR)?)
+    }
+
+    pub fn remove_file(&self, name: &str) -> io::Result<()> {
+        Ok(rustix::fs::unlinkat(&self.0, name, AtFlags::empty())?)
+    }
+
+    pub fn replace_file(&self, name: &str, source: &Path) -> io::Result<()> {
+        Ok(rustix::fs::renameat(CWD, source, &self.0, name)?)
+    }
+
+    /// Swaps `name` and `source` atomically, or returns false if the file system cannot.
+    pub fn try_exchange_file(&self, name: &str, source: &Path) -> io::Result<bool> {
+        match rustix::fs::renameat_with(CWD, source, &self.0, name, RenameFlags::EXCHANGE) {
+            Err(Errno::INVAL | Errno::NOTSUP | Errno::NOSYS) => Ok(false),
+            result => Ok(result.map(|()| true)?),
+        }
+    }
+
+    /// Moves `source` to `name`, which must not exist.
+    pub fn add_file(&self, name: &str, source: &Path) -> io::Result<()> {
+        match rustix::fs::renameat_with(CWD, source, &self.0, name, RenameFlags::NOREPLACE) {
+            Err(Errno::INVAL | Errno::NOTSUP | Errno::NOSYS) => {}
+            result => return Ok(result?),
+        }
+        // NFS has no exclusive rename, but its link(2) is exclusive.
+        match rustix::fs::linkat(CWD, source, &self.0, name, AtFlags::empty()) {
+            Ok(()) => fs::remove_file(source),
+            // The volume has no hard links. An existing `name` would have given EEXIST.
+            Err(Errno::PERM | Errno::NOTSUP | Errno::NOSYS) => self.replace_file(name, source),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub fn move_file_out(&self, name: &str, destination: &Path) -> io::Result<()> {
+        Ok(rustix::fs::renameat(&self.0, name, CWD, destination)?)
+    }
+
+    /// Makes the renames in this directory durable.
+    pub fn sync_entries(&self) -> io::Result<()> {
+        match rustix::fs::fsync(&self.0) {
+            // Some network file systems, whose renames are synchronous, have no such call.
+            Err(Errno::INVAL | Errno::NOTSUP) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! The parallel walk that finds every file whose metadata or spelling differs from the state.
+
+use std::ffi::OsStr;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use deltastore_client::{Activity, Error, FileStat, Result};
+use deltastore_model::fold_path;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use crate::names::{
+    DIRECTORY_MARKER, IGNORE_FILE, LOST_AND_FOUND, STATE_DIRECTORY, check_portable_path,
+    is_reserved,
+};
+use crate::paths::{join_path, split_path};
+use crate::plan::spelling::apply_local_spelling;
+use crate::report::Failure;
+use crate::selection::Selection;
+use crate::state::file::{FileState, FileSummary};
+use crate::state::setting;
+use crate::state::setting::{Aliases, ObsoleteDirectories, PatternFile};
+use crate::working_copy::ignore::{IgnoreRules, is_ignored};
+use crate::working_copy::locator::{Locator, create_collision_error};
+use crate::working_copy::{Entry, Kind};
+use crate::workspace::Workspace;
+
+/// The entries of one directory that a thread takes at a time, at least.
+const ENTRY_COUNT_PER_TASK: usize = 64;
+
+/// A file that may be new, changed or deleted, or that has a mark.
+pub struct Candidate {
+    pub key: String,
+    /// The recorded state, with any change of spelling applied as `mv` would record it.
+    pub file: FileState,
+    /// `None` if there is no working file.
+    pub location: Option<String>,
+    /// The size that the walk saw.
+    pub size: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Scan {
+    /// In key order.
+    pub candidates: Vec<Candidate>,
+    pub failures: Vec<Failure>,
+}
+
+struct DirectoryScope<'a> {
+    location: &'a str,
+    key: &'a str,
+    /// The indexes of the states of all files below the directory.
+    range: Range<usize>,
+    rules: Option<&'a IgnoreRules<'a>>,
+    /// If false, a selected file in this directory was selected by its own name.
+    is_selected: bool,
+}
+
+struct Scanner<'a> {
+    workspace: &'a Workspace,
+    selection: &'a Selection,
+    /// The workspace's folded prefix. Ignore rules match folded server paths.
+    prefix: String,
+    inherited_files: Vec<PatternFile>,
+    aliases: Aliases,
+    obsolete_directories: ObsoleteDirectories,
+    /// By state index: whether the walk found a working file.
+    is_seen: Vec<AtomicBool>,
+    scan: Mutex<Scan>,
+}
+
+fn check_encoding(name: &OsStr) -> Result<()> {
+    let message = || format!("the name is not UTF-8; rename it or list it in {IGNORE_FILE}");
+    name.to_str().map(drop).ok_or_else(|| Error::Workspace(message()))
+}
+
+fn parse_inherited_file<'a>(
+    PatternFile { prefix, content }: &PatternFile,
+    parent: Option<&'a IgnoreRules<'a>>,
+) -> Result<IgnoreRules<'a>> {
+    let describe_error = |error| Error::Workspace(format!("{prefix}{IGNORE_FILE}: {error}"));
+    IgnoreRules::parse(content, prefix, parent).map_err(describe_error)
+}
+
+impl Scanner<'_> {
+    /// Returns the metadata of `entry`, or `None` if it no longer exists.
+    fn read_stat(&self, scope: &DirectoryScope, entry: &Entry) -> Result<Option<FileStat>> {
+        match entry.kind {
+            Kind::File => self.workspace.files.read_stat(scope.location, entry),
+            _ => Err(Error::Workspace(format!(
+                "a device, a socket or a pipe cannot be saved; list it in {IGNORE_FILE}"
+            ))),
+        }
+    }
+
+    fn read_rules<'a>(
+        &self,
+        location: &str,
+        prefix: &str,
+        parent: Option<&'a IgnoreRules<'a>>,
+    ) -> Result<IgnoreRules<'a>> {
+        let files = &self.workspace.files;
+        IgnoreRules::parse(&files.read_file(location, u64::MAX)?, prefix, parent)
+            .map_err(|error| files.describe_error(location, error))
+    }
+
+    fn add_failure(&self, location: &str, error: &Error) {
+        self.scan.lock().failures.push(Failure::new(location, error));
+    }
+
+    fn is_ignored(&self, scope: &DirectoryScope, key: &str, is_directory: bool) -> bool {
+        scope.rules.is_some()
+            && is_ignored(scope.rules, &[&self.prefix, key].concat(), is_directory)
+    }
+
+    /// Scans the workspace with `rules`, followed by those of `files` that are above its root.
+    fn scan_root(&self, files: &[PatternFile], rules: Option<&IgnoreRules>) -> Result<()> {
+        match files {
+            [file, rest @ ..] if file.prefix.len() < self.prefix.len() => {
+                self.scan_root(rest, Some(&parse_inherited_file(file, rules)?))
+            }
+            _ => self.scan_directory("", "", rules),
+        }
+    }
+
+    fn scan_directory(&self, location: &str, key: &str, rules: Option<&IgnoreRules>) -> Result<()> {
+        let (entries, key_prefix) =
+            (self.workspace.files.list_directory(location)?, join_path(key, ""));
+        Activity::Scanned(entries.len() as u64).notify_observer();
+        if !location.is_empty() && entries.iter().any(|entry| entry.name == STATE_DIRECTORY) {
+            return Ok(());
+        }
+        let ignore_file = entries.iter().find(|entry| entry.name.eq_ignore_ascii_case(IGNORE_FILE));
+        let prefix = [&*self.prefix, &key_prefix].concat();
+        let own_rules = ignore_file.map(|entry| {
+            self.read_rules(&join_path(location, &entry.name.to_string_lossy()), &prefix, rules)
+        });
+        let inherited_file = self.inherited_files.iter().find(|file| file.prefix == prefix);
+        let own_rules =
+            own_rules.or_else(|| Some(parse_inherited_file(inherited_file?, rules))).transpose()?;
+        let scope = DirectoryScope {
+            location,
+            key,
+            range: self.workspace.state.find_range(&key_prefix),
+            rules: own_rules.as_ref().or(rules),
+            is_selected: self.selection.contains(key),
+        };
+        self.scan_marker(&scope, &entries)?;
+        self.scan_entries(&scope, entries);
+        Ok(())
+    }
+
+    /// Visits the `DIRECTORY_MARKER` of a directory that is empty, or whose marker is tracked.
+    fn scan_marker(&self, scope: &DirectoryScope, entries: &[Entry]) -> Result<()> {
+        let is_new = entries.is_empty() && !self.obsolete_directories.contains(scope.key);
+        if (is_new || self.workspace.state.has_tracked_marker(scope.key)?)
+            && entries.iter().all(|entry| entry.name != DIRECTORY_MARKER)
+        {
+            self.scan_file(scope, DIRECTORY_MARKER.as_ref(), None)?;
+        }
+        Ok(())
+    }
+
+    fn scan_entries(&self, scope: &DirectoryScope, entries: Vec<Entry>) {
+        let report_result = |name: &OsStr, result: Result<()>| {
+            if let Err(error) = result {
+                self.add_failure(&join_path(scope.location, &name.to_string_lossy()), &error);
+            }
+        };
+        let (directories, files): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|entry| entry.kind == Kind::Directory);
+        files.into_par_iter().with_min_len(ENTRY_COUNT_PER_TASK).for_each(|entry| {
+            report_result(&entry.name, self.scan_file(scope, &entry.name, Some(&entry)));
+        });
+        // An entry holds its directory open, so subdirectories are queued by name alone.
+        let names: Vec<_> = directories.into_iter().map(|entry| entry.name).collect();
+        names.par_iter().for_each(|name| report_result(name, self.scan_subdirectory(scope, name)));
+    }
+
+    fn scan_subdirectory(&self, scope: &DirectoryScope, name: &OsStr) -> Result<()> {
+        let text = name.to_string_lossy();
+        let key = join_path(scope.key, &fold_path(&text));
+        if is_reserved(split_path(&key).1)
+            || !self.selection.intersects(&key)
+            || self.is_ignored(scope, &key, true)
+            || (name == LOST_AND_FOUND
+                && self.workspace.files.is_root_or_mount_point(scope.location))
+        {
+            return Ok(());
+        }
+        check_encoding(name)?;
+        self.scan_directory(&join_path(scope.location, &text), &key, scope.rules)
+    }
+
+    /// Visits the file `name`. A directory's marker has no `entry`.
+    fn scan_file(&self, scope: &DirectoryScope, name: &OsStr, entry: Option<&Entry>) -> Result<()> {
+        let (state, text) = (&self.workspace.state, name.to_string_lossy());
+        let key = join_path(scope.key, &fold_path(&text));
+        if is_reserved(split_path(&key).1) || !(scope.is_selected || self.selection.contains(&key))
+        {
+            return Ok(());
+        }
+        let index = state.find_index(&key, scope.range.clone());
+        let summary = index.map(|index| state.get_summary(index)).transpose()?;
+        let get_location = || join_path(scope.location, &text);
+        if !summary.is_some_and(|summary| summary.is_tracked) {
+            if entry.is_some() && self.is_ignored(scope, &key, false) {
+                return Ok(());
+            }
+            check_encoding(name)?;
+            self.workspace.prefix.get_server_path(&get_location())?;
+            check_portable_path(&get_location())?;
+        }
+        let Some(stat) =
+            entry.map_or(Ok(Some(FileStat::default())), |entry| self.read_stat(scope, entry))?
+        else {
+            return Ok(());
+        };
+        if index.is_some_and(|index| self.is_seen[index].swap(true, Ordering::Relaxed)) {
+            return Locator::new(&*self.workspace.files).find_file(&key).map(drop);
+        }
+        let is_unchanged = |summary: FileSummary| {
+            !summary.is_marked
+                && summary.stat == Some(stat)
+                && split_path(summary.path) == (scope.location, &text)
+                && !self.workspace.files.may_hide_write(scope.location, &text)
+        };
+        if scope.is_selected && summary.is_some_and(is_unchanged) {
+            return Ok(());
+        }
+        let location = get_location();
+        let mut file = state.find_file(&key, &location)?;
+        apply_local_spelling(&self.workspace.prefix, &mut file, &location, &self.aliases)?;
+        // A file that the user names is hashed, whatever its metadata says.
+        file.stat = file.stat.filter(|_| scope.is_selected);
+        // The size of a symbolic link is not that of its target on every platform.
+        let is_link = entry.is_some_and(|entry| entry.is_link);
+        let size = (!is_link).then_some(stat.size);
+        self.scan.lock().candidates.push(Candidate { key, file, location: Some(location), size });
+        Ok(())
+    }
+
+    /// Adds the files that the walk did not see: deleted, or inside an ignored directory. A file
+    /// in an unreadable directory or in another workspace is a failure, never a deletion.
+    fn add_unseen_files(&self) -> Result<()> {
+        let state = &self.workspace.state;
+        let mut locator = Locator::new(&*self.workspace.files);
+        for index in state.find_range("") {
+            if self.is_seen[index].load(Ordering::Relaxed) {
+                continue;
+            }
+            let (key, summary) = (state.get_key(index), state.get_summary(index)?);
+            if !(summary.is_tracked || summary.is_marked) || !self.selection.contains(key) {
+                continue;
+            }
+            let file = state.get_file(index)?;
+            match if summary.is_tracked { locator.find_file(key) } else { Ok(None) } {
+                Ok(location) => {
+                    let candidate = Candidate { key: key.into(), file, location, size: None };
+                    self.scan.lock().candidates.push(candidate);
+                }
+                Err(error) => self.add_failure(&file.path, &error),
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn scan_files(workspace: &Workspace, selection: &Selection) -> Result<Scan> {
+    let state = &workspace.state;
+    let scanner = Scanner {
+        workspace,
+        selection,
+        prefix: fold_path(workspace.prefix.as_str()),
+        inherited_files: state.get_or_default(setting::INHERITED_PATTERNS)?.ignore_files,
+        aliases: state.get_or_default(setting::ALIASES)?,
+        obsolete_directories: state.get_or_default(setting::OBSOLETE_DIRECTORIES)?,
+        is_seen: (0..state.find_range("").end).map(|_| AtomicBool::new(false)).collect(),
+        scan: Mutex::default(),
+    };
+    scanner.scan_root(&scanner.inherited_files, None)?;
+    scanner.add_unseen_files()?;
+    let mut scan = scanner.scan.into_inner();
+    scan.candidates.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
+    scan.candidates.dedup_by(|second, first| {
+        if first.key == second.key {
+            let error = create_collision_error([&first.file.path, &second.file.path]);
+            scan.failures.push(Failure::new(&second.file.path, &error));
+        }
+        first.key == second.key
+    });
+    scan.failures.sort();
+    Ok(scan)
+}
