@@ -92,7 +92,8 @@ def edit_locked_file(workspace: Workspace) -> None:
     if not workspace.prepare_directory():
         return
     name = f"file{random.randrange(5)}.bin"
-    if not workspace.state["bases"] and workspace.run_command("lock", name)["exit_status"] == 0:
+    lock = ("lock", name, "--accept-update")
+    if not workspace.state["bases"] and workspace.run_command(*lock)["exit_status"] == 0:
         edit_file(workspace, workspace.root / name)
     if not workspace.state["bases"] or workspace.store_files("save"):
         workspace.run_command("unlock", name)
