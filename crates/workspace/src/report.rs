@@ -302,6 +302,8 @@ pub struct SyncReport {
     pub is_cluster_restored: bool,
     /// Whether a release without change numbers stored other manifests under the tag's name too.
     pub is_tag_ambiguous: bool,
+    /// Whether the tag was made in a workspace that includes only some directories.
+    pub is_tag_partial: bool,
     /// Whether the target was listed in full and has no files.
     pub is_empty: bool,
     /// The included directories in which the target has no files, folded.

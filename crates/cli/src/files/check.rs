@@ -6,10 +6,10 @@ use deltastore_model::{FilePath, Name, VersionId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use super::{convert_separators, parse_path};
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::output::{ProgressBar, SHORT_ID_DIGITS, escape_text, format_bytes};
+use crate::workspace::store_paths::{locate_file, locate_path};
 
 const CONCURRENT_FILE_COUNT: usize = 16;
 /// One request stays within both limits, or has one version, so that it ends within seconds.
@@ -41,7 +41,8 @@ fn describe_holder(holder: &HolderDocument, text: &mut String) {
 }
 
 pub async fn inspect_file(path: &str, context: &Context) -> anyhow::Result<ExitStatus> {
-    let reply = context.create_client()?.inspect_file(&parse_path(path)?).await?;
+    let client = context.create_client()?;
+    let reply = client.inspect_file(&locate_file(path, &client).await?).await?;
     context.print(&reply, |text| {
         reply.holders.iter().for_each(|holder| describe_holder(holder, text));
     })?;
@@ -111,7 +112,7 @@ async fn verify_file(client: &Client, path: &FilePath) -> anyhow::Result<Vec<Ver
 pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<ExitStatus> {
     let client = context.create_client()?;
     let options = ListOptions { includes_deleted: true, at: None };
-    let files = client.list_files(&convert_separators(prefix), &options).await?.files;
+    let files = client.list_files(&locate_path(prefix, &client).await?, &options).await?.files;
     let mut report = VerifyReport { file_count: files.len(), ..VerifyReport::default() };
     let bar = ProgressBar::for_count("verifying", files.len() as u64);
     let mut checks = stream::iter(&files)

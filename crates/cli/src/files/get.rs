@@ -10,10 +10,10 @@ use deltastore_client::{Client, Download, LocalBase, VersionReference, create_id
 use deltastore_model::{ContentHash, ErrorCode, FilePath};
 use same_file::Handle;
 
-use super::parse_path;
 use crate::context::Context;
 use crate::exit_status::{ExitStatus, UsageError};
 use crate::output::{ProgressBar, escape_text};
+use crate::workspace::store_paths::locate_file;
 
 const TERMINAL_BYTES_MAX: u64 = 4 << 20;
 
@@ -160,7 +160,8 @@ pub async fn get_file(arguments: GetArguments, context: &Context) -> anyhow::Res
     if context.json && output.is_none() {
         return Err(UsageError("--json prints the version to stdout, so add -o FILE".into()).into());
     }
-    let (path, client) = (parse_path(&arguments.path)?, context.create_client()?);
+    let client = context.create_client()?;
+    let path = locate_file(&arguments.path, &client).await?;
     let version = match &arguments.version {
         Some(id) => client.resolve_version(&path, id).await?,
         None => client.get_only_head(&path).await?,

@@ -46,6 +46,7 @@ fn write_tag(text: &mut String, tag: &TagSummary) {
             format!(" at change {number} except {}", format_count(count, "file"))
         }
     };
+    let tree = if tag.is_partial { tree + " (partial: only some directories)" } else { tree };
     let (files, time) =
         (format_count(tag.entry_count as usize, "file"), tag.time.strftime(TIME_FORMAT));
     write_line(

@@ -7,7 +7,9 @@ use deltastore_model::fold_path;
 use deltastore_workspace::{FileLock, LockNotices, LockReport, Rename, commands};
 use serde_json::json;
 
-use super::store_paths::{check_matched, find_workspace_directory, locate_path};
+use super::store_paths::{
+    check_matched, convert_separators, find_workspace_directory, locate_path,
+};
 use super::{Printer, Session};
 use crate::context::Context;
 use crate::exit_status::{ExitStatus, UsageError};
@@ -57,7 +59,7 @@ pub fn list_locks(path: Option<String>, context: &Context) -> anyhow::Result<Exi
 fn break_locks(paths: &[PathBuf], context: &Context) -> anyhow::Result<ExitStatus> {
     let (client, mut locks) = (context.create_client()?, Vec::new());
     for path in paths {
-        let text = path.to_string_lossy().replace(std::path::is_separator, "/");
+        let text = convert_separators(&path.to_string_lossy());
         let directory = normalize_prefix(&text)?;
         let prefix = if text.contains('/') { directory.trim_end_matches('/') } else { &directory };
         let mut listed = context.block_on(client.list_locks(prefix, false))?;

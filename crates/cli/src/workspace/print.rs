@@ -69,6 +69,7 @@ fn print_sync_warnings(report: &SyncReport) {
             report.is_empty,
             "there are no files under this prefix; `deltastore ls` lists what exists",
         ),
+        (report.is_tag_partial, "the tag is partial: it has only some directories of its prefix"),
         (report.is_tag_ambiguous, "an earlier release stored other trees under this tag name too"),
     ];
     warnings.iter().filter(|(applies, _)| *applies).for_each(|(_, message)| print_warning(message));

@@ -7,6 +7,11 @@ use deltastore_model::api::ListReply;
 use deltastore_model::{ErrorCode, FilePath, fold_path};
 use deltastore_workspace::{Workspace, find_root};
 
+/// Returns a path or prefix of the store with the platform's separators replaced by `/`.
+pub fn convert_separators(text: &str) -> String {
+    text.replace(std::path::is_separator, "/")
+}
+
 /// Returns the current directory, if it is in a workspace.
 pub fn find_workspace_directory() -> Option<PathBuf> {
     std::env::current_dir().ok().filter(|directory| find_root(directory).is_some())
@@ -46,10 +51,10 @@ pub async fn check_matched(client: &Client, prefix: &str) -> anyhow::Result<()> 
 
 /// Returns `text` as a path or a prefix of the store. Unless the store has that path, one that the
 /// workspace around the current directory has is relative. A relative directory gets a final `/`.
-pub async fn locate_path(text: &str, client: &Client) -> anyhow::Result<String> {
-    let literal = text.replace(std::path::is_separator, "/");
+async fn find_path(text: &str, client: &Client) -> anyhow::Result<Option<String>> {
+    let literal = convert_separators(text);
     let Some(directory) = find_workspace_directory().filter(|_| !text.is_empty()) else {
-        return Ok(literal);
+        return Ok(Some(literal));
     };
     let workspace = Workspace::open_for_reading(&directory)?;
     let (prefix, relative) =
@@ -58,17 +63,29 @@ pub async fn locate_path(text: &str, client: &Client) -> anyhow::Result<String> 
     drop(workspace);
     let is_in_depot = fold_path(&literal).split('/').next() == fold_path(&prefix).split('/').next();
     if (is_in_depot && !is_known) || has_path(client, &literal).await? {
-        return Ok(literal);
+        return Ok(Some(literal));
     }
     let path = prefix + &relative?;
     if is_known || has_path(client, &path).await? {
         let is_directory = directory.join(text).is_dir() || literal.ends_with('/');
-        return Ok(if is_directory && !path.ends_with('/') { path + "/" } else { path });
+        return Ok(Some(if is_directory && !path.ends_with('/') { path + "/" } else { path }));
     }
-    check_matched(client, &literal).await.map(|()| literal)
+    Ok(None)
 }
 
-/// Like `locate_path`, for one file.
+/// Like `find_path`. Any other text must be the start of a path of the store.
+pub async fn locate_path(text: &str, client: &Client) -> anyhow::Result<String> {
+    match find_path(text, client).await? {
+        Some(path) => Ok(path),
+        None => check_matched(client, &convert_separators(text))
+            .await
+            .map(|()| convert_separators(text)),
+    }
+}
+
+/// Like `find_path`, for one file, which this site may not have yet.
 pub async fn locate_file(text: &str, client: &Client) -> anyhow::Result<FilePath> {
-    Ok(FilePath::parse(&locate_path(text, client).await?)?)
+    Ok(FilePath::parse(
+        &find_path(text, client).await?.unwrap_or_else(|| convert_separators(text)),
+    )?)
 }

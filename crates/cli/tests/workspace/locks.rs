@@ -20,7 +20,7 @@ fn is_read_only(user: &User, path: &str) -> bool {
     fs::metadata(user.root.join(path)).unwrap().permissions().readonly()
 }
 
-fn list_locks(user: &User) -> Vec<String> {
+pub fn list_locks(user: &User) -> Vec<String> {
     list_fields(&user.run_json(&["locks"], 0)["locks"], "path")
         .into_iter()
         .map(Into::into)
@@ -158,7 +158,8 @@ fn a_lost_reply_neither_refuses_the_winner_nor_ends_a_later_lock() {
     fs::remove_dir_all(bob.root.join(".deltastore")).unwrap();
     bob.run_json(&["init", "game"], 0);
     bob.run_json(&["sync"], 0);
-    bob.save_file("notes", "bob", 0); ann.run_json(&["lock", "notes", "--accept-update"], 0);
+    bob.save_file("notes", "bob", 0);
+    ann.run_json(&["lock", "notes", "--accept-update"], 0);
 }
 
 #[test]
@@ -265,4 +266,18 @@ fn a_lock_request_has_its_true_outcome_after_one_failed_attempt() {
         });
         user.use_proxy(&proxy).run_json(&["lock", "notes"], expected_status);
     }
+}
+
+#[test]
+fn an_admin_breaks_a_lock_outside_a_workspace() {
+    let (cluster, ann, _) = start_artists();
+    let (ada, admin) =
+        (ann.use_token(&ann.create_token(&["--write=game/"])), User::new(&cluster, "b"));
+    ada.run_json(&["lock", "art/a.map", "art/a.map2"], 0);
+    admin.run_json(&["unlock", "game/art/a.map"], 2);
+    admin.run_json(&["unlock", "game/typo", "--force"], 1);
+    assert_eq!(list_locks(&ann).len(), 2);
+    crate::common::wait_until("site b lists the locks", || list_locks(&admin).len() == 2);
+    admin.run_json(&["unlock", "game/art/a.map", "--force"], 0);
+    assert_eq!(list_locks(&admin), ["game/art/a.map2"]);
 }

@@ -17,10 +17,12 @@ mod holder;
 mod import;
 mod interruptions;
 mod locks;
+mod merges;
 #[cfg(target_os = "linux")]
 mod model;
 mod names;
 mod numbers;
+mod renames;
 mod resolutions;
 mod saves;
 #[cfg(target_os = "linux")]

@@ -112,3 +112,32 @@ fn a_symbolic_link_never_lets_a_command_write_outside() {
     assert_eq!(bob.get_heads("art")[0]["attributes"]["symbolic_link"], "true");
     assert_eq!(outside.take_snapshot(), snapshot);
 }
+
+#[test]
+fn a_name_that_composes_only_in_lower_case_works_in_every_command() {
+    let path = "J\u{30c}/J\u{30c}.txt";
+    let (_cluster, ann, bob) = start_pair(&[(path, "1")]);
+    ann.run_json(&["lock", path], 0);
+    bob.run_json(&["lock", path], 3);
+    let id = ann.save_file(path, "ann", 0);
+    bob.save_file(path, "bob", 3);
+    bob.run_json(&["resolve", path, "--take", &id], 0);
+    bob.save_file(path, "2", 0);
+    ann.run_json(&["sync", path], 0);
+    assert_eq!((ann.read_text(path), ann.get_heads(path).len()), ("2".into(), 1));
+}
+
+#[test]
+fn every_command_reads_a_relative_path_and_refuses_one_that_matches_nothing() {
+    let (_cluster, ann, _) = start_pair(&[("art/a", "content"), ("artwork", "1")]);
+    ann.run_json(&["lock", "."], 0);
+    for command in ["locks", "changes", "ls", "log", "heads", "get", "verify", "status"] {
+        assert!(!ann.run_text(&[command, "art/a"], 0).is_empty(), "{command}");
+        ann.run_text(&[command, "art/typo"], 1);
+    }
+    for (path, count) in [("art", 1), (".", 2), ("game/art/a", 1)] {
+        assert_eq!(list_fields(&ann.run_json(&["locks", path], 0)["locks"], "path").len(), count);
+    }
+    ann.run_json(&["unlock", "typo"], 1);
+    ann.run_json(&["edit", "--close", "typo"], 1);
+}

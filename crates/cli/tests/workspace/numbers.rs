@@ -156,3 +156,21 @@ fn changes_warns_of_a_save_that_has_no_number() {
     ann.save_file("a", "2", 0);
     assert!(ann.run_text(&["changes"], 0).contains("changes after number=1 may be saved"));
 }
+
+#[test]
+fn a_save_depends_on_one_request_and_a_sync_on_one_before_its_downloads() {
+    let (cluster, ann, bob) = start_pair(&[("a", "1")]);
+    let allow_only = |site, starts: &'static [&str]| {
+        Proxy::start(&cluster.get_urls(site), move |line| {
+            match starts.iter().any(|start| line.starts_with(start)) {
+                true => Verdict::Forward,
+                false => Verdict::DropRequest,
+            }
+        })
+    };
+    ann.use_failing_proxy(&allow_only("a", &["PUT /v1/files", "POST /v1/changes"]))
+        .save_file("a", "2", 0);
+    bob.use_failing_proxy(&allow_only("b", &["POST /v1/poll", "POST /v1/read", "GET /v1/files"]))
+        .run_json(&["sync"], 0);
+    assert_eq!(bob.read_text("a"), "2");
+}

@@ -136,3 +136,12 @@ fn one_exact_sync_keeps_only_the_files_that_its_target_ignores() {
     ann.run_json(&["sync", "--exact", "--change", "1"], 0);
     assert_eq!(Vec::from_iter(ann.take_snapshot().into_keys()), [".deltastoreignore", "after"]);
 }
+
+#[test]
+fn a_tag_of_a_partial_workspace_says_that_it_is_partial() {
+    let (_cluster, ann, bob) = start_pair(&[("art/a", "1"), ("code/b", "1")]);
+    assert_eq!(ann.run_json(&["tag", "create", "game/all"], 0)["is_partial"], false);
+    ann.run_json(&["sync", "--include", "art"], 0);
+    assert!(ann.run_text(&["tag", "create", "game/part"], 0).contains("(partial"));
+    assert!(bob.run_text(&["sync", "--tag", "game/part"], 0).contains("the tag is partial"));
+}

@@ -239,16 +239,32 @@ fn ignore_patterns_select_the_same_files_as_in_git() {
 
 #[test]
 fn an_edit_after_a_killed_sync_has_the_edited_version_as_its_parent() {
-    let (_cluster, ann, bob) = start_pair(&[("kept", "1"), ("replaced", "1")]);
+    let (_cluster, ann, bob) = start_pair(&[("kept", "1"), ("replaced", "1"), ("renamed", "1")]);
     // The root directory is synced after the rename.
-    for (path, call, content, status) in
-        [("kept", "renameat2", "1", 3), ("replaced", "fsync", "2", 0)]
-    {
+    for (path, call, content, status) in [
+        ("kept", "renameat2", "1", 3),
+        ("replaced", "fsync", "2", 0),
+        ("renamed", "fsync", "2", 0),
+        ("added", "fsync", "2", 0),
+    ] {
         ann.save_file(path, "2", 0);
         let injection = format!("inject={call}:signal=KILL");
         let wrapper = ["strace", "-f", "-P", bob.root.to_str().unwrap(), "-e", &injection];
         assert!(!run_wrapped(&bob, &wrapper, &["sync", path]).status.success());
         assert_eq!(bob.read_text(path), content);
+        if path == "renamed" {
+            // Many editors save through a temporary file.
+            bob.write_file("temporary", "");
+            fs::rename(bob.root.join("temporary"), bob.root.join(path)).unwrap();
+        }
         bob.save_file(path, "3", status);
     }
+}
+
+#[test]
+fn edit_gives_the_write_permissions_of_the_umask() {
+    let (_cluster, ann, _) = start_pair(&[(".deltastorelockable", "*.map"), ("a.map", "1")]);
+    let output = run_wrapped(&ann, &["sh", "-c", r#"umask 002; "$0" "$@""#], &["edit", "a.map"]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(fs::metadata(ann.root.join("a.map")).unwrap().permissions().mode() & 0o222, 0o220);
 }

@@ -45,6 +45,9 @@ pub struct TagDocument {
     /// The files in which the tag differs from that tree.
     #[serde(default)]
     pub difference_count: u64,
+    /// Whether the tag takes only some directories of `prefix`, as one of a partial workspace does.
+    #[serde(default)]
+    pub is_partial: bool,
     pub author: Arc<str>,
     pub message: Arc<str>,
     pub site: Name,

@@ -190,6 +190,7 @@ impl PreparedTag {
             hash: manifest_hash,
             number: base.number,
             difference_count: if base.number > 0 { writer.line_count } else { 0 },
+            is_partial: base.includes.iter().any(|included| *included != base.prefix),
             request_id: request_id.clone(),
         };
         let needs_manifest = writer.line_count > 0 || !base.includes.is_empty();

@@ -23,6 +23,7 @@ const ENTRY_COUNT_ATTRIBUTE: &str = "entries";
 const HASH_ATTRIBUTE: &str = "manifest";
 const NUMBER_ATTRIBUTE: &str = "number";
 const DIFFERENCE_COUNT_ATTRIBUTE: &str = "differences";
+const PARTIAL_ATTRIBUTE: &str = "partial";
 const REQUEST_ATTRIBUTE: &str = "request";
 
 /// What a list of tags shows without reading their manifests.
@@ -32,6 +33,7 @@ pub struct TagAttributes {
     pub hash: ContentHash,
     pub number: ChangeNumber,
     pub difference_count: u64,
+    pub is_partial: bool,
     /// Is the same for the retries of one request.
     pub request_id: String,
 }
@@ -45,6 +47,7 @@ impl From<TagAttributes> for BTreeMap<String, String> {
             (HASH_ATTRIBUTE.into(), tag.hash.to_string()),
             (NUMBER_ATTRIBUTE.into(), tag.number.to_string()),
             (DIFFERENCE_COUNT_ATTRIBUTE.into(), tag.difference_count.to_string()),
+            (PARTIAL_ATTRIBUTE.into(), tag.is_partial.to_string()),
             (REQUEST_ATTRIBUTE.into(), tag.request_id),
         ])
     }
@@ -93,6 +96,7 @@ impl StoredTag {
             entry_count: self.get_count(ENTRY_COUNT_ATTRIBUTE),
             number: Some(self.get_count(NUMBER_ATTRIBUTE)).filter(|&number| number > 0),
             difference_count: self.get_count(DIFFERENCE_COUNT_ATTRIBUTE),
+            is_partial: self.get_attribute(PARTIAL_ATTRIBUTE) == "true",
             author: self.0.author.clone(),
             message: self.0.message.clone(),
             site: self.0.stamp.site.clone(),

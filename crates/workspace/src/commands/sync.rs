@@ -273,6 +273,7 @@ fn complete_target(
     let mut report = SyncReport {
         pin: target.pin.clone(),
         is_partial: target.is_partial,
+        is_tag_partial: target.is_tag_partial,
         is_tag_ambiguous: target.is_tag_ambiguous,
         is_empty: is_complete && !heads.values().any(|heads| has_content(heads)),
         failures: find_unmatched_paths(&workspace.state, scope.selection, heads.keys()),

@@ -76,6 +76,7 @@ pub struct Target {
     /// Whether the position of `numbering` was read for this tree.
     pub has_number: bool,
     pub is_tag_ambiguous: bool,
+    pub is_tag_partial: bool,
     pub pin: Option<Pin>,
     /// The part of the workspace that a tag of a subdirectory covers.
     pub tag_scope: Option<Selection>,
@@ -378,6 +379,7 @@ fn convert_tag(
         heads,
         pin: Some(Pin::Tag(name.into())),
         is_partial: reply.hidden_count > 0,
+        is_tag_partial: tag.is_partial,
         is_tag_ambiguous: !reply.other_manifests.is_empty(),
         numbering: Numbering {
             number: WorkspaceNumber { number, has_later_changes: false },

@@ -1,0 +1,178 @@
+//! A rename is one operation on one file, for every command and in both directions.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::common::DevCluster;
+use crate::locks::list_locks;
+use crate::merges::{edit_line, get_last_number, number_lines};
+use crate::user::{User, start_pair};
+
+fn list_paths(user: &User) -> Vec<String> {
+    user.take_snapshot().into_keys().filter(|path| !path.starts_with('.')).collect()
+}
+
+fn start_artists() -> (DevCluster, User, User) {
+    start_pair(&[(".deltastorelockable", "*.map"), ("old.map", "1")])
+}
+
+/// Renames and saves a file, and returns the number of that change.
+fn save_rename(user: &User, source: &str, destination: &str) -> String {
+    user.run_json(&["mv", source, destination], 0);
+    user.run_json(&["save", "-m", "rename"], 0);
+    get_last_number(user)
+}
+
+#[test]
+fn a_lock_moves_with_its_file() {
+    let (_cluster, ann, bob) = start_artists();
+    ann.run_json(&["edit", "old.map"], 0);
+    bob.run_json(&["mv", "old.map", "other.map"], 3);
+    bob.run_json(&["rm", "old.map"], 3);
+    assert_eq!(list_paths(&bob), ["old.map"]);
+    ann.run_json(&["mv", "old.map", "first.map"], 0);
+    ann.run_json(&["mv", "first.map", "new.map"], 0);
+    assert_eq!(list_locks(&bob), ["game/new.map", "game/old.map"]);
+    ann.run_json(&["save", "new.map", "--keep-open", "-m", "rename"], 0);
+    assert_eq!((list_locks(&bob), ann.list_unsaved().len()), (vec!["game/new.map".into()], 0));
+    fs::rename(ann.root.join("new.map"), ann.root.join("last.map")).unwrap();
+    ann.run_json(&["save", "--keep-open", "-m", "rename in an editor"], 0);
+    assert_eq!(list_locks(&bob), ["game/last.map"]);
+    bob.run_json(&["sync"], 0);
+    bob.run_json(&["edit", "last.map"], 3);
+}
+
+#[test]
+fn edit_of_a_renamed_or_deleted_file_names_the_cause_and_holds_no_lock() {
+    let (_cluster, ann, bob) = start_artists();
+    save_rename(&ann, "old.map", "first.map");
+    save_rename(&ann, "first.map", "art/new.map");
+    for expected_path in ["old.map", "art/new.map"] {
+        for command in ["edit", "lock"] {
+            let report = bob.run_json(&[command, "old.map"], 3);
+            assert_eq!(report["moved"], json!([{"path": "old.map", "new_path": "art/new.map"}]));
+        }
+        assert_eq!((list_paths(&bob), list_locks(&bob).len()), (vec![expected_path.into()], 0));
+        bob.run_json(&["sync"], 0);
+    }
+    ann.run_json(&["rm", "art"], 0);
+    ann.run_json(&["save", "-m", "delete"], 0);
+    assert_eq!(bob.run_json(&["edit", "art/new.map"], 3)["outdated"][0], "art/new.map");
+    assert!(list_locks(&bob).is_empty());
+}
+
+#[test]
+fn revert_of_either_path_undoes_the_whole_rename() {
+    let (_cluster, ann, _) = start_artists();
+    for (path, is_edited) in [("old.map", false), ("new.map", false), ("new.map", true)] {
+        ann.run_json(&["mv", "old.map", "new.map"], 0);
+        if is_edited {
+            ann.write_file("new.map", "edit");
+            assert!(ann.run_text(&["revert", "old.map"], 1).contains("was renamed to \"new.map\""));
+        }
+        ann.run_json(&["revert", path], 0);
+        assert_eq!(
+            (list_paths(&ann), ann.read_text("old.map")),
+            (vec!["old.map".into()], "1".into())
+        );
+        assert!(ann.list_unsaved().is_empty() && list_locks(&ann).is_empty());
+    }
+}
+
+#[test]
+fn restore_gives_a_renamed_file_the_path_that_it_is_given() {
+    let (_cluster, ann, _) = start_pair(&[]);
+    let id = ann.save_file("old", "1", 0);
+    let number = get_last_number(&ann);
+    save_rename(&ann, "old", "new");
+    ann.save_file("new", "2", 0);
+    for path in ["old", "new"] {
+        for version in [["--version", &id], ["--change", &number]] {
+            ann.run_json(&["restore", path, version[0], version[1]], 0);
+            assert_eq!((list_paths(&ann), ann.read_text(path)), (vec![path.into()], "1".into()));
+            ann.run_json(&["revert", path], 0);
+            assert_eq!((list_paths(&ann), ann.read_text("new")), (vec!["new".into()], "2".into()));
+        }
+    }
+}
+
+#[test]
+fn undo_follows_later_renames_and_keeps_later_edits() {
+    let (_cluster, ann, bob) = start_pair(&[("a", &number_lines())]);
+    edit_line(&ann, "a", 5, "wrong");
+    ann.run_json(&["save", "-m", "wrong"], 0);
+    let (edit_number, rename_number) = (get_last_number(&ann), save_rename(&ann, "a", "b"));
+    edit_line(&ann, "b", 25, "kept");
+    ann.run_json(&["save", "-m", "kept"], 0);
+    for (number, path) in [(edit_number, "b"), (rename_number, "a")] {
+        ann.run_json(&["undo", &number], 0);
+        ann.run_json(&["save", "-m", "undo"], 0);
+        bob.run_json(&["sync"], 0);
+        assert_eq!(list_paths(&bob), [path]);
+        assert_eq!(bob.read_text(path), number_lines().replace("line 25\n", "kept\n"));
+    }
+    assert_eq!(bob.get_heads("a")[0]["copied_from"]["path"], "game/b");
+}
+
+#[test]
+fn cherry_pick_follows_the_renames_of_both_branches_and_takes_locks() {
+    let text = number_lines();
+    let (cluster, ann, _) = start_pair(&[
+        ("main/.deltastorelockable", "*.map"),
+        ("main/a", &text),
+        ("main/level.map", &text),
+    ]);
+    ann.run_json(&["branch", "create", "game/main", "game/release"], 0);
+    let release = User::new(&cluster, "a");
+    release.run_json(&["clone", "game/release", "."], 0);
+    save_rename(&release, "a", "in_release");
+    save_rename(&ann, "main/a", "main/in_main");
+    ann.run_json(&["edit", "main/level.map"], 0);
+    ["main/in_main", "main/level.map"].iter().for_each(|path| edit_line(&ann, path, 5, "fix"));
+    ann.run_json(&["save", "-m", "fix"], 0);
+    let pick = ["cherry-pick", "game/main", &get_last_number(&ann)];
+    for is_locked in [false, true] {
+        if is_locked {
+            release.run_json(&["edit", "level.map"], 0);
+        }
+        release.run_json(&pick, 0);
+        assert_eq!(release.list_unsaved(), ["modified in_release", "modified level.map"]);
+        assert!(release.read_text("in_release").contains("fix"));
+        assert_eq!(list_locks(&release), ["game/release/level.map"]);
+        release.run_json(&["revert", "."], 0);
+    }
+    // A lockable file is never merged, even if it is text.
+    release.run_json(&["edit", "level.map"], 0);
+    edit_line(&release, "level.map", 25, "other");
+    release.run_json(&["save", "-m", "other"], 0);
+    assert_eq!(release.run_json(&pick, 3)["unmergeable"], json!(["level.map"]));
+}
+
+#[test]
+fn an_edit_that_missed_the_users_own_rename_is_resolved_into_the_new_path() {
+    let (_cluster, ann, bob) = start_pair(&[("old", "1")]);
+    ann.save_file("old", "ann", 0);
+    bob.run_json(&["mv", "old", "new"], 0);
+    assert!(bob.run_text(&["save", "-m", "rename"], 3).contains("resolve old --into new"));
+    bob.run_json(&["resolve", "old", "--into", "new"], 0);
+    ann.run_json(&["sync"], 0);
+    assert_eq!((list_paths(&ann), ann.read_text("new")), (vec!["new".into()], "ann".into()));
+}
+
+#[test]
+fn a_unity_asset_takes_its_meta_file_along() {
+    let (_cluster, ann, _) = start_pair(&[
+        ("art/a", "1"),
+        ("art/a.meta", "guid: 1"),
+        ("art.meta", "guid: 2"),
+        ("b", "1"),
+        ("b.meta", "other"),
+    ]);
+    for arguments in
+        [&["mv", "art", "Assets"][..], &["cp", "Assets/a", "c"], &["rm", "Assets/a", "b"]]
+    {
+        ann.run_json(arguments, 0);
+    }
+    assert_eq!(list_paths(&ann), ["Assets.meta", "b.meta", "c", "c.meta"]);
+}
