@@ -75,32 +75,35 @@ fn compress_window(
 }
 
 impl Encoding {
-    /// Estimates from a few frames how many bytes shorter this would be with `options`.
-    pub fn estimate_saved_bytes(&self, options: &EncodeOptions) -> Result<u64> {
+    /// Estimates from a few samples how many bytes shorter this would be with `options`, and how
+    /// many bytes that would compress.
+    pub fn estimate_saved_bytes(&self, options: &EncodeOptions) -> Result<(u64, u64)> {
         const SAMPLE_COUNT: u64 = 4;
+        const SAMPLE_BYTES: usize = 16 << 10;
         if let Some(link) = &self.token_link {
             return link.delta.estimate_saved_bytes(options);
         }
-        let (share_bytes, mut saved_bytes) = (self.get_encoded_size() / SAMPLE_COUNT, 0);
+        let share_bytes = self.get_encoded_size() / SAMPLE_COUNT;
+        let (mut saved_bytes, mut plain_bytes) = (0, 0);
         for offset in (0..SAMPLE_COUNT).map(|index| index * share_bytes + share_bytes / 2) {
             let window = self.read_window(self.find_window(offset))?;
             let unit = window.get_units().find(|unit| offset < unit.stored.end);
-            let Some(unit) = unit.filter(|unit| unit.is_compressed()) else { continue };
-            let (mut plain, mut frame) = (vec![0; unit.plain.len()], Vec::new());
+            let Some(unit) = unit.filter(|unit| unit.is_compressed()) else {
+                plain_bytes += share_bytes;
+                continue;
+            };
+            let mut plain = vec![0; unit.plain.len()];
             decode_units(self.get_source(), std::slice::from_ref(unit), &mut plain)?;
-            write_stream(
-                &plain,
-                plain.len(),
-                options.compression_level,
-                true,
-                &mut Vec::new(),
-                &mut frame,
-            );
-            let stored_bytes = unit.stored.end - unit.stored.start;
-            saved_bytes +=
-                share_bytes * stored_bytes.saturating_sub(frame.len() as u64) / stored_bytes;
+            let sample = &plain[..plain.len().min(SAMPLE_BYTES)];
+            let [fast_length, length] = [&EncodeOptions::FAST, options].map(|options| {
+                let (level, mut frame) = (options.compression_level, Vec::new());
+                write_stream(sample, sample.len(), level, true, &mut Vec::new(), &mut frame);
+                frame.len() as u64
+            });
+            saved_bytes += share_bytes * fast_length.saturating_sub(length) / fast_length;
+            plain_bytes += share_bytes * plain.len() as u64 / (unit.stored.end - unit.stored.start);
         }
-        Ok(saved_bytes)
+        Ok((saved_bytes, plain_bytes))
     }
 }
 

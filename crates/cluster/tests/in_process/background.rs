@@ -35,12 +35,28 @@ async fn recompression_waits_until_requests_are_rare() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn recompression_keeps_up_with_five_saves_a_second() {
+async fn recompression_waits_for_an_idle_file_but_not_forever() {
     let (fixture, path) = (start_cluster(&["a", "b"]).await, FilePath::parse("depot/a").unwrap());
     let owner = fixture.get_node(&list_holders(&fixture, &path)[0]);
-    for index in 0..300 {
-        (0..5).for_each(|_| owner.record_request());
+    let mut rewritten_bytes = Vec::new();
+    for index in 0..70 {
         save_content(&owner, &path, &[], create_text(500 + index)).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        rewritten_bytes.push(owner.get_status().rewritten_bytes);
+    }
+    assert!(rewritten_bytes[55] == 0 && rewritten_bytes[69] > 0, "{rewritten_bytes:?}");
+    sleep(Duration::from_secs(60)).await;
+    assert!(owner.get_status().rewritten_bytes > 5 * rewritten_bytes[69]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recompression_keeps_up_with_five_saves_a_second() {
+    let fixture = start_cluster(&["a", "b"]).await;
+    let owner = fixture.get_node("b1");
+    for index in 0..600 {
+        (0..5).for_each(|_| owner.record_request());
+        let path = FilePath::parse(&format!("depot/{index}")).unwrap();
+        save_content(&owner, &path, &[], create_text(500)).await.unwrap();
         sleep(Duration::from_millis(190)).await;
     }
     let concurrent_bytes = owner.get_status().rewritten_bytes;

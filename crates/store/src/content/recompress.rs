@@ -9,7 +9,7 @@ use deltastore_delta::{EncodeOptions, Encoding};
 
 use super::ContentStore;
 use super::chain::StoredChain;
-use super::record::{Entry, LogRecord, RECOMPRESSION_KEY, encode_value};
+use super::record::{ContentId, Entry, LogRecord, RECOMPRESSION_KEY, encode_value};
 use super::staging::{Base, Precondition, Target};
 use crate::log::{Record, ScanItem};
 use crate::{Result, StoreError};
@@ -19,32 +19,65 @@ const SAVED_BYTES_DIVISOR: u64 = 64;
 const SAVED_BYTES_MIN: u64 = 32;
 /// A shorter encoding is not tried, since it is mostly instructions and checksums.
 const STORED_BYTES_MIN: u64 = 256;
-/// A larger content takes seconds, so it is tried only if samples of its frames promise to save its
-/// stored length divided by `SAMPLED_SAVING_DIVISOR`, and its size divided by `SIZE_DIVISOR`.
-const UNSAMPLED_SIZE_MAX: u64 = 4 << 20;
-const SAMPLED_SAVING_DIVISOR: u64 = 24;
-const SIZE_DIVISOR: u64 = 1024;
+/// Up to this size, matching a content again is cheap, and often gains more than samples show.
+const SMALL_SIZE_MAX: u64 = 4 << 20;
+/// For a shorter encoding of a small content, a sample would cost about as much as the trial.
+const UNSAMPLED_STORED_BYTES_MAX: u64 = 128 << 10;
+/// A trial must promise to save the bytes that it compresses divided by the first of these, and the
+/// size by the second. That is about 80 kB for each CPU-second; see `journal/recompression.md`.
+const COST_DIVISORS: (u64, u64) = (32, 512);
+const SMALL_COST_DIVISORS: (u64, u64) = (128, 2048);
+/// The codec uses the thread pool for a larger content.
+const SERIAL_SIZE_MAX: u64 = 128 << 10;
 
 fn is_worth_recompressing(encoding: &Encoding) -> Result<bool> {
     let (size, length) = (encoding.get_target_size(), encoding.get_encoded_size());
-    let saved_bytes_min = (length / SAMPLED_SAVING_DIVISOR).max(size / SIZE_DIVISOR);
-    Ok(size <= UNSAMPLED_SIZE_MAX
-        || length / 4 >= saved_bytes_min
-            && encoding.estimate_saved_bytes(&EncodeOptions::COLD)? >= saved_bytes_min)
+    if size <= SMALL_SIZE_MAX && length <= UNSAMPLED_STORED_BYTES_MAX {
+        return Ok(true);
+    }
+    let (plain_divisor, size_divisor) =
+        if size <= SMALL_SIZE_MAX { SMALL_COST_DIVISORS } else { COST_DIVISORS };
+    // Hardly any encoding gets shorter by a quarter.
+    if length / 4 < length / plain_divisor + size / size_divisor {
+        return Ok(false);
+    }
+    let (saved_bytes, plain_bytes) = encoding.estimate_saved_bytes(&EncodeOptions::COLD)?;
+    Ok(saved_bytes >= plain_bytes / plain_divisor + size / size_divisor)
 }
 
 impl ContentStore {
+    /// Returns an address that all earlier records precede, for `recompress_idle`.
+    pub fn get_log_end(&self) -> u64 {
+        self.storage.log.get_end()
+    }
+
     /// Recompresses about `byte_budget` bytes of contents. Returns whether there is more to do.
     pub fn recompress(&self, byte_budget: u64) -> Result<bool> {
+        self.recompress_idle(byte_budget, u64::MAX, u64::MAX)
+    }
+
+    /// Like `recompress`, up to the first content whose key has got one at or after the address
+    /// `idle_end`. A content before `overdue_end` does not wait for its key.
+    pub fn recompress_idle(
+        &self,
+        byte_budget: u64,
+        overdue_end: u64,
+        idle_end: u64,
+    ) -> Result<bool> {
         let _recompression = self.recompression.lock();
-        let epoch = self.storage.get_epoch();
+        let (epoch, end) = (self.storage.get_epoch(), idle_end.min(self.get_log_end()));
         let start = self.storage.get_value(RECOMPRESSION_KEY)?.unwrap_or(0);
         let (mut address, mut cost_bytes) = (start, 0);
-        for item in self.storage.log.scan(start..self.storage.log.get_end()) {
-            if let ScanItem::Record(record) = item? {
-                cost_bytes += record.payload.len() as u64 + self.recompress_record(&record)?;
-                address = record.end;
+        for item in self.storage.log.scan(start..end.max(start)) {
+            let ScanItem::Record(record) = item? else { continue };
+            if let Some(entry) = self.find_candidate(&record)? {
+                if record.address >= overdue_end && self.has_content_after(&entry, idle_end)? {
+                    break;
+                }
+                self.recompress_entry(&entry)?;
+                cost_bytes += entry.header.size;
             }
+            (address, cost_bytes) = (record.end, cost_bytes + record.payload.len() as u64);
             if cost_bytes >= byte_budget.max(1) {
                 break;
             }
@@ -53,31 +86,48 @@ impl ContentStore {
         if address != start && self.storage.get_epoch() == epoch {
             writer.write_unlogged(RECOMPRESSION_KEY, Some(&encode_value(&address)));
         }
-        Ok(address != start && address < self.storage.log.get_end())
+        Ok(address != start && address < idle_end.min(self.get_log_end()))
     }
 
-    /// Returns the size of the content, or 0 if the record needs no work.
-    fn recompress_record(&self, record: &Record) -> Result<u64> {
+    /// Returns `None` if the record needs no work.
+    fn find_candidate(&self, record: &Record) -> Result<Option<Entry>> {
         let Some((LogRecord::Content { id, header }, _)) = LogRecord::decode(&record.payload)
         else {
-            return Ok(0);
+            return Ok(None);
         };
         if header.flags.is_recompressed
             || header.size > self.options.recompress_size_max
             || header.stored_bytes < STORED_BYTES_MIN
         {
-            return Ok(0);
+            return Ok(None);
         }
         // The lock waits for the index write of a record that has just been appended.
-        let entry = {
-            let _writer = self.storage.lock_writer()?;
-            self.storage.get_entry(id)?.filter(|entry| entry.address == record.address)
+        let _writer = self.storage.lock_writer()?;
+        Ok(self.storage.get_entry(id)?.filter(|entry| entry.address == record.address))
+    }
+
+    fn has_content_after(&self, entry: &Entry, address: u64) -> Result<bool> {
+        let key = entry.id.key;
+        let Some(hash) = self.list_recent_hashes(key, 1)?.pop() else { return Ok(false) };
+        let newest = self.storage.get_entry(ContentId::new(key, hash))?;
+        Ok(newest.is_some_and(|newest| newest.address >= address))
+    }
+
+    /// Uses one core, so that its duration is its CPU time.
+    fn recompress_entry(&self, entry: &Entry) -> Result<()> {
+        let recompress = || {
+            let (key, hash) = (entry.id.key, entry.get_content().hash);
+            self.use_chain(key, hash, |chain| self.recompress_content(entry, chain))
         };
-        let Some(entry) = entry else { return Ok(0) };
-        let recompress = |chain: &StoredChain| self.recompress_content(&entry, chain);
-        match self.use_chain(id.key, entry.get_content().hash, recompress) {
-            Ok(()) | Err(StoreError::Corrupt(_) | StoreError::NotFound) => Ok(header.size),
-            Err(error) => Err(error),
+        let result = if entry.header.size <= SERIAL_SIZE_MAX {
+            recompress()
+        } else {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
+            pool.map_err(std::io::Error::other)?.install(recompress)
+        };
+        match result {
+            Err(StoreError::Corrupt(_) | StoreError::NotFound) => Ok(()),
+            result => result,
         }
     }
 
