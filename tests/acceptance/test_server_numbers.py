@@ -183,6 +183,8 @@ async def test_tag_and_change_without_a_readable_file_show_nothing(cluster: Clus
         (await user.send_request("GET", target)).check_error(403, "forbidden")
     taken = await send_json(user, "PUT", f"/v1/tags/{early}", prefix=f"{prefix}art/")
     assert "admin" not in taken.get_json(409)["message"]
+    target = build_target("position", prefix=prefix, change=secret["change"])
+    (await user.send_request("GET", target)).check_error(404, "not_found")
 
 
 async def test_reader_does_not_grow_the_depot_log() -> None:
@@ -232,3 +234,10 @@ async def test_every_reply_has_all_of_many_heads_with_long_messages() -> None:
         tree = await get_json(admin, "tree", prefix="game/", number=number, deleted="true")
         assert {change["message"] for change in tree["changes"].values()} == {*expected.values()}
         (await admin.send_request("GET", "/v1/files/game/a")).check_error(409, "multiple_heads")
+        first = await get_json(admin, "heads", "game/a", limit=1000)
+        rest = await get_json(admin, "heads", "game/a", cursor=first["next_cursor"])
+        assert [head["id"] for head in first["heads"] + rest["heads"]] == sorted(expected)
+        assert len(first["heads"]) == 1000 and rest["next_cursor"] is None
+        await save_root(head_count)
+        target = build_target("heads", "game/a", cursor=first["next_cursor"])
+        (await admin.send_request("GET", target)).check_error(410, "cursor_expired")

@@ -202,9 +202,8 @@ impl Trees {
             [] => Err(ErrorCode::NotFound.with_message(format!(
                 "depot={depot:?} has no change={digits}; see `deltastore changes`"
             ))),
-            [first, second, ..] => Err(ErrorCode::InvalidRequest.with_message(format!(
-                "change={digits} matches {} and {}; give more digits",
-                first.id, second.id
+            _ => Err(ErrorCode::InvalidRequest.with_message(format!(
+                "change={digits} matches several changes; give more digits"
             ))),
         }
     }

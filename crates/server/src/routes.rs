@@ -166,6 +166,7 @@ fn list_file_routes() -> Vec<Route> {
             .with_created::<SavedDocument>(),
         route!(GET "/v1/heads/{path}", Read, listings::get_heads)
             .with_summary("List every unmerged head of a file")
+            .with_query::<PageQuery>()
             .with_reply(describe_json::<HeadsReply>()),
         route!(GET "/v1/versions/{path}", Read, listings::get_version)
             .with_summary("Describe a version, or the only head")

@@ -243,7 +243,7 @@ fn save_with_holder_failure(signal: Signal) -> Vec<String> {
             kill_process(pid, signal).unwrap();
         }
         if has_failed.load(Ordering::SeqCst) && line.starts_with("POST") {
-            sender.send(line.replace(" HTTP/1.1", "")).unwrap();
+            sender.send(line.split(['?', ' ']).take(2).collect::<Vec<_>>().join(" ")).unwrap();
         }
         Verdict::Forward
     });

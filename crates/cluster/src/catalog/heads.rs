@@ -90,14 +90,22 @@ fn create_unknown_file_error(path: &FilePath) -> Error {
 impl CatalogReader {
     /// Returns every unmerged head of `path`, in order of their ids.
     pub async fn get_heads(self: &Arc<Self>, path: &FilePath) -> Result<Vec<Version>> {
-        let read = |_| async { self.read_heads(&self.rpc.get_view(), path, true).await };
-        let Heads { ids, versions, .. } =
-            retry_until(Instant::now() + REQUEST_TIMEOUT, read).await?.0;
+        let (ids, versions) = self.find_heads(path).await?;
         if versions.len() == ids.len() {
             return Ok(versions);
         }
         Box::pin(self.get_known_versions(ids.into_iter().map(|id| (path.clone(), id)).collect()))
             .await
+    }
+
+    /// Returns the ids of `get_heads`, and their versions unless there are many.
+    pub async fn find_heads(
+        self: &Arc<Self>,
+        path: &FilePath,
+    ) -> Result<(Vec<VersionId>, Vec<Version>)> {
+        let read = |_| async { self.read_heads(&self.rpc.get_view(), path, true).await };
+        let (heads, _) = retry_until(Instant::now() + REQUEST_TIMEOUT, read).await?;
+        Ok((heads.ids, heads.versions))
     }
 
     /// Returns the ids of `get_heads`, which costs far less for each head.

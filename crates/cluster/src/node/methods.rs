@@ -76,6 +76,21 @@ impl Node {
         self.records.catalog_reader.get_heads(path).await
     }
 
+    /// Returns the ids of `get_heads`, and their versions unless there are many.
+    pub async fn find_heads(&self, path: &FilePath) -> Result<(Vec<VersionId>, Vec<Version>)> {
+        self.records.catalog_reader.find_heads(path).await
+    }
+
+    /// Returns the versions `ids` of `path`, which `find_heads` has reported.
+    pub async fn get_known_versions(
+        &self,
+        path: &FilePath,
+        ids: &[VersionId],
+    ) -> Result<Vec<Version>> {
+        let requests = ids.iter().map(|&id| (path.clone(), id)).collect();
+        self.records.catalog_reader.get_known_versions(requests).await
+    }
+
     /// Returns up to `limit` versions of `path`, children before parents.
     pub async fn get_log(
         &self,

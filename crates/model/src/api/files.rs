@@ -154,13 +154,15 @@ pub struct TicketReply {
     pub ticket: String,
 }
 
-/// The reply of `GET /v1/heads/{path}`.
+/// The reply of `GET /v1/heads/{path}`. Without `limit` it has every head. A cursor expires when the
+/// heads change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct HeadsReply {
     pub heads: Vec<VersionDocument>,
+    pub next_cursor: Option<String>,
 }
 
-/// The query of `GET /v1/log/{path}` and `GET /v1/tags`.
+/// The query of `GET /v1/heads/{path}`, `GET /v1/log/{path}` and `GET /v1/tags`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PageQuery {
@@ -252,7 +254,7 @@ pub struct FeedReply {
 pub struct ErrorReply {
     pub error: ErrorCode,
     pub message: String,
-    /// The heads of the file, with `multiple_heads`.
+    /// The first 512 heads of the file, with `multiple_heads`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub heads: Vec<VersionDocument>,
     /// The first 100 locks of other holders, with `locked`.

@@ -65,15 +65,25 @@ pub fn reserve_items(call: &mut Call, limit: Option<usize>, item_count_max: u64)
 
 async fn find_change(call: &Call, depot: &str, selector: ChangeSelector) -> Result<NumberedChange> {
     let node = &call.service.node;
-    match selector {
+    let change = match selector.clone() {
         ChangeSelector::Number(number) => {
-            node.find_numbered_change(depot, NumberQuery::Number(number)).await
+            return node.find_numbered_change(depot, NumberQuery::Number(number)).await;
         }
         ChangeSelector::Id(ids) if ids.start() == ids.end() => {
             node.find_numbered_change(depot, NumberQuery::Change(*ids.start())).await
         }
         ChangeSelector::Id(ids) => node.find_change_by_id_prefix(depot, ids).await,
+    }?;
+    // To this token, a change without a readable file has no id.
+    let scope = DepotPrefix::parse(call, &format!("{depot}/"))?;
+    let filter = scope.create_filter(call, change.number..change.number + 1);
+    if call.principal.can_read_all(&scope.prefix)
+        || !node.search_changes(filter).await?.changes.is_empty()
+    {
+        return Ok(change);
     }
+    let message = format!("depot={depot:?} has no change={selector}; see `deltastore changes`");
+    Err(ErrorCode::NotFound.with_message(message))
 }
 
 pub async fn get_position(call: &mut Call) -> HandlerResult {

@@ -38,16 +38,19 @@ pub async fn resolve_version(
     if let Some(id) = id {
         return Ok(node.get_version(&path, id).await?);
     }
-    let mut heads = node.get_heads(&path).await?;
+    let (ids, mut heads) = node.find_heads(&path).await?;
     if heads.len() == 1 {
         return Ok(heads.swap_remove(0));
+    } else if heads.is_empty() {
+        let first_ids = &ids[..ids.len().min(super::listings::HEAD_BATCH_LENGTH)];
+        heads = Box::pin(node.get_known_versions(&path, first_ids)).await?;
     }
     Err(ErrorReply {
         error: ErrorCode::MultipleHeads,
         locks: Vec::new(),
         message: format!(
             "path={path:?} has {} unmerged heads; read one by its version, or save a merge",
-            heads.len()
+            ids.len()
         ),
         heads: heads.into_iter().map(Into::into).collect(),
     })

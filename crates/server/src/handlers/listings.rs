@@ -4,8 +4,9 @@ use std::collections::HashSet;
 
 use deltastore_cluster::{ListRequest, Node};
 use deltastore_model::api::*;
-use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
-use deltastore_model::{PathPrefix, Result, Version};
+use deltastore_model::limits::{MESSAGE_BYTES_MAX, PAGE_ENTRY_COUNT_MAX};
+use deltastore_model::{ContentHash, ErrorCode, PathPrefix, Result, Version, VersionId};
+use futures::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,9 @@ use crate::service::Call;
 
 /// The memory of one version in a page, with its copies in replies between nodes.
 const PAGE_ENTRY_MEMORY_BYTES: usize = 1024;
+
+/// The heads of one file that are in memory at a time.
+pub const HEAD_BATCH_LENGTH: usize = 512;
 
 /// Returns the size of a page, and reserves its memory.
 pub fn reserve_page(call: &mut Call, limit: Option<usize>) -> Result<usize> {
@@ -50,9 +54,37 @@ pub fn create_message_filter(call: &Call) -> impl FnMut(&mut VersionDocument) + 
 }
 
 pub async fn get_heads(call: &mut Call) -> HandlerResult {
-    let heads = call.service.node.get_heads(&call.get_readable_path()?).await?;
-    let heads = heads.into_iter().map(|head| describe_version(&call.service.node, head));
-    reply_json(&HeadsReply { heads: heads.collect() })
+    let (path, query) = (call.get_readable_path()?, call.parse_query::<PageQuery>()?);
+    let node = call.service.node.clone();
+    let (ids, versions) = node.find_heads(&path).await?;
+    if versions.len() == ids.len() && query == PageQuery::default() {
+        let heads = versions.into_iter().map(|head| describe_version(&node, head)).collect();
+        return reply_json(&HeadsReply { heads, next_cursor: None });
+    }
+    let digest = ContentHash::compute(&Vec::from_iter(ids.iter().flat_map(|id| id.0)));
+    let (start, expected_digest) =
+        call.open_cursor(query.cursor.as_deref())?.unwrap_or((0, digest));
+    if digest != expected_digest {
+        Err(ErrorCode::CursorExpired
+            .with_message("the heads have changed; start again without the cursor"))?;
+    }
+    let end = match query.limit {
+        Some(0) => Err(create_request_error("limit=0; use at least 1"))?,
+        limit => ids.len().min(limit.unwrap_or(usize::MAX).saturating_add(start)),
+    };
+    call.permit.reserve_memory((end - start).min(HEAD_BATCH_LENGTH) * 2 * MESSAGE_BYTES_MAX)?;
+    let next_cursor = (end < ids.len()).then(|| call.seal_cursor(&(end, digest)));
+    let read_batch = move |(index, ids): (usize, Vec<VersionId>)| {
+        let (node, path) = (node.clone(), path.clone());
+        async move {
+            let versions = node.get_known_versions(&path, &ids).await?.into_iter();
+            let heads = serialize_elements(versions.map(move |head| describe_version(&node, head)));
+            Result::Ok(stream::iter((index > 0).then(|| Ok(",".into()))).chain(heads))
+        }
+    };
+    let batches = Vec::from_iter(ids[start..end].chunks(HEAD_BATCH_LENGTH).map(Vec::from));
+    let heads = stream::iter(batches).enumerate().then(read_batch).try_flatten();
+    Ok(create_array_response(StatusCode::OK, &HeadsReply { heads: Vec::new(), next_cursor }, heads))
 }
 
 pub async fn get_version(call: &mut Call) -> HandlerResult {
