@@ -8,8 +8,8 @@ use std::ffi::c_char;
 
 use tikv_jemallocator::Jemalloc;
 
-/// A larger block is probably new, and its pages are then zeroed by the threads that use them.
-const ZEROED_IN_PLACE_BYTES_MAX: usize = 16 << 20;
+/// A larger block is probably new, so its pages are left to the threads that will use them.
+const ZEROED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 
 /// jemalloc zeroes a reused block by returning its pages to the kernel, so that each of them faults
 /// again. This allocator writes the zeros instead. See `journal/cached-heads.md`.
@@ -60,9 +60,7 @@ struct Options(*const c_char);
 // SAFETY: the pointer is to a constant.
 unsafe impl Sync for Options {}
 
-/// Each arena keeps the buffers that were freed to it, and the default is four for each core. By
-/// default a block of 8 MiB or more is returned to the kernel at once, but a new head can reuse the
-/// pages of the one that it has replaced.
+/// Each arena keeps the buffers that were freed to it, and the default is four for each core.
 // SAFETY: jemalloc defines this symbol weakly, as a pointer to a C string.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: Options = Options(c"narenas:4,oversize_threshold:0".as_ptr());
+static OPTIONS: Options = Options(c"narenas:4".as_ptr());

@@ -15,6 +15,9 @@ pub struct Settings {
     pub version_cache_bytes: usize,
     /// The heads of recent saves, rebuilt content and computed deltas, of all disks. 0 turns the cache off.
     pub content_cache_bytes: usize,
+    /// What the running jobs on contents may allocate. The server derives it from its limits.
+    #[serde(skip)]
+    pub job_memory_bytes: usize,
     /// The size at which the in-memory part of each index is written to disk.
     pub memtable_bytes: usize,
     pub segment_bytes: u64,
@@ -68,6 +71,7 @@ impl Default for Settings {
             content_index_cache_bytes: 256 << 20,
             version_cache_bytes: 64 << 20,
             content_cache_bytes: 2 << 30,
+            job_memory_bytes: 2 << 30,
             memtable_bytes: 32 << 20,
             segment_bytes: 256 << 20,
             inline_bytes_max: ContentOptions::default().inline_bytes_max,

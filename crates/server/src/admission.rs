@@ -67,7 +67,7 @@ impl Admission {
             ("pending_save_count", limits.request_count_max),
             ("request_count_max", limits.request_count_max),
             ("save_count_max", limits.save_count_max),
-            ("request_memory_bytes", limits.request_memory_bytes),
+            ("request_memory_bytes/2", limits.get_memory_share_bytes()),
             ("connection_count_max", limits.connection_count_max),
             ("handshake_count", limits.connection_count_max),
         ];
@@ -254,7 +254,7 @@ mod tests {
     #[test]
     fn large_requests_leave_memory_for_small_ones() {
         let admission =
-            Admission::new(&Limits { request_memory_bytes: 16 << 20, ..Limits::default() });
+            Admission::new(&Limits { request_memory_bytes: 32 << 20, ..Limits::default() });
         let mut permits: Vec<Permit> = (0..3).map(|user| admission.create_permit(user)).collect();
         permits[0].reserve_memory(usize::MAX).unwrap();
         permits[1].reserve_memory(4 << 20).unwrap();

@@ -70,13 +70,22 @@ pub struct Limits {
     pub revocation_interval_ms: u64,
 }
 
+impl Limits {
+    /// Half of `request_memory_bytes` is for the bodies and replies of this node's requests, which
+    /// are refused beyond it. The other half is for the jobs that any node's requests cause here,
+    /// which wait for it.
+    pub fn get_memory_share_bytes(&self) -> usize {
+        self.request_memory_bytes / 2
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
             connection_count_max: 16_384,
             request_count_max: 4096,
             save_count_max: 2048,
-            request_memory_bytes: 2 << 30,
+            request_memory_bytes: 4 << 30,
             body_idle_timeout_ms: 10_000,
             upload_count_max: 128,
             upload_idle_timeout_s: 3600,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use deltastore_cluster::{Node, NodeOptions};
+use deltastore_cluster::{Node, NodeOptions, Settings};
 use deltastore_runtime::{SystemDisk, SystemHost, TcpNetwork};
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -75,7 +75,10 @@ fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Resul
         write_layout: Arc::new(move |layout| {
             update_layout_file(&layout_file, layout).map_err(|error| format!("{error:#}"))
         }),
-        settings: config.settings.clone(),
+        settings: Settings {
+            job_memory_bytes: config.limits.get_memory_share_bytes(),
+            ..config.settings.clone()
+        },
         secret: secret.derive_node_secret(),
         content_directories: list_content_directories(config),
     };

@@ -231,16 +231,6 @@ impl Holder {
         .await
     }
 
-    /// Inserts an encoding against `name.parent` that its sender has not verified yet.
-    pub(crate) async fn insert_announced(
-        self: &Arc<Self>,
-        name: ContentName,
-        blob: Blob,
-    ) -> Outcome<()> {
-        let encoded = Encoded { base: name.parent, blob };
-        self.run_insert(name, encoded, false, ContentStore::insert_announced).await
-    }
-
     /// Inserts a delta whose sender had only the signature of the base. Like a client's, it is
     /// refined, or replaced with a token delta.
     pub(crate) async fn insert_signature_delta(

@@ -404,7 +404,7 @@ impl Pushes {
     ) {
         let insert = async {
             let incarnation = self.holder.begin_acknowledgement()?.incarnation;
-            self.holder.insert_announced(name, blob.clone()).await?;
+            self.holder.insert_encoding(name, name.parent, blob.clone(), false).await?;
             self.holder.schedule_handoff(name.key);
             Outcome::Ok(PushState::Inserted { id: name.get_id(), incarnation })
         };

@@ -1,4 +1,5 @@
-//! Runs the store's jobs on large contents a few at a time, in order of arrival.
+//! Runs the store's jobs on large contents a few at a time, in order of arrival, and within one
+//! budget of memory.
 //!
 //! Jobs that all share the processor under overload all time out, and each holds tens of MiB. A job
 //! that waits holds nothing, and leaves the queue with its request. See `journal/large-save-load.md`.
@@ -14,7 +15,44 @@ use super::gauge::Gauge;
 
 /// The size above which a job enters each queue, and how many of its jobs run at a time. A job never
 /// waits for a much larger one.
-const QUEUE_SHAPES: [(u64, usize); 3] = [(2 << 20, 8), (16 << 20, 4), (256 << 20, 4)];
+const QUEUE_SHAPES: [(u64, usize); 4] =
+    [(128 << 10, 256), (2 << 20, 8), (16 << 20, 4), (256 << 20, 4)];
+/// The jobs of the first queue have the memory divided by this, and the others share the rest.
+const SMALL_JOB_MEMORY_DIVISOR: u64 = 4;
+/// A job holds a content of up to this size in memory.
+const LOADED_BYTES_MAX: u64 = 256 << 20;
+/// Its decoded frames and windows take this multiple of the size, up to the limit.
+const DECODED_FACTOR: u64 = 4;
+const DECODED_BYTES_MAX: u64 = 64 << 20;
+/// The token forms of a base and its edit take this multiple of the changed bytes, up to the limit.
+const TOKEN_FACTOR: u64 = 24;
+const TOKEN_BYTES_MAX: u64 = 320 << 20;
+
+/// The sizes that decide the queue and the memory of a job.
+#[derive(Clone, Copy)]
+pub(crate) struct JobSize {
+    pub content_bytes: u64,
+    /// The length of a client's edit that the job may convert to tokens.
+    pub edited_bytes: u64,
+}
+
+impl From<u64> for JobSize {
+    fn from(content_bytes: u64) -> Self {
+        Self { content_bytes, edited_bytes: 0 }
+    }
+}
+
+impl JobSize {
+    fn estimate_memory_bytes(self) -> u64 {
+        let size = self.content_bytes;
+        (if size <= LOADED_BYTES_MAX { size } else { 0 })
+            + size.saturating_mul(DECODED_FACTOR).min(DECODED_BYTES_MAX)
+            + self.edited_bytes.saturating_mul(TOKEN_FACTOR).min(TOKEN_BYTES_MAX)
+    }
+}
+
+/// Those of a queue and of its memory.
+type Permits = [OwnedSemaphorePermit; 2];
 
 /// A step of a user's save, as the number of waiting jobs at which it is refused. The later step has
 /// the higher limit, so that a save that has begun can finish. Replication is never refused.
@@ -25,7 +63,7 @@ pub(crate) enum SaveStep {
 }
 
 /// The permit of a running job, which any thread may release early.
-pub(crate) struct JobPermit(Mutex<Option<OwnedSemaphorePermit>>);
+pub(crate) struct JobPermit(Mutex<Option<Permits>>);
 
 impl JobPermit {
     /// Lets the next job of the queue start.
@@ -39,10 +77,7 @@ thread_local! {
     static JOB_PERMIT: RefCell<Option<Arc<JobPermit>>> = const { RefCell::new(None) };
 }
 
-pub(super) fn run_with_permit<T>(
-    permit: Option<OwnedSemaphorePermit>,
-    job: impl FnOnce() -> T,
-) -> T {
+pub(super) fn run_with_permit<T>(permit: Option<Permits>, job: impl FnOnce() -> T) -> T {
     JOB_PERMIT.set(permit.map(|permit| Arc::new(JobPermit(Mutex::new(Some(permit))))));
     let result = job();
     JOB_PERMIT.set(None);
@@ -56,28 +91,36 @@ pub(crate) fn get_job_permit() -> Option<Arc<JobPermit>> {
 
 struct JobQueue {
     permits: Arc<Semaphore>,
+    /// In KiB, with their total.
+    memory: (Arc<Semaphore>, u32),
     waiting_count: Gauge,
 }
 
-pub(super) struct JobQueues([JobQueue; QUEUE_SHAPES.len()]);
+pub(crate) struct JobQueues([JobQueue; QUEUE_SHAPES.len()]);
 
-impl Default for JobQueues {
-    fn default() -> Self {
-        Self(QUEUE_SHAPES.map(|(_, running_count_max)| JobQueue {
-            permits: Arc::new(Semaphore::new(running_count_max)),
+impl JobQueues {
+    pub fn new(memory_bytes: u64) -> Self {
+        let small_bytes = memory_bytes / SMALL_JOB_MEMORY_DIVISOR;
+        let [small, large] = [small_bytes, memory_bytes - small_bytes].map(|share_bytes| {
+            let total_kib = (share_bytes >> 10).clamp(1, u32::MAX.into()) as u32;
+            (Arc::new(Semaphore::new(total_kib as usize)), total_kib)
+        });
+        Self(std::array::from_fn(|index| JobQueue {
+            permits: Arc::new(Semaphore::new(QUEUE_SHAPES[index].1)),
+            memory: if index == 0 { &small } else { &large }.clone(),
             waiting_count: Gauge::default(),
         }))
     }
-}
 
-impl JobQueues {
     fn find_queue(&self, size: u64) -> Option<&JobQueue> {
         QUEUE_SHAPES.iter().rposition(|(size_min, _)| size > *size_min).map(|index| &self.0[index])
     }
 
     /// Fails with `overloaded` if `step` of a content of `size` would wait too long.
     pub fn admit_step(&self, step: SaveStep, size: u64) -> Result<()> {
-        let waiting_count = self.find_queue(size).map_or(0, |queue| queue.waiting_count.get_sum());
+        // A small job is short, and the server limits the number of their requests.
+        let queue = self.find_queue(size).filter(|_| size > QUEUE_SHAPES[1].0);
+        let waiting_count = queue.map_or(0, |queue| queue.waiting_count.get_sum());
         if waiting_count < step as u64 {
             return Ok(());
         }
@@ -89,11 +132,15 @@ impl JobQueues {
         Err(ErrorCode::Overloaded.with_message(message))
     }
 
-    /// Waits until a job on `size` bytes may run, which it may while it holds the result.
-    pub async fn acquire_permit(&self, size: u64) -> Option<OwnedSemaphorePermit> {
-        let queue = self.find_queue(size)?;
-        let _waiting = queue.waiting_count.add_value(1);
-        queue.permits.clone().acquire_owned().await.ok()
+    /// Waits until a job of `size` may run, which it may while it holds the result. One that needs
+    /// more than all the memory runs alone.
+    pub async fn acquire_permit(&self, size: JobSize) -> Option<Permits> {
+        let JobQueue { permits, memory: (memory, total_kib), waiting_count } =
+            self.find_queue(size.content_bytes)?;
+        let _waiting = waiting_count.add_value(1);
+        let memory_kib = ((size.estimate_memory_bytes() >> 10) as u32).min(*total_kib);
+        let permit = permits.clone().acquire_owned().await.ok()?;
+        Some([permit, memory.clone().acquire_many_owned(memory_kib).await.ok()?])
     }
 }
 
@@ -104,15 +151,28 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn jobs_stay_within_the_memory_and_large_ones_leave_some_for_small_ones() {
+        let queues = JobQueues::new(400 << 20);
+        let fill_queue = |content_bytes, edited_bytes| {
+            let size = JobSize { content_bytes, edited_bytes };
+            Vec::from_iter(std::iter::from_fn(|| queues.acquire_permit(size).now_or_never()))
+        };
+        let large = fill_queue(200 << 20, 200 << 20);
+        assert_eq!((large.len(), fill_queue(3 << 20, 0).len()), (1, 0));
+        assert_eq!(fill_queue(1 << 20, 1 << 20).len(), 3);
+        assert_eq!(fill_queue(1 << 20, 0).len(), 20);
+    }
+
+    #[tokio::test]
     async fn full_queue_refuses_only_new_saves_of_its_size() {
-        let (queues, size) = (JobQueues::default(), 3 << 20);
-        let acquire_now = |size| queues.acquire_permit(size).now_or_never();
+        let (queues, size) = (JobQueues::new(2 << 30), 3 << 20);
+        let acquire_now = |size: u64| queues.acquire_permit(size.into()).now_or_never();
         let mut permits = Vec::from_iter(std::iter::from_fn(|| acquire_now(size)));
         assert_eq!(permits.len(), 8);
         let mut waiters = Vec::new();
         let mut add_waiters = |count| {
             for _ in 0..count {
-                let mut waiter = Box::pin(queues.acquire_permit(size));
+                let mut waiter = Box::pin(queues.acquire_permit(size.into()));
                 assert!(waiter.as_mut().now_or_never().is_none());
                 waiters.push(waiter);
             }

@@ -9,7 +9,7 @@ use derive_new::new;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::job_queue::{JobQueues, SaveStep, run_with_permit};
+use super::job_queue::{JobQueues, JobSize, SaveStep, run_with_permit};
 use super::throttle::{DutyCycle, THROTTLED_BYTES_MAX, Throttle, run_yielding};
 
 /// The largest content that a store operation handles on an async thread.
@@ -31,7 +31,6 @@ pub(crate) struct Executor {
     host: Arc<dyn Host>,
     #[new(default)]
     throttle: Throttle,
-    #[new(default)]
     job_queues: JobQueues,
     /// A content disk may hang, and must not take the async threads with it.
     #[new(default)]
@@ -145,13 +144,14 @@ impl Executor {
     pub async fn run_queued_job<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,
-        size: u64,
+        size: impl Into<JobSize>,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
+        let size = size.into();
         let permit = self.job_queues.acquire_permit(size).await;
         // A job outlives a cancelled request, so it holds the permit itself.
         let run = move |target: &C| run_with_permit(permit, || job(target));
-        self.run_job(target, self.is_short_content(size), run).await
+        self.run_job(target, self.is_short_content(size.content_bytes), run).await
     }
 
     /// Runs a store operation on a content of `size`. One of repair or handoff, as sender or

@@ -17,7 +17,7 @@ use crate::content::{
 };
 use crate::depot_log::DepotLog;
 use crate::disks::{ContentDirectory, ContentDisk, ContentDisks};
-use crate::executor::Executor;
+use crate::executor::{Executor, JobQueues};
 use crate::inspect::Inspector;
 use crate::membership::Membership;
 use crate::purged_contents::PurgedContents;
@@ -85,7 +85,8 @@ impl CoreComponents {
         let stored = StoredMembership::load(&catalog, initial_layout.clone());
         let view = View::new(stored.layout.clone(), name, &site_name, None);
         let view = Arc::new(view.ok_or_else(missing_node)?);
-        let executor = Arc::new(Executor::new(host));
+        let executor =
+            Arc::new(Executor::new(host, JobQueues::new(settings.job_memory_bytes as u64)));
         let catalog = create_component!(Storage<_>, [executor], name.clone(), catalog);
         let store = create_component!(Storage<_>, [executor], name.clone(), store);
         let (volume, free_bytes_min) = (disk.clone(), settings.get_reserved_free_bytes());

@@ -19,7 +19,7 @@ use crate::content::{
     Transfer, UploadShape, Uploads,
 };
 use crate::disks::ContentDisks;
-use crate::executor::{Executor, Gauge, SaveStep};
+use crate::executor::{Executor, Gauge, JobSize, SaveStep};
 use crate::replication::{ENTRY_WORK_BYTES, GENERATION_AGE_MAX, Replicator};
 use crate::rpc::{
     Failure, Health, Outcome, Request, Rpc, View, compute_transfer_timeout, retry_until,
@@ -95,6 +95,8 @@ impl Request for StoreContent {
             participant.holder.request_preloads(view, key, parent);
         }
         let blob = participant.payloads.pull_payload(self.payload, false).await?;
+        let edited_bytes = parent.map_or(0, |_| blob.get_length());
+        let job_size = JobSize { content_bytes: work_bytes, edited_bytes };
         let input = match self.encoding_base {
             None => ContentInput::Raw(blob),
             Some(base) => ContentInput::Encoded(Encoded { base, blob }),
@@ -104,7 +106,7 @@ impl Request for StoreContent {
             let (parent, input) = (parent.map(|parent| parent.hash), input.clone());
             let (request, view) =
                 (InsertRequest { key, parent, expected_hash, input }, view.clone());
-            participant.executor.run_queued_job(participant, work_bytes, move |participant| {
+            participant.executor.run_queued_job(participant, job_size, move |participant| {
                 participant.insert_and_push(&view, request, stream_handle)
             })
         };

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
-use deltastore_delta::{Chain, Encoding, PART_BYTES};
+use deltastore_delta::{Chain, Encoding, PART_BYTES, ReadAt};
 use deltastore_model::{Content, ContentHash, StorageKey};
 use quick_cache::sync::GuardResult;
 
+use super::head::BufferPool;
 use super::record::{ContentId, Entry};
 use super::{DeltaKinds, Encoded};
 use crate::cache::{CachedValue, MemoryCache, create_cache};
@@ -32,6 +33,7 @@ const LINK_CACHE_BYTES: usize = 512 * LINK_WEIGHT_BYTES as usize;
 /// content often needs most frames of the snapshot.
 const WHOLE_BYTES_MAX: u64 = 16 << 20;
 /// An insert keeps a content of up to the capacity divided by this, as the base of the next edit.
+/// That share is also set aside for the buffers of replaced heads.
 const HEAD_CAPACITY_DIVISOR: u64 = 8;
 
 /// Which value of a content an item is. Each variant is always used with one type of value.
@@ -81,6 +83,7 @@ impl CachedValue for AnyValue {
 #[derive(Clone)]
 pub struct ContentCache {
     items: Arc<MemoryCache<(u32, CacheKey), AnyValue>>,
+    buffers: Arc<BufferPool>,
     scope_count: Arc<AtomicU32>,
     scope: u32,
     capacity_bytes: u64,
@@ -90,8 +93,14 @@ impl ContentCache {
     /// A capacity of 0 disables the cache.
     pub fn new(capacity_bytes: usize) -> Self {
         let shard_bytes_min = SHARD_ITEM_COUNT_MIN * compute_head_bytes_max(capacity_bytes as u64);
-        let items = Arc::new(create_cache(capacity_bytes, shard_bytes_min as usize));
-        Self { items, scope_count: Arc::default(), scope: 0, capacity_bytes: capacity_bytes as u64 }
+        let pool_bytes = capacity_bytes / HEAD_CAPACITY_DIVISOR as usize;
+        Self {
+            items: Arc::new(create_cache(capacity_bytes - pool_bytes, shard_bytes_min as usize)),
+            buffers: BufferPool::new(pool_bytes),
+            scope_count: Arc::default(),
+            scope: 0,
+            capacity_bytes: capacity_bytes as u64,
+        }
     }
 
     /// Returns a cache that shares this one's capacity, but none of its items.
@@ -274,6 +283,11 @@ impl Caches {
     /// Returns whether an insert caches a content of `size` as one item.
     pub fn keeps_head(&self, size: u64) -> bool {
         size <= compute_head_bytes_max(self.items.capacity_bytes)
+    }
+
+    /// Returns the bytes of `source`, for `insert_whole`, and their hash.
+    pub fn load_content(&self, source: &dyn ReadAt) -> Result<(Bytes, ContentHash)> {
+        self.items.buffers.load_content(source)
     }
 
     /// Returns the bytes of a content that is cached whole.

@@ -8,7 +8,6 @@ use deltastore_model::{Content, ContentHash};
 
 use super::cache::Caches;
 use super::chain::{StoredChain, compute_work_limit, convert_input_error, read_whole};
-use super::head::load_content;
 use super::record::ContentId;
 use super::staging::{Base, StagedEncoding, Target, hash_content};
 use super::tokens::admits_token_delta;
@@ -19,6 +18,8 @@ use crate::{Blob, Result, StoreError};
 const SNAPSHOT_OVERHEAD_DIVISOR: u64 = 256;
 /// A client's token delta that is longer than the size divided by this is encoded again.
 const KEPT_TOKEN_DELTA_DIVISOR: u64 = 2;
+/// A client's delta of a larger content is refined, which reads only the ranges that changed.
+const REFINED_BYTES_MIN: u64 = 4 << 20;
 const SAMPLE_COUNT: u64 = 8;
 const SAMPLE_BYTES: usize = 16 << 10;
 
@@ -27,8 +28,6 @@ const SAMPLE_BYTES: usize = 16 << 10;
 pub enum Origin {
     Client,
     Node,
-    /// A node made it from a client's encoding, and has not verified it.
-    Announcement,
 }
 
 /// The input of an insert, with its header checked.
@@ -103,7 +102,7 @@ pub(super) fn create_target(
         Some(hash) => (None, hash),
         // The copy keeps the cache from holding on to a larger buffer that the input is a slice of.
         None if caches.keeps_head(size) => {
-            load_content(&source).map(|(bytes, hash)| (Some(bytes), hash))?
+            caches.load_content(&source).map(|(bytes, hash)| (Some(bytes), hash))?
         }
         None => (None, hash_content(&source, signature.as_ref())?),
     };
@@ -182,7 +181,7 @@ impl ContentStore {
             return Ok(length <= size / KEPT_TOKEN_DELTA_DIVISOR
                 && admits_token_delta(base, &received.encoding)?);
         }
-        if size <= self.options.reencode_size_max {
+        if size <= self.options.reencode_size_max && (base.is_none() || size <= REFINED_BYTES_MIN) {
             return Ok(false);
         }
         // The window heads that make up a very short snapshot are always compressible.

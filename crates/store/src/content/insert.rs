@@ -45,12 +45,6 @@ impl ContentStore {
         self.insert_from(&request, Origin::Node, &|_| ())
     }
 
-    /// Like `insert_replicated`, for an encoding that another node announced. That node has not
-    /// rebuilt it yet, so the work limit of a client's delta applies.
-    pub fn insert_announced(&self, request: InsertRequest) -> Result<Inserted> {
-        self.insert_from(&request, Origin::Announcement, &|_| ())
-    }
-
     fn insert_from(
         &self,
         request: &InsertRequest,

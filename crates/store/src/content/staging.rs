@@ -13,7 +13,6 @@ use deltastore_model::{Content, ContentHash};
 
 use super::cache::{CacheItem, Part};
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
-use super::head::load_content;
 use super::record::{ContentId, Entry, Flags, Header, IndexValue, get_hash_suffix};
 use super::spool::{Attachment, Spool, convert_to_io_error};
 use super::{ContentStore, Encoded};
@@ -199,7 +198,7 @@ impl ContentStore {
                     (Some(bytes.clone()), target.content.hash)
                 }
                 None if is_cached => {
-                    load_content(&view).map(|(bytes, hash)| (Some(bytes), hash))?
+                    self.caches.load_content(&view).map(|(bytes, hash)| (Some(bytes), hash))?
                 }
                 bytes => (bytes.clone(), hash_content(&view, target.signature.as_ref())?),
             };

@@ -19,9 +19,7 @@ fn create_store() -> Fixture {
 
 #[test]
 fn a_false_hash_is_refused_whatever_form_would_be_stored() {
-    for insert in
-        [ContentStore::insert, ContentStore::insert_replicated, ContentStore::insert_announced]
-    {
+    for insert in [ContentStore::insert, ContentStore::insert_replicated] {
         let (store, versions) = (create_store(), create_history(1, SIZE, 24));
         let mut composed_count = 0;
         for (index, bytes) in versions.iter().enumerate() {
