@@ -215,7 +215,10 @@ impl Node {
 
     /// Starts to send a delta against the content of `parent` to the other sites while it arrives.
     pub async fn begin_delta(&self, path: &FilePath, parent: VersionId) -> Option<UploadStream> {
-        self.services.coordinator.begin_delta(path, parent).await
+        /// A slow lookup of `parent` would add to the time within which the save must answer.
+        const LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(50);
+        let begin = self.services.coordinator.begin_delta(path, parent);
+        tokio::time::timeout(LOOKUP_TIMEOUT, begin).await.ok()?
     }
 
     /// Makes every site load the content of `version`, which is about to be edited. It does not wait.
