@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Shorter keys repeat so often in a large text that most candidates are wrong.
 const MAX_KEY_BYTES: usize = 64;
+const MIN_KEY_BYTES: usize = 32;
+const FILTER_BITS_PER_SLOT: usize = 16;
 /// Slots hold a sample number in their low bits, and a fingerprint above.
 const SAMPLE_BITS: u32 = 22;
 const SAMPLE_MASK: u32 = (1 << SAMPLE_BITS) - 1;
@@ -41,19 +43,28 @@ fn hash_key(bytes: &[u8], offset: usize, length: usize) -> u64 {
     hash.wrapping_add(mix(32, MULTIPLIER >> 1)).wrapping_add(mix(48, !MULTIPLIER >> 1))
 }
 
+/// A cheaper hash of the same key, from two of its words.
+#[inline(always)]
+fn hash_filter_key(bytes: &[u8], offset: usize) -> u64 {
+    let key = &bytes[offset..offset + MIN_KEY_BYTES];
+    (load_word(key, 0) ^ load_word(key, MIN_KEY_BYTES - 8).rotate_left(29)).wrapping_mul(MULTIPLIER)
+}
+
 /// Returns a hash of the first `MIN_DISTANT_MATCH_BYTES` of `bytes`.
 fn hash_long_key(bytes: &[u8]) -> u16 {
     xxh3_64(&bytes[..bytes.len().min(MIN_DISTANT_MATCH_BYTES)]) as u16
 }
 
 fn choose_stride(base_size: u64) -> usize {
-    let stride = (base_size >> 14).clamp(32, 1024).max(base_size.div_ceil(MAX_SAMPLE_COUNT));
+    let stride = (base_size >> 14).clamp(MIN_KEY_BYTES as u64, 1024).max(base_size.div_ceil(MAX_SAMPLE_COUNT));
     stride.next_power_of_two() as usize
 }
 
 pub(super) struct SparseIndex {
     /// 0 is an empty slot; sample numbers start at 1.
     slots: Vec<u32>,
+    /// A bit for each `hash_filter_key`, which spares most positions of a gap the full hash.
+    filter: Vec<u64>,
     /// A power of two, so that a scan with any odd step visits every residue.
     stride: usize,
     key_bytes: usize,
@@ -71,7 +82,8 @@ impl SparseIndex {
         let min_distant_match_bytes =
             if base.size > WINDOW_BYTES as u64 { MIN_DISTANT_MATCH_BYTES } else { key_bytes };
         let (slots, long_key_hashes) = (vec![0; slot_count], Vec::new());
-        let mut index = Self { slots, stride, key_bytes, min_distant_match_bytes, long_key_hashes };
+        let filter = vec![0; (slot_count * FILTER_BITS_PER_SLOT).div_ceil(64)];
+        let mut index = Self { slots, filter, stride, key_bytes, min_distant_match_bytes, long_key_hashes };
         let hash_part = |part_index| {
             let range = get_window_range(base.size, part_index);
             let first_sample = (range.start / stride as u64) as u32 + 1;
@@ -81,7 +93,8 @@ impl SparseIndex {
             if base.size > MAX_LOADED_BYTES {
                 long_hashes.extend(offsets.clone().map(|offset| hash_long_key(&bytes[offset..])));
             }
-            let hashes = Vec::from_iter(offsets.map(|offset| hash_key(&bytes, offset, key_bytes)));
+            let hash_sample = |offset| (hash_key(&bytes, offset, key_bytes), hash_filter_key(&bytes, offset));
+            let hashes = Vec::from_iter(offsets.map(hash_sample));
             Ok((first_sample, hashes, long_hashes))
         };
         map_small_in_order(
@@ -90,7 +103,9 @@ impl SparseIndex {
             |(first_sample, hashes, long_hashes)| {
                 index.long_key_hashes.extend(long_hashes);
                 // Of equal keys in a part the first remains, which starts the longest match in a run.
-                for (number, &hash) in hashes.iter().enumerate().rev() {
+                for (number, &(hash, filter_hash)) in hashes.iter().enumerate().rev() {
+                    let (word_index, mask) = index.locate_filter_bit(filter_hash);
+                    index.filter[word_index] |= mask;
                     let slot_index = index.get_slot_index(hash);
                     index.slots[slot_index] =
                         hash as u32 & !SAMPLE_MASK | (first_sample + number as u32);
@@ -106,6 +121,11 @@ impl SparseIndex {
         (hash >> 32) as usize & (self.slots.len() - 1)
     }
 
+    #[inline(always)]
+    fn locate_filter_bit(&self, hash: u64) -> (usize, u64) {
+        ((hash >> 36) as usize & (self.filter.len() - 1), 1 << (hash >> 58))
+    }
+
     /// Returns the first of `positions`, taken with `step`, whose key is in the index, and the
     /// base offset of that key.
     #[inline(never)]
@@ -117,10 +137,14 @@ impl SparseIndex {
     ) -> Option<(usize, u64)> {
         let mut position = positions.start;
         while position < positions.end {
-            let hash = hash_key(target, position, self.key_bytes);
-            let slot = self.slots[self.get_slot_index(hash)];
-            if (slot ^ hash as u32) & !SAMPLE_MASK == 0 && slot != 0 {
-                return Some((position, u64::from((slot & SAMPLE_MASK) - 1) * self.stride as u64));
+            let (word_index, mask) = self.locate_filter_bit(hash_filter_key(target, position));
+            if self.filter[word_index] & mask != 0 {
+                let hash = hash_key(target, position, self.key_bytes);
+                let slot = self.slots[self.get_slot_index(hash)];
+                if (slot ^ hash as u32) & !SAMPLE_MASK == 0 && slot != 0 {
+                    let offset = u64::from((slot & SAMPLE_MASK) - 1) * self.stride as u64;
+                    return Some((position, offset));
+                }
             }
             position += step;
         }
