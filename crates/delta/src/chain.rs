@@ -6,7 +6,7 @@ use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::Reader;
 use crate::frame::{Unit, decode_units};
 use crate::source::{ReadAt, check_range};
-use crate::token::{Boundary, Layout, PieceCache};
+use crate::token::{Boundary, Layout, PieceCache, TokenCache};
 use crate::window::{MAX_SINGLE_FRAME_TARGET_BYTES, WINDOW_BYTES, Window, count_windows};
 use crate::work::WorkMeter;
 use rayon::prelude::*;
@@ -44,6 +44,7 @@ pub struct Chain {
     frames: Cache<(usize, u64), Vec<u8>>,
     /// Present if `boundaries` is not empty.
     pub(crate) pieces: Option<PieceCache>,
+    pub(crate) token_cache: Option<Box<dyn TokenCache>>,
     pub(crate) work: Arc<WorkMeter>,
 }
 
@@ -108,6 +109,7 @@ impl Chain {
             base,
             pieces: (!boundaries.is_empty()).then(PieceCache::new),
             boundaries,
+            token_cache: None,
             target_size,
             switch_threshold_bytes: DEFAULT_SWITCH_THRESHOLD_BYTES,
             windows: Cache::new(WINDOW_CACHE_BYTES),

@@ -11,7 +11,6 @@ use crate::error::{DeltaError, Result};
 use crate::fold::{Fragment, Reader, create_fragments};
 use crate::instruction::{MIN_MATCH_BYTES, push_match};
 use crate::ranges::{get_length, intersect_ranges, merge_ranges};
-use crate::source::ReadAt;
 use crate::token::{Layout, LayoutWriter, Origin, PieceFragment, Space, write_token_delta};
 use crate::window::{EncodedWindow, WindowContents, get_window_range};
 use deltastore_tokens::Piece;
@@ -51,7 +50,7 @@ impl Chain {
         if self.links[link_count - 1].is_snapshot() {
             return encode_snapshot(self, options, output);
         }
-        match self.open_prefix(link_count)?.plan_composition(0)? {
+        match self.plan_composition(link_count, 0)? {
             Some(composition) => composition.write_delta(options, output),
             None => {
                 let base = self.open_suffix(link_count)?;
@@ -68,39 +67,41 @@ impl Chain {
         Self::assemble(links, Some(base), [None, None], self.work.clone())
     }
 
-    /// Returns `None` if the layouts of the links do not fit together, so that the result would be
-    /// too long even with `allowance_bytes`. The chain has a base.
-    pub(crate) fn plan_composition(&self, allowance_bytes: u64) -> Result<Option<Composition>> {
-        let assemble =
-            |links, base, layouts| Self::assemble(links, base, layouts, self.work.clone());
-        let mut lost_bytes = 0;
-        let layouts = match &self.links[..] {
-            _ if self.boundaries.is_empty() => None,
-            [only] => only
-                .token_link
-                .as_ref()
-                .map(|link| [link.base_layout.clone(), link.target_layout.clone()]),
-            _ => {
-                let base_pieces = self.list_base_pieces(&mut lost_bytes)?;
-                let base_size = self.get_plain_size(self.links.len());
-                let base = create_layout(base_size, base_pieces, &mut lost_bytes)?;
-                let target_pieces = self.list_target_pieces(&base, &mut lost_bytes)?;
-                Some([base, create_layout(self.get_target_size(), target_pieces, &mut lost_bytes)?])
-            }
+    /// Composes the first `link_count` links. Returns `None` if their layouts do not fit together,
+    /// so that the result would be too long even with `allowance_bytes`.
+    pub(crate) fn plan_composition(
+        &self,
+        link_count: usize,
+        allowance_bytes: u64,
+    ) -> Result<Option<Composition>> {
+        let (prefix, mut lost_bytes) = (self.open_prefix(link_count)?, 0);
+        let Some([base, target]) = prefix.choose_layouts(&mut lost_bytes)? else {
+            return Ok(Some(Composition { chain: prefix, layouts: None }));
         };
-        let link_bytes: u64 = self.links.iter().map(|link| link.get_encoded_size()).sum();
+        let link_bytes: u64 = prefix.links.iter().map(|link| link.get_encoded_size()).sum();
         if lost_bytes > link_bytes / MAX_LOST_DIVISOR + allowance_bytes {
             return Ok(None);
         }
-        let chain = match layouts.clone() {
-            None => assemble(self.links.clone(), self.base.clone(), [None, None])?,
-            Some([base, target]) => {
-                let tokens = assemble(Vec::new(), self.base.clone(), [Some(base.clone()), None])?;
-                let tokens: Arc<dyn ReadAt> = Arc::new(tokens);
-                assemble(self.links.clone(), Some(tokens), [Some(target), Some(base)])?
-            }
-        };
-        Ok(Some(Composition { chain, layouts }))
+        let (rest, work) = (self.links[link_count..].to_vec(), || self.work.clone());
+        let tokens = Self::assemble(rest, self.base.clone(), [Some(base.clone()), None], work())?;
+        let layouts = [Some(target.clone()), Some(base.clone())];
+        let chain = Self::assemble(prefix.links, Some(Arc::new(tokens)), layouts, work())?;
+        Ok(Some(Composition { chain, layouts: Some([base, target]) }))
+    }
+
+    /// Returns the layouts of the base and of the target, unless all links are plain.
+    fn choose_layouts(&self, lost_bytes: &mut u64) -> Result<Option<[Arc<Layout>; 2]>> {
+        if self.boundaries.is_empty() {
+            return Ok(None);
+        }
+        if let [only] = &self.links[..] {
+            let link = only.token_link.as_ref();
+            return Ok(link.map(|link| [link.base_layout.clone(), link.target_layout.clone()]));
+        }
+        let base_pieces = self.list_base_pieces(lost_bytes)?;
+        let base = create_layout(self.get_plain_size(self.links.len()), base_pieces, lost_bytes)?;
+        let target_pieces = self.list_target_pieces(&base, lost_bytes)?;
+        Ok(Some([base, create_layout(self.get_target_size(), target_pieces, lost_bytes)?]))
     }
 
     /// Returns the pieces of the base that the links tokenize.

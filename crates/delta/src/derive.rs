@@ -13,7 +13,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 /// A delta is sent once, so it may be longer by the size divided by this if that saves encoding it.
-const ALLOWANCE_DIVISOR: u64 = 32;
+const ALLOWANCE_DIVISOR: u64 = 16;
 
 /// Writes a delta from the content of `base_links` to that of `target_links`. Each is a whole chain
 /// down to its snapshot, and their last `shared_link_count` links are the same.
@@ -32,23 +32,23 @@ pub fn derive_delta(
             format!("shared_link_count is {shared_link_count}, expected 1 to {count_max}");
         return Err(DeltaError::InvalidInput(message));
     }
-    let chains = [Chain::new(base_links.to_vec(), None)?, Chain::new(target_links.to_vec(), None)?];
-    let [base, target] =
-        chains.each_ref().map(|chain| chain.open_prefix(chain.links.len() - shared_link_count));
-    let (base, target) = (base?, target?);
+    let (base, target) =
+        (Chain::new(base_links.to_vec(), None)?, Chain::new(target_links.to_vec(), None)?);
+    let [base_count, target_count] =
+        [base_links, target_links].map(|links| links.len() - shared_link_count);
     let allowance_bytes = target.get_target_size() / ALLOWANCE_DIVISOR;
-    if base.links.is_empty()
-        && let Some(composition) = target.plan_composition(allowance_bytes)?
+    if base_count == 0
+        && let Some(composition) = target.plan_composition(target_count, allowance_bytes)?
     {
         return composition.write_delta(options, output);
     }
-    if target.links.is_empty()
-        && let Some(composition) = base.plan_composition(allowance_bytes)?
+    if target_count == 0
+        && let Some(composition) = base.plan_composition(base_count, allowance_bytes)?
     {
         return composition.write_inverse(options, output);
     }
-    let contents = chains.map(|chain| Arc::new(chain) as Arc<dyn ReadAt>);
-    encode_between([&base, &target], contents, options, output)
+    let prefixes = [base.open_prefix(base_count)?, target.open_prefix(target_count)?];
+    encode_between(prefixes.each_ref(), [Arc::new(base), Arc::new(target)], options, output)
 }
 
 /// Encodes a delta between two contents, which `prefixes` make from the same base. What both copy

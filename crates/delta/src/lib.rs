@@ -67,6 +67,6 @@ pub use signature::{
 };
 pub use source::{FileSource, ReadAt};
 pub use token::{
-    TokenForm, TokenSignature, TokenTrial, encode_token_delta, get_scan_memory_bytes,
+    TokenCache, TokenForm, TokenSignature, TokenTrial, encode_token_delta, get_scan_memory_bytes,
     has_compressed_streams, limit_scan_memory, try_token_delta, write_token_signature,
 };

@@ -56,7 +56,9 @@ fn hash_long_key(bytes: &[u8]) -> u16 {
 }
 
 fn choose_stride(base_size: u64) -> usize {
-    let stride = (base_size >> 14).clamp(MIN_KEY_BYTES as u64, 1024).max(base_size.div_ceil(MAX_SAMPLE_COUNT));
+    let stride = (base_size >> 14)
+        .clamp(MIN_KEY_BYTES as u64, 1024)
+        .max(base_size.div_ceil(MAX_SAMPLE_COUNT));
     stride.next_power_of_two() as usize
 }
 
@@ -83,7 +85,8 @@ impl SparseIndex {
             if base.size > WINDOW_BYTES as u64 { MIN_DISTANT_MATCH_BYTES } else { key_bytes };
         let (slots, long_key_hashes) = (vec![0; slot_count], Vec::new());
         let filter = vec![0; (slot_count * FILTER_BITS_PER_SLOT).div_ceil(64)];
-        let mut index = Self { slots, filter, stride, key_bytes, min_distant_match_bytes, long_key_hashes };
+        let mut index =
+            Self { slots, filter, stride, key_bytes, min_distant_match_bytes, long_key_hashes };
         let hash_part = |part_index| {
             let range = get_window_range(base.size, part_index);
             let first_sample = (range.start / stride as u64) as u32 + 1;
@@ -93,7 +96,8 @@ impl SparseIndex {
             if base.size > MAX_LOADED_BYTES {
                 long_hashes.extend(offsets.clone().map(|offset| hash_long_key(&bytes[offset..])));
             }
-            let hash_sample = |offset| (hash_key(&bytes, offset, key_bytes), hash_filter_key(&bytes, offset));
+            let hash_sample =
+                |offset| (hash_key(&bytes, offset, key_bytes), hash_filter_key(&bytes, offset));
             let hashes = Vec::from_iter(offsets.map(hash_sample));
             Ok((first_sample, hashes, long_hashes))
         };

@@ -3,6 +3,7 @@
 use super::boundary::{Frontier, PieceFragment};
 use super::layout::{Entry, Layout, Space};
 use super::memory::{PIECES, PieceKey};
+use crate::chain::Chain;
 use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::{Reader, create_fragments};
 use crate::window::WINDOW_BYTES;
@@ -23,6 +24,32 @@ const MAX_CALLER_TOKEN_BYTES: usize = 512 << 10;
 const CALLER_TOKEN_FACTOR: usize = 3;
 /// What the tables of one block count toward a work limit.
 const BLOCK_WORK_BYTES: usize = 8 << 10;
+
+/// A delta uses a `TokenCache` if its pieces have the target's size divided by this. The next edit
+/// then probably changes the same ones.
+const CACHED_SIZE_DIVISOR: u64 = 3;
+
+/// Keeps the tokens of restored pieces, so that a later delta need not tokenize those. A digest
+/// identifies the bytes of a piece and how they convert.
+pub trait TokenCache: Send + Sync {
+    fn insert_tokens(&self, digest: [u8; 32], tokens: &[u8]);
+
+    /// Removes them, since the piece is being replaced.
+    fn take_tokens(&self, digest: [u8; 32]) -> Option<Vec<u8>>;
+}
+
+impl Chain {
+    /// For a chain that makes the base of the next edit.
+    pub fn with_token_cache(mut self, cache: impl TokenCache + 'static) -> Result<Self> {
+        if let Some(link) = self.links.first().and_then(|link| link.token_link.as_ref())
+            && link.target_layout.load_table()?.count_stream_bytes()
+                >= self.get_target_size() / CACHED_SIZE_DIVISOR
+        {
+            self.token_cache = Some(Box::new(cache));
+        }
+        Ok(self)
+    }
+}
 
 /// The fragments of one piece.
 type Request<'a> = (&'a Entry, &'a [PieceFragment]);
@@ -139,7 +166,7 @@ impl Converter<'_> {
             let offset = (entry.get_range(input_space).start - start) as usize;
             let input = &input[offset..][..entry.get_length(input_space)];
             let length = entry.get_length(self.output_space);
-            let convert = || self.convert_piece(entry, input).map(|converted| (converted, length));
+            let convert = || self.load_piece(entry, input).map(|converted| (converted, length));
             let converted = match fragments {
                 [only] if only.fragment.length as usize == length => Arc::new(convert()?.0),
                 _ => PIECES.get_or_load_once(self.get_cache_key(fragments), convert)?,
@@ -158,6 +185,21 @@ impl Converter<'_> {
             }
         }
         Ok(input)
+    }
+
+    fn load_piece(self, entry: &Entry, input: &[u8]) -> Result<Vec<u8>> {
+        let Some(cache) = &self.reader.chain.token_cache else {
+            return self.convert_piece(entry, input);
+        };
+        if self.output_space == Space::Bytes {
+            let bytes = self.convert_piece(entry, input)?;
+            cache.insert_tokens(self.layout.compute_digest(entry, &bytes), input);
+            return Ok(bytes);
+        }
+        match cache.take_tokens(self.layout.compute_digest(entry, input)) {
+            Some(tokens) => self.reader.chain.record_work(tokens.len()).map(|()| tokens),
+            None => self.convert_piece(entry, input),
+        }
     }
 
     fn convert_piece(self, entry: &Entry, input: &[u8]) -> Result<Vec<u8>> {

@@ -180,6 +180,15 @@ impl Layout {
         Piece { offset, length, coding: coding.expect("the table was parsed from these bytes") }
     }
 
+    /// Returns a hash of everything that determines the tokens of a piece with these `bytes`.
+    pub fn compute_digest(&self, entry: &Entry, bytes: &[u8]) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        hasher
+            .update(blake3::hash(bytes).as_bytes())
+            .update(&entry.get_length(Space::Tokens).to_le_bytes());
+        hasher.update(self.get_coding_bytes(entry)).finalize().into()
+    }
+
     /// Returns the piece at `offset` that converts in the same way as `entry` of `other`.
     pub fn find_equal_piece(
         &self,

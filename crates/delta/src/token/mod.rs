@@ -15,6 +15,7 @@ mod signature;
 mod trial;
 
 pub(crate) use boundary::{Boundary, Frontier, Origin, PieceFragment};
+pub use convert::TokenCache;
 pub use form::{TokenForm, encode_token_delta};
 pub(crate) use layout::{Layout, LayoutWriter, Space};
 pub(crate) use link::{TOKEN_DELTA_TAG, TokenLink, write_token_delta};

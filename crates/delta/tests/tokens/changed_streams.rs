@@ -3,9 +3,13 @@
 use crate::common::*;
 use crate::reference;
 use crate::support::*;
-use deltastore_delta::{Chain, EncodeOptions, Encoding, ReadAt, derive_delta, try_token_delta};
+use deltastore_delta::{
+    Chain, EncodeOptions, Encoding, ReadAt, TokenCache, derive_delta, try_token_delta,
+};
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::SliceRandom;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const OPTIONS: &EncodeOptions = &EncodeOptions::FAST;
@@ -220,4 +224,39 @@ fn an_unfolded_token_delta_with_scattered_copies_is_read_in_linear_time() {
     let chain =
         Chain::open_unfolded(delta, Arc::new(base), 8 * target.len() as u64, store).unwrap();
     assert!(read_all(&chain).unwrap() == target);
+}
+
+#[derive(Clone, Default)]
+struct TokenMap(Arc<Mutex<BTreeMap<[u8; 32], Vec<u8>>>>);
+
+impl TokenCache for TokenMap {
+    fn insert_tokens(&self, digest: [u8; 32], tokens: &[u8]) {
+        self.0.lock().insert(digest, tokens.to_vec());
+    }
+
+    fn take_tokens(&self, digest: [u8; 32]) -> Option<Vec<u8>> {
+        self.0.lock().remove(&digest)
+    }
+}
+
+#[test]
+fn an_edit_takes_the_tokens_that_the_previous_one_restored() {
+    let (mut archive, cache) = (Archive::new(3, 200_000), TokenMap::default());
+    let (mut work_ratios, mut piece_counts) = (Vec::new(), Vec::new());
+    for percent in [3, 1, 2] {
+        let base = archive.serialize();
+        (0..3).for_each(|index| archive.edit_entry(index, percent));
+        let target = archive.serialize();
+        let delta = [create_best_delta(&base, &target, false)];
+        let open = || open_chain(&delta, Some(&base)).unwrap();
+        let chains = [open().with_token_cache(cache.clone()).unwrap(), open()];
+        assert!(chains.iter().all(|chain| read_all(chain).unwrap() == target));
+        work_ratios.push(100 * chains[0].get_decoded_bytes() / chains[1].get_decoded_bytes());
+        piece_counts.push(cache.0.lock().len());
+    }
+    assert!(
+        work_ratios[0] == 100 && work_ratios[1..].iter().all(|&ratio| ratio < 90),
+        "{work_ratios:?}"
+    );
+    assert!(piece_counts[2] < 2 * piece_counts[0], "{piece_counts:?}");
 }

@@ -198,11 +198,11 @@ struct Scanner<'a> {
 impl Scanner<'_> {
     /// Returns the state at the end of the scan.
     fn scan_streams(&mut self, mut state: State) -> State {
-        let mut is_stream_start = false;
+        let (mut is_stream_start, mut tokens) = (false, Vec::new());
         loop {
             state = match state {
                 State::OutsideStream | State::Finished => state,
-                State::Deflate(state) => self.scan_deflate(state, is_stream_start),
+                State::Deflate(state) => self.scan_deflate(state, is_stream_start, &mut tokens),
                 State::Zstandard(descriptions) => self.scan_zstandard(*descriptions),
             };
             if state != State::OutsideStream {

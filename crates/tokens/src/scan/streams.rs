@@ -65,22 +65,28 @@ impl Scanner<'_> {
         ensure_valid(self.work < WORK_MAX, "the scan exceeds its work limit")
     }
 
-    /// Returns the state at the end of the stream or of the scan.
-    pub(super) fn scan_deflate(&mut self, mut state: DeflateState, mut is_first: bool) -> State {
+    /// Returns the state at the end of the stream or of the scan. `tokens` is a buffer to reuse.
+    pub(super) fn scan_deflate(
+        &mut self,
+        mut state: DeflateState,
+        mut is_first: bool,
+        tokens: &mut Vec<u8>,
+    ) -> State {
         let Ok(mut decoder) = Decoder::new(&self.window.data, self.position, &state.open_header)
         else {
             return State::OutsideStream;
         };
         loop {
-            let (open_header, mut tokens) = (decoder.get_open_header().to_vec(), Vec::new());
-            let end = self.decode_piece(&mut decoder, &mut state, &mut tokens);
+            let open_header = decoder.get_open_header().to_vec();
+            tokens.clear();
+            let end = self.decode_piece(&mut decoder, &mut state, tokens);
             let length_min = match end {
                 Ok(PieceEnd::Cut | PieceEnd::EndOfChunk) => 0,
                 Ok(PieceEnd::EndOfStream) => STREAM_BYTES_MIN,
                 Err(_) => DAMAGED_STREAM_BYTES_MIN,
             };
             let is_short = decoder.position - self.position < 8 * length_min;
-            if std::mem::take(&mut is_first) && (is_short || !is_plausible_start(&tokens)) {
+            if std::mem::take(&mut is_first) && (is_short || !is_plausible_start(tokens)) {
                 return State::OutsideStream;
             }
             let is_open = matches!(end, Ok(PieceEnd::EndOfChunk));
@@ -141,7 +147,7 @@ impl Scanner<'_> {
         &mut self,
         end: usize,
         open_header: Vec<u8>,
-        mut tokens: Vec<u8>,
+        tokens: &mut Vec<u8>,
         is_open: bool,
     ) {
         let start = std::mem::replace(&mut self.position, end);
@@ -149,7 +155,7 @@ impl Scanner<'_> {
             return;
         }
         let (offset, bytes, separators) = self.window.locate_range(start / 8..end.div_ceil(8));
-        separators::append_tokens(&separators, bytes, &mut tokens);
+        separators::append_tokens(&separators, bytes, tokens);
         let coding = Coding::Deflate(DeflateCoding {
             leading_bits: read_edge_bits(&self.window.data, start - start % 8..start),
             trailing_bits: read_edge_bits(&self.window.data, end..end.next_multiple_of(8)),
@@ -157,7 +163,7 @@ impl Scanner<'_> {
             separators,
         });
         let piece = Piece { offset, length: bytes.len(), coding };
-        self.pieces.push(FoundPiece { piece, tokens: Some(tokens), is_open });
+        self.pieces.push(FoundPiece { piece, tokens: Some(tokens.clone()), is_open });
     }
 
     /// Returns the state at the end of the frame or of the scan.
