@@ -45,6 +45,7 @@ impl CachedValue for CachedLinks {
 pub(crate) struct ReadLinks {
     name: ContentName,
     base: Option<ContentHash>,
+    link_count_max: usize,
     index: u32,
     /// Whether a receiver that lacks the content fetches it first, once for all readers of its site.
     fetches_if_absent: bool,
@@ -64,7 +65,7 @@ impl Request for ReadLinks {
     }
 
     async fn serve(self, reader: &Arc<ContentReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { name, base, index, fetches_if_absent } = self;
+        let Self { name, base, link_count_max, index, fetches_if_absent } = self;
         if fetches_if_absent {
             reader.wait_for_fetch(view, name).await;
         }
@@ -74,7 +75,7 @@ impl Request for ReadLinks {
                 let is_useful =
                     base.map(|base| store.is_useful_base(key, hash, base)).transpose()?;
                 let base = base.filter(|_| is_useful == Some(true));
-                let links = store.open_links(key, hash, base)?;
+                let links = store.open_links(key, hash, base, link_count_max)?;
                 Ok((base, links.map(|links| read_chunk(links, index)).transpose()?))
             })
         };
@@ -112,7 +113,7 @@ impl ContentReader {
     }
 
     /// Returns chunk `index` of a representation of `version` for a client that has `base`. That is
-    /// `expected` if the holder still has it.
+    /// `expected` if the holder still has it, and has no more encodings than `expected`.
     pub async fn read_chunk(
         self: &Arc<Self>,
         version: &Version,
@@ -124,7 +125,9 @@ impl ContentReader {
         let base = base.and_then(ContentName::from_version).filter(|base| base.key == name.key);
         let base = base.map(|base| base.content.hash);
         if !expected.is_some_and(Representation::is_content) {
-            let fetch = async { self.fetch_links(name, base, index).await.map(CachedLinks) };
+            let link_count_max = expected.map_or(usize::MAX, |expected| expected.lengths.len());
+            let request = ReadLinks { name, base, link_count_max, index, fetches_if_absent: false };
+            let fetch = async { self.fetch_links(request).await.map(CachedLinks) };
             // The owner's copy is in the page cache.
             let CachedLinks(chunk) = match self.rpc.get_view().is_owner(name.key) {
                 true => fetch.await?,
@@ -143,19 +146,14 @@ impl ContentReader {
         Ok(Chunk { bytes, ..Chunk::default() })
     }
 
-    async fn fetch_links(
-        self: &Arc<Self>,
-        name: ContentName,
-        base: Option<ContentHash>,
-        index: u32,
-    ) -> Outcome<Option<Chunk>> {
+    async fn fetch_links(self: &Arc<Self>, request: ReadLinks) -> Outcome<Option<Chunk>> {
         let read = |view: Arc<View>, peer: Arc<Peer>| {
             // A delta crosses the WAN by itself.
-            let fetches_if_absent = base.is_none() && Self::fetches_for_site(&view, &peer, name);
-            self.rpc.call_peer(&view, &peer, ReadLinks { name, base, index, fetches_if_absent })
+            let fetches_if_absent =
+                request.base.is_none() && Self::fetches_for_site(&view, &peer, request.name);
+            self.rpc.call_peer(&view, &peer, ReadLinks { fetches_if_absent, ..request })
         };
-        let work_bytes = ReadLinks { name, base, index, fetches_if_absent: false }.get_work_bytes();
-        self.try_content_sources(name, work_bytes, read).await
+        self.try_content_sources(request.name, request.get_work_bytes(), read).await
     }
 
     /// Returns chunk `index` of a content as a zstd frame.

@@ -35,8 +35,11 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of accepted connections that may be unauthenticated at once.
 const HANDSHAKE_COUNT_MAX: usize = 512;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// One connection is encrypted by one core, which is slower than a LAN.
-const LOCAL_BULK_CONNECTION_COUNT: usize = 4;
+/// One connection is encrypted by one core, which is slower than a LAN, and moves at most its send
+/// buffer in a round trip, which is slower than a long WAN link.
+const BULK_CONNECTION_COUNT: usize = 4;
+/// Between sites only a large transfer uses another connection, which may still be in slow start.
+const REMOTE_BUSY_CALL_COUNT: usize = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -125,7 +128,7 @@ impl ByteLimit {
 }
 
 /// The connections to one peer: interactive, background, then bulk.
-type Peer = [Mutex<Option<Arc<Caller>>>; 2 + LOCAL_BULK_CONNECTION_COUNT];
+type Peer = [Mutex<Option<Arc<Caller>>>; 2 + BULK_CONNECTION_COUNT];
 
 pub struct TcpNetwork {
     context: Arc<Context>,
@@ -188,14 +191,15 @@ impl TcpNetwork {
         let slots = &peers[peer.address][match priority {
             Priority::Interactive => 0..1,
             Priority::Background => 1..2,
-            Priority::Bulk if peer.is_remote => 2..3,
-            Priority::Bulk => 2..2 + LOCAL_BULK_CONNECTION_COUNT,
+            Priority::Bulk => 2..2 + BULK_CONNECTION_COUNT,
         }];
+        let busy_count = if peer.is_remote { REMOTE_BUSY_CALL_COUNT } else { 1 };
+        let get_load = |slot: &&Mutex<Option<Arc<Caller>>>| {
+            slot.lock().as_ref().map_or(0, |caller| caller.get_call_count() / busy_count)
+        };
         let slot = match slots {
             [slot] => slot,
-            _ => (slots.iter())
-                .min_by_key(|slot| slot.lock().as_ref().map_or(0, |caller| caller.get_call_count()))
-                .expect("every priority has a slot"),
+            _ => slots.iter().min_by_key(get_load).expect("every priority has a slot"),
         };
         let mut slot = slot.lock();
         match &*slot {

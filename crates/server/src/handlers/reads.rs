@@ -92,8 +92,9 @@ impl Reader {
             let mut chunk =
                 node.read_chunk(version, base, job.representation.as_ref(), index).await?;
             if !self.may_disclose(version, content.size, &chunk).await {
-                chunk =
-                    node.read_chunk(version, None, Some(&Representation::default()), index).await?;
+                // One encoding discloses only its own content.
+                let single = Representation { lengths: vec![0], has_base: base.is_some() };
+                chunk = node.read_chunk(version, base, Some(&single), index).await?;
             }
             return Ok((ReadResult::Chunk(chunk.representation), vec![chunk.bytes]));
         }

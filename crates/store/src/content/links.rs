@@ -13,10 +13,12 @@ use super::record::Entry;
 use super::{ContentStore, Encoded};
 use crate::{Blob, Result};
 
-/// A chain is sent as it is stored while it exceeds a snapshot by at most that divided by this,
+/// A chain is sent as it is stored while it exceeds a snapshot by at most that divided by this.
 const CHAIN_EXCESS_DIVISOR: u64 = 2;
-/// plus this many bytes.
-const CHAIN_EXCESS_BYTES: u64 = 512;
+/// Several deltas are sent as they are stored while their sum is at most a snapshot divided by this.
+const DELTA_SUM_DIVISOR: u64 = 4;
+/// Both may be this much longer.
+const EXCESS_BYTES: u64 = 512;
 
 /// Encodings that rebuild a content, its own first.
 #[derive(Clone, Debug)]
@@ -49,20 +51,31 @@ impl Links {
     }
 }
 
-/// Returns whether the chain of `entries` is not much longer than a snapshot of its content.
-fn is_compact(entries: &[Entry]) -> bool {
+fn sum_stored_bytes(entries: &[Entry]) -> u64 {
+    entries.iter().map(|entry| entry.header.stored_bytes).sum()
+}
+
+/// Returns how many of the chain of `entries` a client with `base` needs, if they are compact.
+fn count_sent_links(entries: &[Entry], base: Option<ContentHash>) -> Option<usize> {
     let (size, snapshot) = (entries[0].header.size, &entries[entries.len() - 1].header);
     let scale = size as f64 / snapshot.size.max(1) as f64;
     let snapshot_bytes = size.min((snapshot.stored_bytes as f64 * scale) as u64);
-    let chain_bytes: u64 = entries.iter().map(|entry| entry.header.stored_bytes).sum();
-    chain_bytes <= snapshot_bytes + snapshot_bytes / CHAIN_EXCESS_DIVISOR + CHAIN_EXCESS_BYTES
+    let (count, bytes_max) = match base {
+        Some(base) => {
+            let count =
+                1 + entries[1..].iter().position(|entry| entry.get_content().hash == base)?;
+            (count, snapshot_bytes / DELTA_SUM_DIVISOR)
+        }
+        None if snapshot.base.is_some() => return None,
+        None => (entries.len(), snapshot_bytes + snapshot_bytes / CHAIN_EXCESS_DIVISOR),
+    };
+    (count == 1 || sum_stored_bytes(&entries[..count]) <= bytes_max + EXCESS_BYTES).then_some(count)
 }
 
 /// Returns whether the chain of `entries` is long enough for a similar content to become a snapshot.
 fn is_half_full(entries: &[Entry]) -> bool {
-    let chain_bytes: u64 = entries.iter().map(|entry| entry.header.stored_bytes).sum();
     entries[0].header.rank >= CHAIN_DEPTH_MAX / 2
-        || chain_bytes >= CHAIN_BYTES_FACTOR / 2 * entries[0].header.size
+        || sum_stored_bytes(entries) >= CHAIN_BYTES_FACTOR / 2 * entries[0].header.size
 }
 
 impl ContentStore {
@@ -86,23 +99,22 @@ impl ContentStore {
             || is_half_full(&bases))
     }
 
-    /// Returns the stored delta of a content if that has `base`, or without `base`, its whole chain
-    /// if that is compact. Nothing is read, so only the encodings' own checksums protect them.
+    /// Returns up to `count_max` stored encodings from a content down to `base`, or without one down
+    /// to the snapshot, unless one encoding would be much shorter. Nothing is read, so only the
+    /// encodings' own checksums protect them.
     pub fn open_links(
         &self,
         key: StorageKey,
         hash: ContentHash,
         base: Option<ContentHash>,
+        count_max: usize,
     ) -> Result<Option<Links>> {
         let (mut entries, epoch) = (Vec::new(), self.storage.get_epoch());
         self.find_entries(key, hash, &mut entries)?;
-        let link_count = if base.is_some() { 1 } else { entries.len() };
-        let is_usable = match base {
-            Some(_) => entries.get(1).map(|entry| entry.get_content().hash) == base,
-            None => entries[link_count - 1].header.base.is_none() && is_compact(&entries),
-        };
+        let link_count = count_sent_links(&entries, base).filter(|&count| count <= count_max);
+        let Some(link_count) = link_count else { return Ok(None) };
         let entries = &entries[..link_count];
-        if !is_usable || entries.iter().any(|entry| self.damage.contains(entry.id)) {
+        if entries.iter().any(|entry| self.damage.contains(entry.id)) {
             return Ok(None);
         }
         let ancestors = entries[1..].iter().map(|entry| entry.get_content().hash).collect();

@@ -19,7 +19,7 @@ fn compact_chain_is_offered_as_stored_and_a_long_one_is_not() {
     store.insert_history(KEY, &versions);
     let hashes = Vec::from_iter(versions.iter().map(|version| compute_hash(version)));
     let open_links = |index: usize, base: Option<usize>| {
-        store.open_links(KEY, hashes[index], base.map(|base| hashes[base])).unwrap()
+        store.open_links(KEY, hashes[index], base.map(|base| hashes[base]), 17).unwrap()
     };
     let links = open_links(2, None).unwrap();
     assert_eq!(links.ancestors, [hashes[1], hashes[0]]);
@@ -31,6 +31,8 @@ fn compact_chain_is_offered_as_stored_and_a_long_one_is_not() {
     let blobs = links.blobs.iter().map(|blob| blob.read_bytes(0, MIB).unwrap());
     assert!(parts.concat() == Vec::from_iter(blobs).concat());
 
+    assert_eq!(open_links(2, Some(0)).unwrap().ancestors, [hashes[1]]);
+    assert!(store.open_links(KEY, hashes[2], Some(hashes[0]), 1).unwrap().is_none());
     assert!(open_links(3, None).is_none() && open_links(3, Some(1)).is_none());
     let delta = open_links(3, Some(2)).unwrap();
     assert!(delta.ancestors.is_empty());
