@@ -54,9 +54,9 @@ running node, while a script stops, erases, rolls back and reinstalls the faulty
 |---|---|---|
 | any order, with one site after another cut off | 0 of 2,000 | 1 of 2,000 |
 | and a command just before the fault, with one site cut off | 0 of 1,500 | not run |
-| and the outage moves to another site when the fault begins; the operator is usually outside it | 7 of 6,000 | at least 2 of 6,000 |
+| and the outage moves to another site when the fault begins; the operator is usually outside it | 7 of 6,000 | 2 of 8,000 |
 
-The last row counts the violations beyond those of the unchanged build, which then had unrelated failures. A fault begins only when the last has ended,
+A fault begins only when the last has ended,
 which takes an answer from every site. So at its start every site knew the latest epoch, and independent
 draws almost never undid that. The layout file also hides the first hole, unless the site is installed again from a stale site.
 
@@ -64,6 +64,7 @@ draws almost never undid that. The layout file also hides the first hole, unless
 |---|---|---|
 | A lost site got replicas on a node whose `node add` had not returned. After `rejoin`, repeating that command waited for the node's vote. | 1 of 24,000 | At a joining site the repeat needs no vote. |
 | A survivor had missed that a third site joined, and asked for `--force`, which the simulated operator withheld. | at least 3 of 60,000 | The operator's fault: the manual allows it there. |
+| Repeating `site add` was refused once a node had been added to that site. | 1 of 50,000 | It needs only its own nodes to be there. |
 
 Two more came from reading the code for this operator: a move whose next set kept a dead node never ended, and `--dead` could remove
 the only replica at a joining site.

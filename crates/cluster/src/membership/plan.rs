@@ -59,7 +59,8 @@ pub(super) fn plan_epoch(
             }
         }
         MembershipChange::AddSite { name, nodes } => {
-            if layout.find_site(name).is_none_or(|site| site.nodes != *nodes) {
+            let has_nodes = |site: &Site| nodes.iter().all(|node| site.nodes.contains(node));
+            if !layout.find_site(name).is_some_and(has_nodes) {
                 let site = Site::new(name.clone(), nodes.clone(), layout.get_partition_count());
                 next.sites.push(Site { state: SiteState::Joining, ..site });
             }
@@ -287,6 +288,16 @@ pub(super) mod tests {
             plan_epoch(&remove(true), &create_layout(2)).unwrap_err().message.contains("--dead")
         );
         assert_eq!(apply_change(&create_layout(2), remove(false)).sites[0].nodes.len(), 1);
+    }
+
+    #[test]
+    fn addition_of_a_site_can_be_repeated_after_it_has_grown() {
+        let add_site =
+            MembershipChange::AddSite { name: "c".into(), nodes: vec![create_node("c1")] };
+        let joining = plan_epoch(&add_site, &create_layout(1)).unwrap().unwrap();
+        let add_node = MembershipChange::AddNode { site: "c".into(), node: create_node("c2") };
+        let grown = plan_epoch(&add_node, &joining).unwrap().unwrap();
+        assert_eq!(plan_epoch(&add_site, &grown).unwrap(), None);
     }
 
     #[test]
