@@ -59,6 +59,7 @@ Three in ten random seeds purge versions that clients still use as parents and c
 | a purge gave no answer within 10 s | the save and the wait for its number each had a whole timeout | one deadline |
 | `pending_replication` never reached 0 | the only surviving site cannot number the record | it is not counted while one site is active |
 | a node "had not erased" | a flipped byte in a tombstone, which the checker's rebuilt index lost | none in the node, which writes it again at the start or recovery that loses it; the checker accepts a store with a recorded loss |
+| the same, in 2 of 60,000 seeds | a replay reserved the purged id as the lost base of a damaged dependant | it skips an id with a tombstone |
 
 ## Real files
 

@@ -37,6 +37,18 @@ RARE_BUGS: dict[str, tuple[int, list[Edit]]] = {
 
 # Each bug has the checker that must catch it, and its edits.
 BUGS: dict[str, tuple[str, list[Edit]]] = {
+    "purge-without-rebasing": (
+        "Convergence",
+        [("store/src/content/purge.rs", "if dependants.is_empty() {", "if !ids.is_empty() {")],
+    ),
+    "erase-before-the-purge-has-a-number": (
+        "Convergence",
+        [("cluster/src/purge/records.rs", ".await?.is_some() {", ".await.is_ok() {")],
+    ),
+    "erase-only-the-data-directory": (
+        "Purges",
+        [("cluster/src/purge/erasure.rs", "for disk in &set.disks {", "for disk in &set.disks[..1] {")],
+    ),
     "acknowledge-content-before-sync": (
         "Durability",
         [("cluster/src/content/holder.rs", "self.store.get_set().sync_keys(&keys).await?;", "")],

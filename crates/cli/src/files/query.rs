@@ -77,7 +77,11 @@ fn draw_log(path: &FilePath, versions: &[Version], text: &mut String) {
 fn describe_file(file: &ListedFile) -> String {
     let path = escape_text(file.path.as_str());
     let Some(head) = file.heads.iter().max_by_key(|head| head.time) else { return path };
-    let size = if head.deleted { "deleted".into() } else { format_bytes(head.size) };
+    let size = match (head.deleted, head.purged) {
+        (true, _) => "deleted".into(),
+        (_, true) => "purged".into(),
+        _ => format_bytes(head.size),
+    };
     let (id, time) = (head.id, head.time.strftime("%Y-%m-%d %H:%M:%SZ"));
     let line = format!("{id:.SHORT_ID_DIGITS$}  {time}  {size:>11}  {path}");
     match file.heads.len() {

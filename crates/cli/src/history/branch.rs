@@ -41,5 +41,8 @@ pub fn run_branch(command: BranchCommand, context: &Context) -> anyhow::Result<(
         let BranchReport { source, destination, revision, copied_count, .. } = &report;
         let files = format_count(report.file_count, "file");
         write_line(text, &format!("{destination} has the {files} of {source} at {revision}; this run copied {copied_count}."));
+        for path in &report.purged_paths {
+            write_line(text, &format!("{path} is left out, because its version is purged."));
+        }
     })
 }

@@ -170,7 +170,8 @@ fn write_version(text: &mut String, version: &TreeVersion) {
     };
     let source = version.copied_from.as_ref().map(|source| format!("  (from {})", source.path));
     let (id, path, source) = (version.id, &version.path, source.unwrap_or_default());
-    write_line(text, &format!("{kind:<9} {id:.SHORT_ID_DIGITS$}  {path}{source}"));
+    let mark = if version.purged { "  (purged)" } else { "" };
+    write_line(text, &format!("{kind:<9} {id:.SHORT_ID_DIGITS$}  {path}{source}{mark}"));
 }
 
 pub fn run_show(arguments: ShowArguments, context: &Context) -> anyhow::Result<()> {

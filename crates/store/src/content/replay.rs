@@ -155,8 +155,10 @@ impl<'a> Update<'a> {
     /// Reserves the id of the base of a replayed record, in case that no record for it follows.
     fn reserve_base(&mut self, id: ContentId, header: &Header, address: u64) -> Result<()> {
         let Some(prefix) = header.base else { return Ok(()) };
-        let index_key = ContentId { key: id.key, prefix }.encode_index_key();
-        if self.storage.index.get(&index_key)?.is_none() {
+        let (index, base_id) = (&self.storage.index, ContentId { key: id.key, prefix });
+        let index_key = base_id.encode_index_key();
+        if index.get(&index_key)?.is_none() && index.get(&base_id.encode_tombstone_key())?.is_none()
+        {
             let ordinal = header.ordinal.saturating_sub(1);
             let value = IndexValue::MissingBase { address, ordinal };
             self.batch.put(&index_key, &encode_value(&value));

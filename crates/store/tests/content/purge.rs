@@ -131,14 +131,18 @@ fn purge_of_a_middle_link_after_a_repair_as_snapshot_keeps_the_depth_limit() {
 
 #[test]
 fn dependant_of_a_damaged_purged_content_is_listed_for_repair() {
-    let (store, versions) = (Fixture::new(), create_history(6, 5_000, 3));
+    let (mut store, versions) = (Fixture::new(), create_history(6, 5_000, 3));
     store.insert_history(KEY, &versions);
+    store.insert(create_raw_request(OTHER_KEY, None, &create_history(7, 40_000, 1)[0])).unwrap();
+    store.sync().unwrap();
     store.flip_stored_byte(&versions[0][..64]);
     purge_and_erase(&store, &[&versions[0]]).unwrap();
     let damaged = Vec::from_iter(store.list_damaged(10).iter().map(|(_, content)| content.hash));
     assert_eq!(damaged, [compute_hash(&versions[1])]);
     store.insert_raw(None, &versions[1]);
+    store.rebuild_index();
     store.assert_readable(KEY, &versions[1..]);
+    assert!(!store.has_record(KEY, compute_hash(&versions[0])).unwrap());
 }
 
 #[test]
