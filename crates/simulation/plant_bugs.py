@@ -32,7 +32,7 @@ FORGET_EPOCH: list[Edit] = [
 # Random seeds alone must find each of these, within the given number of seeds.
 RARE_BUGS: dict[str, tuple[int, list[Edit]]] = {
     "seeds-vote-on-own-loss": (5000, VOTE_ON_OWN_LOSS),
-    "seeds-forget-epoch": (15_000, FORGET_EPOCH),
+    "seeds-forget-epoch": (20_000, FORGET_EPOCH),
 }
 
 # Each bug has the checker that must catch it, and its edits.
@@ -47,7 +47,13 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
     ),
     "erase-only-the-data-directory": (
         "Purges",
-        [("cluster/src/purge/erasure.rs", "for disk in &set.disks {", "for disk in &set.disks[..1] {")],
+        [
+            (
+                "cluster/src/purge/erasure.rs",
+                "for disk in &set.disks {",
+                "for disk in &set.disks[..1] {",
+            )
+        ],
     ),
     "acknowledge-content-before-sync": (
         "Durability",
@@ -489,11 +495,12 @@ def check_bug(name: str) -> bool:
 
 
 def check_rare_bug(name: str) -> bool:
-    """Returns whether any checker reports the bug in a random seed."""
+    """Returns whether a random seed shows the bug as a wrong answer or a split cluster."""
     seed_count, edits = RARE_BUGS[name]
     copy_sources(edits)
     arguments = ["--", "run", "--seed-count", str(seed_count)]
-    seeds = count_matches("run", arguments, r"^seed \d+: (\w+)")
+    pattern = r"^seed \d+: (Agreement|Durability|OwnSaves|Numbers|Locks)"
+    seeds = count_matches("run", arguments, pattern)
     print(
         f"{name}: {'caught' if seeds else 'MISSED'} in {seed_count} seeds: {dict(seeds)}",
         flush=True,
