@@ -39,6 +39,17 @@ impl VersionReference {
         Some(Self { path: path.clone(), id: *id, content, storage_key: *storage_key })
     }
 
+    /// Returns a reference to the content that another entry of a save uploads at `path`. It can
+    /// only be the `Upload::base` of an entry of that save.
+    pub fn for_entry(path: FilePath, content: Content, storage_key: StorageKey) -> Self {
+        Self { path, id: VersionId::default(), content, storage_key }
+    }
+
+    /// Returns whether this is a result of `for_entry`.
+    pub fn is_entry(&self) -> bool {
+        self.id == VersionId::default()
+    }
+
     /// Returns a `GET` of this version at `/v1/{resource}/{path}`.
     pub(crate) fn create_request(&self, resource: &str) -> Request {
         Request::for_path(Method::GET, resource, self.path.as_str())

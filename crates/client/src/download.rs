@@ -48,7 +48,7 @@ pub struct Download {
 }
 
 /// A local file that should hold `version`, of any path with the same storage key. If it does not,
-/// the full content is downloaded.
+/// the full content is downloaded. One with the content of the download is copied.
 #[derive(Clone, Debug)]
 pub struct LocalBase {
     pub file: PathBuf,
@@ -183,6 +183,15 @@ enum Stage {
 }
 
 impl DownloadSet {
+    /// Completes download `index` without a request, if its base has the same content.
+    fn copy_equal_base(&self, index: usize) -> Option<Result<()>> {
+        let download = &self.downloads[index];
+        let base = output::open_base(download).ok()?;
+        output::write_content(download, &Representation::default(), base, None).ok()?;
+        self.progress.add_bytes(download.version.content.size);
+        Some((self.finish)(index))
+    }
+
     /// Completes download `index` if it is small.
     fn use_first_chunk(&self, index: usize, chunk: Result<Chunk>) -> Stage {
         let download = &self.downloads[index];
@@ -252,7 +261,20 @@ impl Client {
     }
 
     async fn download_batch(self, set: Arc<DownloadSet>, batch: Batch) -> Vec<(usize, Result<()>)> {
-        let Batch { storage_key, indexes, .. } = batch;
+        let Batch { storage_key, mut indexes, .. } = batch;
+        let has_equal_base = |index: &usize| {
+            let Download { version, base, .. } = &set.downloads[*index];
+            base.as_ref().is_some_and(|base| base.version.content == version.content)
+        };
+        let equal_indexes = Vec::from_iter(indexes.iter().copied().filter(has_equal_base));
+        let (shared_set, is_empty) = (set.clone(), equal_indexes.is_empty());
+        let copy_base = move |index| Some((index, shared_set.copy_equal_base(index)?));
+        let copy_bases = move || equal_indexes.into_iter().filter_map(copy_base).collect();
+        let mut results: Vec<_> = run_job(is_empty, copy_bases).await;
+        indexes.retain(|index| results.iter().all(|(copied_index, _)| copied_index != index));
+        if indexes.is_empty() {
+            return results;
+        }
         let reads =
             Vec::from_iter(indexes.iter().map(|&index| ChunkRead::new(&set.downloads[index])));
         let chunks = self.read_chunks(Route::Content(storage_key), &reads).await;
@@ -273,7 +295,8 @@ impl Client {
                 Err(error) => (index, Err(error)),
             }
         };
-        join_all(Vec::from_iter(stages.into_iter().map(complete_download))).await
+        results.extend(join_all(Vec::from_iter(stages.into_iter().map(complete_download))).await);
+        results
     }
 
     /// Returns one result for each of `reads`, from the first node of `route` that has it.

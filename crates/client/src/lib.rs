@@ -52,5 +52,5 @@ pub use source::stat::{FileStat, TIMESTAMP_RESOLUTION};
 pub use text::MergedText;
 pub use transport::encode_url_text;
 pub use trees::Revision;
-pub use upload::DeltaCache;
 pub use upload::base_copies::remove_oldest_copies;
+pub use upload::{BaseTrial, DeltaCache};

@@ -1,12 +1,12 @@
 //! Atomic saves of any number of files.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_model::api::{
-    self, BodyFormat, ChangeEntry, ChangeReply, ChangeRequest, ChangeSource, CommitQuery,
-    SaveQuery, StageHeader, StageReply, StageResult, header,
+    self, BaseReference, BodyFormat, ChangeEntry, ChangeReply, ChangeRequest, ChangeSource,
+    CommitQuery, SaveQuery, StageHeader, StageReply, StageResult, header,
 };
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{
@@ -72,12 +72,40 @@ struct Commit<'a> {
     options: &'a CommitOptions,
     /// Also set by a 504: that attempt passed the lock check, so a later lock must not refuse it.
     is_forced: AtomicBool,
+    /// The index of each entry that another names as its base, by its folded path.
+    base_indexes: HashMap<&'a str, usize>,
 }
 
 impl Commit<'_> {
     fn get_grant(&self, entry: &SaveEntry) -> Option<LockRequestId> {
         self.options.grants.get(entry.path.get_folded()).copied()
     }
+
+    /// Returns how a request names `base`, or `None` if that is an entry without a receipt yet.
+    fn refer_to_base(&self, base: &VersionReference, receipts: &Receipts) -> Option<BaseReference> {
+        let path = base.path.to_string();
+        if !base.is_entry() {
+            return Some(BaseReference::Version(api::VersionReference { path, id: base.id }));
+        }
+        let index = *self.base_indexes.get(base.path.get_folded())?;
+        let parent = self.request.entries[index].parents.first().copied();
+        Some(BaseReference::Staged { path, parent, receipt: receipts.get(&index)?.clone() })
+    }
+}
+
+/// By the index of the entry.
+type Receipts = HashMap<usize, String>;
+
+fn index_base_entries(entries: &[SaveEntry]) -> HashMap<&str, usize> {
+    let bases = entries.iter().filter_map(SaveEntry::get_named_base).filter(|base| base.is_entry());
+    let paths: HashSet<_> = bases.map(|base| base.path.get_folded()).collect();
+    let indexed = entries.iter().map(|entry| entry.path.get_folded()).zip(0..);
+    indexed.filter(|(path, _)| paths.contains(path)).collect()
+}
+
+fn create_base_error(path: &FilePath) -> Error {
+    let message = format!("the base of path={path:?} is no other upload of this save, or needs it");
+    ErrorCode::InvalidRequest.with_message(message).into()
 }
 
 #[derive(Clone, Debug)]
@@ -86,6 +114,22 @@ pub struct SaveEntry {
     pub parents: Vec<VersionId>,
     pub attributes: BTreeMap<String, String>,
     pub source: SaveSource,
+}
+
+impl SaveEntry {
+    /// Returns the base, if it is of another file and is not the copy source.
+    fn get_named_base(&self) -> Option<&VersionReference> {
+        let SaveSource::Upload(Upload { base, copied_from: None, .. }) = &self.source else {
+            return None;
+        };
+        base.as_ref().filter(|base| base.path.get_folded() != self.path.get_folded())
+    }
+
+    /// Returns the named base if the entry has its content.
+    fn get_equal_base(&self) -> Option<&VersionReference> {
+        let SaveSource::Upload(upload) = &self.source else { return None };
+        self.get_named_base().filter(|base| upload.expected_hash == Some(base.content.hash))
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -100,6 +144,10 @@ pub struct Upload {
     pub input: UploadInput,
     /// `copied_from` or else the first parent, if it has content. It selects the holder, and is
     /// the base of a delta.
+    ///
+    /// Without `copied_from` it may be a readable version of another file, or
+    /// `VersionReference::for_entry`. The file is then stored against that, and no history shows it.
+    /// If `expected_hash` is its hash, nothing is sent. A retry must name the same base.
     pub base: Option<VersionReference>,
     /// The source of a renamed and edited file.
     pub copied_from: Option<CopySource>,
@@ -141,6 +189,7 @@ impl PlannedUpload {
             base,
             first_parent,
             copied_from,
+            names_base: entry.get_named_base().is_some(),
             is_only_entry: false,
         };
         Ok(Self { entry_index, transfer, header })
@@ -190,7 +239,9 @@ fn plan_uploads(request: &SaveRequest) -> Result<Vec<PlannedUpload>> {
     };
     Change::new(header, request.entries.iter().map(convert_entry).collect())?;
     let plan_upload = |(index, entry): (usize, &SaveEntry)| match &entry.source {
-        SaveSource::Upload(upload) => Some(PlannedUpload::new(index, entry, upload)),
+        SaveSource::Upload(upload) if entry.get_equal_base().is_none() => {
+            Some(PlannedUpload::new(index, entry, upload))
+        }
         _ => None,
     };
     request.entries.iter().enumerate().filter_map(plan_upload).collect()
@@ -226,29 +277,36 @@ fn add_save_headers(request: Request, commit: &Commit) -> Request {
     request.with_header(header::PREDECESSORS, ids.join(","))
 }
 
-/// Returns the request that commits the change with `receipts`, which are by the index of the entry.
+/// Returns the request that commits the change with `receipts`.
 fn create_commit_request(
     commit @ Commit { request, .. }: &Commit,
-    mut receipts: HashMap<usize, String>,
+    receipts: Receipts,
 ) -> Result<Arc<Request>> {
-    let convert_entry = |(index, entry): (usize, &SaveEntry)| ChangeEntry {
-        path: entry.path.to_string(),
-        parents: entry.parents.clone(),
-        attributes: entry.attributes.clone(),
-        grant: commit.get_grant(entry),
-        source: match &entry.source {
-            SaveSource::Deletion => ChangeSource::Deletion,
-            SaveSource::Copy(source) => ChangeSource::Copy(convert_copy_source(source)),
-            SaveSource::Upload(_) => {
-                ChangeSource::Receipt(receipts.remove(&index).expect("every upload is staged"))
-            }
-        },
+    let convert_entry = |(index, entry): (usize, &SaveEntry)| {
+        Ok(ChangeEntry {
+            path: entry.path.to_string(),
+            parents: entry.parents.clone(),
+            attributes: entry.attributes.clone(),
+            grant: commit.get_grant(entry),
+            source: match &entry.source {
+                SaveSource::Deletion => ChangeSource::Deletion,
+                SaveSource::Copy(source) => ChangeSource::Copy(convert_copy_source(source)),
+                SaveSource::Upload(_) => match entry.get_equal_base() {
+                    Some(base) => ChangeSource::Base(
+                        commit
+                            .refer_to_base(base, &receipts)
+                            .ok_or_else(|| create_base_error(&entry.path))?,
+                    ),
+                    None => ChangeSource::Receipt(receipts[&index].clone()),
+                },
+            },
+        })
     };
     let body = ChangeRequest {
         message: request.message.clone(),
         author: request.author.clone(),
         time: request.time,
-        entries: request.entries.iter().enumerate().map(convert_entry).collect(),
+        entries: request.entries.iter().enumerate().map(convert_entry).collect::<Result<_>>()?,
     };
     let post_request = add_save_headers(Request::new(Method::POST, "/v1/changes"), commit);
     post_request
@@ -289,24 +347,27 @@ impl Client {
         let is_short = has_one_short_upload(&request);
         let plan = move || plan_uploads(&request).map(|uploads| (request, uploads));
         let (request, uploads) = run_job(is_short, plan).await?;
-        let commit = &Commit { request: &request, options, is_forced: options.is_forced.into() };
+        let (is_forced, base_indexes) =
+            (options.is_forced.into(), index_base_entries(&request.entries));
+        let commit = &Commit { request: &request, options, is_forced, base_indexes };
+        let equal_bases = request.entries.iter().filter_map(SaveEntry::get_equal_base);
+        progress.add_bytes(equal_bases.map(|base| base.content.size).sum());
         if let [upload] = &uploads[..]
+            && !upload.transfer.names_base
             && fits_in_query(&request)
         {
             return Ok(vec![self.save_file(commit, upload, progress).await?]);
         }
         let receipt_file = &ReceiptFile::open(self.cache_directory.as_deref()).await;
-        let (mut receipts, mut unstaged) = (HashMap::new(), Vec::new());
-        for upload in &uploads {
-            let key = receipt_file.has_restored_receipts().then(|| upload.compute_receipt_key());
-            if let Some(receipt) = key.flatten().and_then(|key| receipt_file.find_receipt(&key)) {
-                progress.add_bytes(upload.get_size());
-                receipts.insert(upload.entry_index, receipt);
-            } else {
-                unstaged.push(upload.clone());
+        let resumes = receipt_file.has_restored_receipts();
+        let staging = self.stage_in_order(commit, &uploads, receipt_file, resumes, progress);
+        let receipts = match staging.await {
+            // The restored receipt of a base may be of another site, user or cluster.
+            Err(error) if resumes && error.get_code() == Some(ErrorCode::InvalidRequest) => {
+                self.stage_in_order(commit, &uploads, receipt_file, false, progress).await?
             }
-        }
-        receipts.extend(self.stage_uploads(&unstaged, receipt_file, progress).await?);
+            receipts => receipts?,
+        };
         let versions = self.commit_change(commit, &uploads, receipt_file, receipts).await?;
         receipt_file.remove_file().await;
         Ok(versions)
@@ -387,13 +448,50 @@ impl Client {
         self.upload_input(&transfer, policy, progress, attempt).await
     }
 
-    /// Returns the receipt of each upload by the index of its entry.
+    /// Stages each of `uploads` after the one that is its base. With `resumes`, it skips those whose
+    /// receipts an earlier process has kept.
+    async fn stage_in_order(
+        &self,
+        commit: &Commit<'_>,
+        uploads: &[PlannedUpload],
+        receipt_file: &ReceiptFile,
+        resumes: bool,
+        progress: &Progress,
+    ) -> Result<Receipts> {
+        let (mut receipts, mut waiting) = (Receipts::new(), Vec::from_iter(uploads));
+        while let Some(&first) = waiting.first() {
+            let (waiting_count, mut unstaged) = (waiting.len(), Vec::new());
+            for planned in std::mem::take(&mut waiting) {
+                let base = planned.transfer.base.as_ref().filter(|_| planned.transfer.names_base);
+                let base = base.map(|base| commit.refer_to_base(base, &receipts));
+                if base == Some(None) {
+                    waiting.push(planned);
+                    continue;
+                }
+                let mut upload = planned.clone();
+                upload.header.base = base.flatten();
+                let key = resumes.then(|| upload.compute_receipt_key()).flatten();
+                if let Some(receipt) = key.and_then(|key| receipt_file.find_receipt(&key)) {
+                    progress.add_bytes(upload.get_size());
+                    receipts.insert(upload.entry_index, receipt);
+                } else {
+                    unstaged.push(upload);
+                }
+            }
+            if waiting.len() == waiting_count {
+                return Err(create_base_error(&first.transfer.path));
+            }
+            receipts.extend(self.stage_uploads(&unstaged, receipt_file, progress).await?);
+        }
+        Ok(receipts)
+    }
+
     async fn stage_uploads(
         &self,
         uploads: &[PlannedUpload],
         receipt_file: &ReceiptFile,
         progress: &Progress,
-    ) -> Result<HashMap<usize, String>> {
+    ) -> Result<Receipts> {
         let inline_items = (0..uploads.len())
             .filter(|&index| uploads[index].is_inline())
             .map(|index| (index, uploads[index].transfer.storage_key, uploads[index].get_size()));
@@ -492,7 +590,7 @@ impl Client {
         commit @ Commit { request, .. }: &Commit<'_>,
         uploads: &[PlannedUpload],
         receipt_file: &ReceiptFile,
-        receipts: HashMap<usize, String>,
+        receipts: Receipts,
     ) -> Result<Vec<SavedVersion>> {
         // A restored receipt may be of another site, user or cluster.
         let needs_staging = |error: &Error| match error.get_code() {
@@ -510,8 +608,15 @@ impl Client {
                     // A hedged attempt may have staged them meanwhile.
                     if Arc::ptr_eq(&latest_request, &sent_request) {
                         receipt_file.remove_file().await;
-                        let receipts =
-                            self.stage_uploads(uploads, receipt_file, &Progress::default()).await?;
+                        let receipts = self
+                            .stage_in_order(
+                                commit,
+                                uploads,
+                                receipt_file,
+                                false,
+                                &Progress::default(),
+                            )
+                            .await?;
                         *latest_request = create_commit_request(commit, receipts)?;
                     }
                     let renewed_request = latest_request.clone();

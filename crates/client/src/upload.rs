@@ -1,6 +1,7 @@
 //! Chooses how one large input is sent: as a delta if the site holds its base, or else whole.
 
 pub(crate) mod base_copies;
+mod base_trial;
 mod delta_cache;
 mod resumable;
 
@@ -14,6 +15,7 @@ use deltastore_model::api::{BodyFormat, VersionQuery};
 use deltastore_model::{ContentHash, CopySource, ErrorCode, FilePath, StorageKey, VersionId};
 use hyper::Method;
 
+pub use self::base_trial::BaseTrial;
 pub use self::delta_cache::DeltaCache;
 use self::resumable::{ProgressTracker, UploadStream};
 use crate::client::run_blocking;
@@ -47,6 +49,8 @@ pub(crate) struct Transfer {
     pub base: Option<VersionReference>,
     pub first_parent: Option<VersionId>,
     pub copied_from: Option<CopySource>,
+    /// Whether `base` is of another file, and is not `copied_from`.
+    pub names_base: bool,
     /// Whether the save has no other entry.
     pub is_only_entry: bool,
 }
@@ -113,7 +117,7 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn preload_base(&self, base: &VersionReference) {
-        if base.content.size < PRELOADED_BYTES_MIN {
+        if base.content.size < PRELOADED_BYTES_MIN || base.is_entry() {
             return;
         }
         let (client, route) = (self.clone(), Route::Content(base.storage_key));
@@ -176,7 +180,11 @@ impl Client {
         if let Some(delta) = self.find_cached_delta(transfer) {
             return Ok(Some(delta));
         }
-        let mut base = self.fetch_signature(transfer).await?;
+        let size_min = transfer.source.get_size() / BASE_SIZE_RATIO_MAX;
+        let Some(base) = transfer.base.as_ref().filter(|base| base.content.size >= size_min) else {
+            return Ok(None);
+        };
+        let mut base = self.fetch_signature(base).await?.map(|found| (base.content.hash, found));
         if transfer.source.get_size() > SAMPLED_BYTES_MIN {
             let source = transfer.source.clone();
             let is_useful = move |(_, signature): &(_, _)| {
@@ -196,14 +204,10 @@ impl Client {
         Some(Delta { base_hash, source: DeltaSource::Encoded { target_hash, body } })
     }
 
-    async fn fetch_signature(
-        &self,
-        transfer: &Transfer,
-    ) -> Result<Option<(ContentHash, Signature)>> {
-        let size_min = transfer.source.get_size() / BASE_SIZE_RATIO_MAX;
-        let Some(base) = transfer.base.as_ref().filter(|base| base.content.size >= size_min) else {
+    async fn fetch_signature(&self, base: &VersionReference) -> Result<Option<Signature>> {
+        if base.is_entry() {
             return Ok(None);
-        };
+        }
         let request = &base.create_request("signature");
         let policy = Policy::for_transfer(base.content.size);
         let fetch = |endpoint| async move {
@@ -212,8 +216,8 @@ impl Client {
             let signature = run_blocking(move || Signature::parse(&bytes)).await;
             signature.map_err(|error| response.create_reply_error(format!("is invalid: {error}")))
         };
-        match self.run_attempts(Route::Content(transfer.storage_key), policy, fetch).await {
-            Ok(signature) => Ok(Some((base.content.hash, signature))),
+        match self.run_attempts(Route::Content(base.storage_key), policy, fetch).await {
+            Ok(signature) => Ok(Some(signature)),
             // The full content needs no base, and the save reports a parent that does not exist.
             Err(Error::Api(error))
                 if matches!(

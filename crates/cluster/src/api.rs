@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use deltastore_model::{
-    ChangeNumber, ContentHash, CopySource, FileHeads, FilePath, Lock, Name, PathPrefix, Result,
-    Version, VersionId,
+    ChangeNumber, Content, ContentHash, CopySource, FileHeads, FilePath, Lock, Name, PathPrefix,
+    Result, StorageKey, Version, VersionId,
 };
 use deltastore_store::{ContentInfo, ContentInput};
 use serde::{Deserialize, Serialize};
@@ -25,14 +25,24 @@ pub struct EntryRequest {
 pub enum EntrySource {
     Deletion,
     Copy(CopySource),
+    /// The content of this base.
+    Base(StorageBase),
     Upload(Upload),
     Staged(StagedContent),
 }
 
+/// A content whose storage key a version takes instead of its parent's, without recording that. The
+/// caller has checked that the user may read it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StorageBase {
+    pub key: StorageKey,
+    pub content: Content,
+}
+
 #[derive(Clone)]
 pub struct Upload {
-    /// The base of an encoded input must be the content of `copied_from`, or else of the first
-    /// parent.
+    /// The base of an encoded input must be `StageRequest::base`, or else the content of
+    /// `copied_from`, or else that of the first parent.
     pub input: ContentInput,
     pub expected_hash: Option<ContentHash>,
     /// The source of a rename or copy that was also edited.
@@ -58,6 +68,7 @@ pub struct UploadPlan {
 pub struct StageRequest {
     pub path: FilePath,
     pub first_parent: Option<VersionId>,
+    pub base: Option<StorageBase>,
     pub upload: Upload,
 }
 
@@ -67,13 +78,24 @@ pub struct StagedContent {
     pub(crate) name: ContentName,
     pub(crate) receipt: Receipt,
     pub(crate) copied_from: Option<CopySource>,
+    /// Whether the storage key is that of a `StorageBase`.
+    pub(crate) has_base: bool,
     /// The encoding that is being pushed to the other sites.
     pub(crate) transfer: Option<Transfer>,
 }
 
 impl StagedContent {
-    pub fn get_content(&self) -> deltastore_model::Content {
+    pub fn get_content(&self) -> Content {
         self.name.content
+    }
+
+    pub fn to_storage_base(&self) -> StorageBase {
+        StorageBase { key: self.name.key, content: self.name.content }
+    }
+
+    /// Returns this content for another file of the same change.
+    pub fn into_duplicate(self) -> Self {
+        Self { copied_from: None, has_base: true, ..self }
     }
 }
 

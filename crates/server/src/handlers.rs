@@ -2,6 +2,7 @@
 
 pub mod administration;
 pub mod backups;
+mod bases;
 pub mod batches;
 pub mod changes;
 pub mod downloads;

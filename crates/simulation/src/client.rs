@@ -423,7 +423,9 @@ async fn stage_upload(
         stream_upload(&node, &mut request).await;
         let EntrySource::Upload(upload) = request.source else { unreachable!() };
         let (path, first_parent) = (request.path, request.parents.first().copied());
-        node.stage_contents(vec![StageRequest { path, first_parent, upload }]).await.remove(0)
+        node.stage_contents(vec![StageRequest { path, first_parent, base: None, upload }])
+            .await
+            .remove(0)
     };
     machine.send_request(("stage", byte_count), stage).await.map(EntrySource::Staged)
 }

@@ -34,7 +34,7 @@ impl ReadAt for Slice {
     }
 }
 
-fn open_base(download: &Download) -> io::Result<Arc<dyn ReadAt>> {
+pub(super) fn open_base(download: &Download) -> io::Result<Arc<dyn ReadAt>> {
     // Opening a pipe would block.
     let base = download.base.as_ref().filter(|base| base.file.is_file());
     let file = File::open(&base.ok_or(io::ErrorKind::NotFound)?.file)?;

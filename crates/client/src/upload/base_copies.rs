@@ -28,7 +28,7 @@ const TOTAL_BYTES_MAX: u64 = 2 << 30;
 /// are wasted if the file turns out to be rewritten.
 const EARLY_SIZE_DIVISOR: u64 = 16;
 
-fn get_copy_path(cache_directory: &Path, hash: ContentHash) -> PathBuf {
+pub(super) fn get_copy_path(cache_directory: &Path, hash: ContentHash) -> PathBuf {
     cache_directory.join(DIRECTORY_NAME).join(hash.to_string())
 }
 
@@ -62,7 +62,9 @@ impl Client {
         let directory = self.cache_directory.clone().filter(|_| keeps_copy)?;
         let target_hash = source.get_expected_hash()?;
         let base_hash = transfer.base.as_ref().map(|base| base.content.hash);
-        let base_hash = base_hash.filter(|&hash| has_copy(&directory, hash));
+        let base_hash = base_hash.filter(|&hash| {
+            has_copy(&directory, hash) && self.find_cached_delta(transfer).is_none()
+        });
         let (mut writer, body) = BodyWriter::create((size / EARLY_SIZE_DIVISOR) as usize);
         let task = tokio::task::spawn_blocking(move || {
             let base_path = base_hash.map(|hash| get_copy_path(&directory, hash));

@@ -88,6 +88,14 @@ impl DeltaCache {
         self.free_bytes.store(DELTA_BYTES_MAX, Ordering::Relaxed);
     }
 
+    /// Keeps `delta` if there is room for it.
+    pub(super) fn insert_delta(&self, base: ContentHash, target: ContentHash, delta: Vec<u8>) {
+        let subtract = |free_bytes: usize| free_bytes.checked_sub(delta.len());
+        if self.free_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract).is_ok() {
+            self.deltas.lock().insert((base, target), delta.into());
+        }
+    }
+
     pub fn find_delta(&self, base: ContentHash, target: ContentHash) -> Option<Bytes> {
         self.deltas.lock().get(&(base, target)).cloned()
     }
@@ -140,7 +148,7 @@ impl DeltaCache {
         self.get_signature_path(path).exists()
     }
 
-    fn read_signature(&self, path: &FilePath, hash: ContentHash) -> Option<Signature> {
+    pub(super) fn read_signature(&self, path: &FilePath, hash: ContentHash) -> Option<Signature> {
         Signature::parse(fs::read(self.get_signature_path(path)).ok()?.strip_prefix(&hash.0)?).ok()
     }
 

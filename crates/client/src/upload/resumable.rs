@@ -104,7 +104,7 @@ impl UploadStream {
     ) -> Arc<Self> {
         let query = CreateUploadQuery {
             path: transfer.path.to_string(),
-            size: delta.is_none().then(|| transfer.source.get_size()),
+            size: (delta.is_none() && !transfer.names_base).then(|| transfer.source.get_size()),
             parent: transfer.first_parent,
             copy_path: transfer.copied_from.as_ref().map(|source| source.path.to_string()),
             copy_version: transfer.copied_from.as_ref().map(|source| source.id),

@@ -23,6 +23,10 @@ const DELIVERY_OVERHEAD_BYTES: u64 = 8 << 10;
 /// The contents of one change that are in flight to one site.
 const WINDOW_LENGTH: usize = 2048;
 
+/// Each stage of a delivery takes a round trip. Beyond them, a delta may arrive before its base, and
+/// its receiver asks for another form.
+const STAGE_COUNT_MAX: usize = 16;
+
 /// Counts the requests of a save that carry its record and may have been received.
 #[derive(Clone, Default)]
 pub(super) struct CommitTracker(Arc<AtomicUsize>);
@@ -50,6 +54,26 @@ pub(super) struct Delivery {
     pub tracker: CommitTracker,
     /// See `Replicate`.
     pub is_optional: bool,
+}
+
+/// Returns the indexes of `contents` by height: the length of the longest sequence of deltas that the
+/// change builds on one. Delivered from the highest, each delta finds its base.
+fn plan_stages(contents: &[HeldContent]) -> Vec<Vec<usize>> {
+    let indexes: BTreeMap<_, _> = contents.iter().map(|held| held.name.get_id()).zip(0..).collect();
+    let find_base = |&index: &usize| {
+        let name = contents[index].name;
+        indexes.get(&(name.key, name.parent?)).copied().filter(|&base| base != index)
+    };
+    let mut heights = vec![0; contents.len()];
+    for index in 0..contents.len() {
+        let bases = std::iter::successors(find_base(&index), find_base);
+        for (base, height) in bases.zip(1..=STAGE_COUNT_MAX - 1) {
+            heights[base] = height.max(heights[base]);
+        }
+    }
+    let mut stages = vec![Vec::new(); STAGE_COUNT_MAX];
+    heights.into_iter().enumerate().for_each(|(index, height)| stages[height].push(index));
+    stages
 }
 
 impl SaveCoordinator {
@@ -101,14 +125,14 @@ impl SaveCoordinator {
                     .fetch_update(Ordering::SeqCst, Ordering::SeqCst, add_request)
                     .is_ok()
         };
-        let deliver = |index: usize| {
+        let deliver = |index: usize, is_base: bool| {
             let (held, window, reserve_space) = (&contents[index], &window, &reserve_space);
             async move {
                 let size_kib =
                     (held.name.content.size >> 10).min(u64::from(WINDOW_KIB / 16)) as u32;
                 let _permit = window.acquire_many(size_kib).await;
                 let (request, _lease) = self.create_request(delivery, held, None).await;
-                if reserve_space(&request) {
+                if !is_base && reserve_space(&request) {
                     return Outcome::Ok(Either::Left(request));
                 }
                 let receipt = request.send_to_site(&self.rpc, view, site).await?;
@@ -119,19 +143,24 @@ impl SaveCoordinator {
         if contents.len() > WINDOW_LENGTH {
             receipts = self.acknowledge_copies(view, site, contents.iter().collect()).await;
         }
-        let mut indexes = Vec::from_iter(0..contents.len());
-        indexes.retain(|&index| !receipts.contains_key(&contents[index].name.get_id()));
+        let mut stages = plan_stages(contents);
+        for indexes in &mut stages {
+            indexes.retain(|&index| !receipts.contains_key(&contents[index].name.get_id()));
+        }
         let mut commit = CommitAtSite {
             record: record.clone(),
             contents: Vec::new(),
             receipts: receipts.into_iter().map(|(id, receipt)| (receipt, id)).collect(),
             origin_receipts: collect_distinct(contents.iter().flat_map(|held| &held.receipt)),
         };
-        let mut results = stream::iter(indexes).map(deliver).buffer_unordered(WINDOW_LENGTH);
-        while let Some(result) = results.try_next().await? {
-            match result {
-                Either::Left(request) => commit.contents.push(request),
-                Either::Right(receipt) => commit.receipts.push(receipt),
+        for (height, indexes) in stages.into_iter().enumerate().rev() {
+            let deliveries = stream::iter(indexes).map(|index| deliver(index, height > 0));
+            let mut results = deliveries.buffer_unordered(WINDOW_LENGTH);
+            while let Some(result) = results.try_next().await? {
+                match result {
+                    Either::Left(request) => commit.contents.push(request),
+                    Either::Right(receipt) => commit.receipts.push(receipt),
+                }
             }
         }
         Ok(commit)

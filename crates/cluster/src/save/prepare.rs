@@ -16,7 +16,8 @@ use tokio::time::Instant;
 use super::coordinator::{HeldContent, SaveCoordinator};
 use super::participant::{StoreContent, StoredContent, check_local_quorum};
 use crate::api::{
-    EntryRequest, EntrySource, SaveOutcome, StageRequest, StagedContent, Upload, UploadPlan,
+    EntryRequest, EntrySource, SaveOutcome, StageRequest, StagedContent, StorageBase, Upload,
+    UploadPlan,
 };
 use crate::content::{ContentName, Transfer, UploadShape, UploadStream};
 use crate::rpc::{REQUEST_TIMEOUT, compute_transfer_timeout, retry_until};
@@ -25,7 +26,7 @@ use crate::terms::Receipt;
 /// Uploads of one request that are stored at a time. They share syncs.
 const STORE_CONCURRENCY: usize = 256;
 
-/// What a new version inherits from its copy source, or else from its first parent.
+/// What a new version inherits from its base or its copy source, or else from its first parent.
 #[derive(Clone, Copy)]
 struct Lineage {
     partition: Partition,
@@ -38,15 +39,24 @@ struct References<'a> {
     path: &'a FilePath,
     parents: &'a [VersionId],
     copied_from: Option<&'a CopySource>,
+    base: Option<StorageBase>,
 }
 
 impl EntrySource {
     fn get_copy_source(&self) -> Option<&CopySource> {
         match self {
-            Self::Deletion => None,
+            Self::Deletion | Self::Base(_) => None,
             Self::Copy(source) => Some(source),
             Self::Upload(upload) => upload.copied_from.as_ref(),
             Self::Staged(staged) => staged.copied_from.as_ref(),
+        }
+    }
+
+    fn get_base(&self) -> Option<StorageBase> {
+        match self {
+            Self::Base(base) => Some(*base),
+            Self::Staged(staged) if staged.has_base => Some(staged.to_storage_base()),
+            _ => None,
         }
     }
 }
@@ -92,11 +102,14 @@ impl References<'_> {
             })?);
         }
         let partition = layout.get_partition(self.path.get_depot());
-        Ok(match ancestors.first() {
-            Some(Version { entry, .. }) => {
+        Ok(match (self.base, ancestors.first()) {
+            (Some(StorageBase { key, content }), _) => {
+                Lineage { partition, key, base: Some(content) }
+            }
+            (None, Some(Version { entry, .. })) => {
                 Lineage { partition, key: entry.storage_key, base: entry.content }
             }
-            None => Lineage { partition, key: self.path.compute_storage_key(), base: None },
+            (None, None) => Lineage { partition, key: self.path.compute_storage_key(), base: None },
         })
     }
 }
@@ -119,13 +132,20 @@ impl SaveCoordinator {
         self.check_writable(&entries[0].path)?;
         let create_references = |index: usize| {
             let EntryRequest { path, parents, source, .. } = &requests[index];
-            References { path, parents, copied_from: source.get_copy_source() }
+            References {
+                path,
+                parents,
+                copied_from: source.get_copy_source(),
+                base: source.get_base(),
+            }
         };
         let lineages =
             self.find_lineages((0..requests.len()).map(create_references).collect()).await;
         let lineages = lineages.into_iter().collect::<Result<Vec<_>>>()?;
         for (request, Lineage { key, base, .. }) in requests.iter().zip(&lineages) {
-            if let (EntrySource::Copy(_), Some(content)) = (&request.source, base) {
+            if let (EntrySource::Copy(_) | EntrySource::Base(_), Some(content)) =
+                (&request.source, base)
+            {
                 self.purged.check_save(&request.path, (*key, content.hash))?;
             }
         }
@@ -176,7 +196,7 @@ impl SaveCoordinator {
         let coordinator = self.clone();
         let find_shape = async move {
             let (parents, copied_from) = (first_parent.as_slice(), copied_from.as_ref());
-            let references = References { path: &path, parents, copied_from };
+            let references = References { path: &path, parents, copied_from, base: None };
             let Lineage { key, base, .. } =
                 coordinator.find_lineages(vec![references]).await.pop()?.ok()?;
             let base = base.filter(|base| !coordinator.purged.contains((key, base.hash)));
@@ -205,11 +225,12 @@ impl SaveCoordinator {
     ) -> Vec<Result<StagedContent>> {
         let start_time = Instant::now();
         let create_references = |index: usize| {
-            let StageRequest { path, first_parent, upload } = &requests[index];
+            let StageRequest { path, first_parent, base, upload } = &requests[index];
             References {
                 path,
                 parents: first_parent.as_slice(),
                 copied_from: upload.copied_from.as_ref(),
+                base: *base,
             }
         };
         let lineages =
@@ -220,10 +241,11 @@ impl SaveCoordinator {
                 let lineage = lineage?;
                 // The client tries another node at once, instead of waiting for retries here.
                 check_local_quorum(&coordinator.rpc.get_view(), lineage.partition)?;
-                let copied_from = request.upload.copied_from.clone();
+                let (copied_from, has_base) =
+                    (request.upload.copied_from.clone(), request.base.is_some());
                 let (name, StoredContent { receipt, transfer, .. }) =
                     coordinator.store_upload(request.upload, lineage, false, start_time).await?;
-                Ok(StagedContent { name, receipt, copied_from, transfer })
+                Ok(StagedContent { name, receipt, copied_from, has_base, transfer })
             })
         };
         stream::iter(requests.into_iter().zip(lineages).enumerate())
@@ -276,7 +298,7 @@ impl SaveCoordinator {
         let Lineage { partition, key, base } = lineage;
         Ok(match source {
             EntrySource::Deletion => None,
-            EntrySource::Copy(_) => base.map(|content| HeldContent {
+            EntrySource::Copy(_) | EntrySource::Base(_) => base.map(|content| HeldContent {
                 partition,
                 name: ContentName { key, content, parent: None },
                 receipt: None,
@@ -345,7 +367,7 @@ impl SaveCoordinator {
         let parent_hash = parent.map(|parent| parent.hash);
         if let Some(base) = encoding_base.flatten().filter(|&base| Some(base) != parent_hash) {
             return refuse(format!(
-                "base={base} is not the content of the first parent; encode against that"
+                "base={base} is not the content of the first parent or named base; encode against that"
             ));
         }
         let transfer_timeout = compute_transfer_timeout(

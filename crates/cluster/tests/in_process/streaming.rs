@@ -214,7 +214,7 @@ async fn stream_of_another_size_is_discarded() {
 async fn staged_upload_is_not_sent_again_by_its_change() {
     let (setup, content) = (Setup::start().await, generate_content(1));
     let upload = setup.send_first_half(&content, None).await;
-    let request = StageRequest { path: setup.path.clone(), first_parent: None, upload };
+    let request = StageRequest { path: setup.path.clone(), first_parent: None, base: None, upload };
     let staged = setup.origin.stage_contents(vec![request]).await.remove(0).unwrap();
     let node = setup.fixture.get_node("a3");
     let version = save_source(&node, &setup.path, &[], EntrySource::Staged(staged)).await.unwrap();

@@ -60,6 +60,17 @@ impl From<BodyFormat> for String {
     }
 }
 
+/// A content that a file is stored against. The file takes its storage key, and nothing else of it:
+/// no version shows the base.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum BaseReference {
+    /// Needs the right to read it.
+    Version(VersionReference),
+    /// Another file of the same change, with the `path` and `parent` that it was staged with.
+    Staged { path: String, parent: Option<VersionId>, receipt: String },
+}
+
 /// The header of one frame in the body of `POST /v1/stage`; the payload is the content in `format`.
 /// Any node accepts it, and the owner of the storage key saves a hop. The reply is a `StageReply`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -70,6 +81,9 @@ pub struct StageHeader {
     pub parent: Option<VersionId>,
     /// The source of a renamed and edited file, which takes the role of the first parent.
     pub copied_from: Option<VersionReference>,
+    /// Takes the role of the first parent as the base of a delta. Not with `copied_from`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<BaseReference>,
     /// Checked against the content.
     pub hash: Option<ContentHash>,
     #[serde(default)]
@@ -136,6 +150,8 @@ pub struct ChangeEntry {
 pub enum ChangeSource {
     Deletion,
     Copy(VersionReference),
+    /// The content of this base. Unlike a copy, the version does not show where it is from.
+    Base(BaseReference),
     /// From `POST /v1/stage`, with the same path and first parent.
     Receipt(String),
 }
@@ -163,7 +179,7 @@ pub struct CreateUploadQuery {
     pub path: String,
     /// The size of a raw content. With it, the node encodes the bytes and sends them to the other
     /// sites while they arrive. That work is discarded if the save has another size, first parent
-    /// or copy source.
+    /// or copy source, or names a base.
     pub size: Option<u64>,
     /// The first parent of the save.
     pub parent: Option<VersionId>,

@@ -1,10 +1,11 @@
 //! Staging of many contents in one request, and what other batches share.
 
 use bytes::Bytes;
-use deltastore_cluster::{StageRequest, Upload};
+use deltastore_cluster::{StageRequest, StorageBase, Upload};
 use deltastore_model::api::*;
 use deltastore_model::{FilePath, Result, Version, VersionId};
 
+use super::bases::resolve_bases;
 use super::saves::{CONTENT_MEMORY_FACTOR, create_input, parse_copy_source};
 use crate::auth::ReceiptScope;
 use crate::http::*;
@@ -68,11 +69,16 @@ async fn parse_frame(
     call: &Call,
     header: StageHeader,
     payload: Bytes,
+    base: Option<Result<StorageBase>>,
 ) -> Result<(StageRequest, StagedFrame)> {
     let principal = &call.principal;
     let (path, first_parent) = (principal.parse_writable(&header.path)?, header.parent);
     let source = header.copied_from.as_ref();
     let copied_from = source.map(|source| parse_copy_source(principal, source)).transpose()?;
+    if source.is_some() && base.is_some() {
+        return Err(create_request_error("a frame takes `copied_from` or `base`, not both"));
+    }
+    let base = base.transpose()?;
     let (blob, stream, upload) = match &header.upload {
         Some(id) if payload.is_empty() => {
             let upload = SiteUpload::get(call, id).await?;
@@ -91,7 +97,7 @@ async fn parse_frame(
         stream,
         can_resend: call.parts.headers.contains_key(header::CAN_RESEND),
     };
-    let request = StageRequest { path: path.clone(), first_parent, upload: content };
+    let request = StageRequest { path: path.clone(), first_parent, base, upload: content };
     Ok((request, StagedFrame { path, first_parent, upload }))
 }
 
@@ -99,8 +105,12 @@ pub async fn stage_contents(call: &mut Call) -> HandlerResult {
     let body = call.body.read_all(STAGE_BODY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
     let frames = split_frames(body.await?)?;
     let (call, mut requests) = (&*call, Vec::with_capacity(frames.len()));
+    let references = Vec::from_iter(frames.iter().filter_map(|(header, _)| header.base.as_ref()));
+    let mut bases = resolve_bases(call, &references).await.into_iter();
     for (header, payload) in frames {
-        requests.push(parse_frame(call, header, payload).await);
+        let base = header.base.as_ref().and_then(|_| bases.next());
+        let base = base.map(|base| base.map(|base| base.to_storage_base()));
+        requests.push(parse_frame(call, header, payload, base).await);
     }
     let (node, user) = (&call.service.node, call.principal.get_user());
     let create_receipt = |(staged, frame): (Result<_>, StagedFrame)| {

@@ -16,7 +16,8 @@ use hyper::StatusCode;
 use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use jiff::Timestamp;
 
-use crate::auth::{Principal, ReceiptScope};
+use super::bases::{ResolvedBase, resolve_bases, verify_receipt};
+use crate::auth::Principal;
 use crate::http::*;
 use crate::service::Call;
 use crate::uploads::{SiteUpload, extend_stream};
@@ -306,7 +307,12 @@ pub async fn delete_file(call: &mut Call) -> HandlerResult {
     commit_entry(call, &query, header, entry).await
 }
 
-fn parse_entry(call: &Call, entry: ChangeEntry) -> Result<EntryRequest> {
+/// `bases` has the next result of `resolve_bases`.
+fn parse_entry(
+    call: &Call,
+    entry: ChangeEntry,
+    bases: &mut impl Iterator<Item = Result<ResolvedBase>>,
+) -> Result<EntryRequest> {
     let ChangeEntry { path, parents, attributes, source, .. } = entry;
     let path = call.principal.parse_writable(&path)?;
     let source = match source {
@@ -314,14 +320,12 @@ fn parse_entry(call: &Call, entry: ChangeEntry) -> Result<EntryRequest> {
         ChangeSource::Copy(source) => {
             EntrySource::Copy(parse_copy_source(&call.principal, &source)?)
         }
+        ChangeSource::Base(_) => match bases.next().expect("one result for each base")? {
+            ResolvedBase::Version(base) => EntrySource::Base(base),
+            ResolvedBase::Staged(staged) => EntrySource::Staged(staged.into_duplicate()),
+        },
         ChangeSource::Receipt(receipt) => {
-            let scope = ReceiptScope {
-                site: call.service.node.get_site_name(),
-                user: call.principal.get_user(),
-                path: &path,
-                first_parent: parents.first().copied(),
-            };
-            EntrySource::Staged(call.service.secret.verify_receipt(&scope, &receipt)?)
+            EntrySource::Staged(verify_receipt(call, &path, parents.first().copied(), &receipt)?)
         }
     };
     Ok(EntryRequest { path, parents, attributes, source })
@@ -337,8 +341,19 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
     }
     let header = create_header(call, &request.message, request.author.as_deref(), request.time)?;
     let grants = Vec::from_iter(request.entries.iter().map(|entry| entry.grant));
+    let mut references = Vec::new();
+    for entry in &request.entries {
+        if let ChangeSource::Base(reference) = &entry.source {
+            references.push(reference);
+        }
+    }
+    let mut bases = resolve_bases(call, &references).await.into_iter();
     let entries: Vec<_> = run_inline(entry_count > INLINE_ENTRY_COUNT_MAX, || {
-        request.entries.into_iter().map(|entry| parse_entry(call, entry)).collect::<Result<_>>()
+        request
+            .entries
+            .into_iter()
+            .map(|entry| parse_entry(call, entry, &mut bases))
+            .collect::<Result<_>>()
     })?;
     let paths = entries.iter().map(|entry| entry.path.clone());
     let lock_check = create_lock_check(call, force, workspace, paths.zip(grants));
