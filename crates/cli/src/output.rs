@@ -24,9 +24,13 @@ pub fn print_warning(message: &str) {
     let _ = writeln!(std::io::stderr(), "warning: {}", escape_text(message));
 }
 
+pub fn can_ask() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal()
+}
+
 /// Asks `question` and returns whether the user agrees. Without a terminal the answer is no.
 pub fn ask_question(question: &str) -> io::Result<bool> {
-    if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
+    if !can_ask() {
         return Ok(false);
     }
     eprint!("{question} [y/N] ");

@@ -29,7 +29,7 @@ use self::session::run_online;
 use self::templates::Template;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
-use crate::output::{ProgressBar, ask_question, escape_text};
+use crate::output::{ProgressBar, ask_question, can_ask, escape_text};
 
 /// Runs `operation` with a connection, and with a bar from `create_bar` for each transfer.
 fn run_with_bars<T>(
@@ -98,6 +98,14 @@ fn run_clone(arguments: CloneArguments, context: &Context) -> anyhow::Result<Exi
     Printer::new(context, "").print_sync(&report, policy)
 }
 
+fn confirm_renames(pairs: &[(&str, &str)]) -> bool {
+    let describe_pair =
+        |(old, new): &(&str, &str)| escape_text(&format!("  {old} -> {new}")) + "\n";
+    let lines = String::from_iter(pairs.iter().map(describe_pair));
+    let question = format!("These new files resemble deleted ones:\n{lines}Save them as renames?");
+    ask_question(&question).unwrap_or(false)
+}
+
 fn run_save(
     session: &mut Session,
     paths: &[PathBuf],
@@ -137,6 +145,7 @@ fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<Exit
             allow_mass_deletion,
             trust_parents,
             save_stale,
+            accept_renames,
             force,
         } => {
             let on_stale = match (trust_parents, save_stale) {
@@ -151,6 +160,10 @@ fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<Exit
                 allows_mass_deletion,
                 on_stale,
                 is_forced: force,
+                confirm_renames: match accept_renames {
+                    true => Some(|_| true),
+                    false => (can_ask() && !session.context.json).then_some(confirm_renames),
+                },
             };
             return run_save(&mut session, &paths, options);
         }

@@ -5,6 +5,7 @@ pub mod backups;
 mod bases;
 pub mod batches;
 pub mod changes;
+mod disclosure;
 pub mod downloads;
 mod listing_filters;
 pub mod listings;

@@ -18,6 +18,7 @@ mod prefix;
 mod remote;
 mod report;
 mod selection;
+mod similarity;
 mod state;
 mod working_copy;
 mod workspace;

@@ -14,9 +14,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
-    ChangeDetails, ChangeDocument, ChangeSelector, CommitOptions, DepotPosition, DepotState,
-    Download, FileDifference, FinishDownload, ListedFile, Listing, Lock, Result, SaveRequest,
-    SavedVersion, Tag, Version, VersionReference,
+    BaseTrial, ChangeDetails, ChangeDocument, ChangeSelector, CommitOptions, DepotPosition,
+    DepotState, Download, FileDifference, FinishDownload, ListedFile, Listing, Lock, Result,
+    SaveRequest, SavedVersion, Tag, Version, VersionReference,
 };
 use deltastore_model::api::{
     AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PollRequest,
@@ -78,6 +78,7 @@ pub trait Cluster {
         downloads: Vec<Download>,
         finish: FinishDownload,
     ) -> Vec<Result<()>>;
+    async fn try_base(&self, trial: BaseTrial) -> bool;
     fn preload_base(&self, base: &VersionReference);
     /// Returns `None` if uploads need no preparation.
     fn create_hasher(&self) -> Option<UploadHasher>;

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::names::DIRECTORY_MARKER;
 use crate::paths::{join_path, spell_key};
 use crate::selection::Selection;
-use crate::state::file::{FileState, FileSummary};
+use crate::state::file::{Base, FileState, FileSummary};
 use crate::state::setting::Setting;
 use crate::state::table::{Batch, Table};
 
@@ -144,6 +144,12 @@ impl State {
     /// Returns `FileSummary::is_tracked` and `is_marked`, without decoding the rest.
     pub fn get_flags(&self, index: usize) -> Result<(bool, bool)> {
         self.decode_value(self.table.get_value(index))
+    }
+
+    /// Returns `FileState::path` and `base`, without decoding the rest.
+    pub fn get_base(&self, index: usize) -> Result<(&str, Option<Base>)> {
+        let (summary, base): (FileSummary, _) = self.decode_value(self.table.get_value(index))?;
+        Ok((summary.path, base))
     }
 
     /// Returns the spelling of `key`, if a working file is expected.

@@ -71,6 +71,9 @@ pub enum InnerCommand {
         /// Save a locked file that seems to be such an edit as a second head
         #[arg(long, conflicts_with = "trust_parents")]
         save_stale: bool,
+        /// Save a new file that resembles a deleted one as a rename of it, without asking
+        #[arg(long)]
+        accept_renames: bool,
         /// Save files that someone else has locked, and files with conflict markers
         #[arg(long)]
         force: bool,

@@ -4,6 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod bases;
 mod branches;
 mod commands;
 mod compressed;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! token   = "ds1." base64url(JSON identity, MAC)
-//! receipt = "dr1." base64url(postcard staged content, MAC that also covers the scope)
+//! receipt = "dr1." base64url(encryption of a keyed hash of the scope and the postcard staged content)
 //! ticket  = "dt1." base64url(JSON identity, MAC that also covers the version)
 //! cursor  = base64url(nonce, ChaCha20-Poly1305 ciphertext)
 //! ```
@@ -17,7 +17,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use deltastore_cluster::StagedContent;
 use deltastore_model::api::{Grant, Identity, TokenReply};
-use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
+use deltastore_model::{ErrorCode, FilePath, Result, StorageKey, VersionId};
 use quick_cache::sync::Cache;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
@@ -93,7 +93,8 @@ pub fn read_token_id(text: &str) -> Option<String> {
 pub struct ClusterSecret {
     bytes: [u8; 32],
     tokens: Signer,
-    receipts: Signer,
+    receipt_key: [u8; 32],
+    mask_key: [u8; 32],
     tickets: Signer,
     cursor_cipher: LessSafeKey,
     cursor_nonce_key: [u8; 32],
@@ -108,7 +109,8 @@ impl ClusterSecret {
         Self {
             bytes,
             tokens: Signer { prefix: TOKEN_PREFIX, key: derive_key("deltastore 1 token") },
-            receipts: Signer { prefix: RECEIPT_PREFIX, key: derive_key("deltastore 1 receipt") },
+            receipt_key: derive_key("deltastore 1 receipt"),
+            mask_key: derive_key("deltastore 1 storage key"),
             tickets: Signer { prefix: TICKET_PREFIX, key: derive_key("deltastore 1 ticket") },
             cursor_cipher: LessSafeKey::new(cursor_key.expect("the key has 32 bytes")),
             cursor_nonce_key: derive_key("deltastore 1 cursor nonce"),
@@ -212,14 +214,29 @@ impl ClusterSecret {
         (identity.grant.expires? > jiff::Timestamp::now()).then(|| Principal::new(identity).ok())?
     }
 
+    /// Returns a stand-in for `key` that has its slot, and so selects the same nodes.
+    pub(crate) fn mask_storage_key(&self, key: StorageKey) -> StorageKey {
+        let mut masked = StorageKey::from(blake3::keyed_hash(&self.mask_key, &key.0));
+        masked.0[..2].copy_from_slice(&key.get_slot().to_be_bytes());
+        masked
+    }
+
+    fn compute_scope_tag(&self, scope: &ReceiptScope) -> [u8; 16] {
+        let hash = blake3::keyed_hash(&self.receipt_key, &scope.encode());
+        *hash.as_bytes().first_chunk().expect("a longer digest")
+    }
+
+    /// A receipt is encrypted like a cursor, because it holds a storage key.
     pub(crate) fn create_receipt(&self, scope: &ReceiptScope, staged: &StagedContent) -> String {
-        let payload = postcard::to_stdvec(staged).expect("a staged content is serializable");
-        self.receipts.sign_payload(&scope.encode(), payload)
+        let payload = postcard::to_stdvec(&(self.compute_scope_tag(scope), staged));
+        RECEIPT_PREFIX.to_owned() + &self.seal_cursor(payload.expect("a receipt is serializable"))
     }
 
     pub(crate) fn verify_receipt(&self, scope: &ReceiptScope, text: &str) -> Result<StagedContent> {
-        let payload = self.receipts.verify_payload(&scope.encode(), text.as_bytes());
-        payload.and_then(|payload| postcard::from_bytes(&payload).ok()).ok_or_else(|| {
+        let payload = text.strip_prefix(RECEIPT_PREFIX).and_then(|text| self.open_cursor(text));
+        let tag = self.compute_scope_tag(scope);
+        let payload = payload.as_ref().and_then(|payload| payload.strip_prefix(&tag));
+        payload.and_then(|payload| postcard::from_bytes(payload).ok()).ok_or_else(|| {
             ErrorCode::InvalidRequest.with_message(format!(
                 "the receipt for path={:?} is of another site, user, path or first parent; \
                  stage it again",

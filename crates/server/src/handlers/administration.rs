@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use deltastore_cluster::{HolderChains, SiteCheck};
 use deltastore_model::api::*;
-use deltastore_model::{ErrorCode, Layout, Result, Version};
+use deltastore_model::{ContentHash, ErrorCode, Layout, Result, Version};
 use deltastore_store::ContentInfo;
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
 
 use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size, look_up_versions};
+use super::disclosure::Viewer;
 use crate::http::*;
 use crate::service::{Call, Service};
 
@@ -67,38 +68,54 @@ pub async fn change_membership(call: &mut Call) -> HandlerResult {
     reply_layout(call, &layout)
 }
 
-fn describe_content(info: ContentInfo) -> StoredContent {
+fn describe_content(info: ContentInfo, may_name: impl Fn(&ContentHash) -> bool) -> StoredContent {
     let ContentInfo { content, base, depth, stored_bytes } = info;
-    StoredContent { hash: content.hash, size: content.size, base, depth, stored_bytes }
+    StoredContent {
+        hash: content.hash,
+        size: content.size,
+        base: base.filter(may_name),
+        depth,
+        stored_bytes,
+    }
 }
 
 pub async fn inspect_file(call: &mut Call) -> HandlerResult {
-    let holders = call.service.node.inspect_file(&call.get_readable_path()?).await?;
+    let path = call.get_readable_path()?;
+    let holders = call.service.node.inspect_file(&path).await?;
+    let may_name = &Viewer::new(call).create_content_filter(&path).await?;
     let holders = holders.into_iter().map(|HolderChains { site, node, contents }| HolderDocument {
         site,
         node,
-        contents: contents.into_iter().map(describe_content).collect(),
+        contents: (contents.into_iter().filter(|info| may_name(&info.content.hash)))
+            .map(|info| describe_content(info, may_name))
+            .collect(),
     });
     reply_json(&InspectReply { holders: holders.collect() })
 }
 
-fn describe_check(check: SiteCheck) -> SiteResult {
+fn describe_check(check: SiteCheck, names_base: bool) -> SiteResult {
     let failure = check.result.as_ref().err().map(|error| error.clone().into());
-    SiteResult { site: check.site, content: check.result.ok().map(describe_content), failure }
+    SiteResult {
+        site: check.site,
+        content: check.result.ok().map(|info| describe_content(info, |_| names_base)),
+        failure,
+    }
 }
 
 async fn verify_version(
-    service: &Service,
+    call: &Call,
     reference: VersionReference,
     version: Result<Version>,
 ) -> VerifyResult {
     let checks = match &version {
         Ok(version) if version.entry.content.is_some() => {
-            service.node.verify_version(version).await
+            call.service.node.verify_version(version).await
         }
         _ => Vec::new(),
     };
-    let (failure, sites) = (version.err().map(Into::into), checks.into_iter().map(describe_check));
+    let (failure, names_base) =
+        (version.err().map(Into::into), Viewer::new(call).is_unrestricted());
+    let sites = checks.into_iter().map(|check| describe_check(check, names_base));
     VerifyResult { path: reference.path, id: reference.id, failure, sites: sites.collect() }
 }
 
@@ -109,7 +126,7 @@ pub async fn verify_versions(call: &mut Call) -> HandlerResult {
         request.versions.iter().map(|entry| (&*entry.path, entry.id)).collect();
     let versions = look_up_versions(call, references.into_iter()).await;
     let verifications: Vec<_> = (request.versions.into_iter().zip(versions))
-        .map(|(reference, version)| verify_version(&call.service, reference, version))
+        .map(|(reference, version)| verify_version(call, reference, version))
         .collect();
     let results = stream::iter(verifications).buffered(CONCURRENT_VERIFICATION_COUNT);
     reply_json(&VerifyReply { results: results.collect().await })

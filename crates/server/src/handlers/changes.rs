@@ -10,6 +10,7 @@ use deltastore_model::{
 use deltastore_store::ChangeFilter;
 use jiff::Timestamp;
 
+use super::disclosure::Viewer;
 use super::trees::describe_head;
 use crate::http::*;
 use crate::service::Call;
@@ -185,11 +186,9 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
     let page = node.list_change_versions(&scope.depot, number, range, first_index, limit).await?;
     let (readable, hidden): (Vec<_>, Vec<_>) =
         page.versions.into_iter().partition(|head| call.principal.can_read(&head.entry.path));
+    let viewer = Viewer::new(call);
     reply_json(&ChangeFilesReply {
-        versions: readable
-            .into_iter()
-            .map(|head| describe_head(&call.service.node, head))
-            .collect(),
+        versions: readable.into_iter().map(|head| describe_head(&viewer, head)).collect(),
         change: page.change,
         is_partial: !hidden.is_empty(),
         next_cursor: page.next_index.map(|index| call.seal_cursor(&index)),

@@ -18,6 +18,7 @@ use hyper::header::{
 };
 use hyper::{Method, StatusCode};
 
+use super::disclosure::Viewer;
 use crate::http::*;
 use crate::service::Call;
 
@@ -52,7 +53,7 @@ pub async fn resolve_version(
             "path={path:?} has {} unmerged heads; read one by its version, or save a merge",
             ids.len()
         ),
-        heads: heads.into_iter().map(Into::into).collect(),
+        heads: heads.into_iter().map(|head| Viewer::new(call).describe_version(head)).collect(),
     })
 }
 

@@ -2,14 +2,15 @@
 
 use std::collections::HashSet;
 
-use deltastore_cluster::{ListRequest, Node};
+use deltastore_cluster::ListRequest;
 use deltastore_model::api::*;
 use deltastore_model::limits::{MESSAGE_BYTES_MAX, PAGE_ENTRY_COUNT_MAX};
-use deltastore_model::{ContentHash, ErrorCode, PathPrefix, Result, Version, VersionId};
+use deltastore_model::{ContentHash, ErrorCode, PathPrefix, Result, VersionId};
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 
+use super::disclosure::Viewer;
 use super::downloads::resolve_version;
 use super::listing_filters::{CollisionFinder, NameFilter, has_conflict};
 use super::past_listings::list_files_at;
@@ -32,21 +33,16 @@ pub fn reserve_page(call: &mut Call, limit: Option<usize>) -> Result<usize> {
     Ok(limit)
 }
 
-fn describe_version(node: &Node, version: Version) -> VersionDocument {
-    let document = VersionDocument::from(version);
-    VersionDocument { purged: node.is_purged(document.storage_key, document.hash), ..document }
-}
-
 /// Returns a function that applies the request's `MESSAGES_ONCE_PREFERENCE` to each version of a
-/// reply, and marks the purged ones.
+/// reply, and `Viewer::mark_version`.
 pub fn create_message_filter(call: &Call) -> impl FnMut(&mut VersionDocument) + use<> {
     let values =
         call.parts.headers.get_all(header::PREFER).into_iter().flat_map(|value| value.to_str());
     let mut preferences = values.flat_map(|value| value.split(','));
     let omits_repeats = preferences.any(|text| text.trim() == MESSAGES_ONCE_PREFERENCE);
-    let (mut change_ids, node) = (HashSet::new(), call.service.node.clone());
+    let (mut change_ids, viewer) = (HashSet::new(), Viewer::new(call));
     move |version| {
-        version.purged = node.is_purged(version.storage_key, version.hash);
+        viewer.mark_version(version);
         if omits_repeats && !change_ids.insert(version.change) {
             version.message = Default::default();
         }
@@ -55,10 +51,10 @@ pub fn create_message_filter(call: &Call) -> impl FnMut(&mut VersionDocument) + 
 
 pub async fn get_heads(call: &mut Call) -> HandlerResult {
     let (path, query) = (call.get_readable_path()?, call.parse_query::<PageQuery>()?);
-    let node = call.service.node.clone();
+    let (node, viewer) = (call.service.node.clone(), Viewer::new(call));
     let (ids, versions) = node.find_heads(&path).await?;
     if versions.len() == ids.len() && query == PageQuery::default() {
-        let heads = versions.into_iter().map(|head| describe_version(&node, head)).collect();
+        let heads = versions.into_iter().map(|head| viewer.describe_version(head)).collect();
         return reply_json(&HeadsReply { heads, next_cursor: None });
     }
     let digest = ContentHash::compute(&Vec::from_iter(ids.iter().flat_map(|id| id.0)));
@@ -75,10 +71,10 @@ pub async fn get_heads(call: &mut Call) -> HandlerResult {
     call.permit.reserve_memory((end - start).min(HEAD_BATCH_LENGTH) * 2 * MESSAGE_BYTES_MAX)?;
     let next_cursor = (end < ids.len()).then(|| call.seal_cursor(&(end, digest)));
     let read_batch = move |(index, ids): (usize, Vec<VersionId>)| {
-        let (node, path) = (node.clone(), path.clone());
+        let (node, path, viewer) = (node.clone(), path.clone(), viewer.clone());
         async move {
             let versions = node.get_known_versions(&path, &ids).await?.into_iter();
-            let heads = serialize_elements(versions.map(move |head| describe_version(&node, head)));
+            let heads = serialize_elements(versions.map(move |head| viewer.describe_version(head)));
             Result::Ok(stream::iter((index > 0).then(|| Ok(",".into()))).chain(heads))
         }
     };
@@ -93,7 +89,7 @@ pub async fn get_version(call: &mut Call) -> HandlerResult {
         Some(id) => call.service.node.get_current_version(&call.get_readable_path()?, id).await?,
         None => resolve_version(call, None).await?,
     };
-    reply_json(&describe_version(&call.service.node, version))
+    reply_json(&Viewer::new(call).describe_version(version))
 }
 
 pub async fn get_log(call: &mut Call) -> HandlerResult {
@@ -101,9 +97,9 @@ pub async fn get_log(call: &mut Call) -> HandlerResult {
     let limit = reserve_page(call, query.limit)?;
     let page = call.service.node.get_log(&path, query.cursor.as_deref(), limit).await?;
     let envelope = LogReply { versions: Vec::new(), next_cursor: page.next_cursor };
-    let node = call.service.node.clone();
+    let viewer = Viewer::new(call);
     let versions = serialize_elements(
-        page.versions.into_iter().map(move |version| describe_version(&node, version)),
+        page.versions.into_iter().map(move |version| viewer.describe_version(version)),
     );
     Ok(create_array_response(StatusCode::OK, &envelope, versions))
 }
@@ -196,7 +192,7 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
     let (node, past_time) =
         (&call.service.node, query.at.filter(|time| *time <= jiff::Timestamp::now()));
     let ((mut files, next_cursor), feed_cursor) = match past_time {
-        Some(time) => (list_files_at(node, request, time).await?, None),
+        Some(time) => (list_files_at(&call.service, request, time).await?, None),
         None => {
             let depth = call.principal.get_right_depth().max(prefix.as_str().split('/').count());
             let page = match query.shallow {

@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use deltastore_cluster::{ListRequest, Node};
+use deltastore_cluster::ListRequest;
 use deltastore_model::api::FileDocument;
 use deltastore_model::{ChangeNumber, FilePath, NumberQuery, PathPrefix, Result};
 use deltastore_store::{ComparisonQuery, FileSelection};
 use jiff::Timestamp;
 
+use super::disclosure::Viewer;
 use super::trees::describe_file;
+use crate::service::Service;
 
 /// Returns those of `paths`, which are in one depot, that have a version at `number`.
 async fn read_files(
-    node: &Arc<Node>,
+    service: &Arc<Service>,
     mut paths: &[FilePath],
     number: ChangeNumber,
 ) -> Result<Vec<FileDocument>> {
@@ -23,9 +25,11 @@ async fn read_files(
         let (selection, limit) = (FileSelection::Paths(paths.into()), paths.len());
         let query =
             ComparisonQuery { prefix: prefix.clone(), numbers: [0, number], selection, limit };
-        let page = node.compare_trees(query).await?;
+        let page = service.node.compare_trees(query).await?;
+        // The reply applies the token's view.
+        let viewer = Viewer::create_unrestricted(service);
         paths = &paths[page.files.len()..];
-        for file in page.files.into_iter().filter_map(|file| describe_file(node, file)) {
+        for file in page.files.into_iter().filter_map(|file| describe_file(&viewer, file)) {
             let heads = file.to.into_iter().filter_map(|head| page.changes.join_version(head));
             files.push(FileDocument { path: file.path, heads: heads.collect() });
         }
@@ -35,11 +39,11 @@ async fn read_files(
 
 /// Returns a page of the files at `time`, and the next cursor.
 pub async fn list_files_at(
-    node: &Arc<Node>,
+    service: &Arc<Service>,
     request: ListRequest,
     time: Timestamp,
 ) -> Result<(Vec<FileDocument>, Option<String>)> {
-    let mut numbers = BTreeMap::<String, ChangeNumber>::new();
+    let (node, mut numbers) = (&service.node, BTreeMap::<String, ChangeNumber>::new());
     let (paths, next_cursor) = loop {
         let page =
             node.list_files(ListRequest { includes_deleted: true, ..request.clone() }).await?;
@@ -61,7 +65,7 @@ pub async fn list_files_at(
         paths.chunk_by(|left, right| left.get_depot() == right.get_depot()).collect();
     let mut files = Vec::new();
     for paths in groups {
-        files.extend(read_files(node, paths, numbers[paths[0].get_depot()]).await?);
+        files.extend(read_files(service, paths, numbers[paths[0].get_depot()]).await?);
     }
     files.retain(|file| request.includes_deleted || file.heads.iter().any(|head| !head.deleted));
     Ok((files, next_cursor))

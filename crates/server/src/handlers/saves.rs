@@ -17,6 +17,7 @@ use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use jiff::Timestamp;
 
 use super::bases::{ResolvedBase, resolve_bases, verify_receipt};
+use super::disclosure::Viewer;
 use crate::auth::Principal;
 use crate::http::*;
 use crate::service::Call;
@@ -231,7 +232,9 @@ async fn commit_entry(
     let (node, predecessors) = (&call.service.node, parse_predecessors(call)?);
     Ok(match node.save_unless_locked(header, predecessors, vec![entry], lock_check).await? {
         Ok(mut saved) => {
-            create_json_response(StatusCode::CREATED, &describe_saved(saved.swap_remove(0)))
+            let mut saved = describe_saved(saved.swap_remove(0));
+            Viewer::new(call).mark_version(&mut saved.version);
+            create_json_response(StatusCode::CREATED, &saved)
         }
         Err(locks) => create_locked_response(locks),
     })

@@ -10,6 +10,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use hyper::StatusCode;
 
+use super::disclosure::Viewer;
 use super::listings::{ListCursor, reserve_page};
 use crate::auth::Principal;
 use crate::http::*;
@@ -115,10 +116,11 @@ pub async fn get_tag(call: &mut Call) -> HandlerResult {
     call.permit.reserve_memory((line_count * ENTRY_MEMORY_BYTES).min(TAG_MEMORY_BYTES))?;
     let entries =
         Manifest::open(node, &stored).await?.expand(node, prefix, ConflictPolicy::TakeNewest);
-    let node = node.clone();
-    let mark_entry = move |entry: TagEntry| TagEntry {
-        purged: node.is_purged(entry.storage_key, Some(entry.hash)),
-        ..entry
+    let viewer = Viewer::new(call);
+    let mark_entry = move |entry: TagEntry| {
+        let (storage_key, purged) =
+            viewer.describe_storage(&entry.path, entry.storage_key, Some(entry.hash));
+        TagEntry { storage_key, purged, ..entry }
     };
     let entries = entries.map_ok(mark_entry).boxed();
     let envelope = TagReply { entries: Vec::new(), tag, hidden_count: 0, other_manifests };

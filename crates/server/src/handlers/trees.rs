@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use deltastore_cluster::Node;
 use deltastore_model::api::*;
 use deltastore_model::{ChangeId, ChangeNumber, FilePath, PathPrefix, Result, VersionId};
 use deltastore_store::{
@@ -13,6 +12,7 @@ use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 
 use super::changes::{DepotPrefix, reserve_items};
+use super::disclosure::Viewer;
 use crate::http::*;
 use crate::service::Call;
 use crate::tags::{Manifest, TagName};
@@ -22,19 +22,21 @@ const REPLACEMENT_MEMORY_BYTES: usize = 256;
 /// Each version that a tag lists is looked up with its message, so a page has few of them.
 const PAGE_REPLACEMENT_COUNT_MAX: usize = 512;
 
-pub fn describe_head(node: &Node, head: TreeHead) -> TreeVersion {
+pub fn describe_head(viewer: &Viewer, head: TreeHead) -> TreeVersion {
     let TreeHead { id, change_id, entry } = head;
+    let hash = entry.content.map(|content| content.hash);
+    let (storage_key, purged) = viewer.describe_storage(&entry.path, entry.storage_key, hash);
     TreeVersion {
         id,
         path: entry.path,
         parents: entry.parents,
-        hash: entry.content.map(|content| content.hash),
+        hash,
         size: entry.content.map_or(0, |content| content.size),
-        purged: node.is_purged(entry.storage_key, entry.content.map(|content| content.hash)),
+        purged,
         change: change_id,
         copied_from: entry.copied_from.as_ref().map(Into::into),
         attributes: entry.attributes,
-        storage_key: entry.storage_key,
+        storage_key,
     }
 }
 
@@ -44,10 +46,10 @@ fn get_path(file: &ComparedFile) -> Option<&FilePath> {
     Some(&head.entry.path)
 }
 
-pub fn describe_file(node: &Node, file: ComparedFile) -> Option<FileDifference<TreeVersion>> {
+pub fn describe_file(viewer: &Viewer, file: ComparedFile) -> Option<FileDifference<TreeVersion>> {
     let path = get_path(&file)?.clone();
     let [from, to] =
-        file.map(|heads| heads.into_iter().map(|head| describe_head(node, head)).collect());
+        file.map(|heads| heads.into_iter().map(|head| describe_head(viewer, head)).collect());
     Some(FileDifference { path, from, to })
 }
 
@@ -71,7 +73,8 @@ async fn read_tree(call: &mut Call, query: TreeQuery) -> Result<TreeReply> {
     let has_content = |head: &TreeHead| head.entry.content.is_some();
     page.files.retain(|[_, heads]| query.deleted || heads.iter().any(has_content));
     retain_readable(call, &mut page);
-    let files = page.files.into_iter().filter_map(|file| describe_file(&call.service.node, file));
+    let viewer = Viewer::new(call);
+    let files = page.files.into_iter().filter_map(|file| describe_file(&viewer, file));
     Ok(TreeReply {
         files: files.map(|file| TreeFile { path: file.path, heads: file.to }).collect(),
         changes: page.changes,
@@ -235,9 +238,9 @@ pub async fn compare_trees(call: &mut Call) -> HandlerResult {
     retain_readable(call, &mut page);
     let next_cursor = next_cursor.map(|cursor| call.seal_cursor(&cursor));
     let envelope = DiffReply { files: Vec::new(), changes: page.changes, next_cursor };
-    let node = call.service.node.clone();
+    let viewer = Viewer::new(call);
     let files = serialize_elements(
-        page.files.into_iter().filter_map(move |file| describe_file(&node, file)),
+        page.files.into_iter().filter_map(move |file| describe_file(&viewer, file)),
     );
     Ok(create_array_response(StatusCode::OK, &envelope, files))
 }

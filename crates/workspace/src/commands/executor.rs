@@ -6,6 +6,7 @@
 //! and names get their case; both steps depend on the state alone, so that they can be repeated.
 
 pub(crate) mod aliases;
+mod local_bases;
 pub(crate) mod permissions;
 pub(crate) mod prune;
 pub(crate) mod recovery;
@@ -111,7 +112,7 @@ pub async fn execute_plan(
     depot: Option<&Depot<'_>>,
     mut plan: Plan,
 ) -> Result<Applied> {
-    pair_renames(&mut plan);
+    pair_renames(&mut plan, true);
     let marked_keys = list_marked_keys(&workspace.state, &plan)?;
     commit_intentions(workspace, &mut plan, &marked_keys)?;
     let (mut update, mut applied, mut absent_keys) =
@@ -148,7 +149,7 @@ pub async fn execute_edit(
     depot: Option<&Depot<'_>>,
     mut plan: Plan,
 ) -> Result<EditReport> {
-    pair_renames(&mut plan);
+    pair_renames(&mut plan, false);
     record_renames(&workspace.prefix, &mut plan)?;
     let LockChanges { needed, mut obsolete } = load_constraints(workspace)?.admit_plan(&plan)?;
     let mut locks = LockNotices::default();

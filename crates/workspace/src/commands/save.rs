@@ -3,6 +3,8 @@
 //! The node that stores a change checks its rights, its locks and its parents. So a save asks nothing
 //! first, unless it has new files, is large, or was refused and needs to say why.
 
+pub(crate) mod bases;
+pub(crate) mod moves;
 pub(crate) mod parents;
 pub(crate) mod stale;
 pub(crate) mod submit;
@@ -28,6 +30,8 @@ use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
 };
 use crate::commands::resolve::conflicts::{find_moves, show_conflicts};
+use crate::commands::save::bases::choose_bases;
+use crate::commands::save::moves::{ConfirmRenames, detect_edited_renames};
 use crate::commands::save::parents::{choose_parents, fetch_neighbors};
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::sync::verify::forget_lost_versions;
@@ -63,6 +67,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The sites load the bases of this many files while those are hashed.
 const PRELOADED_BASE_COUNT: usize = 8;
 
+const BASE_ERRORS: [ErrorCode; 3] = [ErrorCode::Purged, ErrorCode::NotFound, ErrorCode::Forbidden];
+
 /// What `save` does with an edit whose bytes seem to descend from a version that was replaced since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum StalePolicy {
@@ -85,6 +91,8 @@ pub struct SaveOptions {
     pub on_stale: StalePolicy,
     /// Saves files that another holder has locked, and files with conflict markers.
     pub is_forced: bool,
+    /// Decides on the new files that resemble a deleted one of another name. Without it they are new.
+    pub confirm_renames: Option<ConfirmRenames>,
 }
 
 /// What a save learns from the requests that run beside it.
@@ -428,6 +436,7 @@ async fn save_unsaved(
     report: &mut SaveReport,
 ) -> Result<()> {
     detect_renames(&workspace.prefix, &mut unsaved)?;
+    detect_edited_renames(workspace, depot, &mut unsaved, options.confirm_renames).await?;
     let heads = fetch_neighbors(workspace, depot, &unsaved).await?;
     choose_parents(workspace, depot, &mut unsaved, &heads, options.on_stale, report).await?;
     if !report.suspected.is_empty() {
@@ -449,11 +458,23 @@ async fn save_unsaved(
         if options.keeps_open {
             move_locks(workspace, depot, &entries).await?;
         }
-        let mut save = PendingSave::new(&options.message, options.keeps_open, entries);
-        if index + 1 < change_count {
-            save.mark_incomplete();
+        let create_save = |entries| {
+            let mut save = PendingSave::new(&options.message, options.keeps_open, entries);
+            if index + 1 < change_count {
+                save.mark_incomplete();
+            }
+            save
+        };
+        if let Some(entries) = choose_bases(workspace, depot, &entries).await? {
+            let save = create_save(entries);
+            match submit_change(workspace, depot, save, options.is_forced, report).await {
+                // A guess never fails a save: its base may be purged, lost or no longer readable.
+                Err(error) if error.get_code().is_some_and(|code| BASE_ERRORS.contains(&code)) => {}
+                Err(error) => return Err(error),
+                Ok(()) => continue,
+            }
         }
-        submit_change(workspace, depot, save, options.is_forced, report).await?;
+        submit_change(workspace, depot, create_save(entries), options.is_forced, report).await?;
     }
     for key in colliding_keys {
         let conflicts = show_conflicts(workspace, depot, &key).await?;

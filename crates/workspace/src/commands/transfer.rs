@@ -20,7 +20,13 @@ use crate::working_copy::{Kind, LocalFile, sync_ancestors};
 use crate::workspace::Workspace;
 
 /// Unity keeps the identity and the settings of each file and directory in one with this suffix.
-const META_SUFFIX: &str = ".meta";
+pub(crate) const META_SUFFIX: &str = ".meta";
+
+/// Returns the GUID in the text of a `.meta` file.
+pub(crate) fn find_guid(text: &[u8]) -> Option<Vec<u8>> {
+    let guid = text.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"guid:"))?;
+    Some(guid.trim_ascii().into())
+}
 
 /// Returns whether `path` has a Unity `.meta` file, which goes wherever it goes.
 fn has_meta_file(workspace: &Workspace, path: &str) -> bool {
@@ -30,8 +36,7 @@ fn has_meta_file(workspace: &Workspace, path: &str) -> bool {
         let mut locator = Locator::new(&*workspace.files);
         locator.is_directory("projectsettings").unwrap_or_default()
     };
-    let has_guid =
-        |text: Vec<u8>| text.split(|&byte| byte == b'\n').any(|line| line.starts_with(b"guid:"));
+    let has_guid = |text: Vec<u8>| find_guid(&text).is_some();
     meta.is_some_and(|meta| {
         is_asset || read_local_text(workspace, &meta).ok().flatten().is_some_and(has_guid)
     })

@@ -48,9 +48,10 @@ fn link_equal<T: Eq + std::hash::Hash>(
     }
 }
 
-/// Finds the removals and additions of `plan` that are one file, by content or else by storage key,
-/// which a rename keeps. Where the content stays, the working file is moved instead of downloaded.
-pub fn pair_renames(plan: &mut Plan) {
+/// Finds the removals and additions of `plan` that are one file, by content. The working file is
+/// then moved instead of downloaded. With `pairs_relatives`, it also pairs files whose storage keys
+/// have one slot, so that one is the base of the other's download. That proves no rename.
+pub fn pair_renames(plan: &mut Plan, pairs_relatives: bool) {
     let writes = &mut plan.writes;
     let is_removal =
         |write: &Write| write.value.is_none() && write.local.is_some() && !is_marker(&write.key);
@@ -68,12 +69,14 @@ pub fn pair_renames(plan: &mut Plan) {
         write.renamed_from = write.renamed_from.filter(|index| removals.remove(index) || is_move);
     }
     link_equal(writes, &mut removals, |value, storage_key| {
-        Some((value?.content.hash, storage_key?))
+        Some((value?.content.hash, storage_key?.get_slot()))
     });
     link_equal(writes, &mut removals, |value, _| {
         Some(value.filter(|v| v.content.size > 0)?.content.hash)
     });
-    link_equal(writes, &mut removals, |_, storage_key| storage_key);
+    link_equal(writes, &mut removals, |_, storage_key| {
+        storage_key.filter(|_| pairs_relatives).map(StorageKey::get_slot)
+    });
     for index in 0..writes.len() {
         let has_value = |old: usize| get_local_value(&writes[old].local) == writes[index].value;
         if writes[index].renamed_from.is_some_and(has_value) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
-    ChangeDetails, ChangeDocument, ChangeSelector, Client, CommitOptions, DeltaCache,
+    BaseTrial, ChangeDetails, ChangeDocument, ChangeSelector, Client, CommitOptions, DeltaCache,
     DepotPosition, DepotState, Download, Error, FileDifference, FinishDownload, ListOptions,
     ListedFile, Listing, Lock, Method, Progress, Result, Revision, SaveRequest, SaveSource,
     SavedVersion, Tag, Version, VersionReference,
@@ -153,6 +153,10 @@ impl Cluster for Connection<'_> {
     ) -> Vec<Result<()>> {
         let total_bytes = downloads.iter().map(|download| download.version.content.size).sum();
         self.client.download_files(downloads, finish, &(self.start_progress)(total_bytes)).await
+    }
+
+    async fn try_base(&self, trial: BaseTrial) -> bool {
+        self.client.try_base(trial).await
     }
 
     fn preload_base(&self, base: &VersionReference) {

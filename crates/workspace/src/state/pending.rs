@@ -27,7 +27,7 @@ pub struct PendingEntry {
     pub parents: Vec<VersionId>,
     /// `None` for a deletion.
     pub value: Option<FileValue>,
-    /// The first parent, or the source of a copy: the content that the server has already.
+    /// The first parent, the source of a copy, or a new file's base: what the entry is stored against.
     pub origin: Option<VersionReference>,
     pub is_copy: bool,
     /// The version that the working file derived from when the entry was planned.

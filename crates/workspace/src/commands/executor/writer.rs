@@ -8,6 +8,7 @@ use deltastore_client::{Download, Error, FileStat, LocalBase, Result, VersionRef
 use deltastore_model::VersionId;
 use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
 
+use crate::commands::executor::local_bases::find_local_bases;
 use crate::content_cache::ReplacedFile;
 use crate::names::STATE_DIRECTORY;
 use crate::plan::{Write, WriteSource};
@@ -48,6 +49,8 @@ struct Writer<'a> {
     shard_count: usize,
     /// By the version that a replaced file holds.
     retained_paths: HashMap<VersionId, PathBuf>,
+    /// By the index of a write that adds a file.
+    local_bases: HashMap<usize, LocalBase>,
     /// With the index of the write of each.
     installations: Vec<(usize, Installation)>,
     /// With the index of the installation of each.
@@ -105,6 +108,7 @@ impl Writer<'_> {
                 retained_path =
                     base.as_ref().and_then(|base| self.retained_paths.remove(&base.version.id));
                 let base = base.or_else(|| find_local_base(workspace, old?));
+                let base = base.or_else(|| self.local_bases.remove(&index));
                 self.downloads.push((
                     self.installations.len(),
                     Download { version, output: output.clone(), base },
@@ -236,6 +240,7 @@ pub async fn perform_writes(
         directory,
         shard_count,
         retained_paths,
+        local_bases: find_local_bases(workspace, writes),
         installations,
         downloads,
         used_ids,
