@@ -12,7 +12,7 @@ use crate::service::Call;
 
 pub enum ResolvedBase {
     Version(StorageBase),
-    Staged(StagedContent),
+    Staged(Box<StagedContent>),
 }
 
 impl ResolvedBase {
@@ -57,7 +57,8 @@ pub async fn resolve_bases(
         }
         BaseReference::Staged { path, parent, receipt } => {
             let path = call.principal.parse_writable(path)?;
-            verify_receipt(call, &path, *parent, receipt).map(ResolvedBase::Staged)
+            verify_receipt(call, &path, *parent, receipt)
+                .map(|staged| ResolvedBase::Staged(staged.into()))
         }
     };
     references.iter().map(resolve_base).collect()
