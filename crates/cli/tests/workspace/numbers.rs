@@ -82,7 +82,7 @@ fn a_save_names_the_previous_save_of_its_workspace_in_every_attempt() {
             true
         },
     );
-    ann.write_file("material", "1");
+    ann.write_file("material", "2");
     ann.use_failing_proxy(&proxy).run_json(&["save", "-m", "material"], 4);
     let header = format!("deltastore-predecessors: {}\r\n", report["changes"][0].as_str().unwrap());
     let traffic = traffic.lock().unwrap();
