@@ -17,8 +17,8 @@ pub use catalog::{
     ListQuery, LockCheck, LockQuery, LogPosition, NumberingPlan, NumberingQuery, Summary,
 };
 pub use content::{
-    ContentInfo, ContentInput, ContentOptions, ContentStatistics, ContentStore, DamagedBase,
-    DeltaKinds, DropTicket, Encoded, InsertRequest, Inserted, Links, ScrubCursor, SlotSummary,
-    Spool, UploadEncoder,
+    Announcement, ContentInfo, ContentInput, ContentOptions, ContentStatistics, ContentStore,
+    DamagedBase, DeltaKinds, DropTicket, Encoded, InsertRequest, Inserted, Links, ScrubCursor,
+    SlotSummary, Spool, UploadEncoder,
 };
 pub use error::{Result, StoreError};

@@ -32,7 +32,7 @@ const START_TIMEOUT: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct UploadStream {
     /// The handle of the received bytes at the origin, and of the `PendingEncoding` at the holder.
-    handle: u64,
+    pub(crate) handle: u64,
     work: StreamWork,
 }
 

@@ -1,13 +1,13 @@
 //! A holder's side of a save: storing an upload or a delivery, and committing at its site.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ChangeRecord, Content, ContentHash, Partition, Site, StorageKey};
 use deltastore_runtime::Priority;
-use deltastore_store::{ContentInput, Encoded, InsertRequest, Inserted};
+use deltastore_store::{Announcement, ContentInput, Encoded, InsertRequest, Inserted};
 use derive_new::new;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -428,8 +428,8 @@ impl SaveParticipant {
             || parent.is_none_or(|parent| self.holder.has_content((key, parent)))
     }
 
-    /// Inserts a content. The encoding of a large one is pushed to the other sites before it is
-    /// verified here, so that all sites verify it at the same time.
+    /// Inserts a content. The encoding of a large one is pushed to the other sites while it is
+    /// refined and before it is verified here, so that all sites verify it at the same time.
     fn insert_and_push(
         &self,
         view: &View,
@@ -437,14 +437,36 @@ impl SaveParticipant {
         stream_handle: Option<u64>,
     ) -> Outcome<(Inserted, Option<(Transfer, PayloadLease)>)> {
         let (key, parent, pushed) = (request.key, request.parent, Cell::new(None));
-        let push = |inserted: &Inserted| {
-            let Inserted { content, transfer } = inserted;
+        let (hash, size) = (request.expected_hash, request.input.get_size().unwrap_or(0));
+        let refined_stream = LazyCell::new(|| {
+            let is_new = hash.is_some_and(|hash| !self.holder.has_content((key, hash)));
+            let is_pushed = is_new && size > self.inline_bytes_max as u64;
+            let base = parent.filter(|_| is_pushed && stream_handle.is_none())?;
+            self.uploads.open_delta_stream(key, Content { hash: base, size })
+        });
+        let stream_handle = Cell::new(stream_handle);
+        let push = |announcement: Announcement| {
+            let inserted @ Inserted { content, transfer } = match announcement {
+                Announcement::Result(inserted) => inserted,
+                Announcement::Bytes(bytes) => {
+                    let Some(stream) = &*refined_stream else { return };
+                    stream.append_bytes(bytes);
+                    return stream_handle.set(Some(stream.handle));
+                }
+            };
             // The other sites probably hold a content that this node holds.
             let is_pushed = content.size > self.inline_bytes_max as u64
                 && !self.holder.has_content((key, content.hash))
                 && self.is_usable_at_other_sites(inserted, key, parent);
-            let start_push =
-                || self.pushes.push_encoding(view, key, *content, transfer.clone(), stream_handle);
+            let start_push = || {
+                self.pushes.push_encoding(
+                    view,
+                    key,
+                    *content,
+                    transfer.clone(),
+                    stream_handle.get(),
+                )
+            };
             pushed.set(is_pushed.then(start_push).flatten());
         };
         let inserted = self

@@ -17,6 +17,8 @@ use crate::{Blob, Result, StoreError};
 
 /// In the chain of a content that is not rebuilt whole, a longer link is read on demand.
 const LOADED_LINK_BYTES_MAX: u64 = 32 << 10;
+/// The links of a larger content are not loaded while it is cached.
+const LOADED_CONTENT_BYTES_MAX: u64 = 4 << 20;
 /// What a snapshot of a whole content can exceed its size by.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 10;
 /// A read of a content may decode this multiple of its size plus `WORK_ALLOWANCE_BYTES`.
@@ -209,8 +211,10 @@ impl ContentStore {
             let depth = chain.get_depth();
             return Err(StoreError::Corrupt(format!("the chain has no snapshot at depth={depth}")));
         }
-        let is_whole = self.caches.is_whole(chain.entries[0].header.size);
-        chain.head = if is_whole { None } else { self.caches.get_whole(&chain.entries[0]) };
+        let size = chain.entries[0].header.size;
+        let is_head = size > LOADED_CONTENT_BYTES_MAX || !self.caches.is_whole(size);
+        chain.head = is_head.then(|| self.caches.get_whole(&chain.entries[0])).flatten();
+        let is_whole = self.caches.is_whole(size) && chain.head.is_none();
         chain.encodings.reserve(chain.entries.len());
         chain.rebuilt.resize(chain.entries.len(), OnceCell::new());
         for (link_index, entry) in chain.entries.iter().enumerate() {

@@ -1,6 +1,6 @@
 //! Inserts: chooses the stored form of a content, and the encoding for other sites.
 
-use std::io;
+use std::io::{self, Write};
 
 use deltastore_delta::{EncodeSummary, Encoding, convert_to_snapshot, refine_delta};
 
@@ -11,11 +11,23 @@ use super::input::{Input, Origin, ReceivedEncoding};
 use super::policy::{Candidate, Selection};
 use super::staging::{Base, Precondition, StagedEncoding, Target};
 use super::unfolded::exceeds_work_limit;
-use super::{ContentStore, InsertRequest, Inserted};
+use super::{Announcement, ContentStore, InsertRequest, Inserted};
 use crate::{Result, StoreError};
 
 /// A delta is useful if it copies more than the content's size divided by this.
 const USEFUL_COPY_DIVISOR: u64 = 64;
+
+struct AnnouncingWriter<'a>(&'a mut dyn Write, &'a dyn Fn(Announcement));
+
+impl Write for AnnouncingWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes).inspect(|&length| self.1(Announcement::Bytes(&bytes[..length])))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
 
 impl ContentStore {
     /// Stores a content, after rebuilding its stored form and checking the hash. It is durable
@@ -28,13 +40,11 @@ impl ContentStore {
         self.insert_and_announce(request, &|_| ())
     }
 
-    /// Like `insert`, but passes the result to `announce` before the pass that verifies it, so that
-    /// other sites can start early. The announced hash may be false, the insert may still fail, and
-    /// a repeated attempt announces again.
+    /// Like `insert`, and lets other sites start early.
     pub fn insert_and_announce(
         &self,
         request: InsertRequest,
-        announce: &dyn Fn(&Inserted),
+        announce: &dyn Fn(Announcement),
     ) -> Result<Inserted> {
         self.insert_from(&request, Origin::Client, announce)
     }
@@ -49,7 +59,7 @@ impl ContentStore {
         &self,
         request: &InsertRequest,
         origin: Origin,
-        announce: &dyn Fn(&Inserted),
+        announce: &dyn Fn(Announcement),
     ) -> Result<Inserted> {
         let _operation = self.drops.begin_operation(request.key);
         let input = Input::open(&request.input)?;
@@ -100,16 +110,16 @@ impl ContentStore {
         received: Option<ReceivedEncoding>,
         parent: Option<&StoredChain>,
         epoch: u64,
-        announce: &dyn Fn(&Inserted),
+        announce: &dyn Fn(Announcement),
     ) -> Result<Option<Inserted>> {
         let previous = self.storage.get_index_value(target.id)?;
         if previous.is_some() && received.as_ref().is_some_and(|input| !input.staged.is_verified) {
             // Nothing may get stored, and then nothing would check the input.
             return Ok(None);
         }
-        let transfer = self.stage_parent_delta(&target, received, parent)?;
+        let transfer = self.stage_parent_delta(&target, received, parent, announce)?;
         let inserted = Inserted { content: target.content, transfer: transfer.get_encoded() };
-        announce(&inserted);
+        announce(Announcement::Result(&inserted));
         if let Some(previous) = previous
             && self.is_intact(&target, previous)?
         {
@@ -134,6 +144,7 @@ impl ContentStore {
         target: &Target,
         received: Option<ReceivedEncoding<'a>>,
         parent: Option<&'a StoredChain>,
+        announce: &dyn Fn(Announcement),
     ) -> Result<StagedEncoding<'a>> {
         let is_final = received.as_ref().is_some_and(|input| input.is_final);
         let mut received = received.map(|input| input.staged);
@@ -142,15 +153,19 @@ impl ContentStore {
         let mut summary = EncodeSummary::default();
         let delta = match received.take_if(|staged| staged.base.is_some()) {
             Some(delta) if is_final => return Ok(delta),
-            Some(delta) => self.choose_delta(target, base, &delta.encoding, &options, || {
-                let (base_view, plain) =
-                    (chain.open_view(0, target.work_bytes_max)?, &delta.encoding);
-                let refined;
-                (refined, summary) = self.stage_encoding(Some(base), |output| {
-                    refine_delta(plain, &base_view, &target.source, &options, output)
-                })?;
-                Ok(refined)
-            })?,
+            Some(delta) => {
+                self.choose_delta(target, base, &delta.encoding, &options, |is_chosen| {
+                    let (base_view, plain) =
+                        (chain.open_view(0, target.work_bytes_max)?, &delta.encoding);
+                    let refined;
+                    (refined, summary) = self.stage_encoding(Some(base), |output| {
+                        let mut announcing = AnnouncingWriter(output, announce);
+                        let output = if is_chosen { &mut announcing } else { &mut *announcing.0 };
+                        refine_delta(plain, &base_view, &target.source, &options, output)
+                    })?;
+                    Ok(refined)
+                })?
+            }
             None => {
                 let delta;
                 (delta, summary) = self.encode_target(target, Some(base), &options)?;

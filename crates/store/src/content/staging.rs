@@ -168,7 +168,7 @@ impl ContentStore {
         })?;
         let Some(base) = base else { return Ok((plain, summary)) };
         let hint = plain.encoding.clone();
-        Ok((self.choose_delta(target, base, &hint, options, || Ok(plain))?, summary))
+        Ok((self.choose_delta(target, base, &hint, options, |_| Ok(plain))?, summary))
     }
 
     /// Rebuilds the target from `staged` and the chain of its base, unless that was done. With

@@ -32,32 +32,33 @@ impl ContentStore {
     }
 
     /// Returns a token delta from `base` if that is better, or else the result of `stage_plain`,
-    /// which is not called if the gain is clear. `hint` is any plain delta from `base`.
+    /// which is not called if the gain is clear, and is told whether it is chosen already.
+    /// `hint` is any plain delta from `base`.
     pub(super) fn choose_delta<'a>(
         &self,
         target: &Target,
         base: Base<'a>,
         hint: &Encoding,
         options: &EncodeOptions,
-        stage_plain: impl FnOnce() -> Result<StagedEncoding<'a>>,
+        stage_plain: impl FnOnce(bool) -> Result<StagedEncoding<'a>>,
     ) -> Result<StagedEncoding<'a>> {
         if !self.options.makes_token_deltas {
-            return stage_plain();
+            return stage_plain(true);
         }
         let source = self.open_link_content(base.chain, base.link_index)?;
         let Some(trial) = TokenTrial::prepare(&source, &target.source, Some(hint))? else {
-            return stage_plain();
+            return stage_plain(true);
         };
         let (tokens, _) =
             self.stage_encoding(Some(base), |output| trial.encode_delta(options, output))?;
         let length = tokens.blob.get_length();
         if !admits_token_delta(base, &tokens.encoding)? {
-            return stage_plain();
+            return stage_plain(true);
         }
         if trial.is_clear_gain(length) && length < hint.get_encoded_size() {
             return Ok(tokens);
         }
-        let plain = stage_plain()?;
+        let plain = stage_plain(false)?;
         // A plain delta between two token deltas makes a read convert the same pieces twice.
         let is_better = match base.chain.encodings[base.link_index].is_token_delta() {
             true => length <= plain.blob.get_length(),

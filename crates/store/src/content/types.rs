@@ -103,6 +103,15 @@ pub struct Inserted {
     pub transfer: Encoded,
 }
 
+/// What an insert can pass on to other sites before it has verified anything.
+pub enum Announcement<'a> {
+    /// The next bytes of a delta that is being refined, and that will probably be the transfer.
+    Bytes(&'a [u8]),
+    /// The result. Its hash may be false, the insert may still fail, and a repeated attempt
+    /// announces again.
+    Result(&'a Inserted),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContentInfo {
     pub content: Content,

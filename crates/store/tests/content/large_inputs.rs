@@ -2,7 +2,9 @@
 
 use deltastore_delta::{EncodeOptions, ReadAt, Signature, encode_from_signature, write_signature};
 use deltastore_store::cache::ContentCache;
-use deltastore_store::{ContentOptions, ContentStore, Encoded, InsertRequest, StoreError};
+use deltastore_store::{
+    Announcement, ContentOptions, ContentStore, Encoded, InsertRequest, StoreError,
+};
 
 use crate::support::*;
 
@@ -208,4 +210,20 @@ fn a_cached_head_does_not_hide_a_damaged_link_from_an_insert() {
             assert_eq!(store.list_damaged(9).len(), 1);
         }
     }
+}
+
+#[test]
+fn a_refined_delta_is_announced_while_it_is_written() {
+    let (store, versions) = (create_store(), create_history(9, SIZE, 2));
+    store.insert_raw(None, &versions[0]);
+    let delta = encode_content(Some(&versions[0]), &versions[1]);
+    let announced = std::cell::RefCell::new(Vec::new());
+    let announce = |announcement: Announcement| match announcement {
+        Announcement::Bytes(bytes) => announced.borrow_mut().extend_from_slice(bytes),
+        Announcement::Result(inserted) => {
+            assert!(inserted.transfer.blob.as_slice() == Some(&announced.borrow()[..]));
+        }
+    };
+    store.insert_and_announce(create_encoded_request(KEY, delta, &versions[1]), &announce).unwrap();
+    assert!(!announced.borrow().is_empty());
 }

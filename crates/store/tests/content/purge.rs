@@ -1,6 +1,6 @@
 //! Purges: the bytes leave every file, and every other content stays intact.
 
-use deltastore_store::{ContentOptions, StoreError};
+use deltastore_store::{Announcement, ContentOptions, StoreError};
 use fastrand::Rng;
 
 use crate::support::*;
@@ -102,7 +102,7 @@ fn an_insert_that_overlaps_the_purge_of_its_base_stores_no_dangling_delta() {
     let (store, versions) = (Fixture::new(), create_history(4, 5_000, 2));
     store.insert_history(KEY, &versions[..1]);
     let request = create_raw_request(KEY, Some(&versions[0]), &versions[1]);
-    let purge = |_: &_| purge_and_erase(&store, &[&versions[0]]).unwrap();
+    let purge = |_: Announcement| purge_and_erase(&store, &[&versions[0]]).unwrap();
     let result = store.insert_and_announce(request.clone(), &purge);
     assert!(matches!(result, Err(StoreError::MissingBase)), "{result:?}");
     store.insert(request).unwrap();
