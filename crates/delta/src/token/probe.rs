@@ -1,5 +1,6 @@
-//! A cheap test of whether a content is worth a scan.
+//! Cheap tests on samples of whether a content is worth a scan.
 
+use crate::compression::compress;
 use crate::error::Result;
 use crate::excerpt::Excerpt;
 use crate::source::{ReadAt, read_range};
@@ -8,6 +9,7 @@ use std::ops::Range;
 
 const SAMPLE_COUNT: u64 = 3;
 const SAMPLE_BYTES: u64 = 320 << 10;
+const COMPRESSED_SAMPLE_BYTES: u64 = 32 << 10;
 /// Streams must take the length of a sample divided by this. So a color profile or a thumbnail
 /// does not count.
 const MIN_COVERAGE_DIVISOR: usize = 8;
@@ -41,4 +43,17 @@ pub(super) fn has_streams_near(
         }
     }
     Ok(false)
+}
+
+/// Returns the length of `source` as literals of a plain delta, from a few samples.
+pub(super) fn estimate_compressed_bytes(source: &dyn ReadAt) -> Result<u64> {
+    let (size, mut sample) = (source.get_length(), Vec::new());
+    for start in (0..SAMPLE_COUNT).map(|index| size / SAMPLE_COUNT * index) {
+        sample.extend_from_slice(&read_range(
+            source,
+            start..start + COMPRESSED_SAMPLE_BYTES.min(size / SAMPLE_COUNT),
+        )?);
+    }
+    let length = compress(&sample, 1, &mut Vec::new()).unwrap_or(sample.len());
+    Ok(size * length as u64 / sample.len().max(1) as u64)
 }

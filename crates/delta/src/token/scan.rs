@@ -1,8 +1,10 @@
 //! Finds and tokenizes, in parallel, the pieces that overlap some ranges of a content.
 
+use super::probe::estimate_compressed_bytes;
 use crate::error::Result;
+use crate::excerpt::Excerpt;
 use crate::parallel::map_in_order;
-use crate::ranges::{get_length, intersect_ranges, merge_ranges};
+use crate::ranges::{get_length, intersect_ranges, invert_ranges, merge_ranges};
 use crate::source::{ReadAt, read_range};
 use deltastore_tokens::{
     CHUNK_BYTES, CHUNK_TOKEN_BYTES_MAX, Cursor, FoundPiece, Piece, START_LOOKAHEAD_BYTES,
@@ -21,7 +23,9 @@ const TAIL_BYTES: u64 = 256 << 10;
 const FIRST_LOOKBACK_BYTES: u64 = 32 << 10;
 /// That search ends after this multiple of the region's length, plus `LOOKBACK_ALLOWANCE_BYTES`.
 const LOOKBACK_FACTOR: u64 = 64;
-const LOOKBACK_ALLOWANCE_BYTES: u64 = 4 << 20;
+const LOOKBACK_ALLOWANCE_BYTES: u64 = 8 << 20;
+/// A shorter range without pieces does not cause a second scan.
+const MIN_MISSED_BYTES: u64 = 16 << 10;
 /// The tokens that a scan keeps in memory are at most this multiple of the content's size, and
 /// `MAX_RETAINED_BYTES`. Later pieces are converted again for each pass over them.
 const RETAINED_SIZE_FACTOR: u64 = 8;
@@ -87,7 +91,54 @@ impl<'a> Scan<'a> {
     }
 
     /// Adds the pieces that overlap `ranges`, which are sorted and disjoint. Returns their ranges.
+    ///
+    /// The restart point before a range may belong to a file that an outer stream stores as it is.
+    /// So if compressed bytes remain, the scan is repeated from much further back.
     pub fn scan_ranges(&mut self, ranges: &[Range<u64>]) -> Result<Vec<Range<u64>>> {
+        let (piece_count, free_token_bytes) = (self.pieces.len(), self.free_token_bytes);
+        let mut regions = list_regions(self.content, ranges)?;
+        let found = self.scan_regions(&regions, ranges)?;
+        let others = invert_ranges(found.iter().cloned(), u64::MAX);
+        let mut missed = Vec::new();
+        for range in ranges.iter().flat_map(|range| intersect_ranges(range.clone(), &others)) {
+            let length = get_length(&range);
+            if length >= MIN_MISSED_BYTES
+                && 4 * estimate_compressed_bytes(&Excerpt::new(self.content, [range.clone()]))?
+                    > 3 * length
+            {
+                missed.push(range);
+            }
+        }
+        let distance = compute_lookback_limit(missed.iter().map(get_length).sum());
+        let is_new = |range: &Range<u64>| {
+            let region = &regions[regions.partition_point(|region| region.end < range.end)];
+            region.start.get_offset() > range.start.saturating_sub(distance)
+        };
+        missed.retain(is_new);
+        if missed.is_empty() {
+            return Ok(found);
+        }
+        let create_region = |range: &Range<u64>| Region {
+            start: Cursor::new(range.start.saturating_sub(distance)),
+            end: range.end,
+        };
+        regions.extend(missed.iter().map(create_region));
+        regions.sort_by_key(|region| region.start.get_offset());
+        regions.dedup_by(|next, merged| {
+            let overlaps = next.start.get_offset() <= merged.end;
+            merged.end = merged.end.max(if overlaps { next.end } else { 0 });
+            overlaps
+        });
+        self.pieces.truncate(piece_count);
+        self.free_token_bytes = free_token_bytes;
+        self.scan_regions(&regions, ranges)
+    }
+
+    fn scan_regions(
+        &mut self,
+        regions: &[Region],
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<Range<u64>>> {
         let (content, first_index) = (self.content, self.pieces.len());
         let mut collector = Collector {
             scan: self,
@@ -96,7 +147,7 @@ impl<'a> Scan<'a> {
             skipped: Vec::new(),
             delimited: Vec::new(),
         };
-        collector.scan_regions(&list_regions(content, ranges)?)?;
+        collector.collect_pieces(regions)?;
         let delimited = collector.delimited;
         let tokenize = |index: usize| {
             let (piece, mut tokens) = (delimited[index].clone(), Vec::new());
@@ -131,6 +182,10 @@ fn compute_retained_limit(content: &dyn ReadAt) -> u64 {
     (RETAINED_SIZE_FACTOR * content.get_length()).min(MAX_RETAINED_BYTES)
 }
 
+fn compute_lookback_limit(length: u64) -> u64 {
+    LOOKBACK_FACTOR * length + LOOKBACK_ALLOWANCE_BYTES
+}
+
 fn list_regions(content: &dyn ReadAt, ranges: &[Range<u64>]) -> Result<Vec<Region>> {
     let ranges = merge_ranges(ranges.to_vec(), MAX_MERGED_DISTANCE);
     let find_start = |index: usize| {
@@ -153,7 +208,7 @@ fn list_regions(content: &dyn ReadAt, ranges: &[Range<u64>]) -> Result<Vec<Regio
 /// Returns a cursor from which a scan finds the piece at the start of `range`, or `None` if that
 /// scan must continue the one that has reached `floor`.
 fn find_start(content: &dyn ReadAt, range: &Range<u64>, floor: u64) -> Result<Option<Cursor>> {
-    let distance_max = LOOKBACK_FACTOR * get_length(range) + LOOKBACK_ALLOWANCE_BYTES;
+    let distance_max = compute_lookback_limit(get_length(range));
     let (mut end, mut length) = (range.start + 1, FIRST_LOOKBACK_BYTES);
     if range.start <= floor {
         return Ok(None);
@@ -172,7 +227,7 @@ fn find_start(content: &dyn ReadAt, range: &Range<u64>, floor: u64) -> Result<Op
 }
 
 impl Collector<'_, '_> {
-    fn scan_regions(&mut self, regions: &[Region]) -> Result<()> {
+    fn collect_pieces(&mut self, regions: &[Region]) -> Result<()> {
         let (content, mut chunks) = (self.scan.content, Vec::new());
         for region in regions {
             let starts = (region.start.get_offset()..region.end).step_by(CHUNK_BYTES as usize);

@@ -2,9 +2,8 @@
 
 use super::form::{TokenForm, encode_with_copies};
 use super::memory::Reservation;
-use super::probe::has_streams_near;
+use super::probe::{estimate_compressed_bytes, has_streams_near};
 use super::scan::Scan;
-use crate::compression::compress;
 use crate::edit::{Edit, LongCopy};
 use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::encoding::Encoding;
@@ -12,7 +11,7 @@ use crate::error::{DeltaError, Result};
 use crate::excerpt::Excerpt;
 use crate::matcher::Effort;
 use crate::ranges::{get_length, intersect_ranges, invert_ranges, merge_ranges};
-use crate::source::{ReadAt, read_range};
+use crate::source::ReadAt;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,8 +26,6 @@ const SIZE_DIVISOR: u64 = 128;
 const PLAIN_DIVISOR: u64 = 5;
 /// The first scan, and those of the ranges that are copied from or to the pieces found so far.
 const MAX_SCAN_COUNT: usize = 4;
-const SAMPLE_COUNT: u64 = 4;
-const SAMPLE_BYTES: u64 = 32 << 10;
 
 /// The token forms of two contents in which only the changed pieces are converted.
 pub struct TokenTrial {
@@ -190,16 +187,4 @@ impl TokenTrial {
         length + (self.stream_bytes / SIZE_DIVISOR).max(plain_length / PLAIN_DIVISOR)
             <= plain_length
     }
-}
-
-fn estimate_compressed_bytes(source: &dyn ReadAt) -> Result<u64> {
-    let (size, mut sample) = (source.get_length(), Vec::new());
-    for start in (0..SAMPLE_COUNT).map(|index| size / SAMPLE_COUNT * index) {
-        sample.extend_from_slice(&read_range(
-            source,
-            start..start + SAMPLE_BYTES.min(size / SAMPLE_COUNT),
-        )?);
-    }
-    let length = compress(&sample, 1, &mut Vec::new()).unwrap_or(sample.len());
-    Ok(size * length as u64 / sample.len().max(1) as u64)
 }

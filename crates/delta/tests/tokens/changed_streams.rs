@@ -260,3 +260,15 @@ fn an_edit_takes_the_tokens_that_the_previous_one_restored() {
     );
     assert!(piece_counts[2] < 2 * piece_counts[0], "{piece_counts:?}");
 }
+
+#[test]
+fn an_edit_after_a_stream_that_another_one_stores_converts_the_outer_one() {
+    let nested = compress_zlib(&generate_data(&mut create_rng(5), DataKind::Random, 600_000));
+    let (start, end) = (create_plain_bytes(6, 400_000), create_plain_bytes(7, 1_500_000));
+    let inner = [compress_zlib(&create_plain_bytes(8, 1_500_000)), nested].concat();
+    let [base, target] = [end.clone(), edit_plain_bytes(&end, 4)]
+        .map(|end| zstd::bulk::compress(&[&start[..], &inner, &end].concat(), 3).unwrap());
+    let delta = create_best_delta(&base, &target, false);
+    assert!(delta.len() <= create_token_delta(&base, &target).len() * 11 / 10);
+    assert!(apply_delta(&delta, &base) == target);
+}
