@@ -231,7 +231,7 @@ impl Collector<'_, '_> {
         let (content, mut chunks) = (self.scan.content, Vec::new());
         for region in regions {
             let starts = (region.start.get_offset()..region.end).step_by(CHUNK_BYTES as usize);
-            let get_end = |start: u64| (start + CHUNK_BYTES).min(region.end + TAIL_BYTES);
+            let get_end = |start: u64| (start + CHUNK_BYTES).min(region.end);
             chunks.extend(starts.map(|start| (region, start..get_end(start))));
         }
         let get_known_start = |region: &Region, chunk: &Range<u64>| {
