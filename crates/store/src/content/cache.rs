@@ -51,6 +51,8 @@ pub enum CacheItem {
     Delta(ContentHash, DeltaKinds),
     /// A client's delta whose base this node lacks.
     ClientDelta,
+    /// The tokens of a piece of a head. The hash in the key is the digest of that piece.
+    Tokens,
 }
 
 pub type CacheKey = ((StorageKey, ContentHash), CacheItem);

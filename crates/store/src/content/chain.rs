@@ -266,16 +266,22 @@ impl ContentStore {
         top: &Arc<Encoding>,
         link_index: usize,
     ) -> Result<Chain> {
-        if let (0, Some(head)) = (link_index, &chain.head) {
-            return Ok(Chain::new(vec![top.clone()], Some(Arc::new(head.clone())))?);
-        }
-        for cached_index in link_index.max(chain.checked_start)..chain.entries.len() {
-            if let Some(bytes) = self.find_link_bytes(chain, cached_index) {
+        let head = chain.head.clone().filter(|_| link_index == 0).map(|head| (0, head));
+        let find_cached = |index| Some((index, self.find_link_bytes(chain, index)?));
+        let mut indexes = link_index.max(chain.checked_start)..chain.entries.len();
+        let view = match head.or_else(|| indexes.find_map(find_cached)) {
+            Some((cached_index, bytes)) => {
                 let links = [top].into_iter().chain(&chain.encodings[link_index..cached_index]);
-                return Ok(Chain::new(links.cloned().collect(), Some(Arc::new(bytes)))?);
+                Chain::new(links.cloned().collect(), Some(Arc::new(bytes)))?
             }
+            None => chain.fold_links(Some(top), link_index)?,
+        };
+        // Only an insert puts a link above the whole chain.
+        if link_index == 0 {
+            self.keep_head_tokens(chain.entries[0].id.key, view)
+        } else {
+            Ok(view)
         }
-        chain.fold_links(Some(top), link_index)
     }
 
     /// Returns the content of a link as a source: its bytes if it is small, else a view.

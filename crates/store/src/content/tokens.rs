@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use deltastore_delta::{EncodeOptions, Encoding, TokenForm, TokenTrial, has_compressed_streams};
+use deltastore_delta::{
+    Chain, EncodeOptions, Encoding, TokenCache, TokenForm, TokenTrial, has_compressed_streams,
+};
 use deltastore_model::{ContentHash, StorageKey};
 
-use super::ContentStore;
 use super::staging::{Base, StagedEncoding, Target};
+use super::{CacheItem, ContentCache, ContentStore};
 use crate::Result;
+use crate::cache::CachedValue;
 
 /// A read of a chain may tokenize this multiple of the size, plus `TOKENIZED_ALLOWANCE_BYTES`.
 const TOKENIZED_SIZE_FACTOR: u64 = 2;
@@ -26,7 +29,41 @@ pub(super) fn admits_token_delta(base: Base, delta: &Arc<Encoding>) -> Result<bo
             <= TOKENIZED_SIZE_FACTOR * size + TOKENIZED_ALLOWANCE_BYTES)
 }
 
+/// The tokens of the pieces of one storage key's heads.
+struct HeadTokens(ContentCache, StorageKey);
+
+#[derive(Clone)]
+struct Tokens(Arc<Vec<u8>>);
+
+impl CachedValue for Tokens {
+    fn get_memory_bytes(&self) -> u64 {
+        self.0.len() as u64
+    }
+}
+
+impl TokenCache for HeadTokens {
+    fn insert_tokens(&self, digest: [u8; 32], tokens: &[u8]) {
+        let key = ((self.1, ContentHash(digest)), CacheItem::Tokens);
+        self.0.insert_item(key, Tokens(Arc::new(tokens.to_vec())));
+    }
+
+    fn take_tokens(&self, digest: [u8; 32]) -> Option<Vec<u8>> {
+        let key = ((self.1, ContentHash(digest)), CacheItem::Tokens);
+        let Tokens(tokens) = self.0.get_item(key)?;
+        self.0.remove_item(key);
+        Some(Arc::unwrap_or_clone(tokens))
+    }
+}
+
 impl ContentStore {
+    /// Makes `view`, a new head under `key`, take its base's tokens from the cache and leave its own.
+    pub(super) fn keep_head_tokens(&self, key: StorageKey, view: Chain) -> Result<Chain> {
+        if !self.caches.items.is_enabled() || !self.caches.keeps_head(view.get_target_size()) {
+            return Ok(view);
+        }
+        Ok(view.with_token_cache(HeadTokens(self.caches.items.clone(), key))?)
+    }
+
     pub(super) fn open_token_form(&self, Base { chain, link_index }: Base) -> Result<TokenForm> {
         Ok(TokenForm::scan(self.open_link_content(chain, link_index)?)?)
     }

@@ -235,3 +235,17 @@ fn a_delta_that_is_too_fragmented_to_read_is_stored_as_a_snapshot_whoever_sent_i
         store.assert_readable(KEY, std::slice::from_ref(&target));
     }
 }
+
+#[test]
+fn edits_that_were_verified_with_cached_tokens_are_readable_without_them() {
+    let versions = create_compressed_history(MIB, 5);
+    let mut store = Fixture::with_options(0, create_cached_options());
+    store.insert_history(KEY, &versions);
+    assert!(versions[1..].iter().all(|bytes| is_stored_as_tokens(&store, bytes)));
+    for bytes in &versions {
+        store.verify(KEY, compute_hash(bytes)).unwrap();
+    }
+    store.sync().unwrap();
+    store.crash_and_reopen();
+    store.assert_readable(KEY, &versions);
+}
