@@ -107,6 +107,7 @@ async def test_purge_erases_shared_contents_from_every_file_and_harms_no_other(t
         (await admin.send_save("PUT", "other/large", **source)).check_error(410, "purged")
         again = ("put", tmp_path / "cached", "archive/large", "--parent", copy["id"])
         assert (await run_cli(admin, *again, expected_status=1))["error"] == "purged"
+        await wait_until_erased(cluster, 2)
 
 
 async def test_workspaces_sync_around_a_purged_version_and_save_on_top_of_it(tmp_path):

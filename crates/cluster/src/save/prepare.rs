@@ -125,10 +125,7 @@ impl SaveCoordinator {
     ) -> Result<SaveOutcome> {
         let start_time = Instant::now();
         let mut entries = check_requests(&header, &requests)?;
-        if self.replicator.logs.is_restoring() {
-            let message = "a backup is being restored; save when `backup restore` is done";
-            return Err(ErrorCode::Unavailable.with_message(message));
-        }
+        self.replicator.logs.check_restore()?;
         self.check_writable(&entries[0].path)?;
         let create_references = |index: usize| {
             let EntryRequest { path, parents, source, .. } = &requests[index];

@@ -116,9 +116,10 @@ pub async fn stage_contents(call: &mut Call) -> HandlerResult {
     let create_receipt = |(staged, frame): (Result<_>, StagedFrame)| {
         let StagedFrame { path, first_parent, upload } = frame;
         let scope = ReceiptScope { site: node.get_site_name(), user, path: &path, first_parent };
-        let receipt = call.service.secret.create_receipt(&scope, &staged?);
-        upload.into_iter().for_each(SiteUpload::mark_stored);
-        Ok(receipt)
+        if let Some(upload) = upload {
+            upload.release_after_save(staged.as_ref().err().map(|error| error.code));
+        }
+        Ok(call.service.secret.create_receipt(&scope, &staged?))
     };
     let receipts = process_valid(requests, |requests| async {
         let (requests, frames): (Vec<_>, Vec<_>) = requests.into_iter().unzip();

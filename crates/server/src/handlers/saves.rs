@@ -296,9 +296,12 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
         stream,
         can_resend: call.parts.headers.contains_key(header::CAN_RESEND),
     });
-    let response = commit_entry(call, &query, header, entry).await?;
-    upload.into_iter().filter(|_| response.status().is_success()).for_each(SiteUpload::mark_stored);
-    Ok(response)
+    let result = commit_entry(call, &query, header, entry).await;
+    let is_locked = result.as_ref().is_ok_and(|response| !response.status().is_success());
+    if let Some(upload) = upload.filter(|_| !is_locked) {
+        upload.release_after_save(result.as_ref().err().map(|reply| reply.error));
+    }
+    result
 }
 
 pub async fn delete_file(call: &mut Call) -> HandlerResult {

@@ -6,7 +6,7 @@ use deltastore_cluster::{
     Node, SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadResult,
 };
 use deltastore_model::api::UploadReply;
-use deltastore_model::{Name, Result};
+use deltastore_model::{ErrorCode, Name, Result};
 use futures::future::BoxFuture;
 
 use super::{Upload, create_key, create_missing_error};
@@ -100,16 +100,16 @@ impl SiteUpload {
         self.apply_operation(UploadOperation::Seal).await?.1.ok_or_else(create_missing_error)
     }
 
-    /// Lets the upload expire soon. If its node is unreachable, it expires later.
-    pub fn mark_stored(self) {
-        match &self.location {
-            Location::Local(upload) => upload.mark_stored(),
-            Location::Remote(_) => {
-                tokio::spawn(async move {
-                    self.apply_operation(UploadOperation::MarkStored).await.is_ok()
-                });
-            }
-        }
+    /// Lets the upload expire soon if it was stored, and deletes it if `error` says that its content
+    /// is purged. After any other `error`, or if its node is unreachable, it expires when idle.
+    pub fn release_after_save(self, error: Option<ErrorCode>) {
+        let operation = match (error, &self.location) {
+            (None, Location::Local(upload)) => return upload.mark_stored(),
+            (None, Location::Remote(_)) => UploadOperation::MarkStored,
+            (Some(ErrorCode::Purged), _) => UploadOperation::Delete,
+            (Some(_), _) => return,
+        };
+        tokio::spawn(async move { self.apply_operation(operation).await.is_ok() });
     }
 
     pub async fn delete(&self) -> Result<()> {
