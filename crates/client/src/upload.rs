@@ -26,7 +26,7 @@ use crate::source::Source;
 use crate::transport::{Request, RequestBody};
 use crate::{Client, Error, Progress, Result, VersionReference, create_idempotency_key};
 
-/// Up to this size a new input or a complete delta is the body of its request, since an upload only
+/// Up to this size a new input is the body of its request, since an upload only
 /// adds the ability to resume.
 pub(crate) const BODY_BYTES_MAX: u64 = 2 << 20;
 /// A smaller file is encoded before a connection could open.

@@ -89,9 +89,12 @@ pub(super) fn write_content(
     let (size, convert_error) =
         (version.content.size, |error| convert_decode_error(error, version));
     let content = open_content(download, representation, bytes).map_err(convert_error)?;
-    // Only a workspace that has saved the file is likely to need its signature.
-    let cache =
-        cache.filter(|cache| size > BATCH_CONTENT_BYTES_MAX && cache.has_signature(&version.path));
+    // Only a workspace that has saved the file is likely to need its signature. A download that
+    // does not replace the signed content, such as one for a comparison, must leave that.
+    let base = download.base.as_ref().filter(|_| size > BATCH_CONTENT_BYTES_MAX);
+    let cache = cache.filter(|cache| {
+        base.is_some_and(|base| cache.has_signature(&version.path, base.version.content.hash))
+    });
     let signature = cache.map(|_| SignatureBuilder::with_short_blocks(size));
     let (output, is_large) = (PartialFile::create(&download.output)?, size > CHUNK_BYTES);
     let write_at = |offset, bytes: &[u8]| {

@@ -27,6 +27,8 @@ const TOTAL_BYTES_MAX: u64 = 2 << 30;
 /// A token delta is sent while it is encoded, up to the file's size divided by this. Those bytes
 /// are wasted if the file turns out to be rewritten.
 const EARLY_SIZE_DIVISOR: u64 = 16;
+/// A file whose plain delta is shorter than its size divided by this is not searched for streams.
+const PLAIN_SIZE_DIVISOR: u64 = 128;
 
 pub(super) fn get_copy_path(cache_directory: &Path, hash: ContentHash) -> PathBuf {
     cache_directory.join(DIRECTORY_NAME).join(hash.to_string())
@@ -62,9 +64,12 @@ impl Client {
         let directory = self.cache_directory.clone().filter(|_| keeps_copy)?;
         let target_hash = source.get_expected_hash()?;
         let base_hash = transfer.base.as_ref().map(|base| base.content.hash);
-        let base_hash = base_hash.filter(|&hash| {
-            has_copy(&directory, hash) && self.find_cached_delta(transfer).is_none()
-        });
+        let plain =
+            self.find_cached_delta(transfer).and_then(|delta| delta.get_body()?.get_bytes());
+        if plain.as_ref().is_some_and(|plain| plain.len() as u64 <= size / PLAIN_SIZE_DIVISOR) {
+            return None;
+        }
+        let base_hash = base_hash.filter(|&hash| has_copy(&directory, hash) && plain.is_none());
         let (mut writer, body) = BodyWriter::create((size / EARLY_SIZE_DIVISOR) as usize);
         let task = tokio::task::spawn_blocking(move || {
             let base_path = base_hash.map(|hash| get_copy_path(&directory, hash));

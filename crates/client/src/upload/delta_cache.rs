@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -144,8 +144,11 @@ impl DeltaCache {
             .join(&blake3::hash(path.get_folded().as_bytes()).to_hex()[..32])
     }
 
-    pub fn has_signature(&self, path: &FilePath) -> bool {
-        self.get_signature_path(path).exists()
+    /// Returns whether the signature that is kept for `path` is that of the content `hash`.
+    pub fn has_signature(&self, path: &FilePath, hash: ContentHash) -> bool {
+        let mut stored = ContentHash::default();
+        let file = File::open(self.get_signature_path(path));
+        file.and_then(|mut file| file.read_exact(&mut stored.0)).is_ok() && stored == hash
     }
 
     pub(super) fn read_signature(&self, path: &FilePath, hash: ContentHash) -> Option<Signature> {

@@ -21,13 +21,15 @@ use hyper::Method;
 use hyper::body::Frame;
 use tokio::sync::mpsc;
 
-use super::{BODY_BYTES_MAX, CompleteUpload, Delta, DeltaSource, Transfer};
+use super::{CompleteUpload, Delta, DeltaSource, Transfer};
 use crate::client::run_blocking;
 use crate::endpoint::Endpoint;
 use crate::source::Source;
 use crate::transport::Request;
 use crate::{Client, Error, Progress, Result};
 
+/// A node receives a body of this size in memory, and an upload would cost two more round trips.
+const SHORT_DELTA_BYTES_MAX: u64 = 4 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
 const QUEUED_CHUNK_COUNT: usize = 4;
 const RESUME_DELAY: Duration = Duration::from_millis(20);
@@ -154,7 +156,8 @@ impl UploadStream {
         let DeltaSource::Encoded { target_hash, body } = &self.delta.as_ref()?.source else {
             return None;
         };
-        let is_short = body.get_bytes().is_none_or(|bytes| bytes.len() as u64 <= BODY_BYTES_MAX);
+        let is_short =
+            body.get_bytes().is_none_or(|bytes| bytes.len() as u64 <= SHORT_DELTA_BYTES_MAX);
         let (body, format) = (body.clone(), self.get_format());
         is_short.then_some(CompleteUpload { id: None, body, format, hash: *target_hash })
     }
