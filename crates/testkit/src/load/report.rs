@@ -31,6 +31,10 @@ pub enum OperationKind {
     Read,
     Heads,
     List,
+    /// A save with the first version of a file.
+    SaveNew,
+    /// A read or a `sync` with the first version of a file.
+    ReadNew,
     Lock,
     /// A `sync` to an old change.
     Bisect,
@@ -69,7 +73,7 @@ impl Sample {
         };
         let (size, round_trip_s) = (self.size as f64, options.wan_rtt_ms as f64 / 1000.0);
         let work_s = match self.kind {
-            OperationKind::Save => {
+            OperationKind::Save | OperationKind::SaveNew => {
                 round_trip_s + size / SAVE_BYTES_PER_S + compute_transfer_s(options.wan_mbit_s)
             }
             // To the leader of the depot log, and from there to a majority.

@@ -66,7 +66,8 @@ fn compute_volume(from: &Tree, to: &Tree) -> Volume {
             None => &history.versions[..1],
         };
         let size = if versions.is_empty() { 0 } else { history.get_size(*index) };
-        Volume { size, encoded_bytes: versions.iter().map(|version| version.encoded_bytes).sum() }
+        let encoded_bytes = versions.iter().map(|version| version.encoded_bytes).sum();
+        Volume { size, encoded_bytes, has_new_file: old_index.is_none() }
     };
     to.iter().map(compute_file_volume).sum()
 }

@@ -26,6 +26,7 @@ pub enum Actor {
 pub struct Volume {
     pub size: u64,
     pub encoded_bytes: u64,
+    pub has_new_file: bool,
 }
 
 impl std::iter::Sum for Volume {
@@ -33,6 +34,7 @@ impl std::iter::Sum for Volume {
         volumes.fold(Self::default(), |sum, volume| Self {
             size: sum.size + volume.size,
             encoded_bytes: sum.encoded_bytes + volume.encoded_bytes,
+            has_new_file: sum.has_new_file || volume.has_new_file,
         })
     }
 }
@@ -80,6 +82,11 @@ impl Context {
         if let Some(origin) = recorder.origin.get() {
             let elapsed = start_time.saturating_duration_since(*origin);
             let phase_index = elapsed.div_duration_f64(recorder.phase_duration) as u32;
+            let kind = match kind {
+                OperationKind::Save if volume.has_new_file => OperationKind::SaveNew,
+                OperationKind::Read if volume.has_new_file => OperationKind::ReadNew,
+                kind => kind,
+            };
             let sample = Sample {
                 kind,
                 start: elapsed.saturating_sub(recorder.phase_duration * phase_index),

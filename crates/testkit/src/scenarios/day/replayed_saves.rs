@@ -46,8 +46,11 @@ impl ReplayedFile {
         let path = format!("{}replayed/{}", context.own_prefix, lineage.format_name());
         let history = &lineage.history;
         let content = block_in_place(|| history.create_first_content(lineage.salt_seed));
-        let volume =
-            Volume { size: history.get_size(0), encoded_bytes: history.versions[0].encoded_bytes };
+        let volume = Volume {
+            size: history.get_size(0),
+            encoded_bytes: history.versions[0].encoded_bytes,
+            has_new_file: true,
+        };
         let request = SaveRequest {
             key: create_idempotency_key(),
             parents: Vec::new(),
@@ -72,6 +75,7 @@ impl ReplayedFile {
         Volume {
             size: history.get_size(index),
             encoded_bytes: history.versions[index].encoded_bytes,
+            has_new_file: false,
         }
     }
 

@@ -170,7 +170,8 @@ impl Site {
 
     async fn save_change(self: Arc<Self>, workspace_share: f64, start_time: Instant, mut rng: Rng) {
         let (file_count, takes_locks) = (sample_file_count(&mut rng), rng.f64() < LOCKED_SHARE);
-        let uses_workspace = rng.f64() < workspace_share && file_count <= ARTIST_FILE_COUNT;
+        let is_small = file_count <= ARTIST_FILE_COUNT || self.files.is_empty();
+        let uses_workspace = rng.f64() < workspace_share && is_small;
         match uses_workspace.then(|| self.lease_artist(&mut rng)).flatten() {
             Some(mut lease) => {
                 let artist = lease.as_mut().expect("the lease has an artist");
