@@ -41,10 +41,6 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
         "Convergence",
         [("store/src/content/purge.rs", "if dependants.is_empty() {", "if !ids.is_empty() {")],
     ),
-    "erase-before-the-purge-has-a-number": (
-        "Convergence",
-        [("cluster/src/purge/records.rs", ".await?.is_some() {", ".await.is_ok() {")],
-    ),
     "erase-only-the-data-directory": (
         "Purges",
         [
@@ -286,6 +282,10 @@ SKIP_INVENTORY = ("cluster/src/repair/inventory.rs", "in [false, true] {", "in [
 
 # Each reverted fix has the scenarios that must fail, and its edits.
 REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
+    "erase-before-the-purge-has-a-number": (
+        ["purge_that_only_one_site_has_recorded_erases_nothing_and_may_vanish"],
+        [("cluster/src/purge/records.rs", ".await?.is_some() {", ".await.is_ok() {")],
+    ),
     "keep-failing-fetches": (
         [
             "queued_content_of_a_failed_save_does_not_stay_pending",
