@@ -24,6 +24,29 @@ pub(crate) struct OperatorState {
     pub outage: Option<Outage>,
 }
 
+/// Returns whether the manual lets a cluster with `layout` refuse `change`.
+fn is_refusable(change: &MembershipChange, layout: &Layout) -> bool {
+    let MembershipChange::RemoveNode { name, is_dead } = change else { return false };
+    let Some((site, node)) = layout.find_node(name) else { return true };
+    let has_other =
+        |state| site.nodes.iter().any(|other| other.name != *name && other.state == state);
+    let mut groups = site.replicas.iter().chain(site.next_replicas.iter().flatten());
+    let may_lack_majority = groups.any(|group| group.len() < 3) || has_other(NodeState::Dead);
+    !has_other(NodeState::Active)
+        || (*is_dead || node.state == NodeState::Dead) && may_lack_majority
+}
+
+/// Returns whether `layout` may confirm `change`, which was first sent in `first_epoch`.
+fn is_confirmation(change: &MembershipChange, first_epoch: u64, layout: &Layout) -> bool {
+    let MembershipChange::RemoveNode { name, is_dead } = change else {
+        return layout.epoch > first_epoch;
+    };
+    // Two commands may remove the same node, so the epoch need not be new.
+    let is_removed = |state| state == NodeState::Dead || !is_dead && state == NodeState::Draining;
+    layout.epoch >= first_epoch
+        && layout.find_node(name).is_none_or(|(_, node)| is_removed(node.state))
+}
+
 impl World {
     /// Runs the commands that are no disk fault, so they need not wait for one to end.
     pub(crate) async fn change_topology(self: Arc<Self>, end_time: Instant) {
@@ -184,30 +207,26 @@ impl World {
         outcome.inspect(|layout| self.record_layout(layout.clone()))
     }
 
-    /// Repeats `change` at random nodes until one confirms it. Returns `None` if a node with the
-    /// latest layout refuses it.
+    /// Repeats `change` at random nodes until one confirms it. Returns `None` if it is refused
+    /// for a reason that the latest layout shows.
     async fn change_membership(&self, mut change: MembershipChange) -> Option<Arc<Layout>> {
         let (deadline, first_epoch) = (Instant::now() + RECOVERY_TIMEOUT, self.get_layout().epoch);
-        // Two commands may remove the same node.
-        let is_new = !matches!(change, MembershipChange::RemoveNode { .. });
         let is_addition =
             matches!(change, MembershipChange::AddSite { .. } | MembershipChange::AddNode { .. });
         loop {
             sleep(POLL_INTERVAL).await;
             let (machine, latest) = (self.draw_any_machine(), self.get_layout());
-            let is_current =
-                machine.get_status().is_some_and(|status| status.epoch >= latest.epoch);
-            let mut may_need_force = false;
             if let MembershipChange::MarkLost { site, force } = &mut change {
                 // The manual allows `--force` only at a survivor that was not marked lost itself.
                 let epoch = machine.get_status().map_or(0, |status| status.epoch);
                 *force = machine.site != *site && self.is_active_since(&machine.site, epoch);
-                may_need_force = true;
             }
             match self.send_membership_change(&machine, &change).await {
-                Ok(layout) if layout.epoch < first_epoch + u64::from(is_new) => {
-                    let message =
-                        format!("{change:?} was confirmed by the old epoch={}", layout.epoch);
+                Ok(layout) if !is_confirmation(&change, first_epoch, &layout) => {
+                    let message = format!(
+                        "{change:?} has not taken effect in epoch={}, which confirmed it",
+                        layout.epoch
+                    );
                     report_violation(Checker::Agreement, message);
                 }
                 // An operator who missed the reply runs the command again. A new node cannot wait
@@ -215,7 +234,8 @@ impl World {
                 Ok(_) if !is_addition && draw_bool(0.1) => {}
                 Ok(layout) => return Some(layout),
                 Err(error)
-                    if error.code == ErrorCode::InvalidRequest && is_current && !may_need_force =>
+                    if error.code == ErrorCode::InvalidRequest
+                        && is_refusable(&change, &latest) =>
                 {
                     return None;
                 }
