@@ -7,11 +7,13 @@ record describes the faults that change what is expected, in Unix seconds:
     {"kind": "isolation", "site": "a", "start": 100.0, "end": 120.0}
     {"kind": "unresponsive", "nodes": ["b1"], "start": 130.0, "end": 145.0}
     {"kind": "blocked_audit", "nodes": ["a1"], "start": 135.0, "end": 145.0}
+    {"kind": "disconnected", "nodes": ["b1"], "start": 130.0, "end": 145.0}
     {"kind": "available", "name": "b1 paused", "sites": ["a", "b"], "isolated_sites": ["c"],
      "failed_nodes": ["b1"], "start": 130.0, "end": 145.0}
 
 During `available`, everything must work at `sites`, and catalog reads at `isolated_sites`, except
 through `failed_nodes`.
+A `disconnected` node, which is paused or cut from others, may serve a purged content.
 `blocked_audit` lasts from the restart of `nodes` until a node that was then down answers again.
 """
 
@@ -24,6 +26,7 @@ from collections import Counter
 from pathlib import Path
 
 from audit import audit_site
+from branches import create_branch
 from checks import CHECKS
 from commands import Commands
 from encoded_saves import EncodedSaves
@@ -32,6 +35,7 @@ from large_saves import LargeSaves
 from load import Load, Loop
 from locks_load import LocksLoad
 from numbers_load import NumbersLoad
+from purges import PurgeLoad, scan_directories
 from recorder import Json, Recorder
 from workspace_users import create_loops
 
@@ -44,23 +48,28 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     commands = parser.add_subparsers(dest="command", required=True)
-    load, workspaces, audit, check = map(
-        commands.add_parser, ("load", "workspaces", "audit", "check")
+    load, workspaces, branch, purge, audit, scan, check = map(
+        commands.add_parser, ("load", "workspaces", "branch", "purge", "audit", "scan", "check")
     )
-    for command in (load, workspaces, audit):
+    for command in (load, workspaces, branch, purge, audit, scan):
         command.add_argument("--cluster", type=Path, required=True, help="a cluster.json")
         command.add_argument("--ca-file", type=Path)
         command.add_argument("--site", required=True)
         command.add_argument("--output", type=Path, required=True, help="a new record file")
     load.add_argument("--binary", type=Path, help="also run `put` and `get` of this executable")
-    for command in (load, workspaces):
+    for command in (load, workspaces, branch, purge):
         command.add_argument("--duration-s", type=float, default=600, help="or until SIGTERM")
-    workspaces.add_argument("--binary", type=Path, required=True)
+    for command in (workspaces, branch):
+        command.add_argument("--binary", type=Path, required=True)
     workspaces.add_argument("--directory", type=Path, required=True, help="new, or of a cut run")
     workspaces.add_argument("samples", type=Path, nargs="*", help="real-size assets to edit")
     load.add_argument("--thread-count", type=int, default=24)
     load.add_argument("--pause-s", type=float, default=0.25, help="mean time between operations")
     audit.add_argument("--timeout-s", type=float, default=180, help="timeout for convergence")
+    audit.add_argument(
+        "--backup-start", type=float, help="for a restored cluster: when its backup began"
+    )
+    scan.add_argument("directories", type=Path, nargs="+", help="data directories of nodes")
     audit.add_argument("records", type=Path, nargs="+", help="load records with tags and tokens")
     check.add_argument("records", type=Path, nargs="+")
     return parser.parse_args()
@@ -100,6 +109,8 @@ def main() -> int:
         numbers = NumbersLoad(load)
         loops += [(numbers.read_position, 0.2), (LocksLoad(load).edit_locked_files, 0.4)] * 2
         loops += [(numbers.save_successor, 0.5), (numbers.compete_for_tag, 0)]
+        purges = PurgeLoad(load)
+        loops += [(purges.edit_file, 0.3), (purges.purge_recent_version, 3)]
         loops.append((numbers.read_asset_range, 1))
         signal.signal(signal.SIGTERM, load.stop_operations)
         if arguments.binary:
@@ -110,7 +121,16 @@ def main() -> int:
         signal.signal(signal.SIGTERM, load.stop_operations)
         commands = Commands(load, arguments.binary, arguments.ca_file)
         load.run_loops(create_loops(commands, arguments.directory, arguments.samples))
+    elif arguments.command == "branch":
+        load = Load(recorder, arguments.duration_s)
+        create_branch(Commands(load, arguments.binary, arguments.ca_file))
+    elif arguments.command == "purge":
+        PurgeLoad(Load(recorder, arguments.duration_s)).purge_assets()
+    elif arguments.command == "scan":
+        scan_directories(recorder, arguments.directories)
     else:
+        if arguments.backup_start:
+            recorder.labels = {"backup": arguments.backup_start}
         audit_site(recorder, read_events(arguments.records), arguments.timeout_s)
     return 0
 

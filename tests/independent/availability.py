@@ -1,22 +1,25 @@
 """Checks that whatever the documents promise during a fault did work."""
 
-from history import History, Violations, describe_event
+from history import LARGE_DEPOT, History, Violations, describe_event
 from recorder import Json
 from workspace import COMPLETE_STATUSES, EXIT_KILLED
 
 # The requests that need only a quorum at their own site.
-LOCAL_KINDS = {"heads", "log", "list", "feed", "changes"}
+LOCAL_KINDS = {"heads", "log", "list", "feed", "changes", "locks"}
 # The requests and commands that may also need a second site.
 REMOTE_KINDS = {
     *("save", "stage", "read", "range", "batch", "document", "failed_put", "get"),
     *("position", "tree", "diff", "create_tag", "create_raced_tag", "lock", "unlock"),
+    *("purge", "locked_save", "branch", "query"),
     *(
         f"workspace_{name}"
-        for name in ("clone", "sync", "save", "resolve", "tag", "lock", "unlock")
+        for name in ("clone", "sync", "save", "resolve", "tag", "lock", "unlock", "mv", "rm")
     ),
 }
 # Documented reasons to repeat a request, and the client's own disconnection.
 ACCEPTED_ERRORS = {"overloaded", "receipt_expired", "ConnectionAbortedError"}
+# A command on small files that takes longer is waiting for the fault to end.
+COMMAND_DURATION_MAX_S = 15
 
 
 def has_failed(event: Json) -> bool:
@@ -24,7 +27,7 @@ def has_failed(event: Json) -> bool:
         return event["exit_status"] not in (*COMPLETE_STATUSES, EXIT_KILLED)
     if event["status"] == 0 or event["status"] >= 500:
         return event["error"] not in ACCEPTED_ERRORS
-    return any(error not in ACCEPTED_ERRORS for _, error in event.get("failures", []))
+    return any(error not in (*ACCEPTED_ERRORS, "purged") for _, error in event.get("failures", []))
 
 
 def select_promised_events(history: History, interval: Json) -> list[Json]:
@@ -47,3 +50,8 @@ def check_availability(history: History) -> Violations:
                 yield f"site {site} acknowledged no save during {interval}"
         for event in filter(has_failed, events):
             yield f"unavailable during {interval['name']}: {describe_event(event)}"
+        for event in history.commands + history.get_events("query"):
+            duration_s = min(event["end"], interval["end"]) - max(event["start"], interval["start"])
+            is_promised = event["site"] in interval["sites"] and event["depot"] != LARGE_DEPOT
+            if is_promised and duration_s > COMMAND_DURATION_MAX_S and "is_power_loss" not in event:
+                yield f"blocked during {interval['name']}: {describe_event(event)}"

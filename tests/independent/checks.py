@@ -6,8 +6,12 @@ from collections.abc import Callable
 import log_checks
 import workspace_checks
 from availability import check_availability
-from history import WORKSPACE_DEPOT_PREFIX, History, Violations, describe_event
+from branches import check_branches
+from history import BRANCH_DEPOT, WORKSPACE_DEPOT_PREFIX, History, Violations, describe_event
+from merges import check_text_merges
+from purges import check_purges
 from recorder import TRANSFER_BYTES_PER_S, Json
+from restores import check_restores
 
 CHAIN_DEPTH_MAX = 16
 ERROR_TIMEOUT_S = 10
@@ -19,8 +23,9 @@ ERROR_CODES = {
     403: {"forbidden"},
     404: {"not_found"},
     409: {"multiple_heads", "locked"},
-    410: {"cursor_expired"},
+    410: {"cursor_expired", "purged"},
     422: {"unknown_parent"},
+    423: {"locked"},
     503: {"insufficient_sites", "unavailable", "overloaded", "receipt_expired"},
     504: {"outcome_unknown"},
     507: {"insufficient_storage"},
@@ -47,7 +52,8 @@ def check_durability(history: History) -> Violations:
     expected = set(history.acknowledged_times).union(*listed.values())
     for source, ids in returned.items():
         for version_id in expected - ids:
-            if not history.versions.get(version_id, {}).get("deleted"):
+            is_deleted = history.versions.get(version_id, {}).get("deleted")
+            if not is_deleted and not history.may_be_purged(version_id):
                 yield f"{source} did not return the content of {version_id}"
     for node, ids in listed.items():
         for version_id in history.acknowledged_times.keys() - ids:
@@ -83,8 +89,8 @@ def check_identity(history: History) -> Violations:
     ids: dict[tuple[str, str], str] = {}
     for version in history.get_events("version"):
         entry = {name: version[name] for name in ("path", "parents", "hash")}
-        is_from_workspace = version["path"].startswith(WORKSPACE_DEPOT_PREFIX)
-        if not is_from_workspace and entry not in history.intents.get(version["message"], {}).get(
+        has_intent = not version["path"].startswith((WORKSPACE_DEPOT_PREFIX, f"{BRANCH_DEPOT}/"))
+        if has_intent and entry not in history.intents.get(version["message"], {}).get(
             "entries", []
         ):
             yield f"no request asked for {version}"
@@ -103,7 +109,7 @@ def check_refusals(history: History) -> Violations:
     keys = {save["key"] for save in history.get_events("save") if save["status"] in (0, 201, 504)}
     keys |= {event.get("key") for event in history.commands if event["exit_status"] != 1}
     for version in history.versions.values():
-        if version["message"] not in keys:
+        if version["message"] not in keys and not version["path"].startswith(f"{BRANCH_DEPOT}/"):
             yield f"the refused save {version['message']} became version {version['id']}"
 
 
@@ -122,8 +128,9 @@ def check_heads(history: History) -> Violations:
             if missing := history.get_required(view, path) & ~history.get_closure(heads):
                 ids = history.list_ids(path, missing)
                 yield f"the heads of {path} omit {ids[:3]}: {describe_event(view)}"
-            if any(history.ancestors[head] & history.get_bits(heads) for head in heads):
-                yield f"a head of {path} is an ancestor of another: {describe_event(view)}"
+            bits = history.get_bits(heads)
+            if len(set(heads)) < len(heads) or any(history.ancestors[i] & bits for i in heads):
+                yield f"a head of {path} repeats or is an ancestor of another: {describe_event(view)}"
 
 
 def check_logs(history: History) -> Violations:
@@ -250,7 +257,7 @@ def check_rights(history: History) -> Violations:
 
 
 def check_invalid_requests(history: History) -> Violations:
-    """An incomplete body, a wrong hash and another file's version id are refused."""
+    """An incomplete body, a wrong hash, another file's version id and a locked file are refused."""
     for event in history.replies:
         if "expected_status" in event and event["status"] not in (
             event["expected_status"],
@@ -340,4 +347,8 @@ CHECKS: list[Callable[[History], Violations]] = [
     workspace_checks.check_workspace_versions,
     workspace_checks.check_synced_trees,
     workspace_checks.check_workspace_tags,
+    check_text_merges,
+    check_branches,
+    check_purges,
+    check_restores,
 ]

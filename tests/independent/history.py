@@ -15,6 +15,12 @@ CLOCK_SKEW_S = 0.1
 WORKSPACE_DEPOT_PREFIX = "studio-"
 # Every save to a depot with this suffix is made under a lock.
 LOCKED_DEPOT = "locked"
+SMALL_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}small"
+LARGE_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}large"
+# `resolve` merges the files of this depot line by line.
+TEXT_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}text"
+# Only `branch create` saves to this depot.
+BRANCH_DEPOT = "release"
 Violations = Iterator[str]
 
 
@@ -48,6 +54,8 @@ class History:
     """A set of versions of one path is an integer with one bit for each version."""
 
     def __init__(self, events: list[Json]) -> None:
+        self.restored_events = [event for event in events if "backup" in event]
+        events = [event for event in events if "backup" not in event]
         self._events: dict[str, list[Json]] = defaultdict(list)
         for event in events:
             self._events[event["kind"]].append(event)
@@ -83,6 +91,13 @@ class History:
         self.numbers: dict[str, int] = {}
         self._head_timelines: dict[str, list[tuple[int, list[str]]]] = defaultdict(list)
         self._index_logs()
+        # The first confirmation of each version's purge, and the first request for each content.
+        self.purges: dict[str, Json] = {}
+        self._purge_starts: dict[str, float] = {}
+        for purge in sorted(self.get_events("purge"), key=lambda purge: purge["start"]):
+            self._purge_starts.setdefault(self.versions[purge["id"]]["hash"], purge["start"])
+            if purge["status"] == 201:
+                self.purges.setdefault(purge["id"], purge)
 
     def get_events(self, kind: str) -> list[Json]:
         return self._events[kind]
@@ -106,6 +121,11 @@ class History:
         """Returns whether the version was acknowledged, at any site, before `event` started."""
         time = self.acknowledged_times.get(version_id, float("inf"))
         return bool(time + CLOCK_SKEW_S < event["start"])
+
+    def may_be_purged(self, version_id: str, time: float = float("inf")) -> bool:
+        """Returns whether a purge of an equal content was requested before `time`."""
+        content_hash = self.versions.get(version_id, {}).get("hash", "")
+        return self._purge_starts.get(content_hash, float("inf")) < time + CLOCK_SKEW_S
 
     def get_bits(self, ids: Iterable[str]) -> int:
         return sum(self.bits[version_id] for version_id in set(ids))

@@ -11,9 +11,13 @@ import queries
 from recorder import Json, Node, Recorder, Reply, build_target, encode_frame, hash_content
 
 DEPOTS = [f"depot{index}" for index in range(8)]
+# Its versions are no sources of copies or tags, since a purge would refuse those.
+PURGED_DEPOT = "purged"
 FILES_PER_DEPOT = 12
 GROUP_SIZE = 4
 BURST_SAVE_COUNT = 24
+# Three sites together exceed the 512 heads that an error reply lists.
+ROOT_COUNT = 200
 Loop = tuple[Callable[[], None], float]
 Sender = Callable[[Node, str], Reply | None]
 FRAMES_TYPE = {"Content-Type": "application/vnd.deltastore.frames.v1"}
@@ -53,6 +57,7 @@ class Load:
         self.recorder = recorder
         self.deadline = time.time() + duration_s
         self.saved_versions: list[Json] = []
+        self.root_count = 0
 
     def run_threads(self, thread_count: int, pause_s: float, other_loops: list[Loop]) -> None:
         weights: dict[Callable[[], object], float] = {
@@ -74,7 +79,7 @@ class Load:
             random.choices(list(weights), list(weights.values()))[0]()
 
         loops = [(run_operation, pause_s)] * thread_count + other_loops
-        loops += [(self.edit_medium_file, 1), (self.save_burst, 6)]
+        loops += [(self.edit_medium_file, 1), (self.save_burst, 6), (self.save_root, 0.5)]
         loops += [(self.edit_large_file, 15), (self.follow_depot, 0.5), (self.sample_statuses, 0.5)]
         self.run_loops(loops)
 
@@ -147,7 +152,12 @@ class Load:
         ids = self.recorder.record_versions(versions)
         fields = {"key": key, "ids": ids, "other_heads": document.get("other_heads")}
         self.recorder.record_reply(reply, "save", is_forbidden=bool(token), **fields)
-        self.saved_versions += [v for v in versions if not v["deleted"] and v["size"] < 1 << 20]
+        self.saved_versions += [
+            version
+            for version in versions
+            if not version["deleted"] and version["size"] < 1 << 20
+            if not version["path"].startswith(f"{PURGED_DEPOT}/")
+        ]
         return ids
 
     def send_file(self, node: Node, key: str, entry: Entry, token: str | None) -> Reply:
@@ -234,6 +244,12 @@ class Load:
     def save_new_file(self) -> None:
         path = f"new{random.randrange(16)}/{uuid.uuid4().hex[:3]} é"
         self.save_entries([Entry(path, [], random.randbytes(random.choice([0, 1, 3000])))])
+
+    def save_root(self) -> None:
+        """Adds a head that nobody merges."""
+        if self.root_count < ROOT_COUNT:
+            self.root_count += 1
+            self.save_entries([Entry("roots/file", [], random.randbytes(20))])
 
     def save_burst(self) -> None:
         """Sends concurrent saves to one node, which exceeds a low `limits.save_count_max`."""

@@ -8,7 +8,7 @@ from typing import Any
 from history import LOCKED_DEPOT
 from load import Entry, Load
 from numbers_load import NumbersLoad
-from recorder import Json
+from recorder import Json, build_target
 
 FILE_COUNT = 5
 
@@ -17,6 +17,7 @@ class LocksLoad:
     def __init__(self, load: Load) -> None:
         self.load = load
         self.recorder = load.recorder
+        self.other_token: str | None = None
 
     def edit_locked_files(self) -> None:
         indexes = random.sample(range(FILE_COUNT), random.choice([1, 1, 2]))
@@ -28,6 +29,8 @@ class LocksLoad:
         if "grant" not in grant:
             return
         start = time.time()
+        if random.random() < 0.3:
+            self.save_as_other_user(paths[0], grant["grant"])
         change = self.save_files(paths, grant["number"])
         hold = {"kind": "hold", "paths": paths, "start": start, "end": time.time(), "key": key}
         self.recorder.write_event(hold | {"number": grant["number"], "change": change})
@@ -36,6 +39,23 @@ class LocksLoad:
         for _ in range(random.choice([1, 1, 2])):
             body = {"locks": locks, "saved_change": change}
             self.repeat_request("unlock", "/v1/locks/release", uuid.uuid4().hex, body)
+
+    def save_as_other_user(self, path: str, grant: str) -> None:
+        """Expects 423 from any node of a site that has listed the lock."""
+        recorder, node = self.recorder, self.load.choose_node(is_local=False)
+        if not self.other_token:
+            rights = {"user": "other", "read": [f"{LOCKED_DEPOT}/"], "write": [f"{LOCKED_DEPOT}/"]}
+            reply = recorder.send_request(node, "POST", "/v1/tokens", rights)
+            recorder.record_reply(reply, "create_token")
+            self.other_token = reply.parse_json()["token"] if reply.status == 201 else None
+            return
+        reply = recorder.send_request(node, "GET", build_target("locks", prefix=f"{LOCKED_DEPOT}/"))
+        recorder.record_reply(reply, "locks")
+        if reply.status == 200 and grant in [lock["grant"] for lock in reply.parse_json()["locks"]]:
+            peer = random.choice([peer for peer in recorder.nodes if peer.site == node.site])
+            key, entry = uuid.uuid4().hex, Entry(path, [], b"unforced")
+            reply = self.load.send_file(peer, key, entry, self.other_token)
+            recorder.record_reply(reply, "locked_save", key=key, expected_status=423)
 
     def repeat_request(self, kind: str, target: str, key: str, body: Json, **fields: Any) -> Json:
         """Repeats a request, through any site, until it has an outcome or the load ends."""

@@ -25,7 +25,10 @@ def read_changes(recorder: Recorder, node: Node, depot: str, **query: Any) -> in
         [change["number"], change["id"], datetime.fromisoformat(change["time"]).timestamp()]
         for change in page.get("changes", [])
     ]
-    recorder.record_reply(reply, "changes", depot=depot, changes=changes)
+    numbers = [change["number"] for change in page.get("changes", []) if change["is_incomplete"]]
+    recorder.record_reply(
+        reply, "changes", depot=depot, changes=changes, incomplete_numbers=numbers
+    )
     return page.get("next")
 
 

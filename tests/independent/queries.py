@@ -8,17 +8,22 @@ import random
 import unicodedata
 from typing import Any
 
+from history import TEXT_DEPOT, get_depot
 from recorder import Json, Node, Recorder, Reply, build_target, decode_frames, hash_content
 
 
 def read_heads(recorder: Recorder, node: Node, path: str) -> list[Json] | None:
-    """Reads the heads of `path`, sometimes in upper case and decomposed."""
+    """Reads the heads of `path`, sometimes in upper case and decomposed, or in pages."""
     spelling = unicodedata.normalize("NFD", path.upper()) if random.random() < 0.1 else path
-    reply = recorder.send_request(node, "GET", build_target("heads", spelling))
+    limit = random.choice([1, 200]) if random.random() < 0.1 else None
+    reply, pages = read_pages(recorder, node, "heads", spelling, limit=limit)
+    if reply.status == 410:
+        recorder.record_reply(reply, "heads")
+        reply, pages = read_pages(recorder, node, "heads", spelling)
     if reply.status not in (200, 404):
         recorder.record_reply(reply, "heads")
         return None
-    heads: list[Json] = reply.parse_json().get("heads", [])
+    heads = [head for page in pages for head in page["heads"]]
     recorder.record_reply(reply, "heads", files={path: recorder.record_versions(heads)})
     return heads
 
@@ -51,14 +56,16 @@ def read_document(recorder: Recorder, node: Node, path: str, version_id: str) ->
 def read_batch(recorder: Recorder, node: Node, versions: list[Json]) -> None:
     entries = [{"path": version["path"], "id": version["id"]} for version in versions]
     reply = recorder.send_request(node, "POST", "/v1/read", {"entries": entries})
-    hashes, failures = [], []
+    hashes, failures, texts = [], [], []
     for header, payload in decode_frames(reply.body if reply.status == 200 else b""):
         version_id = entries[header["index"]]["id"]
         if failure := header["result"].get("failure"):
             failures.append([version_id, failure["error"]])
         else:
             hashes.append([version_id, hash_content(payload)])
-    recorder.record_reply(reply, "batch", hashes=hashes, failures=failures)
+            if get_depot(entries[header["index"]]["path"]) == TEXT_DEPOT:
+                texts.append([version_id, payload.decode()])
+    recorder.record_reply(reply, "batch", hashes=hashes, failures=failures, texts=texts)
 
 
 def read_pages(

@@ -29,6 +29,7 @@ VERSION_FIELDS = (
     "hash",
     "size",
     "deleted",
+    "author",
     "message",
     "change",
     "copied_from",
@@ -133,6 +134,8 @@ class Recorder:
         self.nodes = [Node(node["name"], node["site"], node["url"]) for node in cluster["nodes"]]
         # The start of the first request to each node since its last reply.
         self.silence_starts: dict[Node, float] = {}
+        # Fields that every event gets.
+        self.labels: Json = {}
         self._tls_context = ssl.create_default_context(cafile=ca_file)
         self._output = output.open("x", buffering=1)
         self._lock = threading.Lock()
@@ -140,7 +143,7 @@ class Recorder:
         self._connections = ThreadConnections()
 
     def write_event(self, event: Json) -> None:
-        line = json.dumps(event, separators=(",", ":")) + "\n"
+        line = json.dumps(event | self.labels, separators=(",", ":")) + "\n"
         with self._lock:
             self._output.write(line)
 

@@ -9,8 +9,12 @@ import log_checks
 import pytest
 import workspace_checks
 from availability import check_availability
+from branches import check_branches
 from history import History, Violations
+from merges import check_text_merges, format_counters
+from purges import check_purges
 from recorder import Json
+from restores import check_restores
 
 HEADS = {"d/x": ["x2", "x3"], "d/y": ["y1"]}
 OLD_TREE = {"studio-d/p": "hash-p1", "studio-d/q": "hash-q1"}
@@ -162,6 +166,69 @@ def create_record() -> dict[str, Json]:
     return create_http_record() | create_log_record() | create_workspace_record()
 
 
+def create_version(version_id: str, path: str, *parents: str) -> Json:
+    version = {"kind": "version", "id": version_id, "path": path, "parents": list(parents)}
+    return version | {"hash": path[-1], "message": version_id, "change": version_id}
+
+
+def create_texts(*merged_counters: int) -> list[list[str]]:
+    counters = {"t1": (1, 0), "t2": (0, 1), "t3": merged_counters}
+    return [[i, format_counters([*values, *[0] * 14]).decode()] for i, values in counters.items()]
+
+
+def create_feature_record() -> dict[str, Json]:
+    """Adds a text merge, a branch, a purge of y1, and a restored backup from before that purge."""
+    record, text_path = create_record(), "studio-text/counters.txt"
+    for name in ("x1", "log x a", "log y a", "batch a", "changes a", "read tag"):
+        record[f"restored {name}"] = record[name] | {"backup": 52}
+    for name in ("log p a", "log q a", "asset batch a", "asset changes a"):
+        record[f"restored {name}"] = record[name] | {"backup": 52}
+    changes = [[1, "r1", 1], [2, "r2", 2]]
+    return record | {
+        "t1": create_version("t1", text_path),
+        "t2": create_version("t2", text_path),
+        "t3": create_version("t3", text_path, "t1", "t2"),
+        "merge": create_command("resolve", 9, {}, {}, key="t3"),
+        "texts": create_reply("batch", "a", 101, 200, texts=create_texts(1, 1)),
+        "s1": create_version("s1", "trunk/1"),
+        "r1": create_version("r1", "release/1"),
+        "log": create_reply("log", "a", 101, 200, ids=["t1", "t2", "t3", "s1", "r1"]),
+        "branch": create_reply("branch", "a", 9, 200, exit_status=3, expected_exit_status=3),
+        "branch changes": create_reply(
+            "changes", "a", 101, 200, depot="release", changes=changes, incomplete_numbers=[1]
+        ),
+        "purge": create_reply("purge", "a", 110, 201, id="y1", marker="m"),
+        "purged read": create_reply("read", "a", 112, 410, id="y1", error="purged"),
+        "disconnected": {"kind": "disconnected", "nodes": ["b1"], "start": 105, "end": 115},
+        "disconnected read": create_reply("read", "b", 112, 200, hashes=HASHES),
+        "scan": {"kind": "scan", "file": "segment", "markers": ["other"]},
+    }
+
+
+FEATURE_CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
+    (check_text_merges, "texts", {"texts": create_texts(1, 0)}),
+    (check_text_merges, "texts", {"texts": [[i, f"<<<<<<<{t}"] for i, t in create_texts(1, 1)]}),
+    (check_branches, "branch", {"exit_status": 0}),
+    (check_branches, "r1", {"hash": "other"}),
+    (check_branches, "branch changes", {"incomplete_numbers": []}),
+    (check_branches, "branch changes", {"incomplete_numbers": [1, 2]}),
+    (check_purges, "purged read", {"id": "x1"}),
+    (check_purges, "purged read", {"end": 109}),
+    (check_purges, "batch a", {"failures": [["x1", "purged"]]}),
+    (check_purges, "batch a", {"start": 112}),
+    (check_purges, "disconnected read", {"start": 126}),
+    (check_purges, "purge", {"status": 404}),
+    (check_purges, "scan", {"markers": ["m"]}),
+    (check_restores, "restored x1", {"message": "other"}),
+    (check_restores, "restored log x a", {"ids": ["x2", "x1"]}),
+    (check_restores, "restored log x a", {"ids": ["x4", "x3", "x2", "x1"]}),
+    (check_restores, "restored batch a", {"hashes": HASHES[1:]}),
+    (check_restores, "restored changes a", {"changes": [[1, "first", 0.5]]}),
+    (check_restores, "restored read tag", {"ids": []}),
+    (check_restores, "purge", {"start": 40, "end": 41}),
+]
+
+
 CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
     (checks.check_durability, "batch b", {"hashes": HASHES[1:]}),
     (checks.check_durability, "verify b", {"hashes": HASHES[1:]}),
@@ -178,6 +245,7 @@ CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
     (checks.check_heads, "heads", {"files": {"d/x": ["x1"]}}),
     (checks.check_heads, "heads", {"files": {"d/x": ["x3"]}}),
     (checks.check_heads, "heads", {"files": {"d/x": ["x1", "x2"]}}),
+    (checks.check_heads, "heads", {"files": {"d/x": ["x2", "x2"]}}),
     (checks.check_heads, "remote heads", {"files": {"d/y": []}}),
     (checks.check_heads, "list a", {"files": {"d/x": ["x2", "x3"]}}),
     (checks.check_logs, "log x a", {"ids": ["x1", "x2", "x3"]}),
@@ -277,7 +345,7 @@ CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
 @pytest.mark.parametrize("check", checks.CHECKS)
 def test_correct_record_passes(check: Callable[[History], Violations]) -> None:
     assert list(check(History(list(create_record().values())))) == []
-    assert check in [corruption[0] for corruption in CORRUPTIONS]
+    assert check in [corruption[0] for corruption in CORRUPTIONS + FEATURE_CORRUPTIONS]
 
 
 @pytest.mark.parametrize(("check", "name", "fields"), CORRUPTIONS)
@@ -287,6 +355,26 @@ def test_corrupt_record_fails(
     record = create_record()
     record[name] = record.get(name, {}) | fields
     assert list(check(History(list(record.values()))))
+
+
+@pytest.mark.parametrize(("check", "name", "fields"), FEATURE_CORRUPTIONS)
+def test_corrupt_feature_record_fails(
+    check: Callable[[History], Violations], name: str, fields: Json
+) -> None:
+    record = create_feature_record()
+    assert not list(check(History(list(record.values()))))
+    record[name] = record[name] | fields
+    assert list(check(History(list(record.values()))))
+
+
+def test_command_that_waits_for_the_end_of_a_fault_fails() -> None:
+    record = create_record()
+    record["available"] |= {"end": 14}
+    record["sync"] |= {"end": 31}
+    assert not list(check_availability(History(list(record.values()))))
+    del record["unknown"], record["refusal"]
+    record["available"] |= {"end": 30}
+    assert list(check_availability(History(list(record.values()))))
 
 
 def test_second_head_of_locked_file_fails() -> None:

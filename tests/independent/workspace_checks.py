@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from history import WORKSPACE_DEPOT_PREFIX, History, Violations, describe_event
+from history import TEXT_DEPOT, WORKSPACE_DEPOT_PREFIX, History, Violations, describe_event
 from recorder import Json
 from workspace import COMPLETE_STATUSES, UNKNOWN_STATUSES
 
@@ -27,6 +27,11 @@ def compute_hashes(history: History, depot: str, number: int) -> dict[str, str]:
     }
 
 
+def is_text_merge(event: Json) -> bool:
+    """Returns whether the command computes a new content, which `check_text_merges` checks."""
+    return bool(event["kind"] == "workspace_resolve" and event["depot"] == TEXT_DEPOT)
+
+
 def check_working_files(history: History) -> Violations:
     """A command, even if it is cut, removes only stored contents and writes only whole versions."""
     stored_hashes = {content_hash for _, content_hash in collect_stored_files(history)}
@@ -37,7 +42,8 @@ def check_working_files(history: History) -> Violations:
             if content_hash not in stored_hashes and content_hash not in after.values():
                 yield f"the unsaved content of {path} is lost: {describe_event(event)}"
         for path, content_hash in after.items() - before.items() - known_files:
-            if event["kind"] != "workspace_mv" or content_hash not in before.values():
+            is_moved = event["kind"] == "workspace_mv" and content_hash in before.values()
+            if not is_moved and not is_text_merge(event):
                 yield f"{path} has the content of no version: {describe_event(event)}"
         if event["exit_status"] not in (1, *COMPLETE_STATUSES, *UNKNOWN_STATUSES):
             yield f"undocumented exit status: {describe_event(event)}"
@@ -77,7 +83,7 @@ def check_workspace_versions(history: History) -> Violations:
         expected, arguments = event["before"].get(path), event["arguments"]
         if "--take" in arguments:
             expected = history.versions[arguments[arguments.index("--take") + 1]]["hash"]
-        if version["hash"] != expected:
+        if version["hash"] != expected and not is_text_merge(event):
             yield f"{version['id']} is not the working file {path}: {describe_event(event)}"
         if event["kind"] == "workspace_save":
             bases = {history.versions[parent]["hash"] for parent in version["parents"]} or {None}

@@ -8,13 +8,12 @@ from pathlib import Path
 
 from assets import SUFFIXES, create_asset, edit_asset
 from commands import Commands
-from history import LOCKED_DEPOT, WORKSPACE_DEPOT_PREFIX
+from history import LARGE_DEPOT, LOCKED_DEPOT, SMALL_DEPOT, TEXT_DEPOT, WORKSPACE_DEPOT_PREFIX
 from load import Loop
+from merges import edit_text_file
 from numbers_load import format_time
+from recorder import Json
 from workspace import COMPLETE_STATUSES, Workspace, sync_directory
-
-SMALL_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}small"
-LARGE_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}large"
 
 
 def choose_file(workspace: Workspace, suffix: str) -> Path:
@@ -48,6 +47,17 @@ def remove_file(workspace: Workspace, file: Path) -> None:
         file.parent.rmdir()
 
 
+def save_as_new_file(workspace: Workspace, file: Path, target: Path) -> None:
+    """Writes an edit of `file` under a new name, and sometimes removes the original."""
+    if not file.exists() or target.exists():
+        return
+    edit_file(workspace, target, file)
+    if random.random() < 0.5 and len(list(file.parent.iterdir())) > 1:
+        workspace.mark_unsaved(file)
+        file.unlink()
+        sync_directory(file.parent)
+
+
 def sync_heads(workspace: Workspace) -> None:
     """Syncs, and resolves the conflicts or sometimes creates a tag."""
     event = workspace.run_command("sync")
@@ -74,6 +84,9 @@ def edit_small_files(workspace: Workspace) -> None:
         edit_file(workspace, choose_file(workspace, random.choice(SUFFIXES)))
     if (files := workspace.list_files()) and random.random() < 0.3:
         remove_file(workspace, random.choice(files))
+    if files and random.random() < 0.3:
+        file = random.choice(files)
+        save_as_new_file(workspace, file, choose_file(workspace, file.suffix))
     if random.random() < 0.3:
         sync_heads(workspace)
     workspace.store_files("save", "--allow-mass-deletion")
@@ -84,6 +97,10 @@ def edit_large_files(workspace: Workspace, samples: list[Path]) -> None:
         sync_heads(workspace)
         for sample in random.sample(samples, min(len(samples), random.choice([0, 1, 1, 2]))):
             edit_file(workspace, workspace.root / sample.name, sample)
+        if random.random() < 0.3:
+            sample = random.choice(samples)
+            names = random.sample([sample.name, f"{sample.stem}-copy{sample.suffix}"], 2)
+            save_as_new_file(workspace, *(workspace.root / name for name in names))
         workspace.store_files("save")
 
 
@@ -116,6 +133,35 @@ def sync_fixed_tree(workspace: Workspace) -> None:
             workspace.run_command("sync", "--exact", "--tag", name, number=last)
 
 
+def run_queries(commands: Commands, directory: Path) -> None:
+    """Runs the commands that store no version, whose only check is their exit status."""
+
+    def run_query(*arguments: str) -> Json:
+        event, report = commands.run_command(
+            directory, 200, *arguments, config_directory=directory.parent
+        )
+        fields = {"kind": "query", "arguments": arguments, "depot": SMALL_DEPOT}
+        commands.recorder.write_event(event | fields)
+        return report
+
+    directory.mkdir(parents=True, exist_ok=True)
+    if not (directory / ".deltastore").exists():
+        run_query("init", SMALL_DEPOT)
+    report = run_query("sync", "--exact", "--on-conflict", "newest")
+    files = [file for file in directory.glob("directory*/*") if file.is_file()]
+    if not files or not report.get("number"):
+        return
+    file, number = random.choice(files), str(random.randint(1, report["number"]))
+    name = str(file.relative_to(directory))
+    run_query("edit", name)
+    file.write_bytes(edit_asset(file.read_bytes()))
+    for arguments in (
+        *(("status", "--remote"), ("diff",), ("revert", name), ("locks",), ("log", name)),
+        *(("heads", name), ("changes", "-n", "5"), ("show", number), ("diff", "1", number)),
+    ):
+        run_query(*arguments)
+
+
 def create_loops(commands: Commands, directory: Path, samples: list[Path]) -> list[Loop]:
     def open_workspace(name: str, depot: str) -> Workspace:
         return Workspace(commands, directory.resolve() / name, depot)
@@ -123,6 +169,8 @@ def create_loops(commands: Commands, directory: Path, samples: list[Path]) -> li
     loops: list[Loop] = [
         (partial(edit_small_files, open_workspace("artist", SMALL_DEPOT)), 0.7),
         (partial(sync_fixed_tree, open_workspace("build", SMALL_DEPOT)), 2),
+        (partial(edit_text_file, open_workspace("text", TEXT_DEPOT)), 0.5),
+        (partial(run_queries, commands, directory.resolve() / "queries" / SMALL_DEPOT), 1),
         (
             partial(
                 edit_locked_file, open_workspace("locks", WORKSPACE_DEPOT_PREFIX + LOCKED_DEPOT)
