@@ -112,7 +112,7 @@ impl Chain {
             token_cache: None,
             target_size,
             switch_threshold_bytes: DEFAULT_SWITCH_THRESHOLD_BYTES,
-            windows: Cache::new(WINDOW_CACHE_BYTES),
+            windows: Cache::new(Self::MAX_CACHED_BYTES - frame_cache_bytes),
             frames: Cache::new(frame_cache_bytes),
             work,
         };

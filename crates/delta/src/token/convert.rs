@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::sync::Arc;
 
-/// The input of short pieces is read together, up to this length,
-const MAX_BATCH_BYTES: u64 = 128 << 10;
+/// Each read of input needs the instructions of a window or two of every link. So the input of
+/// pieces is read together, up to this length,
+const MAX_BATCH_BYTES: u64 = WINDOW_BYTES as u64;
 /// if they are at most this far apart.
 const MAX_BATCH_GAP_BYTES: u64 = 1 << 10;
 /// A part of a well compressed content can have many times the tokens of the others, and would keep
