@@ -20,6 +20,8 @@ const STEP_GROWTH_BYTES: usize = 64;
 const MAX_STEP: usize = 32;
 const KEY_BYTES: u32 = 6;
 const MIN_REFERENCE_STRIDE: usize = 5;
+/// With fewer slots, the end of a reference that no copy uses displaces its start from the index.
+const MAX_SLOT_BITS: u32 = 19;
 
 /// A range of the base in memory.
 #[derive(Clone, Copy)]
@@ -59,7 +61,7 @@ impl DenseIndex {
         let stride = (reference.bytes.len() / budget).max(MIN_REFERENCE_STRIDE) | 1;
         let unused_stride = (unused_bytes / budget) | 1;
         let entry_count = reference.bytes.len() / stride + unused_bytes / unused_stride;
-        let slot_bits = entry_count.next_power_of_two().ilog2().clamp(8, 18);
+        let slot_bits = entry_count.next_power_of_two().ilog2().clamp(8, MAX_SLOT_BITS);
         let mut index = Self { slots: vec![0; 1 << slot_bits], slot_shift: 64 - slot_bits };
         index.insert_range(reference.bytes, 0..reference.bytes.len(), stride);
         for range in unused_ranges {
