@@ -99,9 +99,9 @@ pub enum WriteSource {
     Base,
     Version(Box<VersionReference>),
     Text(MergedText),
-    /// Another working file, which no write of the plan changes.
+    /// Another working file, which no write of the plan changes before this one.
     Copy(Box<LocalFile>),
-    /// The working file of `Write::renamed_from`.
+    /// The working file of `Write::renamed_from`. The write replaces no file.
     Move,
 }
 

@@ -139,8 +139,13 @@ pub trait WorkingCopy: Send + Sync {
     fn respell_entries(&self, locations: &[String], name: &str) -> Result<()>;
     /// Renames `source` to `location`, which must not exist. Returns metadata as `install_files` does.
     fn move_file(&self, source: &LocalFile, location: &str) -> Result<Option<FileStat>>;
-    /// Copies `source` to `location`, which must not exist.
-    fn copy_file(&self, source: &LocalFile, location: &str) -> Result<()>;
+    /// Copies `source` to `location`, where there must be the file `expected`, or none.
+    fn copy_file(
+        &self,
+        source: &LocalFile,
+        location: &str,
+        expected: Option<&LocalFile>,
+    ) -> Result<()>;
     fn remove_file(&self, expected: &LocalFile) -> Result<()>;
     /// Returns the new metadata, if the permission had to change.
     fn set_read_only(&self, location: &str, is_read_only: bool) -> io::Result<Option<FileStat>>;

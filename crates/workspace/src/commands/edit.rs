@@ -9,6 +9,7 @@ use crate::commands::lock::{check_matched, find_renamed_files, list_unsaved_keys
 use crate::commands::observe::{
     expand_selection, find_unsaved_renames, list_working_files, load_constraints, observe_path,
 };
+use crate::commands::save::submit::record_stored_save;
 use crate::names::is_marker;
 use crate::plan::WorkingFile;
 use crate::plan::constraints::PathsByKey;
@@ -116,6 +117,7 @@ pub async fn open_paths(
     depot: &Depot<'_>,
     paths: &[String],
 ) -> Result<LockReport> {
+    record_stored_save(workspace, Some(depot)).await?;
     let (selection, previous) = (Selection::new(paths), workspace.state.get_locks()?);
     let (lockable, others) = match list_editable_files(workspace, &selection) {
         Ok(files) => files,
@@ -170,6 +172,7 @@ pub async fn close_paths(
     depot: Option<&Depot<'_>>,
     paths: &[String],
 ) -> Result<LockReport> {
+    record_stored_save(workspace, depot).await?;
     let selection = expand_selection(workspace, &Selection::new(paths))?;
     check_matched(workspace, &selection, workspace.state.get_locks()?.held.keys())?;
     let unsaved = list_unsaved_keys(workspace, &selection)?;

@@ -12,7 +12,7 @@ pub(crate) mod prune;
 pub(crate) mod recovery;
 pub(crate) mod writer;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use deltastore_client::Result;
 use deltastore_model::fold_path;
@@ -29,7 +29,7 @@ use crate::plan::{Plan, Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
 use crate::state::file::FileState;
-use crate::state::pending::PendingRename;
+use crate::state::pending::{MarkedMerge, PendingRename};
 use crate::state::{State, Update, setting};
 use crate::working_copy::get_local_value;
 use crate::workspace::Workspace;
@@ -65,22 +65,27 @@ fn record_result(write: &Write, result: &WriteResult, update: &mut Update, appli
     }
 }
 
-/// Returns the keys to which `plan` writes conflict markers, or moves a file that has them.
-fn list_marked_keys(state: &State, plan: &Plan) -> Result<HashSet<String>> {
+/// Returns the files to which `plan` writes conflict markers, or moves a file that has them.
+fn list_marked_merges(state: &State, plan: &Plan) -> Result<HashMap<String, MarkedMerge>> {
     let marked = state.get_or_default(setting::CONFLICT_MARKERS)?;
-    let has_markers = |write: &&Write| match (&write.source, write.renamed_from) {
-        (WriteSource::Text(text), _) => text.has_conflicts,
-        (WriteSource::Move, Some(old)) => marked.contains_key(&plan.writes[old].key),
-        _ => false,
+    let describe_write = |write: &Write| {
+        let heads = match (&write.source, write.renamed_from) {
+            (WriteSource::Text(text), _) if text.has_conflicts => text.heads.clone(),
+            (WriteSource::Move, Some(old)) if marked.contains_key(&plan.writes[old].key) => {
+                Vec::new()
+            }
+            _ => return None,
+        };
+        Some((write.key.clone(), MarkedMerge { is_written: false, heads }))
     };
-    Ok(plan.writes.iter().filter(has_markers).map(|write| write.key.clone()).collect())
+    Ok(plan.writes.iter().filter_map(describe_write).collect())
 }
 
 /// Commits `plan.update`, and what `recover_writes` needs to know of the writes.
 fn commit_intentions(
     workspace: &mut Workspace,
     plan: &mut Plan,
-    marked_keys: &HashSet<String>,
+    merges: &HashMap<String, MarkedMerge>,
 ) -> Result<()> {
     let mut update = std::mem::take(&mut plan.update);
     let written = plan.writes.iter().filter(|write| write.value.is_some());
@@ -98,7 +103,7 @@ fn commit_intentions(
         });
         update.put_setting(setting::PENDING_RENAMES, &renames.collect());
         workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
-            marked.extend(marked_keys.iter().map(|key| (key.clone(), false)));
+            marked.extend(merges.clone());
         })?;
         workspace.files.clear_write_log();
     }
@@ -113,8 +118,8 @@ pub async fn execute_plan(
     mut plan: Plan,
 ) -> Result<Applied> {
     pair_renames(&mut plan, true);
-    let marked_keys = list_marked_keys(&workspace.state, &plan)?;
-    commit_intentions(workspace, &mut plan, &marked_keys)?;
+    let merges = list_marked_merges(&workspace.state, &plan)?;
+    commit_intentions(workspace, &mut plan, &merges)?;
     let (mut update, mut applied, mut absent_keys) =
         (Update::default(), Applied::default(), HashSet::new());
     let results = perform_writes(workspace, depot, &plan.writes).await?;
@@ -126,9 +131,11 @@ pub async fn execute_plan(
         for (Write { key, .. }, _) in
             plan.writes.iter().zip(&results).filter(|(_, result)| result.is_ok())
         {
-            match marked_keys.contains(key) {
-                true => marked.insert(key.clone(), true),
-                false => marked.remove(key),
+            match merges.get(key) {
+                Some(merge) => {
+                    marked.insert(key.clone(), MarkedMerge { is_written: true, ..merge.clone() })
+                }
+                None => marked.remove(key),
             };
         }
     })?;

@@ -34,6 +34,7 @@ pub async fn lock_paths(
     depot: &Depot<'_>,
     paths: &[String],
 ) -> Result<LockReport> {
+    record_stored_save(workspace, Some(depot)).await?;
     let selection = Selection::new(paths);
     let tracked = workspace.state.list_files(&selection, |summary| summary.is_tracked)?;
     let new = scan_files(workspace, &selection)?.candidates.into_iter().map(|c| (c.key, c.file));
@@ -163,7 +164,7 @@ pub async fn unlock_paths(
 ) -> Result<LockReport> {
     let (selection, user) =
         (expand_selection(workspace, &Selection::new(paths))?, depot.fetch_rights().await?.user);
-    record_stored_save(workspace, depot).await?;
+    record_stored_save(workspace, Some(depot)).await?;
     let (own, mut others) = fetch_locks(workspace, depot, &selection, &user).await?;
     adopt_locks(workspace, &own)?;
     let locks = workspace.state.get_locks()?;

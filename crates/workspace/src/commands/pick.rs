@@ -10,6 +10,7 @@ use deltastore_model::{ContentHash, VersionId, fold_path};
 use crate::commands::executor::execute_edit;
 use crate::commands::observe::{load_constraints, observe_keys, observe_path};
 use crate::commands::resolve::merge::merge_heads;
+use crate::commands::save::submit::record_stored_save;
 use crate::commands::transfer::respell_path;
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value, plan_pick};
@@ -108,6 +109,7 @@ pub async fn undo_change(
     change: ChangeSelector,
     policy: PickPolicy,
 ) -> Result<PickReport> {
+    record_stored_save(workspace, Some(depot)).await?;
     let depot_prefix = workspace.get_prefix().split_inclusive('/').next().unwrap_or_default();
     let (whole, (change, edits)) = futures::try_join!(
         depot.cluster.get_change(depot_prefix, change.clone()),
@@ -175,6 +177,7 @@ pub async fn pick_change(
     change: ChangeSelector,
     policy: PickPolicy,
 ) -> Result<PickReport> {
+    record_stored_save(workspace, Some(depot)).await?;
     let (source, constraints) =
         (Depot::new(depot.cluster, Prefix::parse(source)?), load_constraints(workspace)?);
     let (change, edits) = list_edits(&source, change).await?;

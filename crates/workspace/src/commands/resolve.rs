@@ -12,7 +12,7 @@ pub use self::merge::{MergeInputs, MergeTool};
 use crate::commands::executor::execute_plan;
 use crate::commands::held_locks::check_unlocked;
 use crate::commands::observe::{
-    list_undecided_paths, load_constraints, observe_keys, observe_path,
+    find_unsaved_renames, list_undecided_paths, load_constraints, observe_keys, observe_path,
 };
 use crate::commands::resolve::conflicts::show_conflicts;
 use crate::commands::resolve::merge::merge_files;
@@ -22,7 +22,7 @@ use crate::commands::status::collect_status;
 use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::history::collect_ancestors;
-use crate::plan::resolve::{find_head, plan_merges};
+use crate::plan::resolve::{find_decided_heads, find_head, find_uncarried_head, plan_merges};
 use crate::plan::save::{check_message, plan_entry};
 use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::remote::depot::Depot;
@@ -30,6 +30,7 @@ use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{Base, FileState, Head, HeadsByKey, has_content};
 use crate::state::pending::{PendingEntry, PendingSave};
+use crate::state::setting;
 use crate::workspace::Workspace;
 
 #[derive(Clone, Default)]
@@ -105,6 +106,14 @@ async fn resolve_path(
         return Ok(());
     }
     keys.iter().try_for_each(|key| check_included(&constraints.included, key, key))?;
+    if let Some((old, new)) = find_unsaved_renames(workspace)?
+        .into_iter()
+        .find(|(old, new)| keys.contains(old) || keys.contains(new))
+    {
+        return Err(Error::Workspace(format!(
+            "path={old:?} was renamed to {new:?}; save or revert that first"
+        )));
+    }
     let rights = depot.fetch_rights().await?;
     report.failures.extend(keys.iter().filter_map(|key| rights.find_write_failure(key, key)));
     if !report.failures.is_empty() {
@@ -126,7 +135,18 @@ async fn resolve_path(
     if let Some(destination) = &options.destination {
         entries.push(move_edit(workspace, depot, key, destination, options.is_forced).await?);
     }
-    let files = observe_keys(workspace, keys.union(&colliding).map(String::as_str))?;
+    let mut files = observe_keys(workspace, keys.union(&colliding).map(String::as_str))?;
+    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    for WorkingFile { key, file, .. } in &mut files {
+        if let Some(heads) = find_decided_heads(&marked, key) {
+            file.shown_heads = heads.into();
+        }
+        if options.destination.is_some() {
+            // Only one edit went to the new path, so any other stays a head.
+            let own = file.get_base_value();
+            file.shown_heads.retain(|head| head.base.value.is_none() || head.base.value == own);
+        }
+    }
     entries.extend(plan_merges(&workspace.prefix, files, &colliding)?);
     if entries.is_empty() {
         let message = format!("path={key:?} is only outdated; run `deltastore sync`");
@@ -161,14 +181,17 @@ async fn prepare_contents(
         shown.keys().filter(|key| !colliding.contains(*key)).map(String::as_str),
     )?;
     match (&options.destination, &files[..]) {
-        // The user is the one who moved the file, so the edit to carry over is the other head.
-        (Some(_), [WorkingFile { key, local: None, .. }]) => {
-            if let [head] =
-                Vec::from_iter(shown[key].iter().filter(|head| head.base.value.is_some()))[..]
-            {
-                report.failures =
-                    take_head(workspace, depot, key, head, &BTreeSet::new(), options.is_forced)
-                        .await?;
+        (Some(_), [working]) => {
+            if let Some(head) = find_uncarried_head(working) {
+                report.failures = take_head(
+                    workspace,
+                    depot,
+                    &working.key,
+                    head,
+                    &BTreeSet::new(),
+                    options.is_forced,
+                )
+                .await?;
             }
         }
         _ => merge_files(workspace, depot, files, options, report).await?,
@@ -239,9 +262,9 @@ async fn move_edit(
     let (old, new) =
         (observe_keys(workspace, [key])?.remove(0), observe_path(workspace, destination)?);
     let refuse = |cause: String| Err(Error::Workspace(cause));
-    if old.local.is_none() {
+    let Some(local) = old.local.clone() else {
         return refuse(format!("path={key:?} has no working file; choose one with --take ID"));
-    }
+    };
     let (heads, log, new_log) = futures::try_join!(
         depot.fetch_heads(&new.key),
         depot.fetch_log(key, None),
@@ -263,11 +286,16 @@ async fn move_edit(
     let target = FileState {
         base: parent.map(Base::from_version),
         shown_heads: heads.clone(),
+        // It links the edit to its history, in which a later merge finds the common ancestor.
+        source: workspace.prefix.create_reference(&old.file.path, old.file.base)?,
         ..FileState::create_untracked(path)
     };
     let (mut plan, new_key, value) = (Plan::default(), new.key.clone(), old.get_value());
     workspace.state.record_moved_keys(&mut plan.update, [new_key.clone()])?;
-    plan.add_rename(old.create_removal(), new.create_write_from(target, value, WriteSource::Move));
+    plan.add_rename(
+        old.create_removal(),
+        new.create_write_from(target, value, WriteSource::Copy(local.into())),
+    );
     if let Some(Failure { path, message }) =
         execute_plan(workspace, Some(depot), plan).await?.failures.pop()
     {

@@ -12,6 +12,7 @@ use crate::commands::held_locks::settle_locks;
 use crate::commands::observe::{
     find_unsaved_renames, observe_each, observe_files, observe_keys, observe_path,
 };
+use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::plan::pick::get_saved_value;
 use crate::plan::renames::select_renames;
@@ -31,6 +32,7 @@ pub async fn revert_files(
     depot: &Depot<'_>,
     named: &Selection,
 ) -> Result<SyncReport> {
+    record_stored_save(workspace, Some(depot)).await?;
     record_local_spellings(workspace, named)?;
     let renames = find_unsaved_renames(workspace)?;
     let (selection, held) = (select_renames(named, &renames), workspace.state.get_locks()?.held);
@@ -75,6 +77,7 @@ pub async fn restore_file(
     id_prefix: &str,
     is_forced: bool,
 ) -> Result<EditReport> {
+    record_stored_save(workspace, Some(depot)).await?;
     let version =
         depot.cluster.resolve_version(&workspace.prefix.get_server_path(path)?, id_prefix).await?;
     let id = version.id;
@@ -156,6 +159,7 @@ pub async fn restore_tree(
     target: &SyncTarget,
     is_forced: bool,
 ) -> Result<EditReport> {
+    record_stored_save(workspace, Some(depot)).await?;
     let (mut values, covered) = fetch_values(workspace, depot, selection, target).await?;
     let mut states =
         BTreeMap::from_iter(workspace.state.list_files(&covered, |summary| summary.is_tracked)?);

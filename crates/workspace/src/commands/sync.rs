@@ -10,7 +10,7 @@ use deltastore_client::{Error, Result};
 
 use crate::commands::executor::execute_plan;
 use crate::commands::held_locks::{prefetch_locks, settle_listed_locks};
-use crate::commands::observe::find_unmatched_paths;
+use crate::commands::observe::{find_unmatched_paths, find_unsaved_renames};
 use crate::commands::resolve::conflicts::find_moves;
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::leftovers::{
@@ -70,7 +70,16 @@ pub async fn update_files(
         let message = "--include applies to the whole workspace; give no PATH with it";
         return Err(Error::InvalidOptions(message.into()));
     }
-    record_stored_save(workspace, depot).await?;
+    record_stored_save(workspace, Some(depot)).await?;
+    if let Some(included) = options.included.as_ref().filter(|_| !options.is_exact)
+        && let Some((old, new)) = find_unsaved_renames(workspace)?
+            .into_iter()
+            .find(|(old, new)| !(included.contains(old) && included.contains(new)))
+    {
+        return Err(Error::Workspace(format!(
+            "--include omits the unsaved rename of path={old:?} to {new:?}; save or revert that first"
+        )));
+    }
     let included = &options.included.clone().map_or_else(|| workspace.state.get_included(), Ok)?;
     let request =
         TargetRequest { selection, included, target: &options.target, needs_all_files: false };

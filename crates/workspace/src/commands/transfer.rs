@@ -7,6 +7,7 @@ use deltastore_model::fold_path;
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::execute_edit;
 use crate::commands::observe::{list_working_files, observe_files, observe_path, read_local_text};
+use crate::commands::save::submit::record_stored_save;
 use crate::names::{check_portable_path, is_marker};
 use crate::paths::{join_path, split_path};
 use crate::plan::transfer::{Transfer, plan_transfer};
@@ -50,6 +51,7 @@ pub async fn remove_paths(
     paths: &[String],
     is_forced: bool,
 ) -> Result<EditReport> {
+    record_stored_save(workspace, depot).await?;
     let metas = paths.iter().filter(|path| has_meta_file(workspace, path));
     let selection = Selection::new(paths).add_keys(metas.map(|path| fold_path(path) + META_SUFFIX));
     let (mut plan, locks) = (Plan::default(), workspace.state.get_locks()?);
@@ -147,6 +149,7 @@ pub async fn move_path(
     source: &str,
     destination: &str,
 ) -> Result<EditReport> {
+    record_stored_save(workspace, depot).await?;
     if fold_path(source) != fold_path(destination) {
         return transfer_files(workspace, depot, [source, destination], Transfer::Move).await;
     }
@@ -164,5 +167,6 @@ pub async fn copy_path(
     source: &str,
     destination: &str,
 ) -> Result<EditReport> {
+    record_stored_save(workspace, depot).await?;
     transfer_files(workspace, depot, [source, destination], Transfer::Copy).await
 }

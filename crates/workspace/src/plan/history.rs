@@ -1,6 +1,6 @@
 //! Questions about one file's log, which has children before parents.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use deltastore_client::Version;
 use deltastore_model::VersionId;
@@ -57,11 +57,33 @@ pub fn list_later_deletions(log: &[Version], start: Option<VersionId>) -> Vec<&V
     deletions
 }
 
-/// Returns the common ancestors of `ids` from which no other common ancestor descends.
-pub fn list_merge_bases<'a>(log: &'a [Version], ids: &[VersionId]) -> Vec<&'a Version> {
-    let sets = ids.iter().map(|id| collect_ancestors(log, [*id]));
-    let common = sets.reduce(|left, right| &left & &right).unwrap_or_default();
-    let versions = log.iter().filter(|version| common.contains(&version.id));
-    let parents: HashSet<_> = versions.clone().flat_map(|version| &version.parents).collect();
-    versions.filter(|version| !parents.contains(&version.id)).collect()
+/// Returns the common ancestors of `ids` from which no other common ancestor descends. `history` is in
+/// any order, and content descends from parents and copy sources, but never through a deletion.
+pub fn list_merge_bases<'a>(history: &'a [Version], ids: &[VersionId]) -> Vec<&'a Version> {
+    let predecessors: HashMap<_, _> = history
+        .iter()
+        .filter(|version| !version.deleted)
+        .map(|version| (version.id, deltastore_client::list_predecessors(version)))
+        .collect();
+    let collect_from = |mut pending: Vec<VersionId>| {
+        let mut visited = HashSet::new();
+        while let Some(id) = pending.pop() {
+            if visited.insert(id) {
+                pending.extend(predecessors.get(&id).into_iter().flatten());
+            }
+        }
+        visited
+    };
+    let common = ids
+        .iter()
+        .map(|id| collect_from(vec![*id]))
+        .reduce(|left, right| &left & &right)
+        .unwrap_or_default();
+
+    let versions =
+        history.iter().filter(|version| common.contains(&version.id) && !version.deleted);
+    let earlier = collect_from(
+        versions.clone().flat_map(|version| predecessors[&version.id].clone()).collect(),
+    );
+    versions.filter(|version| !earlier.contains(&version.id)).collect()
 }

@@ -79,7 +79,7 @@ pub fn pair_renames(plan: &mut Plan, pairs_relatives: bool) {
     });
     for index in 0..writes.len() {
         let has_value = |old: usize| get_local_value(&writes[old].local) == writes[index].value;
-        if writes[index].renamed_from.is_some_and(has_value) {
+        if writes[index].local.is_none() && writes[index].renamed_from.is_some_and(has_value) {
             writes[index].source = WriteSource::Move;
         }
     }

@@ -1,6 +1,6 @@
 //! The decisions of `resolve`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{Error, Result};
 
@@ -9,7 +9,7 @@ use crate::plan::text::MergedText;
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::state::file::{FileMode, FileState, FileValue, Head, HeadsByKey, is_conflict};
-use crate::state::pending::PendingEntry;
+use crate::state::pending::{MarkedMerge, PendingEntry};
 use crate::working_copy::LocalFile;
 
 /// Returns the head whose id starts with `id_prefix`, and the key of its file.
@@ -47,6 +47,25 @@ pub fn create_merge_write(working: WorkingFile, text: MergedText, mode: FileMode
         FileState { source: None, ..working.file.clone() }.succeed_state(&working.file, true);
     let value = FileValue::from_bytes(&text.bytes, mode);
     working.create_write_from(target, Some(value), WriteSource::Text(text))
+}
+
+/// Returns the head whose edit goes to the new path of a moved file, unless `working` holds an edit.
+pub fn find_uncarried_head(working: &WorkingFile) -> Option<&Head> {
+    let mut edits = working.file.shown_heads.iter().filter(|head| head.base.value.is_some());
+    let holds_edit = working.has_unsaved_content()
+        || edits.clone().any(|head| head.base.value == working.get_value());
+    edits.next().filter(|_| !holds_edit)
+}
+
+/// Returns the heads that the user has merged by deciding the conflict markers of `key`.
+pub fn find_decided_heads<'a>(
+    marked: &'a BTreeMap<String, MarkedMerge>,
+    key: &str,
+) -> Option<&'a [Head]> {
+    marked
+        .get(key)
+        .filter(|merge| merge.is_written && !merge.heads.is_empty())
+        .map(|merge| &merge.heads[..])
 }
 
 /// Returns an entry for each of `files` that is not just outdated, and a deletion for each of

@@ -1,16 +1,18 @@
 //! Merging text line by line.
 
-use crate::state::file::FileMode;
+use crate::state::file::{FileMode, Head};
 
 const FIRST_MARKER: &[u8] = b"<<<<<<< ours";
 const LAST_MARKER: &[u8] = b">>>>>>> theirs";
 const MARKERS: [&[u8]; 4] = [FIRST_MARKER, b"||||||| original", b"=======", LAST_MARKER];
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct MergedText {
     pub bytes: Vec<u8>,
     /// Whether `bytes` has conflict markers.
     pub has_conflicts: bool,
+    /// The heads of one file that it merges, if that is what it does.
+    pub heads: Vec<Head>,
 }
 
 pub fn is_text(bytes: &[u8]) -> bool {
@@ -30,7 +32,7 @@ pub fn merge_texts(base: &[u8], ours: &[u8], theirs: &[u8]) -> MergedText {
     let mut options = diffy::MergeOptions::new();
     options.set_incomplete_hunk_style(diffy::IncompleteHunkStyle::Git);
     let marked = match options.merge_bytes(base, ours, theirs) {
-        Ok(bytes) => return MergedText { bytes, has_conflicts: false },
+        Ok(bytes) => return MergedText { bytes, ..MergedText::default() },
         Err(marked) => marked,
     };
     let has_crlf = split_lines(ours).next().is_some_and(|line| line.ends_with(b"\r\n"));
@@ -41,7 +43,7 @@ pub fn merge_texts(base: &[u8], ours: &[u8], theirs: &[u8]) -> MergedText {
             None => bytes.extend(line),
         }
     }
-    MergedText { bytes, has_conflicts: true }
+    MergedText { bytes, has_conflicts: true, heads: Vec::new() }
 }
 
 /// Returns the mode of the side that changed it.
@@ -62,7 +64,7 @@ mod tests {
         );
         assert_eq!(
             merged,
-            MergedText { bytes: "\u{feff}A\r\nb\r\nC".into(), has_conflicts: false }
+            MergedText { bytes: "\u{feff}A\r\nb\r\nC".into(), ..MergedText::default() }
         );
     }
 

@@ -130,6 +130,22 @@ impl Depot<'_> {
         }
     }
 
+    /// Returns the log of `key`, and those of the files of this prefix that it was renamed or copied from.
+    pub(crate) async fn fetch_history(&self, key: &str) -> Result<Vec<Version>> {
+        let (mut history, mut keys, mut index) = (Vec::new(), vec![key.to_owned()], 0);
+        while index < keys.len().min(RENAME_COUNT_MAX) {
+            let log = ignore_error(self.fetch_log(&keys[index], None).await, ErrorCode::Forbidden)?
+                .unwrap_or_default();
+            for source in log.iter().filter_map(|version| version.copied_from.as_ref()) {
+                let source_key = self.prefix.find_key(&FilePath::parse(&source.path)?);
+                keys.extend(source_key.filter(|key| !keys.contains(key)));
+            }
+            history.extend(log);
+            index += 1;
+        }
+        Ok(history)
+    }
+
     /// Returns the version that continues `deletion` at another path, if it is part of a rename.
     async fn find_successor(&self, deletion: &Version) -> Result<Option<(FilePath, VersionId)>> {
         let cached = self.copies_by_change.borrow().get(&deletion.change).cloned();

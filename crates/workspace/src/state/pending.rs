@@ -5,11 +5,20 @@ use deltastore_model::VersionId;
 use deltastore_model::limits::PARENT_COUNT_MAX;
 use serde::{Deserialize, Serialize};
 
-use crate::state::file::{Base, FileState, FileValue};
+use crate::state::file::{Base, FileState, FileValue, Head};
 use crate::working_copy::LocalFile;
 
 /// The key of a file, its state after a write, and the value that the write gives it.
 pub type PendingWrite = (String, FileState, Option<FileValue>);
+
+/// A merge whose overlapping edits the user has to decide.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct MarkedMerge {
+    /// Whether the markers are known to be written, so that a file without them is a decision.
+    pub is_written: bool,
+    /// The heads that the text merges. A head that arrives later is not among them.
+    pub heads: Vec<Head>,
+}
 
 /// A file that is removed once its successor is in place.
 #[derive(Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::selection::Selection;
 use crate::state::locks::HeldLocks;
 use crate::state::numbering::{Checkpoint, Numbering};
-use crate::state::pending::{PendingRename, PendingSave, PendingWrite};
+use crate::state::pending::{MarkedMerge, PendingRename, PendingSave, PendingWrite};
 use crate::state::pins::Pins;
 use crate::state::{State, Update};
 
@@ -39,8 +39,9 @@ pub const INHERITED_PATTERNS: Setting<InheritedFiles> = Setting::new("\0inherite
 pub const APPLIED_PATTERNS: Setting<Vec<PatternFile>> = Setting::new("\0applied_patterns");
 pub const PINS: Setting<Pins> = Setting::new("\0pins");
 pub const NUMBERING: Setting<Numbering> = Setting::new("\0numbering");
-/// The files that a merge gives conflict markers, each with whether they are known to be written.
-pub const CONFLICT_MARKERS: Setting<BTreeMap<String, bool>> = Setting::new("\0conflict_markers");
+/// The files that a merge gives conflict markers, by key.
+pub const CONFLICT_MARKERS: Setting<BTreeMap<String, MarkedMerge>> =
+    Setting::new("\0conflict_markers");
 pub const PENDING_PREDECESSORS: Setting<Vec<ChangeId>> = Setting::new("\0pending_predecessors");
 pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
 /// Whether the pending save is repeated over the locks of others: it was forced, or it has passed

@@ -227,7 +227,7 @@ impl WorkingCopy for Disk {
             Err(Error::Io { source: error, .. })
                 if error.kind() == io::ErrorKind::CrossesDevices =>
             {
-                self.copy_file(source, location)?;
+                self.copy_file(source, location, None)?;
                 sync_ancestors(self, [fold_path(location).as_str()].into_iter())?;
                 return self.remove_file(source).map(|()| None);
             }
@@ -240,13 +240,18 @@ impl WorkingCopy for Disk {
         }))
     }
 
-    fn copy_file(&self, source: &LocalFile, location: &str) -> Result<()> {
+    fn copy_file(
+        &self,
+        source: &LocalFile,
+        location: &str,
+        expected: Option<&LocalFile>,
+    ) -> Result<()> {
         let mode = self.get_storable_mode(location, source.value.mode);
         let temporary_path = self.root.join(STATE_DIRECTORY).join("copy");
         let staged =
             StagedFile::create_copy(&self.get_path(&source.location), temporary_path, mode)
                 .map_err(|error| self.describe_error(&source.location, error))?;
-        self.install_file(staged, location, None).map(drop)
+        self.install_file(staged, location, expected).map(drop)
     }
 
     fn remove_file(&self, expected: &LocalFile) -> Result<()> {

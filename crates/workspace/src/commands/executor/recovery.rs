@@ -70,7 +70,7 @@ fn find_written_files(
         let local = local.filter(|local| value.is_some() || !local.is_directory());
         if get_local_value(&local) == *value {
             written.insert(key.clone(), local);
-        } else if logged.contains(key) {
+        } else if local.is_some() && logged.contains(key) {
             written.insert(key.clone(), None);
         }
     }

@@ -81,15 +81,12 @@ impl Writer<'_> {
         };
         let (mut retained_path, moved) = (None, old.and_then(|old| old.local.as_ref()));
         let temporary_path = match (&write.source, moved) {
-            (WriteSource::Move, Some(moved)) => {
-                write.local.iter().try_for_each(|replaced| files.remove_file(replaced))?;
-                return files.move_file(moved, &location);
-            }
+            (WriteSource::Move, Some(moved)) => return files.move_file(moved, &location),
             _ if write.creates_directory() || get_local_value(&write.local) == Some(value) => {
                 return Ok(None);
             }
             (WriteSource::Copy(source), _) => {
-                return files.copy_file(source, &location).map(|()| None);
+                return files.copy_file(source, &location, write.local.as_ref()).map(|()| None);
             }
             (WriteSource::Text(text), _) => {
                 let path = self.directory.join(format!("merge-{index}"));

@@ -5,7 +5,6 @@ use deltastore_client::Result;
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::{list_undecided_paths, load_constraints};
 use crate::commands::resolve::ResolveOptions;
-use crate::paths::spell_key;
 use crate::plan::history::list_merge_bases;
 use crate::plan::resolve::{create_merge_write, list_mergeable_heads};
 use crate::plan::text::{MergedText, has_conflict_markers, merge_modes, merge_texts};
@@ -43,9 +42,9 @@ pub async fn merge_heads(
     key: &str,
     heads: &[&Head],
 ) -> Result<Option<MergedHeads>> {
-    let read_text = async |base: Base| match depot
+    let read_text = async |path: &str, base: Base| match depot
         .prefix
-        .create_reference(&spell_key(key), Some(base))?
+        .create_reference(path, Some(base))?
         .zip(base.value)
     {
         Some((version, value)) if value.mode != FileMode::SymbolicLink => {
@@ -53,26 +52,32 @@ pub async fn merge_heads(
         }
         _ => Result::Ok(None),
     };
-    let log = depot.fetch_log(key, None).await?;
+    let log = depot.fetch_history(key).await?;
     let ancestors = list_merge_bases(&log, &Vec::from_iter(heads.iter().map(|head| head.base.id)));
     let Some(ancestor) = ancestors.first() else { return Ok(None) };
-    let Some((mut base, base_mode)) = read_text(Base::from_version(ancestor)).await? else {
+    let Some((mut base, base_mode)) =
+        read_text(depot.prefix.get_relative_path(&ancestor.path), Base::from_version(ancestor))
+            .await?
+    else {
         return Ok(None);
     };
     if ancestors.iter().any(|other| other.hash != ancestor.hash) {
         base.clear();
     }
-    let Some((bytes, mode)) = read_text(heads[0].base).await? else { return Ok(None) };
+    let Some((bytes, mode)) = read_text(&heads[0].path, heads[0].base).await? else {
+        return Ok(None);
+    };
     let mut merged = MergedHeads {
-        text: MergedText { bytes, has_conflicts: false },
+        text: MergedText { bytes, ..MergedText::default() },
         mode,
         inputs: Default::default(),
     };
     for head in &heads[1..] {
-        let Some((theirs, mode)) = read_text(head.base).await? else { return Ok(None) };
+        let Some((theirs, mode)) = read_text(&head.path, head.base).await? else { return Ok(None) };
         let mut text = merge_texts(&base, &merged.text.bytes, &theirs);
         text.has_conflicts |= merged.text.has_conflicts;
         let inputs = [base.clone(), merged.text.bytes, theirs];
+        text.heads = heads.iter().copied().cloned().collect();
         merged = MergedHeads { text, mode: merge_modes(base_mode, merged.mode, mode), inputs };
     }
     Ok(Some(merged))
@@ -95,13 +100,13 @@ pub async fn merge_files(
     for working in files.into_iter().filter(|working| !constraints.is_lockable(&working.key)) {
         let (path, is_undecided) =
             (working.file.path.clone(), undecided.contains(&working.file.path));
-        let mut heads = Vec::from_iter(&working.file.shown_heads);
+        let recorded = marked.get(&working.key);
+        let mut heads = Vec::from_iter(recorded.map_or(&[][..], |merge| &merge.heads));
         heads.sort_by_key(|head| Some(head.base) != working.file.base);
         let heads = match is_undecided {
-            true => options.tool.map(|_| heads),
-            false => {
-                list_mergeable_heads(&working).filter(|_| marked.get(&working.key) != Some(&true))
-            }
+            true => options.tool.filter(|_| !heads.is_empty()).map(|_| heads),
+            false => list_mergeable_heads(&working)
+                .filter(|_| recorded.is_none_or(|merge| !merge.is_written)),
         };
         let merged = match heads {
             Some(heads) => merge_heads(depot, &working.key, &heads).await?,
@@ -112,10 +117,7 @@ pub async fn merge_files(
             continue;
         };
         if let Some(local) = working.local.as_ref().filter(|_| is_undecided) {
-            text = MergedText {
-                bytes: workspace.files.read_file(&local.location, TEXT_BYTES_MAX)?,
-                has_conflicts: true,
-            };
+            text.bytes = workspace.files.read_file(&local.location, TEXT_BYTES_MAX)?;
         }
         if let Some(tool) = options.tool.filter(|_| text.has_conflicts)
             && let Some(bytes) = tool(MergeInputs {
@@ -126,7 +128,7 @@ pub async fn merge_files(
                 marked: &text.bytes,
             })?
         {
-            text = MergedText { has_conflicts: has_conflict_markers(&bytes), bytes };
+            text = MergedText { has_conflicts: has_conflict_markers(&bytes), bytes, ..text };
         }
         if text.has_conflicts { &mut report.overlapping } else { &mut report.merged }.push(path);
         plan.writes.push(create_merge_write(working, text, mode));

@@ -11,11 +11,13 @@ use crate::commands::save::stale::find_stale_edits;
 use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
 use crate::paths::list_directories;
 use crate::plan::WorkingFile;
+use crate::plan::resolve::find_decided_heads;
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, map_concurrently};
 use crate::report::{Conflict, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{FileState, Head, HeadsByKey, is_conflict};
+use crate::state::setting;
 use crate::workspace::Workspace;
 
 /// Returns the heads that this workspace may not know at, above and below its new files.
@@ -80,6 +82,15 @@ pub async fn choose_parents(
     let saved =
         unsaved.extract_if(.., |working| !working.has_unsaved_work()).map(|working| working.file);
     report.outdated.extend(saved.filter(|file| !file.shown_heads.is_empty()).map(|file| file.path));
+    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    for WorkingFile { key, file, .. } in unsaved.iter_mut() {
+        // Saving the decision on a merge completes that merge.
+        if let Some(heads) = find_decided_heads(&marked, key) {
+            let others =
+                heads.iter().map(|head| head.base.id).filter(|id| Some(*id) != file.get_base_id());
+            file.equal_heads = others.collect();
+        }
+    }
     let compared = if policy == StalePolicy::Trust { &[] } else { &unsaved[..] };
     let (stale, locks) =
         (find_stale_edits(workspace, depot, compared).await?, workspace.state.get_locks()?);

@@ -149,8 +149,14 @@ pub async fn settle_pending_save(
 }
 
 /// Records a save whose outcome is unknown if this site has it, and otherwise leaves it pending.
-pub async fn record_stored_save(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
-    let Some(save) = workspace.state.get_setting(setting::PENDING_SAVE)? else { return Ok(()) };
+/// Every command that changes files or locks does this first, so that it starts from their versions.
+pub async fn record_stored_save(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+) -> Result<()> {
+    let Some((save, depot)) = workspace.state.get_setting(setting::PENDING_SAVE)?.zip(depot) else {
+        return Ok(());
+    };
     let Ok(Some(versions)) = find_saved_versions(workspace, depot, &save).await else {
         return Ok(());
     };

@@ -1,0 +1,478 @@
+//! One depot in memory, in which every change gets its number at once.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltastore_client::*;
+use deltastore_model::api::{
+    self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, ReleaseRequest,
+    TreeVersion,
+};
+use deltastore_model::{ChangeId, ContentHash, ErrorCode, FilePath, LockRequestId, VersionId};
+use deltastore_workspace::{Cluster, UploadHasher, WorkingCopy};
+use jiff::Timestamp;
+
+use crate::files::MemoryFiles;
+
+#[derive(Default)]
+pub struct Store {
+    /// The versions of the change number `index + 1`.
+    pub changes: Vec<Vec<Version>>,
+    pub contents: HashMap<ContentHash, Bytes>,
+    pub locks: Vec<Lock>,
+    grant_count: u64,
+}
+
+fn create_not_found<T>() -> Result<T> {
+    Err(ErrorCode::NotFound.with_message("not found").into())
+}
+
+fn create_time(number: u64) -> Timestamp {
+    Timestamp::from_second(number as i64).unwrap()
+}
+
+fn create_position(number: u64) -> DepotPosition {
+    DepotPosition { number, digest: number.to_string() }
+}
+
+impl Store {
+    pub fn get_last_number(&self) -> u64 {
+        self.changes.len() as u64
+    }
+
+    /// Returns the heads of the files under `prefix` in the tree at `number`.
+    pub fn read_tree(&self, prefix: &str, number: u64) -> BTreeMap<String, Vec<Version>> {
+        let mut tree = BTreeMap::<_, Vec<Version>>::new();
+        for version in self.changes[..number as usize]
+            .iter()
+            .flatten()
+            .filter(|version| version.path.as_str().starts_with(prefix))
+        {
+            let heads = tree.entry(version.path.to_string()).or_default();
+            heads.retain(|head| !version.parents.contains(&head.id));
+            heads.push(version.clone());
+        }
+        tree
+    }
+
+    fn list_files(&self, prefix: &str, number: u64) -> Vec<ListedFile> {
+        self.read_tree(prefix, number)
+            .into_values()
+            .map(|heads| ListedFile { path: heads[0].path.clone(), heads })
+            .collect()
+    }
+
+    fn find_version(&self, path: &FilePath, id: VersionId) -> Result<Version> {
+        let found =
+            self.changes.iter().flatten().find(|version| (&version.path, version.id) == (path, id));
+        found.cloned().map_or_else(create_not_found, Ok)
+    }
+
+    fn find_number(&self, change: &ChangeSelector) -> Result<u64> {
+        let is_selected = |number: &u64| {
+            [(*number).into(), self.changes[*number as usize - 1][0].change.into()].contains(change)
+        };
+        (1..=self.get_last_number()).find(is_selected).map_or_else(create_not_found, Ok)
+    }
+
+    fn create_version(
+        &mut self,
+        entry: SaveEntry,
+        (change, index): (ChangeId, usize),
+        request: (&str, &str),
+    ) -> Result<Version> {
+        let SaveEntry { path, parents, attributes, source } = entry;
+        let parent = parents
+            .iter()
+            .map(|id| self.find_version(&path, *id).expect("each parent is a version of the path"))
+            .collect::<Vec<_>>();
+        let (bytes, source) = match source {
+            SaveSource::Deletion => (None, None),
+            SaveSource::Copy(source) => (
+                Some(
+                    self.contents[&self.find_version(&source.path, source.id)?.hash.unwrap()]
+                        .clone(),
+                ),
+                Some(source),
+            ),
+            SaveSource::Upload(Upload {
+                input: UploadInput::Bytes(bytes),
+                expected_hash,
+                copied_from,
+                ..
+            }) => {
+                assert_eq!(expected_hash, Some(ContentHash::compute(&bytes)));
+                (Some(bytes), copied_from)
+            }
+            SaveSource::Upload(_) => unreachable!("the working files are in memory"),
+        };
+        let origin =
+            source.as_ref().map(|source| self.find_version(&source.path, source.id)).transpose()?;
+        let (hash, size) = (
+            bytes.as_deref().map(ContentHash::compute),
+            bytes.as_ref().map_or(0, |bytes| bytes.len() as u64),
+        );
+        self.contents.extend(hash.zip(bytes));
+        Ok(Version {
+            id: change.get_version_id(index),
+            storage_key: origin
+                .as_ref()
+                .or(parent.first())
+                .map_or(path.compute_storage_key(), |origin| origin.storage_key),
+            copied_from: source.map(|source| api::VersionReference {
+                path: source.path.to_string(),
+                id: source.id,
+            }),
+            deleted: hash.is_none(),
+            purged: false,
+            author: request.0.into(),
+            message: request.1.into(),
+            site: "a".into(),
+            time: create_time(self.get_last_number() + 1),
+            path,
+            parents,
+            hash,
+            size,
+            change,
+            attributes,
+        })
+    }
+
+    fn check_unlocked(&self, user: &str, has_path: impl Fn(&str) -> bool) -> Result<()> {
+        let is_blocking =
+            |lock: &&Lock| !lock.shared && *lock.user != *user && has_path(lock.path.as_str());
+        let locks = Vec::from_iter(self.locks.iter().filter(is_blocking).cloned());
+        if locks.is_empty() {
+            Ok(())
+        } else {
+            Err(Error::Locked { message: "locked".into(), locks })
+        }
+    }
+}
+
+/// The connection of one user, whose downloads go to `files`.
+pub struct MemoryCluster<'a> {
+    pub store: &'a RefCell<Store>,
+    pub user: &'a str,
+    pub files: &'a MemoryFiles,
+}
+
+impl MemoryCluster<'_> {
+    /// A kill may come before the request, or before its reply.
+    fn change_store<T>(&self, change: impl FnOnce(&mut Store) -> Result<T>) -> Result<T> {
+        self.files.injector.start_action()?;
+        let result = change(&mut self.store.borrow_mut());
+        self.files.injector.start_action().and(result)
+    }
+
+    fn get_last_number(&self) -> u64 {
+        self.store.borrow().get_last_number()
+    }
+}
+
+#[async_trait(?Send)]
+impl Cluster for MemoryCluster<'_> {
+    async fn poll_depot(&self, request: &PollRequest) -> Result<DepotState> {
+        let (identity, store) = (self.get_identity().await?, self.store.borrow());
+        let read_feed = |FeedPosition { prefix, cursor }: &FeedPosition| {
+            let mut files = store.list_files(prefix, store.get_last_number());
+            files.retain(|file| {
+                file.heads.iter().any(|head| head.time > create_time(cursor.parse().unwrap()))
+            });
+            Some(Changes { files, feed_cursor: store.get_last_number().to_string() })
+        };
+        Ok(DepotState {
+            identity,
+            continuity: Continuity::Intact,
+            position: Some(create_position(store.get_last_number())),
+            numbered: store.changes.iter().map(|versions| versions[0].change).collect(),
+            feeds: request.feeds.iter().map(read_feed).collect(),
+        })
+    }
+
+    async fn get_identity(&self) -> Result<Identity> {
+        let grant = serde_json::json!({"id": "", "grant": {"user": self.user, "write": [""]}});
+        Ok(serde_json::from_value(grant).unwrap())
+    }
+
+    async fn get_heads(&self, path: &FilePath) -> Result<Vec<Version>> {
+        self.get_heads_at(path, self.get_last_number()).await
+    }
+
+    async fn get_version(&self, path: &FilePath, id: VersionId) -> Result<Version> {
+        self.store.borrow().find_version(path, id)
+    }
+
+    async fn get_log(&self, path: &FilePath, limit: Option<usize>) -> Result<Vec<Version>> {
+        let store = self.store.borrow();
+        let versions = store.changes.iter().flatten().rev().filter(|version| version.path == *path);
+        Ok(versions.take(limit.unwrap_or(usize::MAX)).cloned().collect())
+    }
+
+    async fn resolve_version(&self, path: &FilePath, id_prefix: &str) -> Result<Version> {
+        self.get_version(path, id_prefix.parse().unwrap()).await
+    }
+
+    async fn list_files(&self, prefix: &str) -> Result<Listing> {
+        let number = self.get_last_number();
+        Ok(Listing {
+            files: self.get_tree(prefix, number).await?,
+            feed_cursor: Some(number.to_string()),
+        })
+    }
+
+    async fn get_current_position(&self, _prefix: &str) -> Result<DepotPosition> {
+        Ok(create_position(self.get_last_number()))
+    }
+
+    async fn get_position(&self, _prefix: &str, change: ChangeSelector) -> Result<DepotPosition> {
+        self.store.borrow().find_number(&change).map(create_position)
+    }
+
+    async fn get_position_at(&self, _prefix: &str, time: Timestamp) -> Result<DepotPosition> {
+        Ok(create_position(self.get_last_number().min(time.as_second() as u64)))
+    }
+
+    async fn get_change(&self, prefix: &str, change: ChangeSelector) -> Result<ChangeDetails> {
+        let store = self.store.borrow();
+        let number = store.find_number(&change)?;
+        let versions = Vec::from_iter(
+            store.changes[number as usize - 1]
+                .iter()
+                .filter(|version| version.path.as_str().starts_with(prefix)),
+        );
+        let Some(&&Version { change: id, time, ref author, ref message, ref site, .. }) =
+            versions.first()
+        else {
+            return create_not_found();
+        };
+        let change = ChangeDocument {
+            number,
+            id,
+            time,
+            author: author.clone(),
+            message: message.clone(),
+            site: site.clone(),
+            is_incomplete: false,
+        };
+        let convert = |version: &Version| {
+            let Version {
+                id,
+                path,
+                parents,
+                hash,
+                size,
+                purged,
+                change,
+                copied_from,
+                attributes,
+                storage_key,
+                ..
+            } = version.clone();
+            TreeVersion {
+                id,
+                path,
+                parents,
+                hash,
+                size,
+                purged,
+                change,
+                copied_from,
+                attributes,
+                storage_key,
+            }
+        };
+        Ok(ChangeDetails {
+            change,
+            versions: versions.into_iter().map(convert).collect(),
+            is_partial: false,
+        })
+    }
+
+    async fn get_tree(&self, prefix: &str, number: u64) -> Result<Vec<ListedFile>> {
+        Ok(self.store.borrow().list_files(prefix, number))
+    }
+
+    async fn get_heads_at(&self, path: &FilePath, number: u64) -> Result<Vec<Version>> {
+        Ok(self
+            .store
+            .borrow()
+            .read_tree(path.as_str(), number)
+            .remove(path.as_str())
+            .unwrap_or_default())
+    }
+
+    async fn compare_trees(
+        &self,
+        prefix: &str,
+        from: u64,
+        to: u64,
+    ) -> Result<Vec<FileDifference<Version>>> {
+        let store = self.store.borrow();
+        let trees = [from, to].map(|number| store.read_tree(prefix, number));
+        let compare_file = |ListedFile { path, .. }| {
+            let [from, to] =
+                trees.each_ref().map(|tree| tree.get(path.as_str()).cloned().unwrap_or_default());
+            (from != to).then_some(FileDifference { path, from, to })
+        };
+        Ok(store.list_files(prefix, from.max(to)).into_iter().filter_map(compare_file).collect())
+    }
+
+    async fn find_incomplete_change(
+        &self,
+        _prefix: &str,
+        _number: u64,
+    ) -> Result<Option<ChangeDocument>> {
+        Ok(None)
+    }
+
+    async fn get_tag_under(&self, _name: &str, _prefix: &str) -> Result<Tag> {
+        create_not_found()
+    }
+
+    async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes> {
+        let store = self.store.borrow();
+        assert_eq!(
+            store
+                .find_version(&version.path, version.id)
+                .expect("the version is one of its path")
+                .hash,
+            Some(version.content.hash)
+        );
+        Ok(store.contents[&version.content.hash].clone())
+    }
+
+    async fn download_files(
+        &self,
+        downloads: Vec<Download>,
+        finish: FinishDownload,
+    ) -> Vec<Result<()>> {
+        let mut results = Vec::new();
+        for (index, Download { version, output, .. }) in downloads.into_iter().enumerate() {
+            let bytes = self.read_bytes(&version).await.unwrap();
+            results.push(
+                self.files.write_temporary_file(&output, &bytes).and_then(|()| finish(index)),
+            );
+        }
+        results
+    }
+
+    async fn try_base(&self, _trial: BaseTrial) -> bool {
+        false
+    }
+
+    fn preload_base(&self, _base: &VersionReference) {}
+
+    fn create_hasher(&self) -> Option<UploadHasher> {
+        None
+    }
+
+    async fn save_change(
+        &self,
+        mut request: SaveRequest,
+        options: &CommitOptions,
+        _upload_bytes: u64,
+    ) -> Result<Vec<SavedVersion>> {
+        assert!(!options.is_forced, "no user forces a save, and no outcome is unknown");
+        // Messages are unique, and unlike idempotency keys they depend only on the seed.
+        let ids = Vec::from_iter(request.entries.iter().map(|entry| (&entry.path, &entry.parents)));
+        let change =
+            ChangeId::from(blake3::hash(format!("{} {ids:?}", request.message).as_bytes()));
+        let mut paths = Vec::from_iter(request.entries.iter().map(|entry| entry.path.to_string()));
+        paths.sort();
+        self.change_store(|store| {
+            if store.find_number(&change.into()).is_err() {
+                store.check_unlocked(self.user, |path| paths.iter().any(|saved| saved == path))?;
+                let create_version = |entry: SaveEntry| {
+                    let index = paths.binary_search(&entry.path.to_string()).unwrap();
+                    store.create_version(entry, (change, index), (self.user, &request.message))
+                };
+                let versions =
+                    request.entries.drain(..).map(create_version).collect::<Result<_>>()?;
+                store.changes.push(versions);
+            }
+            let (number, tree) =
+                (store.find_number(&change.into())?, store.read_tree("", store.get_last_number()));
+            let describe_version = |version: &Version| {
+                let other_heads = tree[version.path.as_str()]
+                    .iter()
+                    .map(|head| head.id)
+                    .filter(|id| *id != version.id);
+                SavedVersion {
+                    version: version.clone(),
+                    other_heads: other_heads.collect(),
+                    number: Some(number),
+                }
+            };
+            Ok(store.changes[number as usize - 1].iter().map(describe_version).collect())
+        })
+    }
+
+    async fn acquire_locks(&self, request: &AcquireRequest) -> Result<GrantReply> {
+        self.change_store(|store| {
+            let has_path = |path: &str| request.paths.iter().any(|requested| requested == path);
+            store.check_unlocked(self.user, |path| !request.shared && has_path(path))?;
+            store.locks.retain(|lock| {
+                !(*lock.user == *self.user
+                    && lock.shared == request.shared
+                    && has_path(lock.path.as_str()))
+            });
+            store.grant_count += 1;
+            let (grant, number) = (
+                LockRequestId::from(blake3::hash(&store.grant_count.to_le_bytes())),
+                store.get_last_number(),
+            );
+            store.locks.extend(request.paths.iter().map(|path| Lock {
+                path: FilePath::parse(path).unwrap(),
+                shared: request.shared,
+                user: self.user.into(),
+                workspace: request.workspace.as_str().into(),
+                grant,
+                number,
+                time: create_time(number),
+                broken_by: None,
+                broken_time: None,
+            }));
+            Ok(GrantReply { grant, number })
+        })
+    }
+
+    async fn release_locks(&self, request: &ReleaseRequest) -> Result<EndedLocksReply> {
+        self.change_store(|store| {
+            let is_named = |lock: &mut Lock| {
+                request
+                    .locks
+                    .iter()
+                    .any(|named| (&*named.path, named.grant) == (lock.path.as_str(), lock.grant))
+            };
+            Ok(EndedLocksReply {
+                ended_count: store.locks.extract_if(.., is_named).count(),
+                broken: Vec::new(),
+            })
+        })
+    }
+
+    async fn break_locks(&self, request: &BreakRequest) -> Result<EndedLocksReply> {
+        if !request.paths.is_empty() {
+            return Err(ErrorCode::Forbidden.with_message("no user is an admin").into());
+        }
+        self.release_locks(&ReleaseRequest {
+            locks: request.shared_locks.clone(),
+            saved_change: None,
+        })
+        .await
+    }
+
+    async fn list_locks(&self, prefix: &str, broken: bool) -> Result<Vec<Lock>> {
+        Ok(self
+            .store
+            .borrow()
+            .locks
+            .iter()
+            .filter(|lock| !broken && lock.path.as_str().starts_with(prefix))
+            .cloned()
+            .collect())
+    }
+}

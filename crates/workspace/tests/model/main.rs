@@ -1,0 +1,105 @@
+//! Workspaces in memory under random commands, with kills and I/O errors between any two actions.
+//!
+//! Every seed checks that no content is lost, that a complete `sync` gives the tree of the heads, that
+//! no save is forced over a lock, and that lockable files never conflict. Even seeds only edit, rename
+//! and merge: there each file and each edit must survive, whatever the order of the renames.
+//! `DELTASTORE_MODEL_SEEDS=100..200` runs other seeds, and prints the steps of one that fails.
+
+mod checks;
+mod cluster;
+mod faults;
+mod files;
+mod steps;
+mod user;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use self::cluster::Store;
+use self::user::User;
+
+const STEP_COUNT: usize = 60;
+const THREAD_COUNT: u64 = 4;
+const PREFIXES: [&str; 2] = ["game/main/", "game/release/"];
+/// The first line of each file, and the start of each of its names.
+const IDENTITIES: [&str; 4] = ["a.txt", "b.txt", "c.map", "d.map"];
+
+struct Model {
+    random: StdRng,
+    store: Rc<RefCell<Store>>,
+    /// Two in the main line, and one in the release branch.
+    users: Vec<User>,
+    /// Whether users only edit, rename and merge.
+    is_lossless: bool,
+    has_faults: bool,
+    /// The lines that the users of the main line have written.
+    written_lines: BTreeSet<String>,
+    steps: Vec<String>,
+    /// How often each command has succeeded.
+    success_counts: BTreeMap<String, usize>,
+}
+
+fn run_seed(seed: u64) -> Option<BTreeMap<String, usize>> {
+    let store = Rc::default();
+    let users = [("ann", 0), ("bob", 0), ("cy", 1)]
+        .map(|(name, index)| User::new(name, PREFIXES[index], &store));
+    let mut model = Model {
+        random: StdRng::seed_from_u64(seed),
+        store,
+        users: users.into(),
+        is_lossless: seed.is_multiple_of(2),
+        has_faults: false,
+        written_lines: BTreeSet::new(),
+        steps: Vec::new(),
+        success_counts: BTreeMap::new(),
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let run = async {
+        model.create_project().await;
+        for _ in 0..STEP_COUNT {
+            model.run_step().await;
+        }
+        model.check_convergence().await;
+    };
+    let result = catch_unwind(AssertUnwindSafe(|| runtime.block_on(run)));
+    result.inspect_err(|_| println!("seed={seed}\n{}", model.steps.join("\n"))).ok()?;
+    Some(model.success_counts)
+}
+
+#[test]
+fn random_commands_and_kills_keep_every_rule() {
+    let seeds = std::env::var("DELTASTORE_MODEL_SEEDS").unwrap_or("0..2000".into());
+    let (start, end) = seeds.split_once("..").expect("DELTASTORE_MODEL_SEEDS is START..END");
+    let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
+    // With one thread in its pool, the order of a seed's actions is fixed.
+    let run_part = |part| {
+        let pool =
+            rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(16 << 20).build().unwrap();
+        pool.install(|| {
+            Vec::from_iter(
+                seeds
+                    .clone()
+                    .filter(|seed| seed % THREAD_COUNT == part)
+                    .map(|seed| (seed, run_seed(seed))),
+            )
+        })
+    };
+    let results = std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter((0..THREAD_COUNT).map(|part| scope.spawn(move || run_part(part))));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
+    let mut totals = BTreeMap::<_, usize>::new();
+    for (command, count) in results.iter().flat_map(|(_, counts)| counts).flatten() {
+        *totals.entry(command).or_default() += count;
+    }
+    println!("success_counts={totals:?}");
+    let failed_seeds =
+        Vec::from_iter(results.iter().filter(|(_, counts)| counts.is_none()).map(|(seed, _)| seed));
+    assert!(failed_seeds.is_empty(), "failed_seeds={failed_seeds:?}");
+}
