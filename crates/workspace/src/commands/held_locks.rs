@@ -112,8 +112,25 @@ async fn lock_current_files(
                 .await?;
     }
     let granted = read_granted_heads(depot, files, number).await?;
-    let Some(path) = list_outdated_paths(&workspace.state, depot, files, &granted).await?.pop()
-    else {
+    check_current(&workspace.state, depot, files, &granted).await
+}
+
+/// Fails if one of the locked `files` is known to be outdated, as after an `edit` that was killed.
+pub async fn check_held_files(state: &State, depot: &Depot<'_>, files: &PathsByKey) -> Result<()> {
+    let fetch_heads = async |key: &String| Ok((key.clone(), depot.fetch_heads(key).await?));
+    match limit_wait(map_concurrently(files.keys(), fetch_heads)).await {
+        Ok(heads) => check_current(state, depot, files, &heads.into_iter().collect()).await,
+        Err(_) => Ok(()),
+    }
+}
+
+async fn check_current(
+    state: &State,
+    depot: &Depot<'_>,
+    files: &PathsByKey,
+    heads: &HeadsByKey,
+) -> Result<()> {
+    let Some(path) = list_outdated_paths(state, depot, files, heads).await?.pop() else {
         return Ok(());
     };
     let message = format!(

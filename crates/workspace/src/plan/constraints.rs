@@ -52,6 +52,8 @@ impl LockableRules {
 #[derive(Default)]
 pub struct LockChanges {
     pub needed: PathsByKey,
+    /// Needed too, and held already.
+    pub held: PathsByKey,
     pub obsolete: Vec<String>,
 }
 
@@ -86,10 +88,14 @@ impl Constraints {
                 changes.obsolete.push(key.clone());
             } else if (has_moved_lock
                 || (self.is_lockable(key) && (file.is_tracked() || target.is_tracked())))
-                && !self.locks.holds_exclusive(key)
                 && self.pins.find_pin(key).is_none()
             {
-                changes.needed.insert(key.clone(), target.path.clone());
+                let paths = if self.locks.holds_exclusive(key) {
+                    &mut changes.held
+                } else {
+                    &mut changes.needed
+                };
+                paths.insert(key.clone(), target.path.clone());
             }
         }
         Ok(changes)

@@ -26,18 +26,19 @@ pub fn find_head<'a>(shown: &'a HeadsByKey, id_prefix: &str) -> Result<(&'a str,
     }
 }
 
-/// Returns the shown heads of `working` with the user's own first, if they all may be text and the
+/// Returns the shown heads of `working` that have content, the user's own first, if they differ and the
 /// working file holds nothing that the user has merged by hand.
 pub fn list_mergeable_heads(working: &WorkingFile) -> Option<Vec<&Head>> {
     let (file, value) = (&working.file, working.get_value());
-    let mut heads = Vec::from_iter(&file.shown_heads);
+    let mut heads =
+        Vec::from_iter(file.shown_heads.iter().filter(|head| head.base.value.is_some()));
     let is_regular =
         |head: &&Head| head.base.value.is_some_and(|value| value.mode != FileMode::SymbolicLink);
     let is_untouched =
         !working.has_unsaved_work() || heads.iter().any(|head| head.base.value == value);
     heads.sort_by_key(|head| head.base.value != value);
-    (is_conflict(&file.shown_heads) && heads.iter().all(is_regular) && is_untouched)
-        .then_some(heads)
+    let has_differences = heads.iter().any(|head| head.base.value != heads[0].base.value);
+    (has_differences && heads.iter().all(is_regular) && is_untouched).then_some(heads)
 }
 
 /// Returns the write that gives `working` the result of a merge, as unsaved work.

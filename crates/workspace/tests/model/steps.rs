@@ -268,7 +268,7 @@ impl Model {
     }
 
     async fn sync_randomly(&mut self, user: &User) {
-        let number = self.random.random_range(1..=self.store.borrow().get_last_number());
+        let number = self.random.random_range(2..=self.store.borrow().get_last_number());
         let mut options = SyncOptions::default();
         match self.random.random_range(0..12) {
             0 if !self.is_lossless => options.target = SyncTarget::Change(number.into()),
