@@ -65,12 +65,14 @@ fn record_result(write: &Write, result: &WriteResult, update: &mut Update, appli
     }
 }
 
-/// Returns the files to which `plan` writes conflict markers, or moves a file that has them.
+/// Returns the files to which `plan` writes conflict markers or a merge of heads, or moves such a file.
 fn list_marked_merges(state: &State, plan: &Plan) -> Result<HashMap<String, MarkedMerge>> {
     let marked = state.get_or_default(setting::CONFLICT_MARKERS)?;
     let describe_write = |write: &Write| {
         let heads = match (&write.source, write.renamed_from) {
-            (WriteSource::Text(text), _) if text.has_conflicts => text.heads.clone(),
+            (WriteSource::Text(text), _) if text.has_conflicts || !text.heads.is_empty() => {
+                text.heads.clone()
+            }
             (WriteSource::Move, Some(old)) if marked.contains_key(&plan.writes[old].key) => {
                 Vec::new()
             }

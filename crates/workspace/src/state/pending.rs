@@ -11,10 +11,10 @@ use crate::working_copy::LocalFile;
 /// The key of a file, its state after a write, and the value that the write gives it.
 pub type PendingWrite = (String, FileState, Option<FileValue>);
 
-/// A merge whose overlapping edits the user has to decide.
+/// A merge that is not saved yet, and may have conflict markers.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct MarkedMerge {
-    /// Whether the markers are known to be written, so that a file without them is a decision.
+    /// Whether it is known to be written, so that a file without markers is a decision.
     pub is_written: bool,
     /// The heads that the text merges. A head that arrives later is not among them.
     pub heads: Vec<Head>,

@@ -39,7 +39,7 @@ pub const INHERITED_PATTERNS: Setting<InheritedFiles> = Setting::new("\0inherite
 pub const APPLIED_PATTERNS: Setting<Vec<PatternFile>> = Setting::new("\0applied_patterns");
 pub const PINS: Setting<Pins> = Setting::new("\0pins");
 pub const NUMBERING: Setting<Numbering> = Setting::new("\0numbering");
-/// The files that a merge gives conflict markers, by key.
+/// By key.
 pub const CONFLICT_MARKERS: Setting<BTreeMap<String, MarkedMerge>> =
     Setting::new("\0conflict_markers");
 pub const PENDING_PREDECESSORS: Setting<Vec<ChangeId>> = Setting::new("\0pending_predecessors");

@@ -164,7 +164,9 @@ impl Model {
         let is_absent = !user.files.read_contents().contains_key(&conflict.path)
             && content_ids.len() < conflict.heads.len();
         if !content_ids.is_empty()
-            && ((is_absent && options.destination.is_none())
+            && ((is_absent
+                && options.destination.is_none()
+                && (content_ids.len() == 1 || !self.is_lossless))
                 || (!self.is_lossless && self.random.random_bool(0.3)))
         {
             options.take = Some(self.choose_item(&content_ids));
@@ -284,6 +286,12 @@ impl Model {
 
     pub async fn run_step(&mut self) {
         let user = &self.choose_item(&self.users.clone()[..if self.is_lossless { 2 } else { 3 }]);
+        if !user.files.read_contents().contains_key(LOCKABLE_FILE)
+            && user.get_status().included.is_empty()
+        {
+            // A sync failed for the file that says what is lockable.
+            return self.sync_files(user, SyncOptions::default()).await;
+        }
         let paths = Vec::from_iter(
             user.files.read_contents().into_keys().filter(|path| path != LOCKABLE_FILE),
         );

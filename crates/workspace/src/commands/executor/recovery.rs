@@ -103,6 +103,11 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
             );
         }
     }
+    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
+        // A merge that was written earlier has been replaced.
+        marked.retain(|key, merge| !(merge.is_written && written.contains_key(key)));
+        marked.iter_mut().for_each(|(key, merge)| merge.is_written |= written.contains_key(key));
+    })?;
     workspace.state.commit_update(update)?;
     if workspace.is_snapshot {
         return Ok(());
