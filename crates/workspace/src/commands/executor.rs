@@ -129,6 +129,14 @@ pub async fn execute_plan(
         record_result(write, result, &mut update, &mut applied);
         absent_keys.extend((write.value.is_none() || result.is_err()).then_some(&*write.key));
     }
+    workspace.state.commit_update(update)?;
+    if applied.failures.is_empty() && !plan.writes.is_empty() {
+        // Otherwise, the next command resumes the downloads.
+        workspace.files.remove_temporary_directory(&get_download_directory(workspace));
+    }
+    let renames = Vec::from_iter(plan.list_renames().map(|(old, new)| (&*old.key, &*new.key)));
+    update_moved_permissions(workspace, plan.writes.iter().map(|write| &*write.key), &renames)?;
+    let mut update = Update::default();
     workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
         for (Write { key, .. }, _) in
             plan.writes.iter().zip(&results).filter(|(_, result)| result.is_ok())
@@ -141,14 +149,7 @@ pub async fn execute_plan(
             };
         }
     })?;
-    workspace.state.commit_update(update)?;
-    if applied.failures.is_empty() && !plan.writes.is_empty() {
-        // Otherwise, the next command resumes the downloads.
-        workspace.files.remove_temporary_directory(&get_download_directory(workspace));
-    }
-    let renames = Vec::from_iter(plan.list_renames().map(|(old, new)| (&*old.key, &*new.key)));
-    update_moved_permissions(workspace, plan.writes.iter().map(|write| &*write.key), &renames)?;
-    finish_writes(workspace, &absent_keys, &mut applied).map(|()| applied)
+    finish_writes(workspace, update, &absent_keys, &mut applied).map(|()| applied)
 }
 
 /// Applies a plan that makes unsaved work, under the locks that it needs. A lock that another holder
@@ -184,13 +185,14 @@ pub async fn execute_edit(
     result.map(|Applied { files, failures }| EditReport { files, failures, updated, locks })
 }
 
-/// Brings the directories and the spellings to the committed state, and ends the pending writes.
+/// Brings the directories and the spellings to the committed state, and ends the pending writes
+/// together with `update`.
 pub fn finish_writes(
     workspace: &mut Workspace,
+    mut update: Update,
     absent_keys: &HashSet<&str>,
     applied: &mut Applied,
 ) -> Result<()> {
-    let mut update = Update::default();
     prune_directories(workspace, absent_keys, &mut update)?;
     rename_aliases(workspace, &mut update, applied)?;
     if workspace.state.has_setting(setting::PENDING_WRITES) {

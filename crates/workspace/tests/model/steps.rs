@@ -276,8 +276,7 @@ impl Model {
             0 if !self.is_lossless => options.target = SyncTarget::Change(number.into()),
             1 if !self.is_lossless => options.is_exact = true,
             2 => {
-                options.included =
-                    Some(Selection::new(&self.choose_item(&[&["art"][..], &[], &[]])))
+                options.included = Some(Selection::new(self.choose_item(&[&["art"][..], &[], &[]])))
             }
             _ => {}
         }

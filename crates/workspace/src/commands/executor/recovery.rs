@@ -103,11 +103,6 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
             );
         }
     }
-    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
-        // A merge that was written earlier has been replaced.
-        marked.retain(|key, merge| !(merge.is_written && written.contains_key(key)));
-        marked.iter_mut().for_each(|(key, merge)| merge.is_written |= written.contains_key(key));
-    })?;
     workspace.state.commit_update(update)?;
     if workspace.is_snapshot {
         return Ok(());
@@ -116,6 +111,12 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
     let renames = Vec::from_iter(renames.iter().map(|rename| (&*rename.old_key, &*rename.new_key)));
     update_moved_permissions(workspace, keys.clone(), &renames)?;
     let absent_keys = keys.filter(|key| !matches!(written.get(*key), Some(Some(_)))).collect();
+    let mut update = Update::default();
+    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
+        // A merge that was written earlier has been replaced.
+        marked.retain(|key, merge| !(merge.is_written && written.contains_key(key)));
+        marked.iter_mut().for_each(|(key, merge)| merge.is_written |= written.contains_key(key));
+    })?;
     // An alias that cannot be renamed stays, and the next sync reports it.
-    finish_writes(workspace, &absent_keys, &mut Applied::default())
+    finish_writes(workspace, update, &absent_keys, &mut Applied::default())
 }
