@@ -23,6 +23,9 @@ COMMAND_DURATION_MAX_S = 15
 
 
 def has_failed(event: Json) -> bool:
+    if "matches no file and no lock" in event.get("text", ""):
+        # The right answer to `unlock` after a `lock` of a new file was killed in time.
+        return f"{event['depot']}/{event['arguments'][1]}" in event["before"]
     if "exit_status" in event:
         return event["exit_status"] not in (*COMPLETE_STATUSES, EXIT_KILLED)
     if event["status"] == 0 or event["status"] >= 500:

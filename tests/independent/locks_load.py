@@ -54,6 +54,7 @@ class LocksLoad:
         if reply.status == 200 and grant in [lock["grant"] for lock in reply.parse_json()["locks"]]:
             peer = random.choice([peer for peer in recorder.nodes if peer.site == node.site])
             key, entry = uuid.uuid4().hex, Entry(path, [], b"unforced")
+            recorder.write_event({"kind": "intent", "key": key, "entries": [entry.describe()]})
             reply = self.load.send_file(peer, key, entry, self.other_token)
             recorder.record_reply(reply, "locked_save", key=key, expected_status=423)
 
