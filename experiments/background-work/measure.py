@@ -25,11 +25,8 @@ QUIET_DURATION_S = 65
 
 @contextmanager
 def start_cluster(root: Path, *settings: str) -> Iterator[Any]:
-    for path in root.glob("*/node.toml"):
-        text = path.read_text().split("[settings]")[0]
-        path.write_text("\n".join([text, "[settings]", *settings]))
     options = ["--dir", str(root), "--nodes-per-site", "1"]
-    options += [f"--set={setting}" for setting in settings if not root.exists()]
+    options += [f"--set={setting}" for setting in settings]
     (root / "cluster.json").unlink(missing_ok=True)
     with subprocess.Popen([BINARY, "dev", *options], stdout=subprocess.DEVNULL) as process:
         try:

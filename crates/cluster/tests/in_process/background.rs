@@ -46,7 +46,9 @@ async fn recompression_waits_for_an_idle_file_but_not_forever() {
     }
     assert!(rewritten_bytes[55] == 0 && rewritten_bytes[69] > 0, "{rewritten_bytes:?}");
     sleep(Duration::from_secs(60)).await;
-    assert!(owner.get_status().rewritten_bytes > 5 * rewritten_bytes[69]);
+    let idle_bytes = owner.get_status().rewritten_bytes;
+    sleep(Duration::from_secs(700)).await;
+    assert!(idle_bytes > rewritten_bytes[69] && idle_bytes == owner.get_status().rewritten_bytes);
 }
 
 #[tokio::test(start_paused = true)]
