@@ -102,26 +102,40 @@ fn site_whose_disks_fill_in_turn_still_serves_reads() {
 #[test]
 fn two_full_replicas_that_each_lack_a_change_block_no_read() {
     check_scenario(&[1, 1, 3], async |world| {
-        let (machines, mut heads) = (world.list_site_machines("c"), Vec::new());
+        // Its record exceeds the padding of a log, for which a full disk still has room.
+        let save_large_change = async |node| {
+            let create_entry = |index| IntentEntry {
+                path: FilePath::parse(&format!("depot/{index:01000}")).unwrap(),
+                parents: Vec::new(),
+                content: None,
+                copied_from: None,
+            };
+            retry_save(world, node, &world.create_intent((0..150).map(create_entry).collect()))
+                .await
+        };
+        let machines = world.list_site_machines("c");
         let no_fetches = world.block_messages(|message| {
             message.request_kind == FETCH_CHANGES
                 && !message.is_reply
                 && *message.sender.site == *"c"
         });
         for (name, absent_name) in [("c1", "c2"), ("c2", "c1")] {
-            let _cut = world.block_messages(move |message| *message.receiver.name == *absent_name);
-            heads.push(retry_save(world, "c3", &create_intent(world, None, draw_bytes(10))).await);
+            let cut = world.block_messages(move |message| *message.receiver.name == *absent_name);
+            save_large_change("c3").await;
             world.get_machine(name).disk.set_capacity(Some(0));
+            // The blocked messages are lost by then.
+            sleep_ms(6000).await;
+            drop(cut);
+            sleep_ms(3000).await;
         }
-        // This fills the padding of their logs, and gives the third replica changes of its own.
-        let last = save_generations(world, "a1", 400, 1, Vec::new()).await.swap_remove(399);
         drop(no_fetches);
+        // Only the third replica of the site can store this one.
+        let path = save_large_change("a1").await.entry.path;
         sleep_ms(10_000).await;
         for machine in machines.iter().chain(&machines) {
-            assert_eq!(world.read_heads(machine, &get_path()).await.unwrap().len(), heads.len());
-            assert_eq!(world.read_heads(machine, &last.entry.path).await.unwrap()[0].id, last.id);
-            world.read_log(machine, &get_path()).await.unwrap();
-            assert_eq!(world.list_files(machine, "depot/").await.unwrap().list_heads().len(), 402);
+            assert_eq!(world.read_heads(machine, &path).await.unwrap().len(), 3);
+            world.read_log(machine, &path).await.unwrap();
+            world.list_files(machine, "depot/").await.unwrap();
         }
         machines.iter().for_each(|machine| machine.disk.set_capacity(None));
     });
