@@ -3,11 +3,12 @@
 Only workspaces checked locks, so Python, `put` and HTTP wrote over them.
 
 **Where.** The record goes to another site before the local replicas see it, so a check in their vote would come too late. The origin
-asks one local replica while the content is being stored: a function call on a replica, and otherwise one message beside the longer
-`StoreContent`. A test with a virtual clock shows one WAN round trip for an accepted save, and none for a refused one.
+asks a local quorum while the content is being stored, which costs one more message at the site, or two from a node that is no
+replica. A test with a virtual clock shows one WAN round trip for an accepted save, and none for a refused one.
 
-**One replica can lag.** A false refusal is worse than a slow one, so a hit is confirmed by a quorum, whose longest log decides. For the other
-direction, the reply to a lock request waits up to 200 ms for the site's last healthy replica.
+**One replica can lag.** The first version asked only one replica, usually the node itself, and went to a quorum only after a hit. An
+independent check paused a node, took a lock, and got 201 from that node when it resumed. So the longest log of a quorum always decides. For
+a tiny save at its owner, the site's round trip can outlast the storing. A lease on the replica's log would hide that, and was not built.
 
 **A newer grant.** Grants are request ids and have no order. But a replica's log is a prefix, so a grant whose outcome it lacks is
 newer than every lock that it knows.

@@ -26,3 +26,30 @@ package. git's figure is its blobs after `repack -adf --depth=16 --window=50`. N
 | the corpus, which it was tuned on | 379.0 | 48.37 | 42.47 | 36.38 | 25% |
 
 These are no game assets, and hold few compressed files, on which neither side gains much.
+
+## Making it pay for itself
+
+On real-size files recompression took about a CPU-second for each version at each site, and saved 0.6%. It ran on 1.1 cores, because it paused
+only while requests arrived and verified on the thread pool. Its sample was itself four frames of 128 KiB at level 19.
+
+- A trial now has a price: 1/32 of the bytes that it would compress, plus 1/512 of the size, which is about 80 kB for a CPU-second. Up to 4 MiB the
+  price is a quarter of that, since samples showed only about half of the real gain there, and a short encoding is not sampled at all.
+- The sample is four slices of 16 KiB, compressed at both levels. A delta too short to reach the price is not sampled.
+- Each content runs on one thread, and is followed by an equal pause.
+- A content waits until its file has not been saved for 30 s, or for at most 10 minutes. The worker samples the log's end, so no record needs a
+  time. This saves no CPU time; it moves the work out of an artist's burst of saves.
+
+`experiments/background-work`, three nodes, one run each on a busy machine. CPU-seconds are of all nodes, for each save, first versions included.
+
+| | recompression s | first rebuild s | cores a node, busiest 20 s | stored MB afterwards |
+|---|--:|--:|--:|--:|
+| 13 real-size files of another seed, 104 saves: 49ab8a7 | 4.9 (6.1 in a second run) | 0.71 | 1.13 | 343.0 |
+| now | 0.04 | 0.38 | 0.06 | 345.5 |
+| the corpus, 1,488 saves: 49ab8a7 | 0.134 | | 0.89 | 30.62 |
+| now | 0.096 | 0.005 | 0.34 | 30.82 |
+
+No real-size content reached the price, so the whole gain there is from the first two changes, which were not measured apart. The rebuild is cheaper
+through the codec's changes, not these.
+
+A run under a load average of 160 ended at 34.5 MB. I blamed the idle test for counting recompressed records as saves, which it does not. More
+likely the starved nodes fell below the script's threshold of activity.

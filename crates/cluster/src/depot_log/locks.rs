@@ -2,24 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use deltastore_model::{ErrorCode, Lock, LockOutcome, LockRequest, Name, Partition, Result};
 use deltastore_store::LockQuery;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-use super::commands::{Command, Decision};
+use super::commands::Command;
 use super::state::DepotLog;
 use crate::consensus::VotingRule;
-use crate::rpc::{
-    Failure, Health, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until,
-};
-
-/// How long the reply to a lock request waits for the replicas beyond a quorum.
-const LAST_REPLICA_TIMEOUT: Duration = Duration::from_millis(200);
+use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListLocks {
@@ -110,20 +104,8 @@ impl DepotLog {
             ))
         })?;
         // The outcome stands even if this site's listings do not show it yet.
-        let _ = timeout_at(deadline, self.announce_locks(&decision)).await;
+        let _ = timeout_at(deadline, self.announce_locally(&self.rpc.get_view(), &decision)).await;
         Ok(outcome)
-    }
-
-    /// Makes a quorum of this site apply `decision`, and waits briefly for the other healthy
-    /// replicas, since a save is checked by only one.
-    async fn announce_locks(self: &Arc<Self>, decision: &Decision) {
-        let view = self.rpc.get_view();
-        if self.announce_locally(&view, decision).await.is_ok() {
-            let mut peers = view.get_replicas(view.get_site(), decision.announcement.partition);
-            peers.retain(|peer| peer.get_health() == Health::Healthy);
-            let announce = |peer| self.rpc.call_peer(&view, peer, decision.announcement.clone());
-            let _ = timeout(LAST_REPLICA_TIMEOUT, join_all(peers.iter().map(announce))).await;
-        }
     }
 
     /// Returns the locks that this site knows, in order of their folded paths.

@@ -153,7 +153,8 @@ impl SaveCoordinator {
         let (partition, lock_check) = (lineages[0].partition, lock_check.map(Arc::new));
         let find_violation = async {
             let Some(check) = lock_check else { return Ok(None) };
-            Ok(self.depot_log.has_blocking_lock(partition, &check).await.then_some(check))
+            let locks = self.depot_log.find_blocking_locks(partition, check.clone(), None).await?;
+            Ok((!locks.is_empty()).then_some(check))
         };
         let ((), held_contents, violated_check) =
             tokio::try_join!(biased; prefetch, hold, find_violation)?;
@@ -173,7 +174,8 @@ impl SaveCoordinator {
         };
         let change = Change::new(header, entries)?.with_predecessors(predecessors)?;
         if let Some(check) = violated_check {
-            let confirm = self.depot_log.confirm_blocking_locks(partition, check, change.get_id());
+            let confirm =
+                self.depot_log.find_blocking_locks(partition, check, Some(change.get_id()));
             let locks = Box::pin(confirm).await?;
             if !locks.is_empty() {
                 return Ok(Err(locks));

@@ -96,6 +96,26 @@ async fn lock_check_adds_no_round_trip_and_yields_to_a_newer_grant() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn replica_that_missed_a_lock_refuses_the_save_too() {
+    const LOG_REQUEST_KINDS: std::ops::RangeInclusive<u8> = 22..=23;
+    let fixture = start_wan_cluster().await;
+    for (index, name) in (1..).zip(["a2", "a3", "a4", "a5"]) {
+        let delays = LOG_REQUEST_KINDS.map(|kind| ((kind, name), Duration::from_secs(3)));
+        *fixture.receiver_delays.lock() = delays.collect();
+        measure_lock(&fixture, 3 * index, 1).await;
+        let path = FilePath::parse(&format!("game/levels/{}/0.umap", 3 * index)).unwrap();
+        let files = vec![(path.clone(), None)];
+        let check = LockCheck { user: "other".into(), workspace: None, files };
+        let source = EntrySource::Deletion;
+        let entry = EntryRequest { path, parents: vec![], attributes: Default::default(), source };
+        let node = fixture.get_node(name);
+        let outcome = node.save_unless_locked(create_header(), vec![], vec![entry], Some(check));
+        assert!(outcome.await.unwrap().is_err(), "node={name}");
+        sleep(Duration::from_secs(5)).await;
+    }
+}
+
 /// After a failover at the first suspicion, two leaders would preempt each other.
 #[tokio::test(start_paused = true)]
 async fn short_delay_of_the_network_does_not_replace_the_leader() {
