@@ -61,7 +61,7 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(limits: &Limits) -> Arc<Self> {
-        deltastore_delta::limit_scan_memory(limits.request_memory_bytes as u64 / 4);
+        deltastore_delta::limit_scan_memory(limits.get_memory_share_bytes() as u64 / 4);
         let budgets = [
             ("pending_read_count", limits.request_count_max),
             ("pending_save_count", limits.request_count_max),
