@@ -192,7 +192,7 @@ impl Encoding {
             source = Arc::new(read_range(&source, 0..length)?.into_owned());
         }
         let bytes = read_range(&source, 0..length.min(1 + MAX_VARINT_BYTES as u64))?;
-        if bytes.first() == Some(&TOKEN_DELTA_TAG) {
+        if Self::starts_token_delta(&bytes) {
             let link = TokenLink::open(source.clone())?;
             let header = Header { target_size: link.target_layout.size, ..link.delta.header };
             return Ok(Self { source, header, window_offsets: Vec::new(), token_link: Some(link) });
@@ -210,6 +210,11 @@ impl Encoding {
             encoding.read_window(0)?;
         }
         Ok(encoding)
+    }
+
+    /// Returns whether an encoding that starts with `prefix` is a token delta.
+    pub fn starts_token_delta(prefix: &[u8]) -> bool {
+        prefix.first() == Some(&TOKEN_DELTA_TAG)
     }
 
     pub fn get_target_size(&self) -> u64 {

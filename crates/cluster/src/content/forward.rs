@@ -1,10 +1,11 @@
-//! Pushing a client's delta to the other sites while the client is still encoding it.
+//! Pushing a delta to the other sites while a client encodes it, or while this node refines it.
 //!
 //! The receivers only spool it. If the insert at this node sends them the same bytes, it continues
 //! that push, and otherwise the push is cancelled.
 
 use std::sync::Arc;
 
+use deltastore_delta::Encoding;
 use deltastore_model::StorageKey;
 use deltastore_store::Blob;
 use parking_lot::Mutex;
@@ -25,13 +26,17 @@ pub(super) struct ForwardedDelta {
     pub handle: u64,
     payloads: Arc<Payloads>,
     pushes: ForwardedPushes,
-    /// The first `INLINE_BYTES_MAX`, and how many of them are published.
-    prefix: Mutex<(Vec<u8>, usize)>,
+    /// The first `INLINE_BYTES_MAX`, and how many of them are published. `None` for a client's plain
+    /// delta, which the insert will replace.
+    prefix: Mutex<Option<(Vec<u8>, usize)>>,
 }
 
 impl ForwardedDelta {
-    pub fn append_bytes(&self, bytes: &[u8]) {
-        let (prefix, published_length) = &mut *self.prefix.lock();
+    pub fn append_bytes(&self, bytes: &[u8], is_from_client: bool) {
+        let mut state = self.prefix.lock();
+        let is_plain = is_from_client && !bytes.is_empty() && !Encoding::starts_token_delta(bytes);
+        state.take_if(|(prefix, _)| prefix.is_empty() && is_plain);
+        let Some((prefix, published_length)) = &mut *state else { return };
         prefix.extend(&bytes[..bytes.len().min(INLINE_BYTES_MAX as usize - prefix.len())]);
         if prefix.len() >= *published_length + STEP_BYTES_MIN {
             self.payloads.extend_payload(self.handle, prefix.clone().into(), None);
@@ -59,7 +64,12 @@ impl Pushes {
         let (handle, payloads, pushes) =
             (push.handle, self.payloads.clone(), self.forwarded.clone());
         pushes.open_entry(handle, || push, |_| ());
-        Some(ForwardedDelta { handle, payloads, pushes, prefix: Mutex::default() })
+        Some(ForwardedDelta {
+            handle,
+            payloads,
+            pushes,
+            prefix: Mutex::new(Some(Default::default())),
+        })
     }
 
     /// Returns the forwarded push `handle`, if `encoding` starts with its bytes.

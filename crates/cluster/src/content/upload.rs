@@ -58,10 +58,14 @@ impl UploadStream {
         Self { handle, work: StreamWork::Finished }
     }
 
-    /// Offers the next `bytes` of a delta.
+    /// Offers the next `bytes` of a client's delta.
     pub fn append_bytes(&self, bytes: &[u8]) {
+        self.forward_bytes(bytes, true);
+    }
+
+    pub(crate) fn forward_bytes(&self, bytes: &[u8], is_from_client: bool) {
         if let StreamWork::Forwarding(delta) = &self.work {
-            delta.append_bytes(bytes);
+            delta.append_bytes(bytes, is_from_client);
         }
     }
 
@@ -123,6 +127,12 @@ impl Request for StartEncoding {
         // The other sites probably hold a content that this node holds.
         let is_held = |hash| uploads.holder.has_content((shape.key, hash));
         if expected_hash.is_some_and(is_held) || !shape.parent.is_none_or(is_held) {
+            return Ok(());
+        }
+        // The save of a file that exists probably names a parent, even if its upload does not.
+        if shape.parent.is_none()
+            && !uploads.store.get_set().list_recent_hashes(shape.key, 1)?.is_empty()
+        {
             return Ok(());
         }
         if let Some(hash) = shape.parent {

@@ -440,8 +440,7 @@ impl SaveParticipant {
         let (hash, size) = (request.expected_hash, request.input.get_size().unwrap_or(0));
         let refined_stream = LazyCell::new(|| {
             let is_new = hash.is_some_and(|hash| !self.holder.has_content((key, hash)));
-            let is_pushed = is_new && size > self.inline_bytes_max as u64;
-            let base = parent.filter(|_| is_pushed && stream_handle.is_none())?;
+            let base = parent.filter(|_| is_new && size > self.inline_bytes_max as u64)?;
             self.uploads.open_delta_stream(key, Content { hash: base, size })
         });
         let stream_handle = Cell::new(stream_handle);
@@ -450,7 +449,7 @@ impl SaveParticipant {
                 Announcement::Result(inserted) => inserted,
                 Announcement::Bytes(bytes) => {
                     let Some(stream) = &*refined_stream else { return };
-                    stream.append_bytes(bytes);
+                    stream.forward_bytes(bytes, false);
                     return stream_handle.set(Some(stream.handle));
                 }
             };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_cluster::*;
-use deltastore_delta::{EncodeOptions, encode_delta};
+use deltastore_delta::{EncodeOptions, ReadAt, encode_delta, try_token_delta};
 use deltastore_model::*;
 use deltastore_store::{ContentInput, Encoded};
 use rand::rngs::StdRng;
@@ -287,28 +287,39 @@ async fn change_of_several_files_takes_one_round_trip_if_it_fits_a_message() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delta_is_forwarded_while_it_arrives_and_sent_again_only_if_the_holder_replaces_it() {
-    const EDIT_BYTES: usize = 1 << 20;
-    let (mut setup, mut content) = (Setup::start().await, generate_content(1));
+async fn only_a_token_delta_is_forwarded_and_it_is_sent_again_only_if_its_bytes_differ() {
+    const EDIT_BYTES: usize = 1 << 19;
+    let create_plain = |seed| Vec::from_iter(generate_content(seed).iter().map(|byte| byte % 100));
+    let compress = |plain: &[u8]| Bytes::from(miniz_oxide::deflate::compress_to_vec_zlib(plain, 1));
+    let (mut setup, mut plain) = (Setup::start().await, create_plain(1)[..SIZE / 2].to_vec());
     setup.origin = setup.fixture.get_node(&setup.local_holder);
+    let mut content = compress(&plain);
     let upload = create_upload(ContentInput::Raw(content.clone().into()));
     let mut version = setup.save_upload(upload, &[]).await.unwrap();
-    for (seed, is_replaced) in [(2, false), (3, true)] {
-        let edited = [&generate_content(seed)[..EDIT_BYTES], &content[EDIT_BYTES..]].concat();
-        let (mut upload, start_bytes) =
-            (create_delta_upload(&content, &edited), setup.get_pushed_bytes());
-        let ContentInput::Encoded(delta) = &upload.input else { unreachable!() };
-        let mut prefix = delta.blob.read_bytes(0, EDIT_BYTES / 2).unwrap().to_vec();
-        prefix[1000] ^= u8::from(is_replaced);
+    // A byte to alter in the forwarded half, and the halves that are pushed before and with the save.
+    for (seed, altered_offset, expected) in
+        [(2, None, (1, 2)), (3, Some(999), (1, 3)), (4, Some(0), (0, 2))]
+    {
+        plain[..EDIT_BYTES].copy_from_slice(&create_plain(seed)[..EDIT_BYTES]);
+        let (edited, mut delta, options) = (compress(&plain), Vec::new(), EncodeOptions::default());
+        let [base, target] =
+            [&content, &edited].map(|bytes| Arc::new(bytes.clone()) as Arc<dyn ReadAt>);
+        assert!(try_token_delta(&base, &target, None, &options, &mut delta).unwrap());
+        let (mut prefix, start_bytes) =
+            (delta[..delta.len() / 2].to_vec(), setup.get_pushed_bytes());
+        altered_offset.inspect(|&offset| prefix[offset] ^= 2);
         let stream = setup.origin.begin_delta(&setup.path, version.id).await.unwrap();
         stream.append_bytes(&prefix);
         sleep(SETTLE_DURATION).await;
-        let count_halves = || (setup.get_pushed_bytes() - start_bytes) / (EDIT_BYTES / 2);
-        assert_eq!(count_halves(), 1);
-        upload.stream = Some(stream);
+        let count_halves = || (setup.get_pushed_bytes() - start_bytes) / prefix.len();
+        let early_count = count_halves();
+        let encoded = Encoded { base: Some(ContentHash::compute(&content)), blob: delta.into() };
+        let (expected_hash, stream) = (Some(ContentHash::compute(&edited)), Some(stream));
+        let upload =
+            Upload { expected_hash, stream, ..create_upload(ContentInput::Encoded(encoded)) };
         version = setup.save_upload(upload, &[version]).await.unwrap();
         setup.check_version(&version, &edited).await;
-        assert_eq!(count_halves(), if is_replaced { 3 } else { 2 });
-        content = edited.into();
+        assert_eq!((early_count, count_halves()), expected, "seed={seed}");
+        content = edited;
     }
 }
