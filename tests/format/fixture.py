@@ -115,7 +115,8 @@ def save_assets(cluster: Cluster) -> None:
 def save_purge(cluster: Cluster) -> None:
     """Purge the snapshot and a middle link of a chain, and wait until both sites have erased them."""
     rng = Random(3)
-    content, ids = rng.randbytes(5000), []
+    content = rng.randbytes(5000)
+    ids: list[str] = []
     for index in range(5):
         secret = PURGED_SECRET if index in PURGED_INDEXES else b""
         content += rng.randbytes(20)

@@ -192,4 +192,6 @@ def parse_lock(document: Json) -> Lock:
 
 
 def parse_purge(document: Json) -> Purge:
-    return Purge(**_select_fields(Purge, document) | {"hashes": tuple(document["hashes"])})
+    values: Json = _select_fields(Purge, document)
+    values["hashes"] = tuple(document["hashes"])
+    return Purge(**values)
