@@ -89,13 +89,15 @@ impl State {
 
     /// Opens `file`. A state of an older format is replaced atomically by its conversion.
     pub fn open(file: Arc<dyn StateFile>) -> Result<Self> {
-        let table =
-            Table::open(file.clone()).map_err(|error| Error::from_io(file.get_path(), error))?;
-        let state = Self { file: file.clone(), table };
-        if state.table.has_current_format() {
-            return Ok(state);
+        let convert_error = |error| Error::from_io(file.get_path(), error);
+        let table = Table::open(file.clone()).map_err(convert_error)?;
+        let mut state = Self { file: file.clone(), table };
+        match state.table.get_format() {
+            1 => return Self::create(file, migration::convert_state(&state)?),
+            2 => state.table.write_snapshot().map_err(convert_error)?,
+            _ => {}
         }
-        Self::create(file, migration::convert_state(&state)?)
+        Ok(state)
     }
 
     pub fn commit_update(&mut self, update: Update) -> Result<()> {

@@ -25,8 +25,9 @@ use crate::state::StateFile;
 use crate::working_copy::disk::platform::Directory;
 
 const MAGIC: &[u8; 4] = b"DSWS";
-/// The format of the values. All formats have the same frames and records.
-const FORMAT_VERSION: u32 = 2;
+/// The format of the values. All formats have the same frames and records. Format 3 adds settings
+/// to format 2, whose readers would ignore them and, for example, save conflict markers.
+const FORMAT_VERSION: u32 = 3;
 const FILE_HEADER_BYTES: usize = 8;
 const FRAME_HEADER_BYTES: usize = 16;
 const RECORD_HEADER_BYTES: usize = 6;
@@ -286,7 +287,8 @@ impl Table {
         Ok(())
     }
 
-    fn write_snapshot(&mut self) -> io::Result<()> {
+    /// Replaces the file atomically with the live records, under the current `FORMAT_VERSION`.
+    pub fn write_snapshot(&mut self) -> io::Result<()> {
         let records: Vec<_> =
             self.slots.iter().map(|slot| &self.bytes[slot.get_record_range()]).collect();
         let mut bytes = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
@@ -296,8 +298,8 @@ impl Table {
         Ok(())
     }
 
-    pub fn has_current_format(&self) -> bool {
-        self.format == FORMAT_VERSION
+    pub fn get_format(&self) -> u32 {
+        self.format
     }
 
     pub fn get_record_count(&self) -> usize {
