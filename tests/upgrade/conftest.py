@@ -1,4 +1,4 @@
-"""A cluster that the last release has installed, as docs/operations.md describes."""
+"""A cluster that an earlier release has installed, as docs/operations.md describes."""
 
 import json
 import os
@@ -8,6 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 
+RELEASE_VERSION = os.environ["DELTASTORE_RELEASE_VERSION"]
 NODE_NAMES = ("a1", "b1", "c1")
 CONFIG = """
 [config.transport]
@@ -25,7 +26,7 @@ peer_port = {ports[1]}
 """
 
 
-def create_topology():
+def create_topology(directory):
     topology = CONFIG
     with ExitStack() as stack:
         for name in NODE_NAMES:
@@ -33,6 +34,12 @@ def create_topology():
                 stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2)
             ]
             topology += NODE.format(name=name, ports=[item.getsockname()[1] for item in servers])
+    if RELEASE_VERSION != "0.1.0":
+        disks = [directory / "disk-1", directory / "disk-2"]
+        for disk in disks:
+            disk.mkdir()
+            (disk / "deltastore.label").touch()
+        topology += f"config.content_directories = {json.dumps(list(map(str, disks)))}\n"
     return topology
 
 
@@ -86,7 +93,8 @@ class Program:
 def release(tmp_path):
     """The released binary. Its nodes are running, and it has logged in."""
     program = Program(os.environ["DELTASTORE_RELEASE_BIN"], tmp_path)
-    (tmp_path / "topology.toml").write_text(create_topology())
+    assert program.run_process("--version").stdout.split() == ["deltastore", RELEASE_VERSION]
+    (tmp_path / "topology.toml").write_text(create_topology(tmp_path))
     program.run_command("cluster", "init", "topology.toml")
     try:
         program.start_nodes()

@@ -1,13 +1,24 @@
-"""The upgrade from the last release, whose Python client is imported. See scripts/test-upgrade."""
+"""The upgrade from a release, whose Python client is imported. See scripts/test-upgrade."""
 
 import gzip
+import inspect
+import os
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from functools import cache
 from random import Random
 
+import pytest
+from conftest import RELEASE_VERSION
 from deltastore import Client
+
+# The newest format of both log segments and workspace states that the release reads.
+RELEASE_FORMAT = {"0.1.0": 1, "0.2.0": 2}[RELEASE_VERSION]
+requires_depot_log = pytest.mark.skipif(
+    RELEASE_VERSION == "0.1.0", reason="0.1.0 has no change numbers, locks or pins"
+)
 
 
 @cache
@@ -60,7 +71,7 @@ def check_history(program, name, times, **connection):
 
 def create_client(program):
     connection = program.read_connection()
-    assert not hasattr(Client, "save_change"), "PYTHONPATH must name the released client"
+    assert inspect.getfile(Client).startswith(os.environ["PYTHONPATH"]), "not the released client"
     return Client(connection["url"], connection["token"], ca_file=connection["ca_file"])
 
 
@@ -129,8 +140,74 @@ def test_released_workspace_keeps_its_unsaved_work(release, current, tmp_path):
     assert len(current.run_command("log", "game/art/scène.gz")["versions"]) == 3
 
     refusal = release.run_command("status", status=1, cwd="work")
-    assert "has format=2, and this program reads format=1" in refusal["message"]
+    assert f"has format=3, and this program reads format={RELEASE_FORMAT}" in refusal["message"]
     current.run_command("status", cwd="work")
+
+
+def lock_texture(program):
+    """Make the texture lockable, lock it, and return the connection of another user."""
+    (program.directory / "work/.deltastorelockable").write_text("*.raw\n")
+    program.run_command("save", "-m", "lockable", cwd="work")
+    program.run_command("edit", "art/wall.raw", cwd="work")
+    issued = program.run_command("token", "create", "--user", "ada", "--write", "game")
+    return program.read_connection(1) | {"token": issued["token"]}
+
+
+@requires_depot_log
+def test_released_numbers_locks_and_pins_survive_kills(release, current, tmp_path):
+    save_history(release)
+    other_user = lock_texture(release)
+    (tmp_path / "work/art/wall.raw").write_bytes(create_files(3)["art/wall.raw"])
+    release.run_command("clone", "game", "pinned", "--change", "2", "--include", "art")
+    queries = [("changes", "game"), ("locks", "game")]
+    expected_tables = [release.run_command(*query)[query[0]] for query in queries]
+    assert [len(table) for table in expected_tables] == [4, 1]
+    release.kill_nodes()
+    interrupt_first_start(current)
+    current.start_nodes()
+
+    for site_index in range(3):
+        site = current.read_connection(site_index)
+        assert [release.run_command(*query, **site)[query[0]] for query in queries] == (
+            expected_tables
+        )
+    current.run_command("clone", "game", "other", **other_user)
+    current.run_command("edit", "art/wall.raw", cwd="other", status=3, **other_user)
+    [lock] = current.run_command("status", cwd="work")["locked"]
+    assert lock == "art/wall.raw"
+    current.run_command("save", "-m", "after the upgrade", cwd="work")
+    assert current.run_command("locks", "game")["locks"] == []
+    assert (tmp_path / "work/art/wall.raw").stat().st_mode & 0o222 == 0
+    arguments = ("edit", "art/wall.raw", "--accept-update")
+    current.run_command(*arguments, cwd="other", **other_user)
+    assert (tmp_path / "other/art/wall.raw").read_bytes() == create_files(3)["art/wall.raw"]
+
+    assert (tmp_path / "pinned/art/scène.gz").read_bytes() == create_files(1)["art/scène.gz"]
+    (tmp_path / "pinned/art/new.txt").write_text("unsaved\n")
+    refusal = current.run_command("save", "-m", "pinned", cwd="pinned", status=1)
+    assert "--change 2" in refusal["message"]
+    current.run_command("sync", cwd="pinned")
+    assert (tmp_path / "pinned/art/scène.gz").read_bytes() == create_files(2)["art/scène.gz"]
+    assert (tmp_path / "pinned/art/new.txt").read_text() == "unsaved\n"
+    assert not (tmp_path / "pinned/notes.txt").exists()
+
+
+@requires_depot_log
+def test_released_clients_lock_files_at_new_nodes(release, current, tmp_path):
+    upgrade_nodes(release, current)
+    save_history(release)
+    other_user = lock_texture(release)
+    release.run_command("clone", "game", "other", **other_user)
+    release.run_command("edit", "art/wall.raw", cwd="other", status=3, **other_user)
+    save_files(release, 3)
+    release.run_command("edit", "art/wall.raw", cwd="other", **other_user)
+    assert (tmp_path / "other/art/wall.raw").read_bytes() == create_files(3)["art/wall.raw"]
+    release.run_command("unlock", "art/wall.raw", cwd="other", **other_user)
+    release.run_command("branch", "create", "game", "branch")
+    release.run_command("clone", "branch", "branch")
+    check_files(tmp_path / "branch", 3)
+    release.run_command("sync", "--change", "1", cwd="other", **other_user)
+    check_files(tmp_path / "other", 0)
 
 
 def test_released_clients_work_with_new_nodes(release, current, tmp_path):
@@ -163,7 +240,9 @@ def test_released_clients_work_with_new_nodes(release, current, tmp_path):
         issued = release.run_command("token", "create", "--user", "ada", "--read", "game", *options)
         connection = release.read_connection() | {"token": issued["token"]}
         assert len(release.run_command("ls", "game", **connection)["files"]) == 3
-        release.run_command("token", "revoke", issued["id"])
+        # A token of `--dir` has no record, which 0.2.0 reports with status 1 after it revokes it.
+        expected_status = int(bool(options) and RELEASE_VERSION != "0.1.0")
+        release.run_command("token", "revoke", issued["id"], status=expected_status)
         assert (
             release.run_command("ls", "game", status=1, **connection)["error"] == "unauthenticated"
         )
@@ -187,7 +266,8 @@ def test_release_refuses_upgraded_data_and_leaves_it_whole(release, current):
     for name in ("a1", "b1", "c1"):
         refusal = release.run_process("node", "--config", f"cluster/{name}/node.toml")
         assert refusal.returncode == 1
-        assert "has format_version=3, and this release reads 1" in refusal.stderr
+        pattern = f"has format_version=3, and this release reads (up to )?{RELEASE_FORMAT}"
+        assert re.search(pattern, refusal.stderr), refusal.stderr
     current.start_nodes()
     current.run_command("verify")
     check_history(current, "clone", times)
