@@ -151,7 +151,8 @@ impl TokenTrial {
                 break;
             }
         }
-        if base_scan.pieces.is_empty() || target_scan.pieces.is_empty() {
+        // A base without streams may hold the literals of the target, which was then compressed.
+        if target_scan.pieces.is_empty() {
             return Ok(None);
         }
         memory.shrink_to(base_scan.count_memory_bytes() + target_scan.count_memory_bytes());
