@@ -174,6 +174,10 @@ class Histories:
     def measure_load(self, save_copies: range, scrubs: bool) -> None:
         """Each file is used once, so every request is cold. The schedule is open-loop."""
         self.restart_cold(scrubs)
+        if scrubs:
+            initial_mb = self.count_requests()[1]
+            time.sleep(2)
+            print(f"idle_scrub_mb_per_s={(self.count_requests()[1] - initial_mb) / 2}")
         jobs = [(False, copy, name) for copy in range(READ_COPY_COUNT) for name in self.index]
         jobs += [(True, copy, name) for copy in save_copies for name in self.index]
         generator, before, now = random.Random(1), self.count_requests(), time.time()
