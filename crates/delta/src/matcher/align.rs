@@ -22,6 +22,8 @@ const KEY_BYTES: u32 = 6;
 const MIN_REFERENCE_STRIDE: usize = 5;
 /// With fewer slots, the end of a reference that no copy uses displaces its start from the index.
 const MAX_SLOT_BITS: u32 = 19;
+/// Holds any offset of a reference. A fingerprint above it spares a wrong candidate a cache miss.
+const OFFSET_MASK: u32 = (1 << 22) - 1;
 
 /// A range of the base in memory.
 #[derive(Clone, Copy)]
@@ -73,14 +75,22 @@ impl DenseIndex {
     fn insert_range(&mut self, bytes: &[u8], range: Range<usize>, stride: usize) {
         let end = range.end.min(bytes.len().saturating_sub(LOOKAHEAD_BYTES));
         for offset in (range.start..end).step_by(stride) {
-            let slot_index = self.get_slot_index(load_word(bytes, offset));
-            self.slots[slot_index] = offset as u32;
+            let (slot_index, fingerprint) = self.hash_word(load_word(bytes, offset));
+            self.slots[slot_index] = fingerprint | offset as u32;
         }
     }
 
+    /// Returns the index of a slot, and the bits above the offset in it.
     #[inline(always)]
-    fn get_slot_index(&self, word: u64) -> usize {
-        ((word << (64 - 8 * KEY_BYTES)).wrapping_mul(MULTIPLIER) >> self.slot_shift) as usize
+    fn hash_word(&self, word: u64) -> (usize, u32) {
+        let hash = (word << (64 - 8 * KEY_BYTES)).wrapping_mul(MULTIPLIER);
+        ((hash >> self.slot_shift) as usize, (hash >> 12) as u32 & !OFFSET_MASK)
+    }
+
+    #[inline(always)]
+    fn find_offset(&self, word: u64) -> Option<u32> {
+        let (slot_index, fingerprint) = self.hash_word(word);
+        Some(self.slots[slot_index] ^ fingerprint).filter(|offset| *offset <= OFFSET_MASK)
     }
 }
 
@@ -203,10 +213,8 @@ impl<'a> Aligner<'a> {
             Some(hint) if hint.start <= position => {
                 hint.get_diagonal() - self.reference.offset as i64
             }
-            _ => {
-                let slot_index = self.index.get_slot_index(load_word(self.target, position));
-                i64::from(self.index.slots[slot_index]) - position as i64
-            }
+            _ => (self.index.find_offset(load_word(self.target, position)))
+                .map_or(current, |offset| i64::from(offset) - position as i64),
         };
         let prefix = self.target[position..].first_chunk::<4>();
         let has_prefix = |diagonal| {
