@@ -120,6 +120,7 @@ pub(super) struct Aligner<'a> {
     index: Rc<DenseIndex>,
     /// The copies of the first stage that the scan has not passed. They are candidates too.
     hints: &'a [Match],
+    first_step: usize,
 }
 
 impl<'a> Aligner<'a> {
@@ -128,12 +129,14 @@ impl<'a> Aligner<'a> {
         target: &'a [u8],
         copies: &'a [Match],
         gap_bytes: usize,
+        first_step: usize,
     ) -> Self {
         Self {
             reference,
             target,
             index: Rc::new(DenseIndex::build(reference, copies, gap_bytes)),
             hints: copies,
+            first_step,
         }
     }
 
@@ -170,7 +173,7 @@ impl<'a> Aligner<'a> {
                     &self.target[position..gap.end],
                 );
             }
-            position += MAX_STEP.min(1 + (position - last_hit) / STEP_GROWTH_BYTES);
+            position += MAX_STEP.min(self.first_step + (position - last_hit) / STEP_GROWTH_BYTES);
         }
         let boundary = self.find_boundary(segment_start..gap.end, diagonal, next_diagonal);
         self.emit_segment(segment_start..boundary, diagonal, emit);

@@ -22,6 +22,8 @@ pub(crate) enum Effort {
     AllEdits,
     /// For recompression.
     Everything,
+    /// For token forms, which match only in short pieces around an edit, but near its diagonal.
+    Tokens,
 }
 
 #[derive(PartialEq, Eq)]
@@ -51,13 +53,24 @@ impl Effort {
         }
     }
 
+    /// Returns how far the reference extends on each side of the base range that corresponds to a
+    /// window.
+    pub(super) fn get_margin_bytes(self) -> i64 {
+        if let Self::Tokens = self { 128 << 10 } else { 512 << 10 }
+    }
+
+    /// Returns the step of the alignment just after a match.
+    pub(super) fn get_first_step(self) -> usize {
+        if let Self::Tokens = self { 2 } else { 1 }
+    }
+
     /// `copies` are those of the first stage, for a window of `length`.
     pub(super) fn choose_alignment(self, copies: &[Match], length: usize) -> Alignment {
         let copied_bytes = count_copied_bytes(copies);
         let gap_bytes = length - copied_bytes;
         match self {
             Self::AllEdits if gap_bytes >= MIN_TRIAL_GAP_BYTES => Alignment::AfterTrial,
-            Self::AllEdits | Self::Everything => Alignment::Always,
+            Self::AllEdits | Self::Everything | Self::Tokens => Alignment::Always,
             Self::DenseEdits if !is_related(copies, length) => Alignment::Never,
             Self::DenseEdits if gap_bytes * DENSE_GAP_DIVISOR > length => Alignment::AfterTrial,
             Self::DenseEdits if copied_bytes < copies.len() * MAX_DENSE_COPY_BYTES => {

@@ -34,8 +34,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use trial::is_alignment_useful;
 
-/// How far the reference extends on each side of the base range that corresponds to a window.
-const REFERENCE_MARGIN_BYTES: i64 = 512 << 10;
 /// Shorter copies are only candidates for the alignment.
 const MIN_ANCHOR_BYTES: usize = 128;
 
@@ -72,7 +70,8 @@ impl<'a> Matcher<'a> {
         }
         let bytes = self.base.read_range(range.clone())?;
         let reference = Reference { bytes: &bytes, offset: range.start };
-        let mut aligner = Aligner::new(reference, target, &copies, gap_bytes);
+        let mut aligner =
+            Aligner::new(reference, target, &copies, gap_bytes, self.effort.get_first_step());
         let cost_model = CostModel::estimate(target, &gaps);
         let gaps = attach_diagonals(gaps, &anchors, offset);
         if alignment == Alignment::AfterTrial
@@ -98,8 +97,9 @@ impl<'a> Matcher<'a> {
     fn choose_reference(&self, copies: &[Match], offset: u64, length: usize) -> Range<u64> {
         let longest = copies.iter().max_by_key(|copy| copy.length);
         let diagonal = longest.map_or(offset as i64, Match::get_diagonal);
-        let length = self.base.size.min(length as u64 + 2 * REFERENCE_MARGIN_BYTES as u64);
-        let start = (diagonal - REFERENCE_MARGIN_BYTES).clamp(0, (self.base.size - length) as i64);
+        let margin_bytes = self.effort.get_margin_bytes();
+        let length = self.base.size.min(length as u64 + 2 * margin_bytes as u64);
+        let start = (diagonal - margin_bytes).clamp(0, (self.base.size - length) as i64);
         start as u64..start as u64 + length
     }
 }

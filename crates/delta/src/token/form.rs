@@ -135,9 +135,8 @@ pub(super) fn encode_with_copies(
         }
     }
     write_token_delta([&base.layout.bytes, &target.layout.bytes], options, output, |output| {
-        // Around an edit, tokens match only in short pieces, which a lower effort takes for new content.
         Edit::new(&base.tokens, &target.tokens, token_copies).encode_delta(
-            Effort::Everything,
+            Effort::Tokens,
             options,
             output,
         )
