@@ -105,6 +105,10 @@ fn commit_intentions(
         });
         update.put_setting(setting::PENDING_RENAMES, &renames.collect());
         workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
+            // The recovery must not take one of these writes for an earlier merge that failed.
+            marked.retain(|key, merge| {
+                merge.is_written || plan.writes.iter().all(|write| write.key != *key)
+            });
             marked.extend(merges.clone());
         })?;
         workspace.files.clear_write_log();
