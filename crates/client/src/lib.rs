@@ -49,8 +49,7 @@ pub use source::UploadInput;
 #[cfg(unix)]
 pub use source::stat::get_unread_time;
 pub use source::stat::{FileStat, TIMESTAMP_RESOLUTION};
-pub use text::MergedText;
+pub use text::{TEXT_BYTES_MAX, is_text};
 pub use transport::encode_url_text;
 pub use trees::Revision;
-pub use upload::base_copies::remove_oldest_copies;
 pub use upload::{BaseTrial, DeltaCache};

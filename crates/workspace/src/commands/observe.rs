@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use deltastore_client::{Error, Result, UploadInput};
+use deltastore_client::{Error, Result, TEXT_BYTES_MAX, UploadInput, is_text};
 use deltastore_model::fold_path;
 use rayon::prelude::*;
 
@@ -11,8 +11,7 @@ use crate::paths::split_path;
 use crate::plan::WorkingFile;
 use crate::plan::constraints::{Constraints, LockableRules};
 use crate::plan::renames::{list_unsaved_renames, select_renames};
-use crate::plan::text::{has_conflict_markers, is_text};
-use crate::remote::depot::TEXT_BYTES_MAX;
+use crate::plan::text::has_conflict_markers;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::FileState;

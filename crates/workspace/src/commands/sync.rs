@@ -91,15 +91,15 @@ pub async fn update_files(
     if inherited != workspace.state.get_or_default(setting::INHERITED_PATTERNS)? {
         update.put_setting(setting::INHERITED_PATTERNS, &inherited);
     }
-    workspace.state.commit_update(update)?;
     let is_restored = target.is_restored;
-    let mut report = apply_target(workspace, depot, &request, target, options).await?;
+    let mut report = apply_target(workspace, depot, &request, target, options, update).await?;
     // Only now are the ignore files those of the target. What is discarded may have blocked a file,
     // or hidden others.
     while options.is_exact && discard_changes(workspace, depot, selection, &mut report).await? {
         let (files, target) =
             (report.files, fetch_target(&workspace.state, depot, &request).await?);
-        report = apply_target(workspace, depot, &request, target, options).await?;
+        report =
+            apply_target(workspace, depot, &request, target, options, Update::default()).await?;
         report.files.splice(..0, files);
     }
     report_blocked_files(workspace, &mut report)?;
@@ -150,6 +150,7 @@ fn plan_files(
     heads: &HeadsByKey,
     collisions: &Collisions,
     options: &SyncOptions,
+    update: Update,
     report: &mut SyncReport,
 ) -> Result<Plan> {
     let Workspace { state, files, .. } = workspace;
@@ -162,7 +163,7 @@ fn plan_files(
     let mut planner = SyncPlanner {
         policy: options.on_conflict,
         is_exact: options.is_exact,
-        plan: Plan::default(),
+        plan: Plan { update, writes: Vec::new() },
         report,
     };
     let advances = planner.list_advances(state, heads, collisions, colliding)?;
@@ -182,6 +183,7 @@ async fn apply_target(
     request: &TargetRequest<'_>,
     mut target: Target,
     options: &SyncOptions,
+    update: Update,
 ) -> Result<SyncReport> {
     if target.is_restored {
         workspace.state.commit_broken_log()?;
@@ -194,7 +196,7 @@ async fn apply_target(
     let mut report = complete_target(workspace, scope, &mut target)?;
     let is_behind = verify_target(workspace, depot, scope, &mut target, &mut report).await?;
     let collisions = fetch_collisions(&workspace.state, depot, &mut target.heads).await?;
-    let mut plan = plan_files(workspace, &target.heads, &collisions, options, &mut report)?;
+    let mut plan = plan_files(workspace, &target.heads, &collisions, options, update, &mut report)?;
     if is_behind {
         // This site lacks changes of the workspace, so it cannot tell which have numbers.
         target.numbering =

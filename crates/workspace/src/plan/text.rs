@@ -15,10 +15,6 @@ pub struct MergedText {
     pub heads: Vec<Head>,
 }
 
-pub fn is_text(bytes: &[u8]) -> bool {
-    !bytes.contains(&0)
-}
-
 fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     bytes.split_inclusive(|&byte| byte == b'\n')
 }

@@ -5,12 +5,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use deltastore_client::{Result, VersionReference, ignore_error};
+use deltastore_client::{Result, TEXT_BYTES_MAX, VersionReference, ignore_error, is_text};
 use deltastore_model::{ChangeId, ErrorCode, FilePath, VersionId, fold_path};
 
 use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
 use crate::paths::{list_directories, spell_key};
-use crate::plan::text::is_text;
 use crate::prefix::Prefix;
 use crate::remote::rights::Rights;
 use crate::remote::{Cluster, map_concurrently};
@@ -18,9 +17,6 @@ use crate::selection::Selection;
 use crate::state::file::{Head, HeadsByKey};
 use crate::state::setting::{InheritedFiles, PatternFile};
 use crate::working_copy::ignore::PATTERN_FILE_BYTES_MAX;
-
-/// A larger file is treated as binary, because a line diff holds it in memory several times.
-pub const TEXT_BYTES_MAX: u64 = 64 << 20;
 
 /// The versions of one change that have a copy source, by the id of that source.
 pub type Copies = HashMap<VersionId, (FilePath, VersionId)>;

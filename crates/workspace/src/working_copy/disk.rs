@@ -159,9 +159,8 @@ impl WorkingCopy for Disk {
         }
     }
 
-    /// Windows sets no timestamp for a write through a mapping until it flushes the page.
     fn may_hide_write(&self, directory: &str, name: &str) -> bool {
-        cfg!(windows) && self.is_open_for_writing(&join_path(directory, name))
+        cfg!(windows) && platform::may_hide_write(&self.get_path(&join_path(directory, name)))
     }
 
     fn is_open_for_writing(&self, location: &str) -> bool {

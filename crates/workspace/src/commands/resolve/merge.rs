@@ -1,6 +1,6 @@
 //! Merging the heads of a text file.
 
-use deltastore_client::Result;
+use deltastore_client::{Result, TEXT_BYTES_MAX};
 
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::{list_undecided_paths, load_constraints};
@@ -9,7 +9,7 @@ use crate::plan::history::list_merge_bases;
 use crate::plan::resolve::{create_merge_write, list_mergeable_heads};
 use crate::plan::text::{MergedText, has_conflict_markers, merge_modes, merge_texts};
 use crate::plan::{Plan, WorkingFile};
-use crate::remote::depot::{Depot, TEXT_BYTES_MAX};
+use crate::remote::depot::Depot;
 use crate::report::SaveReport;
 use crate::state::file::{Base, FileMode, Head};
 use crate::state::setting;

@@ -31,6 +31,11 @@ pub fn create_link(target: &[u8], path: &Path) -> io::Result<()> {
     std::os::unix::fs::symlink(OsStr::from_bytes(target), path)
 }
 
+/// The first write through a mapping changes the metadata, and none is recorded while one exists.
+pub fn may_hide_write(_path: &Path) -> bool {
+    false
+}
+
 pub fn get_volume_id(directory: &Path) -> io::Result<u64> {
     Ok(directory.metadata()?.dev())
 }

@@ -55,6 +55,13 @@ pub fn has_writer(path: &Path, _file: &File) -> Option<bool> {
     has_sharing_violation(path, FILE_SHARE_READ | FILE_SHARE_DELETE)
 }
 
+/// Windows sets no timestamp for a write through a mapping until it flushes the page. A file that its
+/// holder lets nobody read cannot be hashed, so its metadata has to do.
+pub fn may_hide_write(path: &Path) -> bool {
+    has_sharing_violation(path, FILE_SHARE_READ | FILE_SHARE_DELETE) == Some(true)
+        && File::open(path).is_ok()
+}
+
 /// Repeats `rename` while a file is in use, because a virus scanner briefly opens each new file.
 fn retry_rename(rename: impl Fn() -> io::Result<()>) -> io::Result<()> {
     let busy_codes = [ERROR_ACCESS_DENIED, ERROR_SHARING_VIOLATION].map(|code| Some(code as i32));
