@@ -33,13 +33,11 @@ const PRELOAD_CONCURRENCY: usize = 256;
 pub enum Scenario {
     /// Workspaces save, sync and clone real-size histories, beside xdelta3, rsync and Git LFS
     Assets(assets::Arguments),
-    /// Workspaces save real-size histories open-loop at Zipf rates, and a build farm syncs them
-    AssetLoad(assets::load::Arguments),
     /// Artists, a build farm and polling clients work open-loop on recorded histories
     StudioDay(day::Arguments),
     /// Encode histories for `studio-day`
     RecordHistories(day::recording::Arguments),
-    /// Write real-size histories for `assets` and `asset-load`
+    /// Write real-size histories for `assets` and `record-histories`
     GenerateAssets(assets::generator::Arguments),
     /// Save a workload's history, then measure open-loop saves and reads
     Run(workload_run::Arguments),
@@ -161,7 +159,6 @@ impl Bench {
     pub async fn run_scenario(&mut self, scenario: Scenario) -> Result<()> {
         match scenario {
             Scenario::Assets(arguments) => assets::run_assets(self, arguments).await,
-            Scenario::AssetLoad(arguments) => assets::load::run_load(self, arguments).await,
             Scenario::StudioDay(arguments) => day::run_day(self, arguments).await,
             Scenario::RecordHistories(arguments) => day::recording::write_recording(&arguments),
             Scenario::GenerateAssets(arguments) => {

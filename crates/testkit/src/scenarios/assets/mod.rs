@@ -1,7 +1,6 @@
 //! The main benchmark: workspaces save, sync and clone real-size histories, one command at a time.
 
 pub mod generator;
-pub mod load;
 mod meter;
 pub mod workspace;
 
