@@ -188,7 +188,8 @@ def measure_history(cluster: Cluster, git_directory: str, commit_count: int) -> 
     commits = run_git("rev-list", "--first-parent", "--reverse", "HEAD").split()[:commit_count]
     added_count, renames, git_renames = 0, set(), set()
     for previous, commit in zip([None, *commits], commits, strict=False):
-        run_git("read-tree", "--reset", "-u", commit)
+        # A partial clone may lack the largest files.
+        subprocess.call([*git, "read-tree", "--reset", "-u", commit], env=variables)
         options = ["--allow-mass-deletion", "--trust-parents", "--force"]
         for file in cluster.run_command(root, url, "save", "-m", commit, *options)["files"]:
             added_count += file["kind"] == "added"
