@@ -74,3 +74,28 @@ I expected token signatures to come near the healthy figures. They save a third,
 tokens match only in pieces that are shorter than a block. Blocks of a quarter to a half of the length would save another 15%, and were not adopted.
 
 The simulated network used to report 0 WAN bytes, so assertions on them could not fail. It now counts them.
+
+## With stored downloads
+
+Three changes: a client asks for the first chunks of 16 files at once, not for two files, so the fetches fill the link; a holder fetches each content from the site with
+the least in transit; and a fetched content is sent to clients as it is stored. They were measured only together.
+
+Separate eight-core machines, three nodes at the client's site and one at each of two others, 80 ms, 200 Mbit/s for each pair of sites, a fresh seed, one run.
+The killed node held 129 of 298 MB.
+
+| s; MB over the WAN | healthy | dead | goal |
+|---|---|---|---|
+| first clone | 2.4, 2.5, 2.0; 0 | 5.5; 127 | 2x; **missed, 2.3x** |
+| later clones | | 1.5, 1.8, 2.1; 0 | 1.1x |
+| then a change of all 13 | 1.2; 13.3 | 0.9; 14.7 | 2x and 1.2x |
+
+The two changes are different edits. Two links need 2.5 s for those bytes, and the holder still serves nothing of a content before it has fetched and verified all of it, so
+the 2 s of the clone itself mostly follow. Serving the remote site's chunks while they are stored would remove that; it was not built. A cold change was not measured again.
+
+**With two sites, the first save of a file whose remote owner is dead still sends a snapshot, and must.** The fallback holder may acknowledge only what it can rebuild,
+and the base is on the dead node. Later saves of that file are deltas; a test covers both.
+
+**Several connections between sites.** One connection carried 215 Mbit/s of 1 Gbit/s, its send buffer for each round trip. A transfer with more than six calls in flight now opens up to four.
+First versions of the 13 files took 3.6 s against 4.7 s in 49ab8a7, with the day's other changes, in one run each. The effect on small saves beside them was not measured.
+
+**The second copy is removed.** It wins only for files saved within its retention, and doubles their inserts and their bytes. Commit 49ab8a7 has it.

@@ -1,5 +1,7 @@
 # A second local copy of recent content
 
+**Removed in 0.3.0**; commit 49ab8a7 has it. See [dead-node.md](dead-node.md#with-stored-downloads).
+
 **Problem.** A site holds each content once. While its owner is down, its reads cross the WAN and the
 fallback holder has no base for a delta.
 
