@@ -6,7 +6,7 @@ the refinement, the WAN transfer and the remote verification.
 ## The layout
 
 The command keeps the layout in the user's cache directory, and refreshes it beside its first request once it is a minute old. With the
-workspace's checks moved into the save, a trace of a tiny save shows one connection, no request that the save waits for, and 98 to 104 ms at best
+workspace's checks moved into the save, a trace of a tiny save shows no request that the save waits for, and the command takes 98 to 104 ms at best
 with a WAN round trip of 80. Its LAN is the loopback, where 49ab8a7 took 101 to 108, so the gain on a real LAN is not measured here.
 
 - The workspace's own cache directory was rejected: an archive of a workspace could then name the hosts that get the token.
