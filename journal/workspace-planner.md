@@ -10,7 +10,7 @@ pairs: a lock stayed on the old path of a rename, `cherry-pick` replaced a locke
 | `plan` | `Plan` = a state update and a list of writes. No I/O. `renames` pairs removals with additions, `constraints` applies includes, pins and locks. |
 | `commands` | One function a command. `executor` is the only code that writes or removes a file's content; `execute_edit` adds the locks. |
 | `working_copy` | The trait, the scan and the locator above it, and `Disk`. |
-| `state` | Records with typed keys, on a `StateFile`. The format of 0.2.0 is unchanged; new keys are ignored by it. |
+| `state` | Records with typed keys, on a `StateFile`. The records of 0.2.0 open as they are. |
 | `remote` | The trait `Cluster`, and `Depot`, which speaks in keys. |
 | `content_cache` | One directory, one budget of 3 GiB. |
 
@@ -48,6 +48,25 @@ About 15 ms a seed. Each of these passed every test on real clusters.
 | `resolve` of a path with an unsaved rename stored only the deletion | Refused. |
 | Merges found no ancestor behind a rename, or a wrong one through a deletion | Ancestry follows copy sources and stops at deletions. |
 | With three heads, `--into` and a deletion beside two edits each dropped an edit | Other edits stay heads, or are merged. |
+
+Of the seeds below 12,000, two still lose a line from the newest version, though not from the history: 7770 and 9690. In both, two people rename one text file
+concurrently, one reuses a path that the file had before, and `resolve --into` carries edits across. The likely cause is that `--into` chooses its parent by content.
+
+## Cost
+
+CPU time of the client in ms, medians of two runs, on tmpfs, with 30,000 files of 2 KB and 4 threads. The machine was busy, so about 10% is noise, and wall times were not measured.
+
+| command | 0.2.0 | now |
+|---|---|---|
+| first `save` | 2,224, 2,076 | 2,217, 2,129 |
+| `clone` | 2,511, 2,516 | 2,824, 2,497 |
+| `status`, 10 changed | 88, 96 | 97, 105 |
+| `save` of 10; of 2,000 | 106, 109; 272, 283 | 117, 108; 278, 259 |
+| `sync` of 0; of 10; of 2,000 | 28, 26; 52, 61; 414, 363 | 27, 29; 59, 62; 385, 406 |
+| `mv` of 100 files | 31, 28 | 55, 59 |
+| `sync` of that rename | 83, 78 | 48, 55 |
+
+`mv` now also inspects its files, journals its writes and reads the lockable patterns.
 
 ## `table.rs` against redb
 

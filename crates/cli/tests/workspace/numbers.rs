@@ -174,3 +174,20 @@ fn a_save_depends_on_one_request_and_a_sync_on_one_before_its_downloads() {
         .run_json(&["sync"], 0);
     assert_eq!(bob.read_text("a"), "2");
 }
+
+#[test]
+fn a_save_prints_its_number_if_the_site_has_it() {
+    let (cluster, ann, _) = start_pair(&[("a", "1")]);
+    ann.write_file("a", "2");
+    let drop_reply =
+        |line: &str| match line.starts_with("PUT") || line.starts_with("POST /v1/changes") {
+            true => Verdict::DropReply,
+            false => Verdict::Forward,
+        };
+    ann.use_failing_proxy(&Proxy::start(&cluster.get_urls("a"), drop_reply))
+        .run_json(&["save", "-m", "edit"], 4);
+    crate::common::wait_until("the change has a number", || {
+        ann.run_json(&["changes"], 0)["changes"][0]["number"] == 2
+    });
+    assert!(ann.run_text(&["save", "-m", "edit"], 0).contains(", number 2."));
+}

@@ -36,11 +36,11 @@ fn a_lock_moves_with_its_file() {
     assert_eq!(list_locks(&bob), ["game/new.map", "game/old.map"]);
     ann.run_json(&["save", "new.map", "--keep-open", "-m", "rename"], 0);
     assert_eq!((list_locks(&bob), ann.list_unsaved().len()), (vec!["game/new.map".into()], 0));
-    fs::rename(ann.root.join("new.map"), ann.root.join("last.map")).unwrap();
+    fs::rename(ann.root.join("new.map"), ann.root.join("Last.map")).unwrap();
     ann.run_json(&["save", "--keep-open", "-m", "rename in an editor"], 0);
-    assert_eq!(list_locks(&bob), ["game/last.map"]);
+    assert_eq!(list_locks(&bob), ["game/Last.map"]);
     bob.run_json(&["sync"], 0);
-    bob.run_json(&["edit", "last.map"], 3);
+    bob.run_json(&["edit", "Last.map"], 3);
 }
 
 #[test]

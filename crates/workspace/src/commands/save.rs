@@ -36,7 +36,7 @@ use crate::commands::save::parents::{choose_parents, fetch_neighbors};
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::sync::verify::forget_lost_versions;
 use crate::names::LOCKABLE_FILE;
-use crate::paths::{spell_key, split_path};
+use crate::paths::split_path;
 use crate::plan::WorkingFile;
 use crate::plan::collision::predict_collisions;
 use crate::plan::constraints::{PathsByKey, check_included, check_unpinned};
@@ -415,9 +415,11 @@ async fn move_locks(
     entries: &[PendingEntry],
 ) -> Result<()> {
     let (locks, mut files) = (workspace.state.get_locks()?, PathsByKey::new());
+    let paths: PathsByKey =
+        entries.iter().map(|entry| (fold_path(&entry.path), entry.path.clone())).collect();
     for (old_key, new_key) in list_saved_renames(&workspace.prefix, entries) {
         if locks.holds_exclusive(&old_key) && !locks.holds_exclusive(&new_key) {
-            files.insert(new_key.clone(), spell_key(&new_key));
+            files.insert(new_key.clone(), paths[&new_key].clone());
         }
     }
     match files.is_empty() {
