@@ -66,7 +66,7 @@ CPU time of the client in ms, medians of two runs, on tmpfs, with 30,000 files o
 | `mv` of 100 files | 31, 28 | 55, 59 |
 | `sync` of that rename | 83, 78 | 48, 55 |
 
-`mv` now also inspects its files, journals its writes and reads the lockable patterns.
+Three more runs of 20 `status` each gave 91, 82 and 102 ms before, and 93, 93 and 94 now. `mv` now also inspects its files, journals its writes and reads the lockable patterns.
 
 ## `table.rs` against redb
 
