@@ -87,3 +87,35 @@ Under an open-loop load of one save and two reads a second on this one disk, wit
 
 The runs differ more than the two rows do, so these samples cannot confirm a limit of 1.2 times for the p99. Under that load, which is about 30
 times the studio's mean rate of saves for one of 144 disks, the scrub added 6-23 MB/s of disk reads. A cycle would take 2 to 9 days if it never let up.
+
+## Second measurement: saves, the scrubber and a cold start
+
+`experiments/cold-disk`: two sites of one node, default caches, a restart before each phase. One content disk was a loop device capped at 150
+IOPS and 200 MiB/s by the block controller, which allows short bursts and does not cap the file system's journal. The files are of another seed, at
+depth 6, and a save sends a ready delta. **The machine had a load average of 120 on 32 cores**, so the times are upper bounds; the request counts are exact.
+49ab8a7 and this version alternated twice.
+
+| alone, cold | roofline ms | read: requests (goal); ms | save ms, 49ab8a7 | save ms, now | now / roofline |
+|---|--:|---|---|---|---|
+| `.tga`, 26 MB | 124 | 27-32 (16); 177-256 | 860-985 | 205-334 | 1.7-2.7 |
+| `.blend`, 6 MB | 53 | 12-14 (11); 111-156 | 115-223 | 150-229 | 2.8-4.3 |
+| `.dds`, 8 MB | 53 | 15-17 (11); 42-176 | 110-192 | 69-188 | 1.3-3.5 |
+
+Both goals are missed. A trace shows that the node already makes the fewest calls, one for each link and each 4 MiB: 12 for the `.tga`. This
+device splits them at 1,280 KiB, and the cap counts each piece, although a rotating disk would not seek between them. The roofline also has no
+write and no CPU time. The `.tga` most likely gained from the removal of the `WILLNEED` hint. Not tried: `O_DIRECT`, and padding the log of a content disk to
+spare each save a journal commit.
+
+| 9 saves and 21 cold reads in 21 s; ms, two runs | saves: mean | saves: max | reads: max | scrub MB/s |
+|---|---|---|---|---|
+| 49ab8a7 | 580, 674 | 1,748, 2,272 | 1,085, 1,627 | |
+| with a scrub | 866, 681 | 2,530, 2,538 | 1,913, 2,403 | 35, 28 |
+| now | 294, 291 | 571, 478 | 353, 479 | |
+| with a scrub | 280, 321 | 598, 574 | 519, 575 | 43, 36 |
+
+The scrubber now delays each read of up to 4 MiB while a request uses that disk, for at most 100 ms. That was not measured by itself. With it, the worst
+save is 1.05 and 1.2 times that without a scrub, and the worst read 1.5 and 1.2 times; 30 requests give no p99. At 36 MB/s, 50 TB on 12 disks take 32 hours. Idle, the scrubber read 151 to 158 MB/s
+in the first runs of both versions, and 18 to 24 in the second ones, which continued a cycle at another position.
+
+**A start with a cold page cache** took 3.0 s, because the tail of the log, 78 MB here, was read in overlapping pieces of 256 KiB. In pieces of
+4 MiB it takes 75 requests instead of 421, and 0.50 to 0.55 s (three alternating runs).

@@ -11,7 +11,7 @@ pub fn replay_log(
     index: &Index,
     apply: &mut dyn FnMut(ScanItem) -> Result<()>,
 ) -> Result<()> {
-    for item in log.scan(index.get_log_end()..u64::MAX) {
+    for item in log.scan(index.get_log_end()..u64::MAX).with_long_reads() {
         apply(item?)?;
         if index.is_memtable_full() {
             index.freeze();

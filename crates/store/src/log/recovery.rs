@@ -50,7 +50,7 @@ pub(super) fn find_tail(
     let mut tail = Tail { watermark: start, end: start, attachments: Vec::new() };
     // The start of each invalid range above the watermark, and the batch boundary before it.
     let mut tears: Vec<(u64, u64)> = Vec::new();
-    let mut scan = LogScan::new(segments, start..file_end, file_end);
+    let mut scan = LogScan::new(segments, start..file_end, file_end).with_long_reads();
     while let Some(item) = scan.read_frame()? {
         match item {
             FrameItem::Damage(range) => tears.push((range.start, tail.end)),

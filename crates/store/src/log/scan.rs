@@ -11,6 +11,7 @@ use crate::{Result, StoreError};
 
 const READ_AHEAD_BYTES_MIN: usize = 4 << 10;
 const READ_AHEAD_BYTES_MAX: usize = 256 << 10;
+const LONG_READ_BYTES: usize = 4 << 20;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum ScanItem {
@@ -61,6 +62,11 @@ impl<'a> LogScan<'a> {
     /// After one short read, reads the rest of the range with calls of up to `byte_count`.
     pub fn with_read_ahead_limit(self, byte_count: usize) -> Self {
         Self { long_read_bytes: Some(byte_count), ..self }
+    }
+
+    /// For a scan that reads its whole range, with few requests to a rotating disk.
+    pub fn with_long_reads(self) -> Self {
+        self.with_read_ahead_limit(LONG_READ_BYTES)
     }
 
     /// Returns the end of the segment of the latest item.
