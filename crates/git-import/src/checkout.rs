@@ -23,7 +23,7 @@ pub(super) const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
 /// The attributes that change the bytes of a checkout; see gitattributes(5).
 const CONVERSION_ATTRIBUTES: [&str; 6] =
     ["text", "eol", "crlf", "ident", "filter", "working-tree-encoding"];
-const LFS_CONVERSION: &str = " filter=lfs ";
+pub(crate) const LFS_CONVERSION: &str = " filter=lfs ";
 
 /// A path in git and its blob.
 pub(super) type GitFile = (String, Blob);

@@ -8,6 +8,7 @@ use deltastore_model::{ChangeId, FilePath, VersionId};
 use deltastore_workspace::{Failure, check_name, check_portable_path};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::checkout::LFS_CONVERSION;
 use crate::git::{Blob, Difference, SUBMODULE_MODE};
 
 const SHARD_COUNT: usize = 256;
@@ -137,12 +138,36 @@ impl History {
         })
     }
 
+    /// Makes a new Git LFS file a rename of a deleted one, if only those two have their name. Git
+    /// compares their pointers, so it misses every rename with an edit.
+    fn link_lfs_renames(&self, first_parent: &Manifest, differences: &mut [Difference]) {
+        let is_lfs = |blob: &Blob| blob.conversion.contains(LFS_CONVERSION);
+        let sources: BTreeSet<_> = differences.iter().flat_map(|d| &d.copied_from).collect();
+        let mut names = BTreeMap::<_, [Vec<usize>; 2]>::new();
+        for (index, Difference { path, blob, copied_from }) in differences.iter().enumerate() {
+            let node =
+                self.parse_path(path).ok().and_then(|p| first_parent.get_node(p.get_folded()));
+            let side = match (node.and_then(|node| self.nodes[node].blob.as_ref()), blob) {
+                (Some(old), None) if is_lfs(old) && !sources.contains(path) => 0,
+                (None, Some(new)) if is_lfs(new) && copied_from.is_none() => 1,
+                _ => continue,
+            };
+            names.entry(path.rsplit(|&byte| byte == b'/').next()).or_default()[side].push(index);
+        }
+        for [old, new] in Vec::from_iter(names.into_values()) {
+            if let (&[old], &[new]) = (&old[..], &new[..]) {
+                differences[new].copied_from = Some(differences[old].path.clone());
+            }
+        }
+    }
+
     /// Returns the entries that differ from `first_parent`, by folded path.
     fn convert_differences(
         &mut self,
         first_parent: &Manifest,
         mut differences: Vec<Difference>,
     ) -> BTreeMap<String, TreeEntry> {
+        self.link_lfs_renames(first_parent, &mut differences);
         // Deletions come first, so that a name may change its case.
         differences.sort_by_key(|difference| difference.blob.is_some());
         let mut entries = BTreeMap::<String, TreeEntry>::new();

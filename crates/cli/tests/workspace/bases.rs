@@ -225,3 +225,14 @@ fn a_repeated_save_keeps_its_base_and_gives_one_version() {
     assert_eq!(["hero_v2.psd", "hero_v3.psd"].map(|path| ann.get_log(path).len()), [1, 1]);
     assert_stored_once(&ann, "hero_v3.psd", 3);
 }
+
+#[test]
+fn a_full_storage_key_takes_no_further_file() {
+    let (_cluster, ann, _bob) = start_pair(&[("template.mat", "color: 1 1 1")]);
+    // A small file counts as 2 MiB of the 16 GiB, and the template is the first.
+    (1..8200).for_each(|index| ann.write_file(&format!("made/{index:04}.mat"), "color: 1 1 1"));
+    ann.run_json(&["save", "-m", "copies"], 0);
+    let paths = ["template.mat", "made/8191.mat", "made/8192.mat", "made/8199.mat"];
+    let keys = paths.map(|path| get_head(&ann, path)["storage_key"].clone());
+    assert!(keys[0] == keys[1] && keys[1] != keys[2] && keys[2] == keys[3], "{keys:?}");
+}

@@ -404,3 +404,19 @@ fn renames_and_copies_name_their_sources() {
     }
     assert!(bob.get_heads("empty2")[0]["copied_from"].is_null());
 }
+
+#[test]
+fn an_edited_lfs_file_that_keeps_its_name_is_a_rename() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.run_git("lfs install --local");
+    let attributes = (".gitattributes", "*.psd filter=lfs\n");
+    git.commit_files(&[attributes, ("a/hero.psd", "first"), ("a/tree.psd", "second")]);
+    git.run_git("rm -r a");
+    git.commit_files(&[("b/hero.psd", "first, edited"), ("b/rock.psd", "third")]);
+    git.files.run_json(&git.get_arguments(), 0);
+    let get_source = |path| git.files.get_heads(path)[0]["copied_from"]["path"].clone();
+    assert_eq!(get_source("b/hero.psd"), "game/a/hero.psd");
+    assert!(get_source("b/rock.psd").is_null());
+    assert_eq!(User::create_clone(&cluster, "b").read_text("b/hero.psd"), "first, edited");
+}
