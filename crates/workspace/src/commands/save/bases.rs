@@ -207,15 +207,18 @@ async fn find_bases(
     depot: &Depot<'_>,
     entries: &[PendingEntry],
 ) -> Result<Vec<(usize, VersionReference)>> {
-    let keys = Vec::from_iter(entries.iter().map(|entry| fold_path(&entry.path)));
+    let keys = entries.par_iter().map(|entry| fold_path(&entry.path)).collect::<Vec<_>>();
     let search = Search::new(workspace, entries, &keys)?;
     let files = &search.files;
-    let targets = Vec::from_iter((0..files.len()).filter(|&index| search.is_new(&files[index])));
+    let mut targets =
+        Vec::from_iter((0..files.len()).filter(|&index| search.is_new(&files[index])));
     let (mut equal, mut seen) = (search.index_equal_files(&targets), HashSet::new());
-    let mut unequal = targets.clone();
+    let (mut unequal, mut repeated) = (targets.clone(), HashSet::new());
     unequal.retain(|&target| {
         let content = files[target].content;
-        equal[&content].is_empty() && seen.insert(content) && content.size >= SIMILAR_BYTES_MIN
+        let is_first = equal[&content].is_empty() && seen.insert(content);
+        repeated.extend((!is_first).then_some(content));
+        is_first && content.size >= SIMILAR_BYTES_MIN
     });
     let similar = search.find_similar(depot, &unequal).await;
 
@@ -230,6 +233,12 @@ async fn find_bases(
         true => KeySizes(HashMap::new()),
         false => KeySizes::measure(workspace, used_keys),
     };
+    // Most new files neither have nor are a base.
+    targets.retain(|target| {
+        similar.contains_key(target)
+            || choices.contains_key(target)
+            || repeated.contains(&files[*target].content)
+    });
     let mut bases = Vec::new();
     for target in targets {
         let KnownFile { content, origin: Origin::Entry(index), .. } = files[target] else {
