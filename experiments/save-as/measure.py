@@ -20,7 +20,9 @@ import sys
 import tempfile
 import threading
 import time
+import urllib.parse
 import urllib.request
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -176,6 +178,18 @@ def measure_unrelated(cluster: Cluster) -> None:
     print(durations, f"median {statistics.median(durations)} s")
 
 
+def classify_storage(cluster: Cluster, quoted_path: str) -> str:
+    """A wrong guess is a file that took another's storage key, and is stored whole."""
+    head = cluster.get_json(f"{cluster.urls[0]}/v1/versions/{quoted_path}")
+    contents = cluster.get_json(f"{cluster.urls[0]}/v1/inspect/{quoted_path}")["holders"][0][
+        "contents"
+    ]
+    [own] = [content for content in contents if content["hash"] == head["hash"]]
+    if own is contents[0] or head["parents"]:
+        return "first of its key, or recreated"
+    return "delta" if own["base"] else "wrong guess"
+
+
 def measure_history(cluster: Cluster, git_directory: str, commit_count: int) -> None:
     root, url = cluster.directory / "author", cluster.urls[0]
     cluster.run_command(root, url, "clone", "game", ".")
@@ -183,18 +197,22 @@ def measure_history(cluster: Cluster, git_directory: str, commit_count: int) -> 
     variables = os.environ | {"GIT_INDEX_FILE": str(cluster.directory / "index")}
 
     def run_git(*arguments: str) -> str:
-        return subprocess.check_output([*git, *arguments], env=variables, text=True)
+        # A partial clone may lack the largest files, and then a command does a part of its work.
+        return subprocess.run(
+            [*git, *arguments], env=variables, text=True, check=False, stdout=subprocess.PIPE
+        ).stdout
 
     commits = run_git("rev-list", "--first-parent", "--reverse", "HEAD").split()[:commit_count]
-    added_count, renames, git_renames = 0, set(), set()
+    added_count, renames, git_renames, outcomes = 0, set(), set(), Counter[str]()
     for previous, commit in zip([None, *commits], commits, strict=False):
-        # A partial clone may lack the largest files.
-        subprocess.call([*git, "read-tree", "--reset", "-u", commit], env=variables)
+        run_git("read-tree", "--reset", "-u", commit)
         options = ["--allow-mass-deletion", "--trust-parents", "--force"]
         for file in cluster.run_command(root, url, "save", "-m", commit, *options)["files"]:
             added_count += file["kind"] == "added"
             if file.get("copied_from"):
                 renames.add((commit, file["copied_from"].removeprefix("game/"), file["path"]))
+            elif file["kind"] == "added":
+                outcomes[classify_storage(cluster, urllib.parse.quote(f"game/{file['path']}"))] += 1
         if previous:
             options = ["-z", "-M", "-l0", "--name-status", "--diff-filter=R"]
             fields = run_git("diff", *options, previous, commit).split("\0")
@@ -205,6 +223,7 @@ def measure_history(cluster: Cluster, git_directory: str, commit_count: int) -> 
     print(
         f"{len(commits)} commits, {added_count} new files: stored {stored_bytes}, WAN {wan_bytes}"
     )
+    print(f"other new files: {dict(outcomes)}")
     print(f"renames: {len(renames)}, git's {len(git_renames)}, both {len(renames & git_renames)}")
     if report_path := os.environ.get("RENAMES_FILE"):
         Path(report_path).write_text(json.dumps([sorted(renames), sorted(git_renames)]))
