@@ -29,6 +29,8 @@ const IMMEDIATE_RETRY_COUNT: u32 = 2;
 const FULL_DISK_COUNT_MAX: usize = 3;
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// An overloaded node is working through its queue, so the retry timeout is multiplied by this.
+const OVERLOAD_TIMEOUT_FACTOR: u32 = 8;
 /// The retry timeout while no node has ever replied, which suggests a wrong URL or CA.
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -147,7 +149,8 @@ impl<'a> Failover<'a> {
     /// Returns what the request waits for, unless it is a large transfer that has met no fault.
     fn describe_wait(&self) -> Option<String> {
         if let Some(error) = &self.last_error {
-            return Some(format!("the site, retrying for {:?} after: {error}", self.retry_timeout));
+            let timeout = self.get_retry_timeout();
+            return Some(format!("the site, retrying for {timeout:?} after: {error}"));
         }
         let url = &self.endpoints[self.running.first()?.0].url;
         let reply = if self.policy.commits { "confirmation of the save" } else { "a reply" };
@@ -265,12 +268,21 @@ impl<'a> Failover<'a> {
         Ok(())
     }
 
+    fn get_retry_timeout(&self) -> Duration {
+        match self.last_error.as_ref().and_then(Error::get_code) {
+            Some(ErrorCode::Overloaded) => {
+                self.retry_timeout.saturating_mul(OVERLOAD_TIMEOUT_FACTOR)
+            }
+            _ => self.retry_timeout,
+        }
+    }
+
     /// Fails once the retry timeout has passed, unless a live node is still working on an attempt.
     fn check_timeout(&mut self) -> Result<()> {
         let elapsed = self.first_failure_time.get_or_insert_with(Instant::now).elapsed();
         let has_contact = self.transport.has_contact() || !self.running.is_empty();
         let timeout = match has_contact {
-            true => self.retry_timeout,
+            true => self.get_retry_timeout(),
             false => self.retry_timeout.min(FIRST_CONTACT_TIMEOUT),
         };
         let mut running = self.running.iter().map(|(index, _)| &self.endpoints[*index]);

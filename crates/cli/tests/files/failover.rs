@@ -1,6 +1,6 @@
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use deltastore_client::{
     Client, ClientOptions, Download, ListOptions, Progress, SaveEntry, SaveRequest, SaveSource,
@@ -284,4 +284,20 @@ fn a_later_command_knows_the_layout_and_needs_no_reply_from_its_configured_node(
     list_files();
     cluster.kill_node("a1");
     list_files();
+}
+
+#[test]
+fn overload_that_outlasts_the_retry_timeout_only_delays_a_command() {
+    let (cluster, refusal_count) = (DevCluster::start(2, 1), AtomicUsize::new(0));
+    // The pauses between this many attempts add up to more than the timeout below.
+    let proxy = Proxy::start(&cluster.get_node("a1").url, move |line| {
+        match line.starts_with("GET /v1/list") && refusal_count.fetch_add(1, Ordering::SeqCst) < 13
+        {
+            true => Verdict::Refuse(r#"{"error": "overloaded", "message": "full queue"}"#),
+            false => Verdict::Forward,
+        }
+    });
+    let mut command = create_proxied_command(&cluster, &proxy);
+    let output = command.env("DELTASTORE_RETRY_TIMEOUT_S", "1.5").arg("ls").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }

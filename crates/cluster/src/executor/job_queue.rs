@@ -28,6 +28,17 @@ const DECODED_BYTES_MAX: u64 = 64 << 20;
 const TOKEN_FACTOR: u64 = 24;
 const TOKEN_BYTES_MAX: u64 = 320 << 20;
 
+/// For whom a job runs. Each origin has queues of its own, so the replication of a large change, or
+/// the catch-up of a node, neither delays nor refuses the saves of this site's users.
+#[derive(Clone, Copy)]
+pub(crate) enum JobOrigin {
+    User,
+    Replication,
+    Repair,
+}
+
+const ORIGIN_COUNT: usize = 3;
+
 /// The sizes that decide the queue and the memory of a job.
 #[derive(Clone, Copy)]
 pub(crate) struct JobSize {
@@ -96,7 +107,7 @@ struct JobQueue {
     waiting_count: Gauge,
 }
 
-pub(crate) struct JobQueues([JobQueue; QUEUE_SHAPES.len()]);
+pub(crate) struct JobQueues([[JobQueue; QUEUE_SHAPES.len()]; ORIGIN_COUNT]);
 
 impl JobQueues {
     pub fn new(memory_bytes: u64) -> Self {
@@ -105,21 +116,23 @@ impl JobQueues {
             let total_kib = (share_bytes >> 10).clamp(1, u32::MAX.into()) as u32;
             (Arc::new(Semaphore::new(total_kib as usize)), total_kib)
         });
-        Self(std::array::from_fn(|index| JobQueue {
+        let create_queue = |index: usize| JobQueue {
             permits: Arc::new(Semaphore::new(QUEUE_SHAPES[index].1)),
             memory: if index == 0 { &small } else { &large }.clone(),
             waiting_count: Gauge::default(),
-        }))
+        };
+        Self(std::array::from_fn(|_| std::array::from_fn(create_queue)))
     }
 
-    fn find_queue(&self, size: u64) -> Option<&JobQueue> {
-        QUEUE_SHAPES.iter().rposition(|(size_min, _)| size > *size_min).map(|index| &self.0[index])
+    fn find_queue(&self, origin: JobOrigin, size: u64) -> Option<&JobQueue> {
+        let index = QUEUE_SHAPES.iter().rposition(|(size_min, _)| size > *size_min)?;
+        Some(&self.0[origin as usize][index])
     }
 
     /// Fails with `overloaded` if `step` of a content of `size` would wait too long.
     pub fn admit_step(&self, step: SaveStep, size: u64) -> Result<()> {
         // A small job is short, and the server limits the number of their requests.
-        let queue = self.find_queue(size).filter(|_| size > QUEUE_SHAPES[1].0);
+        let queue = self.find_queue(JobOrigin::User, size).filter(|_| size > QUEUE_SHAPES[1].0);
         let waiting_count = queue.map_or(0, |queue| queue.waiting_count.get_sum());
         if waiting_count < step as u64 {
             return Ok(());
@@ -134,9 +147,9 @@ impl JobQueues {
 
     /// Waits until a job of `size` may run, which it may while it holds the result. One that needs
     /// more than all the memory runs alone.
-    pub async fn acquire_permit(&self, size: JobSize) -> Option<Permits> {
+    pub async fn acquire_permit(&self, origin: JobOrigin, size: JobSize) -> Option<Permits> {
         let JobQueue { permits, memory: (memory, total_kib), waiting_count } =
-            self.find_queue(size.content_bytes)?;
+            self.find_queue(origin, size.content_bytes)?;
         let _waiting = waiting_count.add_value(1);
         let memory_kib = ((size.estimate_memory_bytes() >> 10) as u32).min(*total_kib);
         let permit = permits.clone().acquire_owned().await.ok()?;
@@ -155,7 +168,9 @@ mod tests {
         let queues = JobQueues::new(400 << 20);
         let fill_queue = |content_bytes, edited_bytes| {
             let size = JobSize { content_bytes, edited_bytes };
-            Vec::from_iter(std::iter::from_fn(|| queues.acquire_permit(size).now_or_never()))
+            Vec::from_iter(std::iter::from_fn(|| {
+                queues.acquire_permit(JobOrigin::User, size).now_or_never()
+            }))
         };
         let large = fill_queue(200 << 20, 200 << 20);
         assert_eq!((large.len(), fill_queue(3 << 20, 0).len()), (1, 0));
@@ -164,15 +179,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn backlog_of_other_origins_neither_refuses_nor_delays_a_save() {
+        let (queues, size) = (JobQueues::new(2 << 30), 20 << 20);
+        let origins = [JobOrigin::Replication, JobOrigin::Repair].repeat(100);
+        let create_job = |origin| Box::pin(queues.acquire_permit(origin, size.into()));
+        let mut jobs = Vec::from_iter(origins.into_iter().map(create_job));
+        let running = Vec::from_iter(jobs.iter_mut().filter_map(|job| job.now_or_never()));
+        assert_eq!(running.len(), 8);
+        assert!(queues.admit_step(SaveStep::Signature, size).is_ok());
+        assert!(create_job(JobOrigin::User).now_or_never().is_some());
+    }
+
+    #[tokio::test]
     async fn full_queue_refuses_only_new_saves_of_its_size() {
         let (queues, size) = (JobQueues::new(2 << 30), 3 << 20);
-        let acquire_now = |size: u64| queues.acquire_permit(size.into()).now_or_never();
+        let acquire_now =
+            |size: u64| queues.acquire_permit(JobOrigin::User, size.into()).now_or_never();
         let mut permits = Vec::from_iter(std::iter::from_fn(|| acquire_now(size)));
         assert_eq!(permits.len(), 8);
         let mut waiters = Vec::new();
         let mut add_waiters = |count| {
             for _ in 0..count {
-                let mut waiter = Box::pin(queues.acquire_permit(size.into()));
+                let mut waiter = Box::pin(queues.acquire_permit(JobOrigin::User, size.into()));
                 assert!(waiter.as_mut().now_or_never().is_none());
                 waiters.push(waiter);
             }

@@ -9,7 +9,7 @@ use derive_new::new;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::job_queue::{JobQueues, JobSize, SaveStep, run_with_permit};
+use super::job_queue::{JobOrigin, JobQueues, JobSize, SaveStep, run_with_permit};
 use super::throttle::{DutyCycle, THROTTLED_BYTES_MAX, Throttle, run_yielding};
 
 /// The largest content that a store operation handles on an async thread.
@@ -140,15 +140,23 @@ impl Executor {
         size <= SHORT_CONTENT_BYTES && !self.has_content_disks.load(Ordering::Relaxed)
     }
 
-    /// Runs a store operation that passes over a whole content of `size`.
+    /// Runs a store operation for a user that passes over a whole content of `size`.
     pub async fn run_queued_job<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,
         size: impl Into<JobSize>,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
-        let size = size.into();
-        let permit = self.job_queues.acquire_permit(size).await;
+        self.run_after_queue(target, (JobOrigin::User, size.into()), job).await
+    }
+
+    async fn run_after_queue<C: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        target: &Arc<C>,
+        (origin, size): (JobOrigin, JobSize),
+        job: impl FnOnce(&C) -> T + Send + 'static,
+    ) -> T {
+        let permit = self.job_queues.acquire_permit(origin, size).await;
         // A job outlives a cancelled request, so it holds the permit itself.
         let run = move |target: &C| run_with_permit(permit, || job(target));
         self.run_job(target, self.is_short_content(size.content_bytes), run).await
@@ -166,7 +174,8 @@ impl Executor {
         if is_background && size <= THROTTLED_BYTES_MAX {
             self.run_repair_step(target, &self.throttle.content, job).await
         } else {
-            self.run_queued_job(target, size, job).await
+            let origin = if is_background { JobOrigin::Repair } else { JobOrigin::Replication };
+            self.run_after_queue(target, (origin, size.into()), job).await
         }
     }
 
