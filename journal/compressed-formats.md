@@ -36,3 +36,22 @@ Unpacking is not in the product: its inverse is a compressor, which is slow and 
 I first concluded that a studio should save its files uncompressed. That was wrong, because the programs compress by default, and such files took most of
 the stored bytes. Undoing only the entropy coding has no such risk, and its reads are six times faster. It keeps most of the gain on these `.blend` files, 5.0 MB
 in place of 10.8 against 4.2 for unpacking, and no PNG grows. See [token chains](token-chains.md), [the token form](token-form.md) and [clients](token-clients.md).
+
+## Stored bytes by format
+
+Measured with the example `token_comparison` of `deltastore-store`.
+
+| file, 14 edits of each | MB | kB per edit without tokens | with tokens | gain |
+|---|--:|--:|--:|--:|
+| PNG, three brush strokes | 24 | 19,250 | 557 | 35x |
+| FBX, objects moved, sculpted or added | 28 | 12,730 | 940 | 14x |
+| `.blend` with Zstandard, the same edits | 11 | 2,480 | 200 | 12x |
+| EXR with zip compression, three brush strokes | 59 | 11,900 | 1,280 | 9x |
+| TIFF with zip compression, the same edits | 27 | 5,580 | 1,379 | 4x |
+| zip of 48 images, two of them edited | 32 | 1,140 | 566 | 2x |
+
+Blender, ImageMagick, OpenImageIO and zip wrote these files from procedural content. Histories from open-source games, whose commits combine many
+saves, gain less. Including their first versions, seven small `.blend` files take 54% less, three Godot animations 11% less, and 25 small PNGs 3% less.
+
+A compressor's fastest level gains less than the others, because its matches take longer to agree again after an edit.
+One core converts a piece to tokens and back at 110 to 130 MB/s for deflate, and at about half of that for Zstandard.
