@@ -3,7 +3,7 @@
 pub(crate) mod conflicts;
 pub(crate) mod merge;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
@@ -21,7 +21,7 @@ use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::status::collect_status;
 use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
-use crate::plan::history::collect_ancestors;
+use crate::plan::history::collect_edited_contents;
 use crate::plan::resolve::{find_decided_heads, find_head, find_uncarried_head, plan_merges};
 use crate::plan::save::{check_message, plan_entry};
 use crate::plan::{Plan, WorkingFile, WriteSource};
@@ -277,9 +277,7 @@ async fn move_edit(
         new.check_replaceable(&workspace.state.get_locks()?)?;
         depot.check_stored(&new.key, &new.file).await?;
     }
-    let ancestors = collect_ancestors(&log, old.file.get_base_id());
-    let ancestors = log.iter().filter(|version| ancestors.contains(&version.id));
-    let hashes: HashSet<_> = ancestors.filter_map(|version| version.hash).collect();
+    let hashes = collect_edited_contents(&log, old.file.get_base_id());
     let parent =
         new_log.iter().find(|version| version.hash.is_some_and(|hash| hashes.contains(&hash)));
     let path = if new.file.is_tracked() { &new.file.path } else { &heads[0].path };

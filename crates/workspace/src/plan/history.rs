@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use deltastore_client::Version;
-use deltastore_model::VersionId;
+use deltastore_model::{ContentHash, VersionId, fold_path};
 
 use crate::state::file::{FileState, Head};
 
@@ -26,6 +26,24 @@ pub fn collect_ancestors(
 pub fn names_base(heads: &[Head], file: &FileState) -> bool {
     let names_id = |id| heads.iter().any(|head| head.base.id == id || head.parents.contains(&id));
     file.get_base_id().is_none_or(names_id)
+}
+
+/// Returns the contents of `id` and of the versions in `log` that it was edited from. The content of a
+/// deletion, or of a copy of another file, does not descend from its parents.
+pub fn collect_edited_contents(log: &[Version], id: Option<VersionId>) -> HashSet<ContentHash> {
+    let (mut ids, mut hashes) = (HashSet::<_>::from_iter(id), HashSet::new());
+    for version in log {
+        let Some(hash) = version.hash.filter(|_| ids.contains(&version.id)) else { continue };
+        hashes.insert(hash);
+        if version
+            .copied_from
+            .as_ref()
+            .is_none_or(|source| fold_path(&source.path) == version.path.get_folded())
+        {
+            ids.extend(&version.parents);
+        }
+    }
+    hashes
 }
 
 /// Returns whether a head of `log` has content.
@@ -60,10 +78,22 @@ pub fn list_later_deletions(log: &[Version], start: Option<VersionId>) -> Vec<&V
 /// Returns the common ancestors of `ids` from which no other common ancestor descends. `history` is in
 /// any order, and content descends from parents and copy sources, but never through a deletion.
 pub fn list_merge_bases<'a>(history: &'a [Version], ids: &[VersionId]) -> Vec<&'a Version> {
+    let ids_in_history: HashSet<_> = history.iter().map(|version| version.id).collect();
+    // A copy of another file replaces the content of its parent.
+    let list_origins = |version: &Version| match &version.copied_from {
+        Some(source)
+            if version.parents.len() < 2
+                && ids_in_history.contains(&source.id)
+                && fold_path(&source.path) != version.path.get_folded() =>
+        {
+            vec![source.id]
+        }
+        _ => deltastore_client::list_predecessors(version),
+    };
     let predecessors: HashMap<_, _> = history
         .iter()
         .filter(|version| !version.deleted)
-        .map(|version| (version.id, deltastore_client::list_predecessors(version)))
+        .map(|version| (version.id, list_origins(version)))
         .collect();
     let collect_from = |mut pending: Vec<VersionId>| {
         let mut visited = HashSet::new();
