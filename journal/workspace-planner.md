@@ -47,10 +47,11 @@ About 15 ms a seed. Each of these passed every test on real clusters.
 | Narrowing `--include` over an unsaved rename brought back the old name | Refused. |
 | `resolve` of a path with an unsaved rename stored only the deletion | Refused. |
 | Merges found no ancestor behind a rename, or a wrong one through a deletion | Ancestry follows copy sources and stops at deletions. |
+| `resolve --into` took a version behind a deletion, or one that a copy had replaced, for the parent of the edit | Neither counts as an origin of the content. |
 | With three heads, `--into` and a deletion beside two edits each dropped an edit | Other edits stay heads, or are merged. |
 
-Of the seeds below 12,000, two still lose a line from the newest version, though not from the history: 7770 and 9690. In both, two people rename one text file
-concurrently, one reuses a path that the file had before, and `resolve --into` carries edits across. The likely cause is that `--into` chooses its parent by content.
+The seeds below 12,000, on which these were found, pass. Of 10,000 fresh ones from 100,000 on, seed 108570 fails: two lines are missing from the newest version.
+Its cause is not known yet.
 
 ## Cost
 
