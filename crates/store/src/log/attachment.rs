@@ -18,13 +18,15 @@ const BUFFER_BYTES: usize = 1 << 20;
 struct PartFile {
     disk: Arc<dyn Disk>,
     name: Option<String>,
+    /// A synced file's removal is synced too, so that a crash restores no bytes of a purged content.
+    is_synced: bool,
 }
 
 impl Drop for PartFile {
     fn drop(&mut self) {
-        if let Some(name) = &self.name
-            && let Err(error) = self.disk.remove_file(name)
-        {
+        let Some(name) = &self.name else { return };
+        let sync_removal = |()| if self.is_synced { self.disk.sync_directory() } else { Ok(()) };
+        if let Err(error) = self.disk.remove_file(name).and_then(sync_removal) {
             tracing::warn!(file = name, %error, "an abandoned file stays until the next start");
         }
     }
@@ -85,7 +87,7 @@ impl Log {
         let number = self.part_count.fetch_add(1, Ordering::Relaxed);
         let name = format!("{}-{:x}-{number:x}{PART_EXTENSION}", self.prefix, self.get_end());
         let file = self.disk.open_file(&name)?;
-        let part = PartFile { disk: self.disk.clone(), name: Some(name) };
+        let part = PartFile { disk: self.disk.clone(), name: Some(name), is_synced: false };
         Ok(AttachmentWriter { part, file, written_bytes: 0, buffer: Vec::new() })
     }
 
@@ -95,6 +97,7 @@ impl Log {
             return Err(StoreError::InvalidInput("an attachment needs at least one byte".into()));
         }
         writer.flush_to_file()?.sync()?;
+        writer.part.is_synced = true;
         self.disk.sync_directory()?;
         Ok(SyncedAttachment(writer.part))
     }
