@@ -98,7 +98,8 @@ impl ContentStore {
             return self.load_base_chain(key, hash).map(drop);
         }
         let load = |chain: &StoredChain| {
-            let (bytes, actual) = self.caches.load_content(&chain.fold_links(None, 0)?)?;
+            let view = self.keep_head_tokens(key, chain.fold_links(None, 0)?)?;
+            let (bytes, actual) = self.caches.load_content(&view)?;
             check_rebuilt_hash(actual, hash)?;
             Ok(Part { content, depth: chain.get_depth(), bytes })
         };
