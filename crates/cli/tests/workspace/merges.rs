@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::common::DevCluster;
+use crate::common::{DevCluster, find_windows_client};
 use crate::locks::list_locks;
 use crate::user::{User, create_content, start_pair};
 
@@ -57,7 +57,7 @@ fn overlapping_edits_store_nothing_until_the_user_has_decided() {
         &["resolve", "a"][..],
         &["resolve", "a"],
         &["save", "-m", "markers"],
-        &["resolve", "a", "--tool", "false"],
+        &["resolve", "a", "--tool", "exit 1"],
     ] {
         assert_eq!(bob.run_json(command, 3)["overlapping"], json!(["a"]), "{command:?}");
         assert!(bob.read_text("a").contains("<<<<<<< ours\nbob\n"));
@@ -74,17 +74,14 @@ fn overlapping_edits_store_nothing_until_the_user_has_decided() {
 fn a_merge_tool_decides_overlapping_edits() {
     let (_cluster, ann, bob, _) = start_conflict(5);
     bob.run_json(&["resolve", "a"], 3);
-    bob.run_json(
-        &[
-            "resolve",
-            "a",
-            "--tool",
-            r#"for f in "$BASE" "$LOCAL" "$REMOTE"; do sed -n 5p "$f"; done > "$MERGED""#,
-        ],
-        0,
-    );
+    let tool = match find_windows_client() {
+        Some(_) => r#"echo merging && copy /y /b "%BASE%"+"%LOCAL%"+"%REMOTE%" "%MERGED%""#,
+        None => r#"echo merging && cat "$BASE" "$LOCAL" "$REMOTE" > "$MERGED""#,
+    };
+    bob.run_json(&["resolve", "a", "--tool", tool], 0);
     ann.run_json(&["sync"], 0);
-    assert_eq!(ann.read_text("a"), "line 5\nbob\nann\n");
+    let texts = ["line 5\n", "bob\n", "ann\n"].map(|line| number_lines().replace("line 5\n", line));
+    assert_eq!(ann.read_text("a"), texts.concat());
 }
 
 #[test]
