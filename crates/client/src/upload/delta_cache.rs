@@ -82,12 +82,6 @@ impl DeltaCache {
         }
     }
 
-    /// Discards the deltas of an earlier save.
-    pub fn clear_deltas(&self) {
-        self.deltas.lock().clear();
-        self.free_bytes.store(DELTA_BYTES_MAX, Ordering::Relaxed);
-    }
-
     /// Keeps `delta` if there is room for it.
     pub(super) fn insert_delta(&self, base: ContentHash, target: ContentHash, delta: Vec<u8>) {
         let subtract = |free_bytes: usize| free_bytes.checked_sub(delta.len());
@@ -195,7 +189,7 @@ mod tests {
         cache.free_bytes.store(100, Ordering::Relaxed);
         let (fourth, length) = save_edit(third);
         assert_eq!(length, None);
-        cache.clear_deltas();
+        cache.free_bytes.store(DELTA_BYTES_MAX, Ordering::Relaxed);
         assert!(save_edit(fourth).1.is_some());
     }
 }
