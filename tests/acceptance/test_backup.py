@@ -123,11 +123,11 @@ async def test_backups_under_load_and_kills_hold_every_acknowledged_save(tmp_pat
         try:
             for round_index in range(5):
                 await wait_for_saves(100)
-                victim = [source.sites[round_index % 2][1 + round_index % 2]]
+                killed_nodes = [source.sites[round_index % 2][1 + round_index % 2]]
                 with start_cli(admin, "backup", "create", backup):
                     await asyncio.sleep(0.05 * 2**round_index)
-                    source.kill_nodes(victim)
-                source.restart_nodes(victim)
+                    source.kill_nodes(killed_nodes)
+                source.restart_nodes(killed_nodes)
                 await source.wait_until_ready()
             expected = list(acknowledged)
             source.kill_nodes(source.sites[0][2:])
@@ -139,17 +139,17 @@ async def test_backups_under_load_and_kills_hold_every_acknowledged_save(tmp_pat
             depot: (await run_cli(admin, "changes", depot))["changes"] for depot in DEPOTS[:2]
         }
 
-        restored, victim = target.nodes[0].client, target.nodes[1:2]
+        restored, killed_nodes = target.nodes[0].client, target.nodes[1:2]
         with start_cli(restored, "backup", "restore", backup):
             await wait_until(lambda: target.find_status_problem(target.nodes, is_restoring=True))
-            target.kill_nodes(victim)
-        target.restart_nodes(victim)
+            target.kill_nodes(killed_nodes)
+        target.restart_nodes(killed_nodes)
         await target.wait_until_ready()
-        refusal = await victim[0].client.send_once("PUT", "/v1/files/game/early", b"early")
+        refusal = await killed_nodes[0].client.send_once("PUT", "/v1/files/game/early", b"early")
         refusal.check_error(503, "unavailable")
         (await restored.send_once("GET", "/v1/list")).check_error(503, "unavailable")
         await run_cli(restored, "backup", "restore", backup)
-        history = await read_history(victim[0].client, DEPOTS[:2])
+        history = await read_history(killed_nodes[0].client, DEPOTS[:2])
         for version in expected:
             assert history["versions"][version["id"]].items() <= version.items()
         for depot, changes in numbered.items():
@@ -269,3 +269,20 @@ async def test_workspace_that_is_newer_than_the_backup_loses_no_work(tmp_path):
         expected = {path.name: path.read_bytes() for path in workspace.glob("[!.]*")}
         assert sorted(expected) == ["added", "edited", "other", "same"]
         assert {p.name: p.read_bytes() for p in (tmp_path / "fresh").glob("[!.]*")} == expected
+
+
+async def test_files_stored_against_another_file_stay_deltas_in_a_backup(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev(sites=2) as source:
+        admin, content = source.nodes[0].client, bytearray(Random(1).randbytes(MIB))
+        await admin.save_file("art/shot_v1.bin", bytes(content))
+        await run_cli(admin, "clone", "art", workspace)
+        for numbers in ([2, 3], [4]):
+            for number in numbers:
+                content[number * 1000] ^= 1
+                (workspace / f"shot_v{number}.bin").write_bytes(content)
+            await run_cli(admin, "save", "-m", "Save as", cwd=workspace)
+            report = await run_cli(admin, "backup", "create", backup)
+            assert report["stored_bytes"] < 1.1 * MIB
+        assert report["content_count"] == 4
+        assert (await run_cli(None, "backup", "verify", backup))["damaged_versions"] == []

@@ -177,6 +177,9 @@ impl Run<'_> {
         }
         let mut request =
             ContentExportRequest { version: version.clone(), base: self.find_base(version)? };
+        // No record names the base of a file that is stored against another file.
+        let recent_hashes = self.backup.contents.list_recent_hashes(key, 2)?;
+        let recent_hash = recent_hashes.into_iter().find(|&other| other != hash);
         loop {
             let base = request.base.as_ref().and_then(|base| Some(base.entry.content?.hash));
             let blob = match self.remote.fetch_blob("/v1/backup/content", &request).await {
@@ -187,7 +190,8 @@ impl Run<'_> {
             };
             let (backup, input) =
                 (self.backup.clone(), ContentInput::Encoded(Encoded { base, blob }));
-            let insert = InsertRequest { key, parent: base, expected_hash: Some(hash), input };
+            let parent = base.or(recent_hash);
+            let insert = InsertRequest { key, parent, expected_hash: Some(hash), input };
             match run_blocking(move || backup.contents.insert_replicated(insert)).await {
                 // The backup's copy of the base has turned out to be damaged.
                 Err(deltastore_store::StoreError::MissingBase) if request.base.take().is_some() => {
