@@ -131,3 +131,11 @@ impl World {
         }
     }
 }
+
+impl Machine {
+    /// Returns the first chunk of the representation that a download of `version` gets.
+    pub async fn read_first_chunk(&self, version: &Version) -> Result<bytes::Bytes> {
+        let read = async |node: Arc<Node>| node.read_chunk(version, None, None, 0).await;
+        Ok(self.send_request(("read", 0), read).await?.bytes)
+    }
+}

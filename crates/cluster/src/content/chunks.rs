@@ -127,16 +127,20 @@ impl ContentReader {
         if !expected.is_some_and(Representation::is_content) {
             let link_count_max = expected.map_or(usize::MAX, |expected| expected.lengths.len());
             let request = ReadLinks { name, base, link_count_max, index, fetches_if_absent: false };
+            let digest = xxhash_rust::xxh3::xxh3_64(&encode_value(&expected));
+            let key = (name.get_id(), CacheItem::EncodingChunk(base, index, digest));
             let fetch = async { self.fetch_links(request).await.map(CachedLinks) };
             // The owner's copy is in the page cache.
-            let CachedLinks(chunk) = match self.rpc.get_view().is_owner(name.key) {
+            let CachedLinks(mut chunk) = match self.rpc.get_view().is_owner(name.key) {
                 true => fetch.await?,
-                false => {
-                    let digest = xxhash_rust::xxh3::xxh3_64(&encode_value(&expected));
-                    let item = CacheItem::EncodingChunk(base, index, digest);
-                    self.cache.get_or_fetch((name.get_id(), item), fetch).await?
-                }
+                false => self.cache.get_or_fetch(key, fetch).await?,
             };
+            // A holder that has not yet erased a purged content still has it in its chains.
+            let is_purged = |&hash: &ContentHash| self.purged.contains((name.key, hash));
+            if chunk.as_ref().is_some_and(|chunk| chunk.ancestors.iter().any(is_purged)) {
+                self.cache.remove_item(key);
+                chunk = self.fetch_links(ReadLinks { link_count_max: 1, ..request }).await?;
+            }
             if let Some(chunk) = chunk {
                 return Ok(chunk);
             }

@@ -21,6 +21,7 @@ use super::name::{BULK_BYTES_MIN, ContentName};
 use super::payload::{Payloads, Transfer};
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
+use crate::purged_contents::PurgedContents;
 use crate::rpc::{
     Failure, Outcome, Peer, REQUEST_TIMEOUT, Request, Rpc, View, compute_transfer_timeout,
     retry_until,
@@ -122,6 +123,7 @@ pub(crate) struct ContentReader {
     pub(super) executor: Arc<Executor>,
     pub(super) rpc: Arc<Rpc>,
     pub(super) store: Arc<ContentDisks>,
+    pub(super) purged: Arc<PurgedContents>,
     payloads: Arc<Payloads>,
     exporter: Arc<Exporter>,
     fallback: Arc<Fallback>,

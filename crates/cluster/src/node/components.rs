@@ -169,7 +169,7 @@ pub(super) struct ContentComponents {
 
 impl ContentComponents {
     pub fn new(core: &CoreComponents) -> Self {
-        let CoreComponents { executor, store, rpc, terms, .. } = core;
+        let CoreComponents { executor, store, purged, rpc, terms, .. } = core;
         let foreign_slots = Arc::new(ForeignSlots::default());
         let holder = create_component!(Holder, [executor, rpc, store, foreign_slots, terms]);
         let payloads = create_component!(Payloads, [executor, rpc, store], core.disk.clone());
@@ -179,8 +179,10 @@ impl ContentComponents {
             create_component!(Fetcher, [executor, rpc, store, holder, payloads, exporter, pushes]);
         let fallback = create_component!(Fallback, [executor, rpc, store, holder, fetcher]);
         let uploads = create_component!(Uploads, [executor, rpc, store, holder, payloads, pushes]);
-        let content_reader =
-            create_component!(ContentReader, [executor, rpc, store, payloads, exporter, fallback]);
+        let content_reader = create_component!(
+            ContentReader,
+            [executor, rpc, store, purged, payloads, exporter, fallback]
+        );
         Self {
             upload_relay: create_component!(UploadRelay, [rpc, payloads]),
             foreign_slots,

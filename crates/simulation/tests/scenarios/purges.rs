@@ -1,5 +1,7 @@
 //! Failure cases 25 and 32. The final checks show that no other version is harmed.
 
+use std::sync::Arc;
+
 use deltastore_model::{CopySource, ErrorCode, FilePath, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in};
 use deltastore_simulation::{Intent, IntentEntry, Machine, World};
@@ -15,12 +17,7 @@ async fn save_leak(world: &World, version_count: usize) -> (Vec<Version>, Vec<u8
     (versions, content, secret)
 }
 
-fn create_copy(
-    world: &World,
-    source: &Version,
-    content: Vec<u8>,
-    path: &str,
-) -> std::sync::Arc<Intent> {
+fn create_copy(world: &World, source: &Version, content: Vec<u8>, path: &str) -> Arc<Intent> {
     let copied_from = Some(CopySource { path: source.entry.path.clone(), id: source.id });
     let (path, content) = (FilePath::parse(path).unwrap(), Some(content.into()));
     world.create_intent(vec![IntentEntry { path, parents: Vec::new(), content, copied_from }])
@@ -66,7 +63,7 @@ fn case_32_purge_races_a_save_a_copy_and_a_delta_on_its_content() {
             content[draw_in(0..29_000)] ^= 1;
             intents.push(create_intent(world, Some(leak), content.clone()));
         }
-        let save = async |(index, intent): (usize, &std::sync::Arc<Intent>)| {
+        let save = async |(index, intent): (usize, &Arc<Intent>)| {
             sleep_ms(draw_in(0..400) as u64).await;
             attempt_save(world, ["a2", "b2", "c1"][index % 3], intent).await
         };
@@ -189,6 +186,40 @@ fn case_25_middle_links_are_purged_after_a_repair_and_newer_versions() {
         }
         for index in [14, 0, 30, 12, 5] {
             world.purge_version(&world.get_machine("a1"), &versions[index]).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn download_of_a_later_version_never_includes_a_purged_link_that_is_still_stored() {
+    check_scenario(&[1, 3], async |world| {
+        let (versions, mut content) = save_history(world, "a1", 1).await;
+        // The later version keeps this edit, so the leak is its base.
+        content.extend(draw_bytes(2000));
+        let secret = draw_bytes(200);
+        let intent = create_intent(world, versions.last(), [&secret[..], &content].concat());
+        let leak = retry_save(world, "a1", &intent).await;
+        let later = retry_save(world, "a1", &create_intent(world, Some(&leak), content)).await;
+        world.wait_until_settled().await;
+        let has_secret = async |machine: &Machine| {
+            let bytes = machine.read_first_chunk(&later).await.unwrap();
+            bytes.windows(100).any(|window| window == &secret[50..150])
+        };
+        // The nodes that do not own the content cache this chunk.
+        let machines = world.list_site_machines("b");
+        for machine in &machines {
+            assert!(has_secret(machine).await, "node={}", machine.name);
+        }
+        // Site b commits the record, which gets no number, so nothing is erased.
+        let _block = world.block_messages(|message| {
+            *message.sender.site == *"b" && *message.receiver.site == *"a"
+        });
+        assert!(world.purge_version(&world.get_machine("a1"), &leak).await.is_err());
+        sleep_ms(20_000).await;
+        for machine in &machines {
+            let result = world.read_version(machine, leak.id).await;
+            assert_eq!(result.unwrap_err().code, ErrorCode::Purged, "node={}", machine.name);
+            assert!(!has_secret(machine).await, "node={}", machine.name);
         }
     });
 }
