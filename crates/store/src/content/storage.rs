@@ -247,11 +247,7 @@ impl Writer<'_> {
         attachment: SyncedAttachment,
         checksum: [u8; 8],
     ) -> Result<Entry> {
-        if let Err(error) = self.check_tombstones(id, &header) {
-            // The file is durable, so a power loss would undo a removal that is not.
-            drop(attachment);
-            return self.storage.log.sync_removals().and(Err(error));
-        }
+        self.check_tombstones(id, &header)?;
         let create_header = |id| header.with_attachment(Attachment { id, checksum });
         let update = Update::prepare(self.storage, &LogRecord::Content { id, header })?;
         let encode_record = |attachment_id| {
