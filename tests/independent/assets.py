@@ -87,7 +87,10 @@ def create_asset(suffix: str) -> bytes:
         return encode_png(PNG_SIGNATURE + encode_chunk(b"IHDR", fields), rows)
     if suffix == ".zip":
         return encode_zip({f"member{index}": generate_bytes(200_000) for index in range(2)})
-    return run_zstd(generate_bytes(400_000)) if suffix == ".zst" else generate_bytes(20_000)
+    if suffix == ".zst":
+        return run_zstd(generate_bytes(400_000))
+    # Without NUL bytes, `resolve` would merge the file as text.
+    return generate_bytes(20_000).replace(b"f", b"\0")
 
 
 def edit_asset(content: bytes) -> bytes:

@@ -24,6 +24,8 @@ def parse_counters(text: str) -> list[int]:
 
 
 def edit_text_file(workspace: Workspace) -> None:
+    if workspace.state.get("pending"):
+        workspace.update_state(is_resolving=False)
     if not workspace.prepare_directory():
         return
     file = workspace.root / FILE_NAME

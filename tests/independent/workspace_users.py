@@ -47,12 +47,12 @@ def remove_file(workspace: Workspace, file: Path) -> None:
         file.parent.rmdir()
 
 
-def save_as_new_file(workspace: Workspace, file: Path, target: Path) -> None:
-    """Writes an edit of `file` under a new name, and sometimes removes the original."""
-    if not file.exists() or target.exists():
+def save_as_new_file(workspace: Workspace, file: Path, is_move: bool) -> None:
+    """Writes an edit of `file` under an unused name; under an earlier one it is a stale edit."""
+    if not file.exists():
         return
-    edit_file(workspace, target, file)
-    if random.random() < 0.5 and len(list(file.parent.iterdir())) > 1:
+    edit_file(workspace, file.with_stem(f"copy-{uuid.uuid4().hex[:8]}"), file)
+    if is_move:
         workspace.mark_unsaved(file)
         file.unlink()
         sync_directory(file.parent)
@@ -85,8 +85,7 @@ def edit_small_files(workspace: Workspace) -> None:
     if (files := workspace.list_files()) and random.random() < 0.3:
         remove_file(workspace, random.choice(files))
     if files and random.random() < 0.3:
-        file = random.choice(files)
-        save_as_new_file(workspace, file, choose_file(workspace, file.suffix))
+        save_as_new_file(workspace, random.choice(files), is_move=random.random() < 0.7)
     if random.random() < 0.3:
         sync_heads(workspace)
     workspace.store_files("save", "--allow-mass-deletion")
@@ -99,8 +98,8 @@ def edit_large_files(workspace: Workspace, samples: list[Path]) -> None:
             edit_file(workspace, workspace.root / sample.name, sample)
         if random.random() < 0.3:
             sample = random.choice(samples)
-            names = random.sample([sample.name, f"{sample.stem}-copy{sample.suffix}"], 2)
-            save_as_new_file(workspace, *(workspace.root / name for name in names))
+            copy = next(workspace.root.glob(f"copy-*{sample.suffix}"), None)
+            save_as_new_file(workspace, copy or workspace.root / sample.name, is_move=bool(copy))
         workspace.store_files("save")
 
 
