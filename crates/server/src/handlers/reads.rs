@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltastore_cluster::{Chunk, Node};
 use deltastore_model::api::*;
-use deltastore_model::{Content, ErrorCode, PathPrefix, Result, Version};
+use deltastore_model::{Content, ErrorCode, Result, Version};
 use deltastore_store::DeltaKinds;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,6 +13,7 @@ use hyper::StatusCode;
 use hyper::header::{ACCEPT_ENCODING, CONTENT_ENCODING, HeaderValue};
 
 use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size, look_up_versions};
+use super::disclosure::Viewer;
 use super::downloads::{convert_read_error, get_content, get_delta_kinds, get_format};
 use crate::http::*;
 use crate::service::Call;
@@ -176,7 +177,7 @@ pub async fn read_contents(call: &mut Call) -> HandlerResult {
     let reader = Arc::new(Reader {
         node: call.service.node.clone(),
         kinds: get_delta_kinds(call),
-        is_unrestricted: call.principal.can_read_all(&PathPrefix::parse("")?),
+        is_unrestricted: Viewer::new(call).is_unrestricted(),
     });
     // A list of codings is a library's default, and not all of those decode consecutive frames.
     let compresses = call.parts.headers.get(ACCEPT_ENCODING).is_some_and(|value| value == "zstd");
