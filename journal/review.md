@@ -1,8 +1,9 @@
 # Independent review
 
-The code was reviewed four times, by readers who wrote none of it, against the design's invariants, the style rules and the
+The code was reviewed five times, by readers who wrote none of it, against the design's invariants, the style rules and the
 documentation of what it depends on. The [second](#second-review) and the [third](#third-review) read what was left,
-and the [fourth](#fourth-review) the changes since `748b64b`. Each "Left as it is" describes the code at the time of its review.
+the [fourth](#fourth-review) the changes since `748b64b`, and the [fifth](#fifth-review) those since `49ab8a7`.
+Each "Left as it is" describes the code at the time of its review.
 
 Read in full: `cluster`; `server` except `openapi.rs` and the page's scripts; the workspace except `import` and `report`;
 the store's log, and its index's top level and manifest; the runtime's disk, TLS and receiving side; the client's HTTP
@@ -263,3 +264,52 @@ The first six were reproduced on a `dev` cluster.
 - A forged token delta of a few hundred bytes can still make a job hold 16 MiB of layouts, which admission does not count.
 - A token with only a read right can append to the depot log, by asking for times or releasing locks that it does not hold.
 - Python's `get_tag_entries` and `get_tree` do not say that the token hides files. They now raise an error.
+
+# Fifth review
+
+It covers the changes since `49ab8a7`, which add about 39,000 lines. It read about 13,000 lines, most of them where two new features meet.
+
+| | read | not read |
+|---|---|---|
+| `store` | the caches, cached heads, inserts, chains, exports, stored links, purge, erasure, recompression | replay, closed times, the catalog's locks |
+| `cluster` | preparing a save, pushes, forwarded deltas, chunks, purge, restore, the lock check; membership, delivery and the participant as diffs | the executor, hung disks, heads, the feed, trees, log transfers, repair |
+| `server` | the handlers of saves, staging, bases, reads, downloads, listings, changes, polls, purges and backups | tags, trees, configuration, the page |
+| `backup` | all, with its commands | |
+| `client` | downloads, saves, trials of bases, base copies, the layout file | resumable uploads, the transport, failover, branches |
+| `workspace` | saving, choosing bases, the sync and its planner, renames, the executor and its recovery, replacing a file | resolve, locks, undo, the state, the scan, the sync's target, similarity |
+| `delta` | the conversion of pieces with the token cache | the rest |
+
+`git-import`, the Python package, most of the CLI, `simulation` and `testkit` were only searched for duplicates and vocabulary, and the Rust among them for
+unused public items.
+
+## Findings that were fixed
+
+Each of the first three had a test that failed before its fix.
+
+| finding | fix | test |
+|---|---|---|
+| The download of a later version included a purged content as a link of its chain, until the holder had erased it, which a full disk delays indefinitely. The manual had this as a caveat. By reading, a node that had finished its own erasure could also cache such a chunk from a slower holder. | The serving node checks the links of every chunk, cached or not, against the purges, and then sends one encoding or the content. | `download_of_a_later_version_never_includes_a_purged_link_that_is_still_stored` |
+| An insert of a purged content synced its file, met the tombstone, and removed the file without syncing the directory. A power loss would bring the bytes back until the next start, on a node that reported them erased. | The removal is synced. | `case_32_purge_races_a_save_a_copy_and_a_delta_on_its_content`, unchanged |
+| A backup took its bases from parents and copy sources only. So every Save As became a snapshot, there and in a restored cluster: three similar files of 1 MiB took 3.0 MiB. | Without either, the base is the backup's newest content of that storage key. Four such files take under 1.1 MiB. | `test_files_stored_against_another_file_stay_deltas_in_a_backup` |
+| `DeltaCache::clear_deltas` had no caller, the test for an unrestricted token was written twice, and a test called its killed nodes `victim`. | Removed; shared; renamed. | |
+
+## Checked without a finding
+
+| subject | how | result |
+|---|---|---|
+| Cached heads | read against invariant 1 | A head enters the cache only after a rebuild matched its hash, and an insert that uses it checksums every link. Cached tokens rely on the format's rule that a piece has one token form. |
+| Purge against caches and early pushes | read | Every read checks the purges before any cache. The eraser clears a key's items again after the disks, and a pushed insert meets the tombstone. |
+| Save As against rights and locks | read | A base is a readable version or the user's own receipt. Every entry's path is in the lock check. A purged, lost or unreadable base gives a save without bases. |
+| Purge, Save As, clones and backups together | one run on nine nodes, after the fixes: six files of 24 MiB under one key, one purged, a clone at every node, two backups, a restore into two nodes, `backup purge` | Every other file was byte-identical, and the secret was in no new clone and not in the purged backup. The backup and each restored node held 25.5 MB. |
+| Structure | the duplicate finder, and a script over public items | 99 of 105 pairs match only in shape. The others are signatures, import lists and a test's field list. No source file has over 800 lines. |
+
+## Left as it is
+
+All were found by reading, and none was reproduced.
+
+- A backup still transfers a Save As whole, and encodes it locally. Its request can name a base only by a version.
+- A restore sends every content in the directory. After an interrupted run that includes contents whose versions are beyond the manifest. They become unnamed bytes, which
+  no purge can name.
+- A save of a purged content is stored or pushed before it is refused.
+- A workspace saves a copy of a purged file under a new storage key, without a warning, since a refused base never fails a save.
+- The pair of a storage key and a hash is a separate type alias in several crates.
