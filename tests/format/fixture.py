@@ -26,6 +26,7 @@ START_TIMEOUT_S = 90
 PATHS = ("game/level.bin", "game/notes.txt", "game/renamed.txt")
 COMPRESSED_PATHS = ("art/scene.gz", "art/scene.zst")
 TEXTURE_PATH = "art/wall.raw"
+SAVE_AS_PATHS = ("maps/castle.bin", "maps/castle_v2.bin")
 PURGED_PATH = "keys/config"
 PURGED_INDEXES = (0, 2)
 PURGED_SECRET = Random(4).randbytes(200)
@@ -112,6 +113,18 @@ def save_assets(cluster: Cluster) -> None:
     cluster.run_command("lock", "wall.raw", cwd=cluster.directory / "art")
 
 
+def save_as_new_file(cluster: Cluster) -> None:
+    """Save a file, and then an edit of it under another name, which is stored against it."""
+    workspace = cluster.directory / "maps"
+    workspace.mkdir()
+    cluster.run_command("init", "maps", cwd=workspace)
+    content = Random(5).randbytes(70_000)
+    for path in SAVE_AS_PATHS:
+        content += path.encode()
+        (cluster.directory / path).write_bytes(content)
+        cluster.run_command("save", "-m", "save as", cwd=workspace)
+
+
 def save_purge(cluster: Cluster) -> None:
     """Purge the snapshot and a middle link of a chain, and wait until both sites have erased them."""
     rng = Random(3)
@@ -167,8 +180,10 @@ def create_fixture(binary: str, output_directory: Path) -> None:
             else:
                 save_history(cluster)
                 save_assets(cluster)
+                save_as_new_file(cluster)
                 save_purge(cluster)
-                logs = read_logs(cluster, 0, (*PATHS, *COMPRESSED_PATHS, TEXTURE_PATH, PURGED_PATH))
+                paths = (*PATHS, *COMPRESSED_PATHS, TEXTURE_PATH, *SAVE_AS_PATHS, PURGED_PATH)
+                logs = read_logs(cluster, 0, paths)
                 for stem, value in (("versions", logs), ("decisions", read_decisions(cluster))):
                     text = json.dumps(value, separators=(",", ":"))
                     (output_directory / f"{stem}.json").write_text(text + "\n")

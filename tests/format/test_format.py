@@ -6,11 +6,22 @@ from pathlib import Path
 
 import pytest
 from blake3 import blake3
-from fixture import COMPRESSED_PATHS, PATHS, install_fixture, read_decisions, read_logs, run_cluster
+from fixture import (
+    COMPRESSED_PATHS,
+    PATHS,
+    PURGED_INDEXES,
+    PURGED_PATH,
+    PURGED_SECRET,
+    SAVE_AS_PATHS,
+    install_fixture,
+    read_decisions,
+    read_logs,
+    run_cluster,
+)
 
 
 @pytest.mark.parametrize(
-    "fixture_name", ["version-1", "version-2", "version-2-1d53aac", "version-3"]
+    "fixture_name", ["version-1", "version-2", "version-2-1d53aac", "version-3", "version-4"]
 )
 def test_released_data_opens_whole(tmp_path, fixture_name):
     binary, fixture = os.environ["DELTASTORE_BIN"], Path(__file__).parent / fixture_name
@@ -44,8 +55,9 @@ def test_released_data_opens_whole(tmp_path, fixture_name):
         assert cluster.save_file(PATHS[0], b"a later version", head_id) not in versions
 
 
-def test_token_chains_numbers_and_locks_open_whole(tmp_path):
-    binary, fixture = os.environ["DELTASTORE_BIN"], Path(__file__).parent / "version-3"
+@pytest.mark.parametrize("fixture_name", ["version-3", "version-4"])
+def test_token_chains_numbers_and_locks_open_whole(tmp_path, fixture_name):
+    binary, fixture = os.environ["DELTASTORE_BIN"], Path(__file__).parent / fixture_name
     install_fixture(binary, fixture, tmp_path)
     expected_tables = json.loads((fixture / "decisions.json").read_text())
     assert [len(table) for table in expected_tables] == [12, 1]
@@ -57,3 +69,19 @@ def test_token_chains_numbers_and_locks_open_whole(tmp_path):
             contents = cluster.run_command("inspect", path)["holders"][0]["contents"]
             # Only a token delta is this small.
             assert sum(item["stored_bytes"] < item["size"] / 10 for item in contents) == 3
+
+
+def test_save_as_and_purge_open_whole(tmp_path):
+    binary, fixture = os.environ["DELTASTORE_BIN"], Path(__file__).parent / "version-4"
+    install_fixture(binary, fixture, tmp_path)
+    with run_cluster(binary, tmp_path) as cluster:
+        holders = cluster.run_command("inspect", SAVE_AS_PATHS[1])["holders"]
+        depths = [sorted(item["depth"] for item in holder["contents"]) for holder in holders]
+        assert depths == [[0, 1], [0, 1]]
+        for site_index in range(2):
+            versions = read_logs(cluster, site_index, [PURGED_PATH])[PURGED_PATH].values()
+            assert sum(version.get("purged", False) for version in versions) == len(PURGED_INDEXES)
+        cluster.run_command("cluster", "status", "--wait", "90")
+    files = [path for path in tmp_path.glob("*/data/**/*") if path.is_file()]
+    assert files
+    assert [path for path in files if PURGED_SECRET[50:150] in path.read_bytes()] == []
