@@ -49,9 +49,9 @@ About 15 ms a seed. Each of these passed every test on real clusters.
 | Merges found no ancestor behind a rename, or a wrong one through a deletion | Ancestry follows copy sources and stops at deletions. |
 | `resolve --into` took a version behind a deletion, or one that a copy had replaced, for the parent of the edit | Neither counts as an origin of the content. |
 | With three heads, `--into` and a deletion beside two edits each dropped an edit | Other edits stay heads, or are merged. |
+| Seed 108570: `resolve` saved an unchanged working file that was older than every head, which undid them all. The renames only led there. | If it merges nothing, it takes the only content among the heads, or asks for `--take`. |
 
-The seeds below 12,000, on which these were found, pass. Of 10,000 fresh ones from 100,000 on, seed 108570 fails: two lines are missing from the newest version.
-Its cause is not known yet.
+These were found on the seeds below 12,000, and the last one on 10,000 fresh ones from 100,000 on.
 
 ## Cost
 

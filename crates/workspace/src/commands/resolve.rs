@@ -22,7 +22,9 @@ use crate::commands::status::collect_status;
 use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::history::collect_edited_contents;
-use crate::plan::resolve::{find_decided_heads, find_head, find_uncarried_head, plan_merges};
+use crate::plan::resolve::{
+    find_decided_heads, find_head, find_only_edit, find_uncarried_head, is_superseded, plan_merges,
+};
 use crate::plan::save::{check_message, plan_entry};
 use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::remote::depot::Depot;
@@ -194,9 +196,43 @@ async fn prepare_contents(
                 .await?;
             }
         }
-        _ => merge_files(workspace, depot, files, options, report).await?,
+        _ => {
+            merge_files(workspace, depot, files, options, report).await?;
+            update_superseded_files(workspace, depot, &shown, &colliding, options, report).await?;
+        }
     }
     Ok((shown.into_keys().collect(), colliding))
+}
+
+/// Gives each superseded working file of `shown` that was not merged the only content among its heads.
+/// With several contents it reports a failure.
+async fn update_superseded_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    shown: &HeadsByKey,
+    colliding: &BTreeSet<String>,
+    options: &ResolveOptions<'_>,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    let files = observe_keys(workspace, shown.keys().map(String::as_str))?;
+    for WorkingFile { key, file, local } in files.into_iter().filter(is_superseded) {
+        // A merge may have the content of an earlier version.
+        let is_merged =
+            report.merged.contains(&file.path) || find_decided_heads(&marked, &key).is_some();
+        if is_merged || (local.is_none() && colliding.contains(&key)) {
+            continue;
+        }
+        if let Some(head) = find_only_edit(&file.shown_heads) {
+            let opposing = BTreeSet::new();
+            let failures = take_head(workspace, depot, &key, head, &opposing, options.is_forced);
+            report.failures.extend(failures.await?);
+        } else if file.base.is_some() {
+            let message = "the working file is older than every head; choose one with --take ID";
+            report.failures.push(Failure { path: file.path, message: message.into() });
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether an earlier run of this command has saved the working files at or below `key`.

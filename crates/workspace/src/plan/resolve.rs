@@ -58,6 +58,21 @@ pub fn find_uncarried_head(working: &WorkingFile) -> Option<&Head> {
     edits.next().filter(|_| !holds_edit)
 }
 
+/// Returns whether `working` is an unchanged copy of a version that its conflicting heads have replaced.
+/// Saving it as their merge would undo every one of them.
+pub fn is_superseded(working: &WorkingFile) -> bool {
+    let heads = &working.file.shown_heads;
+    is_conflict(heads)
+        && !working.has_unsaved_work()
+        && heads.iter().all(|head| head.base.value != working.get_value())
+}
+
+/// Returns a head with content, if all such heads have one value.
+pub fn find_only_edit(heads: &[Head]) -> Option<&Head> {
+    let mut edits = heads.iter().filter(|head| head.base.value.is_some());
+    edits.next().filter(|first| edits.all(|head| head.base.value == first.base.value))
+}
+
 /// Returns the heads that the user has merged by deciding the conflict markers of `key`.
 pub fn find_decided_heads<'a>(
     marked: &'a BTreeMap<String, MarkedMerge>,

@@ -9,6 +9,7 @@ mod checks;
 mod cluster;
 mod faults;
 mod files;
+mod scenarios;
 mod steps;
 mod user;
 
@@ -44,11 +45,11 @@ struct Model {
     success_counts: BTreeMap<String, usize>,
 }
 
-fn run_seed(seed: u64) -> Option<BTreeMap<String, usize>> {
+fn create_model(seed: u64) -> Model {
     let store = Rc::default();
     let users = [("ann", 0), ("bob", 0), ("cy", 1)]
         .map(|(name, index)| User::new(name, PREFIXES[index], &store));
-    let mut model = Model {
+    Model {
         random: StdRng::seed_from_u64(seed),
         store,
         users: users.into(),
@@ -57,7 +58,11 @@ fn run_seed(seed: u64) -> Option<BTreeMap<String, usize>> {
         written_lines: BTreeSet::new(),
         steps: Vec::new(),
         success_counts: BTreeMap::new(),
-    };
+    }
+}
+
+fn run_seed(seed: u64) -> Option<BTreeMap<String, usize>> {
+    let mut model = create_model(seed);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let run = async {
         model.create_project().await;

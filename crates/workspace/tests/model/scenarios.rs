@@ -1,0 +1,69 @@
+//! Scripted histories that random seeds rarely reach.
+
+use deltastore_workspace::commands::{self, ResolveOptions, SyncOptions};
+use deltastore_workspace::{SaveReport, Selection};
+
+use crate::faults::Fault;
+use crate::user::User;
+use crate::{Model, PREFIXES, create_model};
+
+const PATH: &str = "a.txt";
+
+/// Saves each of `texts` concurrently, `None` as a deletion. Returns a user who was shown these heads
+/// and still has their parent.
+async fn create_conflict(texts: [Option<&str>; 2]) -> (Model, User) {
+    let mut model = create_model(1);
+    model.create_project().await;
+    model.has_faults = false;
+    let observer = User::new("dee", PREFIXES[0], &model.store);
+    model.sync_files(&observer, SyncOptions::default()).await;
+    for (user, text) in model.users.clone().iter().zip(texts) {
+        if let Some(text) = text {
+            user.files.write_file(PATH, text.into());
+        } else {
+            let removal = user.run_command(Fault::None, async |workspace, depot| {
+                commands::remove_paths(workspace, Some(depot), &[PATH.into()], false).await
+            });
+            removal.await.unwrap().unwrap();
+        }
+        model.save_files(user, Selection::select_all(), false).await;
+    }
+    model.sync_files(&observer, SyncOptions::default()).await;
+    (model, observer)
+}
+
+async fn resolve_file(user: &User, take: Option<String>) -> SaveReport {
+    let options = ResolveOptions { take, ..Default::default() };
+    let result = user.run_command(Fault::None, async |workspace, depot| {
+        commands::resolve_file(workspace, depot, PATH, &options).await
+    });
+    result.await.unwrap().unwrap()
+}
+
+fn read_head_texts(model: &Model) -> Vec<String> {
+    let store = model.store.borrow();
+    let tree = store.read_tree(PREFIXES[0], store.get_last_number());
+    let heads = tree[&format!("{}{PATH}", PREFIXES[0])].iter();
+    heads
+        .map(|head| String::from_utf8(store.contents[&head.hash.unwrap()].to_vec()).unwrap())
+        .collect()
+}
+
+#[tokio::test]
+async fn resolve_of_an_outdated_file_keeps_the_edit_beside_a_deletion() {
+    let (model, user) = create_conflict([None, Some("edit\n")]).await;
+    resolve_file(&user, None).await;
+    assert_eq!(read_head_texts(&model), ["edit\n"]);
+    assert_eq!(user.files.read_contents()[PATH], "edit\n");
+}
+
+#[tokio::test]
+async fn resolve_of_an_outdated_file_needs_a_choice_between_binary_heads() {
+    let (model, user) = create_conflict([Some("\0first"), Some("\0second")]).await;
+    let report = resolve_file(&user, None).await;
+    assert!(report.failures[0].message.contains("older than every head"));
+    assert_eq!(read_head_texts(&model), ["\0first", "\0second"]);
+    let id = user.get_status().conflicts[0].heads[1].id;
+    resolve_file(&user, Some(id.to_string())).await;
+    assert_eq!(read_head_texts(&model), ["\0second"]);
+}
