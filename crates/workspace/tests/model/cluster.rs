@@ -341,7 +341,8 @@ impl Cluster for MemoryCluster<'_> {
                 .hash,
             Some(version.content.hash)
         );
-        Ok(store.contents[&version.content.hash].clone())
+        let bytes = store.contents.get(&version.content.hash).cloned();
+        bytes.ok_or_else(|| ErrorCode::Purged.with_message("purged").into())
     }
 
     async fn download_files(

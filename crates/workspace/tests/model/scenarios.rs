@@ -1,5 +1,6 @@
 //! Scripted histories that random seeds rarely reach.
 
+use deltastore_model::ContentHash;
 use deltastore_workspace::commands::{self, ResolveOptions, SyncOptions};
 use deltastore_workspace::{SaveReport, Selection};
 
@@ -66,4 +67,34 @@ async fn resolve_of_an_outdated_file_needs_a_choice_between_binary_heads() {
     let id = user.get_status().conflicts[0].heads[1].id;
     resolve_file(&user, Some(id.to_string())).await;
     assert_eq!(read_head_texts(&model), ["\0second"]);
+}
+
+#[tokio::test]
+async fn resolve_with_a_purged_ancestor_writes_conflict_markers() {
+    let (model, user) = create_conflict([Some("first\n"), Some("second\n")]).await;
+    let hash = ContentHash::compute(user.files.read_contents()[PATH].as_bytes());
+    model.store.borrow_mut().contents.remove(&hash);
+    assert_eq!(resolve_file(&user, None).await.overlapping, [PATH]);
+    let text = &user.files.read_contents()[PATH];
+    assert!(text.contains("first\n") && text.contains("second\n"), "text={text:?}");
+}
+
+#[tokio::test]
+async fn resolve_of_three_heads_does_not_drop_the_undoing_of_a_shared_edit() {
+    let mut model = create_model(1);
+    model.create_project().await;
+    model.has_faults = false;
+    let [ann, bob] = [0, 1].map(|index| model.users[index].clone());
+    let dee = User::new("dee", PREFIXES[0], &model.store);
+    let save_edit = async |model: &mut Model, user: &User, old: &str, new: &str| {
+        user.files.write_file(PATH, user.files.read_contents()[PATH].replace(old, new));
+        model.save_files(user, Selection::select_all(), false).await;
+    };
+    save_edit(&mut model, &ann, "a.txt", "shared").await;
+    model.sync_files(&dee, SyncOptions::default()).await;
+    save_edit(&mut model, &ann, "3", "three").await;
+    save_edit(&mut model, &dee, "shared", "a.txt").await;
+    save_edit(&mut model, &bob, "6", "six").await;
+    assert_eq!(resolve_file(&bob, None).await.overlapping, [PATH]);
+    assert_eq!(read_head_texts(&model).len(), 3);
 }

@@ -1,6 +1,7 @@
 //! Merging the heads of a text file.
 
-use deltastore_client::{Result, TEXT_BYTES_MAX};
+use deltastore_client::{Result, TEXT_BYTES_MAX, ignore_error};
+use deltastore_model::{ErrorCode, VersionId};
 
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::{list_undecided_paths, load_constraints};
@@ -36,7 +37,8 @@ pub struct MergedHeads {
 }
 
 /// Merges `heads` of `key`. Returns `None` unless they are text with a common ancestor. With several
-/// such ancestors, every difference is an overlap.
+/// such ancestors, a later one for two of the heads, or a purged one, every difference is
+/// an overlap.
 pub async fn merge_heads(
     depot: &Depot<'_>,
     key: &str,
@@ -53,15 +55,22 @@ pub async fn merge_heads(
         _ => Result::Ok(None),
     };
     let log = depot.fetch_history(key).await?;
-    let ancestors = list_merge_bases(&log, &Vec::from_iter(heads.iter().map(|head| head.base.id)));
+    let ids = Vec::from_iter(heads.iter().map(|head| head.base.id));
+    let ancestors = list_merge_bases(&log, &ids);
     let Some(ancestor) = ancestors.first() else { return Ok(None) };
-    let Some((mut base, base_mode)) =
-        read_text(depot.prefix.get_relative_path(&ancestor.path), Base::from_version(ancestor))
-            .await?
-    else {
-        return Ok(None);
+    let ancestor_base = Base::from_version(ancestor);
+    let base_text = read_text(depot.prefix.get_relative_path(&ancestor.path), ancestor_base).await;
+    let (mut base, base_mode) = match ignore_error(base_text, ErrorCode::Purged)? {
+        Some(Some(text)) => text,
+        Some(None) => return Ok(None),
+        None => (Vec::new(), FileMode::from_attributes(&ancestor.attributes)),
     };
-    if ancestors.iter().any(|other| other.hash != ancestor.hash) {
+    // Against an earlier base, a head that undoes an edit shared with another head looks unchanged.
+    let has_other_base = |ids: &[VersionId]| {
+        list_merge_bases(&log, ids).iter().any(|other| other.hash != ancestor.hash)
+    };
+    let mut pairs = (0..ids.len()).flat_map(|right| (0..right).map(move |left| (left, right)));
+    if has_other_base(&ids) || pairs.any(|(left, right)| has_other_base(&[ids[left], ids[right]])) {
         base.clear();
     }
     let Some((bytes, mode)) = read_text(&heads[0].path, heads[0].base).await? else {
