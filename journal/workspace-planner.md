@@ -51,7 +51,11 @@ About 15 ms a seed. Each of these passed every test on real clusters.
 | With three heads, `--into` and a deletion beside two edits each dropped an edit | Other edits stay heads, or are merged. |
 | Seed 108570: `resolve` saved an unchanged working file that was older than every head, which undid them all. The renames only led there. | If it merges nothing, it takes the only content among the heads, or asks for `--take`. |
 
-These were found on the seeds below 12,000, and the last one on 10,000 fresh ones from 100,000 on.
+These were found on the seeds below 12,000, and the last one on 10,000 fresh ones from 100,000 on. Seed 207608 was a fault of the model's user, who saved a rename
+and then followed an earlier hint for its old path, which chose the new deletion. That user now waits for the next hint; no check changed.
+
+A review found two more in `merge_heads`: one base for three heads dropped the undoing of an edit that two of them shared, and a purged base failed the command.
+Both now merge against an empty base, so the user gets conflict markers.
 
 ## Cost
 

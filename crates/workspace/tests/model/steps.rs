@@ -148,6 +148,15 @@ impl Model {
 
     /// Does what the hint of `conflict` says, and never chooses a deletion.
     pub async fn resolve_conflict(&mut self, user: &User, conflict: &Conflict) {
+        // Saving a rename adds a deletion to the heads of its old path, which outdates the hint.
+        let has_deletion = |conflict: &Conflict| conflict.heads.iter().any(|head| head.deleted);
+        let shown = user.get_status().conflicts;
+        if self.is_lossless
+            && !has_deletion(conflict)
+            && shown.iter().any(|shown| shown.path == conflict.path && has_deletion(shown))
+        {
+            return;
+        }
         // `resolve` takes an edited file for one that was merged by hand.
         if self.is_lossless && user.get_status().files.iter().any(|file| file.path == conflict.path)
         {
