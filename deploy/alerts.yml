@@ -1,4 +1,4 @@
-# Prometheus rules for a scrape job named `deltastore`. docs/operations.md has the job.
+# Prometheus rules for a scrape job named `deltastore`. docs/operator/monitoring.md has the job.
 groups:
   - name: deltastore
     rules:

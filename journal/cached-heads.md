@@ -5,7 +5,7 @@ holders spent 0.7 to 0.8 s of CPU time on a save whose three hash passes take 24
 
 **Decision.** An insert rebuilds its content into one buffer, hashes each MiB while it is in the processor's cache, and leaves the buffer
 in the node's cache in place of the base. The next insert applies its delta to that buffer, and reads and checksums the links on its own
-thread meanwhile. All disks and components of a node share that cache. `docs/protocol.md` has the rules.
+thread meanwhile. All disks and components of a node share that cache. `docs/contributor/protocol.md` has the rules.
 
 ## Measured
 

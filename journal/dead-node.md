@@ -3,7 +3,7 @@
 **Problem.** A site holds each content once. In 748b64b every read of a dead node's share crossed the WAN again: three
 clones of 13 real-size files took 13.6, 10.1 and 7.6 s against 4.8 s, with 162, 199 and 124 MB.
 
-**Decision.** The fallback holder keeps what it fetches, and saves fetch no base. `docs/protocol.md` has the rules.
+**Decision.** The fallback holder keeps what it fetches, and saves fetch no base. `docs/contributor/protocol.md` has the rules.
 The second copy stays off, and parity is not built.
 
 ## Measured

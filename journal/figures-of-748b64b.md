@@ -3,7 +3,7 @@
 The current ones are in [performance.md](../docs/performance.md). Some options below, such as `--routing holder`, no longer exist.
 
 Each figure stands beside its goal, and one that does not reach it is marked **miss**.
-[benchmarks.md](../docs/benchmarks.md) describes the commands, the workloads and the latency limits.
+[benchmarks.md](../docs/contributor/benchmarks.md) describes the commands, the workloads and the latency limits.
 
 ## Setup
 
@@ -232,7 +232,7 @@ which varies from run to run with the placement of a few large histories.
 Virtual machines on AMD EPYC hosts, 80 ms and 200 Mbit/s between each pair of sites, HTTPS, one run each. Their network is
 tunnelled through their own cores: the LAN has a round trip of 3.4 ms and moves 55 to 200 MB/s, so the limits' 250 and 500 MB/s are out
 of reach. An `fdatasync` takes 1.0 ms, and the roofline of a small save is 96 ms. Speeds differ by up to twice between machines. The
-commands are in [benchmarks.md](../docs/benchmarks.md#separate-machines).
+commands are in [benchmarks.md](../docs/contributor/benchmarks.md#separate-machines).
 
 Three sites of three four-core machines, with the load at one site:
 

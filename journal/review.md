@@ -207,7 +207,7 @@ for a page may equal its bytes, so a frame that overlaps such a page is invalid 
 ## Left as it is
 
 - The benchmark's save limit counts changed bytes where the design has the delta's size, so it is more lenient on a limited WAN.
-  Its percentiles leave out failed operations. Both are in [benchmarks.md](../docs/benchmarks.md).
+  Its percentiles leave out failed operations. Both are in [benchmarks.md](../docs/contributor/benchmarks.md).
 - The fault harness checks the heads of the files that a listing shows, not that it shows every file. The simulation checks both.
 - The simulation's `TwoSites` accepts any reply from another site during a save. The inspection of the disks is the strict check.
 - While a node sheds load, eight slow TLS handshakes block its new connections for up to 10 s.

@@ -180,7 +180,7 @@ def test_only_a_bare_server_error_leaves_the_outcome_unknown(status, expected_co
 
 
 def test_documented_example(url, token, tmp_path):
-    page = (REPOSITORY / "docs/python.md").read_text()
+    page = (REPOSITORY / "docs/build/python.md").read_text()
     example = re.search(r"```python\n(.*?)```", page, re.DOTALL)[1]
     settings = {"DELTASTORE_URL": url, "DELTASTORE_TOKEN": token}
     environment = {

@@ -1,4 +1,4 @@
-"""A minimal encoder of docs/delta-format.md: raw frames, and copies at equal offsets."""
+"""A minimal encoder of docs/contributor/delta-format.md: raw frames, and same-offset copies."""
 
 import struct
 from zlib import crc32

@@ -1,4 +1,4 @@
-"""The encoder writes the test vectors of docs/delta-format.md, and copies unchanged blocks."""
+"""The encoder writes the test vectors of the delta format, and copies unchanged blocks."""
 
 from encoder import BLOCK_BYTES, encode_content, match_blocks
 

@@ -1,4 +1,4 @@
-"""A cluster that an earlier release has installed, as docs/operations.md describes."""
+"""A cluster that an earlier release has installed, as docs/operator/install.md describes."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-//! Backs a running cluster up into a directory, and restores it; see `docs/backup.md`.
+//! Backs a running cluster up into a directory, and restores it; see `docs/operator/backup.md`.
 //!
 //! A backup is the catalog and the content store of a node that holds everything, and a manifest
 //! that says how much of the catalog the last complete run covers. So it is incremental, verified at

@@ -282,7 +282,10 @@ impl Transport {
     }
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/transport.md")]
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange; see docs/contributor/transport.md"
+)]
 fn create_tls_config(options: &ClientOptions) -> Result<rustls::ClientConfig> {
     let mut roots = rustls::RootCertStore::empty();
     if let Some(pem) = &options.ca_certificate_pem {

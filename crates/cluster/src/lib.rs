@@ -1,8 +1,8 @@
 //! A node's distributed behavior: the save protocol, quorums, repair and membership.
 //!
 //! Everything here reaches the outside through `deltastore_runtime`, so the same code runs in
-//! production and in the deterministic simulation. `docs/protocol.md` explains the rules, and
-//! `docs/architecture.md` the components.
+//! production and in the deterministic simulation. `docs/contributor/protocol.md` explains the
+//! rules, and `docs/contributor/architecture.md` the components.
 
 mod api;
 mod audit;

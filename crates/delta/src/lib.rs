@@ -1,8 +1,9 @@
 //! The delta codec: encode, compose, apply and signatures.
 //!
 //! An *encoding* is a self-contained byte string: a delta against one base, or a snapshot.
-//! `docs/delta-format.md` specifies it. A [`Chain`] of encodings is a random-access view of the
-//! target of its first link, and verifies the checksum of every stored byte that it uses.
+//! `docs/contributor/delta-format.md` specifies it. A [`Chain`] of encodings is a random-access
+//! view of the target of its first link, and verifies the checksum of every stored byte that it
+//! uses.
 //!
 //! All functions block. Memory use does not depend on the size of the input, and only inputs
 //! larger than [`PART_BYTES`] use the rayon thread pool.

@@ -1,10 +1,10 @@
-//! The test vectors of `docs/delta-format.md`, read from that page.
+//! The test vectors of `docs/contributor/delta-format.md`, read from that page.
 
 mod common;
 
 use common::*;
 
-const SPECIFICATION: &str = include_str!("../../../docs/delta-format.md");
+const SPECIFICATION: &str = include_str!("../../../docs/contributor/delta-format.md");
 
 /// Returns the hexadecimal values of the lines that start with `name:`.
 fn list_values(name: &str) -> Vec<Vec<u8>> {

@@ -1,4 +1,4 @@
-//! The depot log, which orders changes and locks. `docs/depot-log.md` gives the rules.
+//! The depot log, which orders changes and locks. `docs/contributor/depot-log.md` gives the rules.
 //!
 //! The depots of one partition share one sequence of entries. Numbers, times and their digests
 //! belong to each depot.

@@ -36,7 +36,10 @@ fn describe_invalid<E: std::fmt::Display>(subject: &str) -> impl Fn(E) -> io::Er
 
 /// Offers X25519 and AES-128-GCM first, the fastest choices on processors with AES instructions.
 /// A server follows the client's order of suites and groups, so the slow P-384 is not accepted.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/transport.md")]
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange; see docs/contributor/transport.md"
+)]
 fn create_provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     let preferred = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;

@@ -178,10 +178,10 @@ mod tests {
 
     #[test]
     fn manual_names_every_route() {
-        let manual = include_str!("../../../docs/http-api.md");
+        let manual = include_str!("../../../docs/build/http-api.md");
         for route in ROUTES.iter() {
             let request = format!("`{} {}", route.method, route.path);
-            assert!(manual.contains(&request), "docs/http-api.md lacks {request}`");
+            assert!(manual.contains(&request), "docs/build/http-api.md lacks {request}`");
         }
     }
 }

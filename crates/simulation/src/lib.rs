@@ -1,4 +1,5 @@
-//! A seeded, deterministic simulation of a cluster of real nodes; see `docs/testing.md`.
+//! A seeded, deterministic simulation of a cluster of real nodes; see
+//! `docs/contributor/testing.md`.
 //!
 //! One seed runs on one thread, on tokio's virtual clock.
 

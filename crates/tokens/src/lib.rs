@@ -1,7 +1,8 @@
 //! Finds deflate and Zstandard streams in a content, and converts them to tokens and back.
 //!
 //! *Tokens* are a stream's literals, matches and code tables without their entropy coding. An edit
-//! changes every later bit of a stream, but few of its tokens. `docs/token-format.md` specifies them.
+//! changes every later bit of a stream, but few of its tokens. `docs/contributor/token-format.md`
+//! specifies them.
 //!
 //! [`scan_chunk`] cuts the streams into [`Piece`]s, which convert independently of each other. For
 //! a given piece, [`Piece::tokenize`] and [`Piece::restore`] are inverses in both directions, and

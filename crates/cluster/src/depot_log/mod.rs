@@ -1,4 +1,5 @@
-//! The depot log: numbers for changes, and locks. `docs/depot-log.md` explains the protocol.
+//! The depot log: numbers for changes, and locks. `docs/contributor/depot-log.md` explains the
+//! protocol.
 
 mod commands;
 mod leader;

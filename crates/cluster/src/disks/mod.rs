@@ -1,4 +1,5 @@
-//! The content disks of a node, each with a `ContentStore` of its own. See `docs/content-disks.md`.
+//! The content disks of a node, each with a `ContentStore` of its own. See
+//! `docs/contributor/content-disks.md`.
 
 mod closable;
 mod disk;

@@ -1,7 +1,7 @@
 //! Token deltas: deltas between the token forms of two contents that hold compressed streams.
 //!
 //! Like any delta, a token delta turns the bytes of its base into the bytes of its target, whatever
-//! form the base is stored in. `docs/token-format.md` specifies it.
+//! form the base is stored in. `docs/contributor/token-format.md` specifies it.
 
 mod boundary;
 mod convert;

@@ -1,4 +1,4 @@
-//! A decoder written from `docs/delta-format.md`, sharing no code with the crate.
+//! A decoder written from `docs/contributor/delta-format.md`, sharing no code with the crate.
 //! It panics on invalid input.
 
 const WINDOW_BYTES: usize = 1 << 20;

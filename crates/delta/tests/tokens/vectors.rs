@@ -1,9 +1,9 @@
-//! The test vectors of `docs/token-format.md`, read from that page.
+//! The test vectors of `docs/contributor/token-format.md`, read from that page.
 
 use crate::common::apply_delta;
 use crate::reference;
 
-const SPECIFICATION: &str = include_str!("../../../../docs/token-format.md");
+const SPECIFICATION: &str = include_str!("../../../../docs/contributor/token-format.md");
 
 #[test]
 fn both_decoders_reproduce_the_vectors() {

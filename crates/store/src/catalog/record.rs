@@ -1,4 +1,4 @@
-//! The payloads of the catalog's log. `docs/storage-format.md` gives the layout.
+//! The payloads of the catalog's log. `docs/contributor/storage-format.md` gives the layout.
 //!
 //! A change is one atomic batch: a record with its header and first entry, then one record for
 //! each further entry, so that one version is read and verified without the others.

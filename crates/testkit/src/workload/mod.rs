@@ -1,5 +1,5 @@
-//! Seeded file histories. `docs/benchmarks.md` states the parameters; a change to any of them makes
-//! earlier figures incomparable.
+//! Seeded file histories. `docs/contributor/benchmarks.md` states the parameters; a change to any
+//! of them makes earlier figures incomparable.
 
 mod content;
 mod editor;

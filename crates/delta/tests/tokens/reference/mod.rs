@@ -1,5 +1,5 @@
-//! A second decoder of token deltas, written from `docs/token-format.md`. It shares no code with the
-//! product, works one bit at a time, and assumes valid input.
+//! A second decoder of token deltas, written from `docs/contributor/token-format.md`. It shares no
+//! code with the product, works one bit at a time, and assumes valid input.
 
 mod deflate;
 mod zstandard;
