@@ -125,11 +125,15 @@ pub fn plan_entry(prefix: &Prefix, unsaved: WorkingFile) -> Result<PendingEntry>
         Some(local) if is_new && file.source.is_none() => local.location.clone(),
         _ => file.path.clone(),
     };
-    // An edit on top of a restored version is an ordinary edit of its parent.
-    let source = file
-        .source
-        .clone()
-        .filter(|source| value.is_some_and(|value| is_new || value.content == source.content));
+    // An edit on top of a restored version is an ordinary edit of its parent. An edit of
+    // another file keeps its source, or a merge would take the parent for its ancestor.
+    let is_other_file = |source: &VersionReference| {
+        prefix.find_key(&source.path).is_some_and(|key| key != fold_path(&path))
+    };
+    let source = file.source.clone().filter(|source| {
+        value
+            .is_some_and(|value| is_new || value.content == source.content || is_other_file(source))
+    });
     let is_copy = source.is_some();
     let origin = source.or(prefix.create_reference(&path, file.base)?);
     let (parents, base_id) = (file.get_parents(), file.get_base_id());

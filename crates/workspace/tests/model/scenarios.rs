@@ -98,3 +98,22 @@ async fn resolve_of_three_heads_does_not_drop_the_undoing_of_a_shared_edit() {
     assert_eq!(resolve_file(&bob, None).await.overlapping, [PATH]);
     assert_eq!(read_head_texts(&model).len(), 3);
 }
+
+#[tokio::test]
+async fn an_edited_file_that_replaces_another_keeps_its_copy_source() {
+    let mut model = create_model(1);
+    model.create_project().await;
+    model.has_faults = false;
+    let user = model.users[0].clone();
+    let renames = user.run_command(Fault::None, async |workspace, depot| {
+        commands::move_path(workspace, Some(depot), PATH, "xa.txt").await?;
+        commands::move_path(workspace, Some(depot), "b.txt", PATH).await
+    });
+    renames.await.unwrap().unwrap();
+    user.files.write_file(PATH, "edit\n".into());
+    model.save_files(&user, Selection::select_all(), false).await;
+    let store = model.store.borrow();
+    let tree = store.read_tree(PREFIXES[0], store.get_last_number());
+    let source = tree["game/main/a.txt"][0].copied_from.as_ref();
+    assert_eq!(source.map(|source| source.path.as_str()), Some("game/main/b.txt"));
+}
