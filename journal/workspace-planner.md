@@ -52,6 +52,8 @@ About 15 ms a seed. Each of these passed every test on real clusters.
 | Seed 108570: `resolve` saved an unchanged working file that was older than every head, which undid them all. The renames only led there. | If it merges nothing, it takes the only content among the heads, or asks for `--take`. |
 | Seed 307744: an edited file that was moved onto a tracked path was saved as an edit of the replaced file, so a merge took that for its ancestor and dropped lines. | It keeps its copy source. |
 
+Seed 407866 still fails: after a killed `resolve`, and a `mv` away and back, the next `resolve` keeps one head without merging the other.
+
 These were found on the seeds below 12,000, and the last two among 35,000 fresh ones. Seed 207608 was a fault of the model's user, who saved a rename
 and then followed an earlier hint for its old path, which chose the new deletion. That user now waits for the next hint; no check changed.
 
