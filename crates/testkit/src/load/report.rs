@@ -221,8 +221,9 @@ impl LoadReport {
         let mut errors = self.errors.iter();
         let (name, errors) = errors.find(|(name, _)| {
             let code = name.split_once(' ').map_or("", |(_, code)| code);
-            let is_capacity = [Failure::BACKLOG, "insufficient_storage"].contains(&code);
-            !is_capacity && !Failure::new(code, "").is_transient()
+            // A replayed change does not stage again when its holder fails.
+            let explained_codes = [Failure::BACKLOG, "insufficient_storage", "receipt_expired"];
+            !explained_codes.contains(&code) && !Failure::new(code, "").is_transient()
         })?;
         Some(format!("{name}: {}", errors.first_message))
     }
