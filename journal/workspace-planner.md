@@ -51,10 +51,9 @@ About 15 ms a seed. Each of these passed every test on real clusters.
 | With three heads, `--into` and a deletion beside two edits each dropped an edit | Other edits stay heads, or are merged. |
 | Seed 108570: `resolve` saved an unchanged working file that was older than every head, which undid them all. The renames only led there. | If it merges nothing, it takes the only content among the heads, or asks for `--take`. |
 | Seed 307744: an edited file that was moved onto a tracked path was saved as an edit of the replaced file, so a merge took that for its ancestor and dropped lines. | It keeps its copy source. |
+| Seed 407866: after a killed `resolve`, a `mv` away and back made the unwritten merge count as decided, so one head was kept unmerged. | Only a record with heads is a decision. |
 
-Seed 407866 still fails: after a killed `resolve`, and a `mv` away and back, the next `resolve` keeps one head without merging the other.
-
-These were found on the seeds below 12,000, and the last two among 35,000 fresh ones. Seed 207608 was a fault of the model's user, who saved a rename
+These were found on the seeds below 12,000, and the last three among 45,000 fresh ones. At that rate, more remain. Seed 207608 was a fault of the model's user, who saved a rename
 and then followed an earlier hint for its old path, which chose the new deletion. That user now waits for the next hint; no check changed.
 
 A review found two more in `merge_heads`: one base for three heads dropped the undoing of an edit that two of them shared, and a purged base failed the command.

@@ -2,7 +2,7 @@
 
 use deltastore_model::ContentHash;
 use deltastore_workspace::commands::{self, ResolveOptions, SyncOptions};
-use deltastore_workspace::{SaveReport, Selection};
+use deltastore_workspace::{Depot, SaveReport, Selection, Workspace};
 
 use crate::faults::Fault;
 use crate::user::User;
@@ -116,4 +116,25 @@ async fn an_edited_file_that_replaces_another_keeps_its_copy_source() {
     let tree = store.read_tree(PREFIXES[0], store.get_last_number());
     let source = tree["game/main/a.txt"][0].copied_from.as_ref();
     assert_eq!(source.map(|source| source.path.as_str()), Some("game/main/b.txt"));
+}
+
+#[tokio::test]
+async fn resolve_merges_after_a_killed_resolve_and_a_rename_away_and_back() {
+    let texts = ["a.txt\none\n2\n3\n4\n5\n6\n", "a.txt\n1\n2\n3\n4\n5\nsix\n"];
+    for action_count in 0..12 {
+        let (model, _) = create_conflict(texts.map(Some)).await;
+        let (user, options) = (&model.users[1], ResolveOptions::default());
+        let resolve = async |workspace: &mut Workspace, depot: &Depot<'_>| {
+            commands::resolve_file(workspace, depot, PATH, &options).await
+        };
+        user.run_command(Fault::KillAfter(action_count), resolve).await;
+        let renames = user.run_command(Fault::None, async |workspace, depot| {
+            commands::move_path(workspace, Some(depot), PATH, "xa.txt").await?;
+            commands::move_path(workspace, Some(depot), "xa.txt", PATH).await
+        });
+        renames.await.unwrap().unwrap();
+        user.run_command(Fault::None, resolve).await;
+        let expected = ["a.txt\none\n2\n3\n4\n5\nsix\n"];
+        assert_eq!(read_head_texts(&model), expected, "action_count={action_count}");
+    }
 }

@@ -7,7 +7,7 @@ use crate::commands::executor::execute_plan;
 use crate::commands::observe::{list_undecided_paths, load_constraints};
 use crate::commands::resolve::ResolveOptions;
 use crate::plan::history::list_merge_bases;
-use crate::plan::resolve::{create_merge_write, list_mergeable_heads};
+use crate::plan::resolve::{create_merge_write, find_decided_heads, list_mergeable_heads};
 use crate::plan::text::{MergedText, has_conflict_markers, merge_modes, merge_texts};
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
@@ -115,7 +115,7 @@ pub async fn merge_files(
         let heads = match is_undecided {
             true => options.tool.filter(|_| !heads.is_empty()).map(|_| heads),
             false => list_mergeable_heads(&working)
-                .filter(|_| recorded.is_none_or(|merge| !merge.is_written)),
+                .filter(|_| find_decided_heads(&marked, &working.key).is_none()),
         };
         let merged = match heads {
             Some(heads) => merge_heads(depot, &working.key, &heads).await?,
