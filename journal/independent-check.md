@@ -2,8 +2,91 @@
 
 The product's own harnesses share its client, its types and its authors' assumptions. This check was
 written from the documents alone, by models that had written none of the product: `tests/independent`
-has its own HTTP client, delta encoder and checker. Its tests corrupt a correct record in over 100 ways, and each must be
+has its own HTTP client, delta encoder and checker. Its tests corrupt a correct record in over 120 ways, and each must be
 reported.
+
+## Purges, restores, merges and locked saves
+
+A model that had written none of the product extended the check to what 0.3.0 adds, which gives 36 checks.
+
+| promise | check |
+|---|---|
+| A save over another user's lock gets 423 at every node of a site that lists the lock, and stores nothing | `invalid_requests`, `refusals` |
+| After a purge's 201, every connected node answers 410, and no node's files have the bytes. No other version is refused or harmed | `purges`, `durability` |
+| A backup taken under faults restores into another shape with the same versions, numbers, times and tags; changes are whole | `restores` |
+| A merge of text keeps each parent's edits, and no version has conflict markers | `text_merges` |
+| A killed and repeated branch has each file once; all but its last change are incomplete, and a clone of one exits with 3 | `branches` |
+| Paged heads are the heads, once each, also for a file with 600 | `heads` |
+| A copy or a move with an edit is stored as the working file | `workspace_versions`, `contents` |
+| During a fault, `status --remote`, `edit`, `revert`, `diff`, `log`, `heads`, `changes`, `show` and `locks` succeed too, and no command on small files waits 15 s | `availability` |
+
+The last rule closes a gap: a command that hung until its fault ended used to be exempt, because it overlapped the end.
+
+### Findings on one machine
+
+Four runs of 75 s on `deltastore dev`, with a paused and a killed node, and a few commands by hand.
+
+| finding | state |
+|---|---|
+| 1. A node that resumed from a pause stored a save over another user's lock, in both runs on that build. It asked only its own stale replica. | fixed in `296db16` |
+| 2. `resolve` of three text heads used one base for all. If one head reverted an edit that it shared with another, the edit returned, with status 0. Found by reading, and reproduced. | fixed: the user gets conflict markers |
+| 3. If the merge base is purged, `resolve` exits with 1 until `--take` is given. `revert` and `diff` of a file whose parent is purged exit with 1. | `resolve` is fixed; `revert` and `diff` are not |
+| 4. After a killed `lock` of a new file, `unlock` exits with 1 if no lock was taken. | left; the check accepts this one message |
+| 5. With three users who edit separate lines and all resolve at once, about 65 of 100 merges mark overlaps, probably because they have several bases. | left; safe |
+| 6. With one purge a second, one of four backups gave up after 8 attempts, and said so. | left |
+
+The check was wrong once: a save that timed out at a paused node was processed after the lock's release. Such a save may now become a version; a 201 is still a violation.
+
+### Method on separate machines
+
+Three sites of three eight-core virtual machines, 80 ms apart at 1 Gbit/s, with TLS. One node of each site had three content directories. Each site had a client with the HTTP load and seven
+workspaces. A fourth client had seven more, and lost power four times. The workspaces edit small files, a text file, and a PNG, a zip, a compressed `.blend` and an FBX of 11 to 33 MB that real programs wrote.
+The load lasted 368 s.
+
+| fault, each for 4 to 25 s, with about 4 s between two | count |
+|---|---|
+| pause; kill | 1 node and 1 site; 1 node |
+| power loss | 1 node; 1 site; all nodes |
+| partition between sites | 1 isolated site; 1 that cannot send; 1 cut link |
+| partition inside a site | 1 node from its site; 1 node from all nodes |
+| clock jump of a site | 30 days ahead; 1 hour back |
+| full disks | 1 node; 1 site |
+| disk faults, at one site | 1 content directory deleted under load; 1 erased node |
+
+Two backups began under these faults. After the load, up to 80 versions of the workspaces were purged, and one backup was continued. Each was restored into a cluster of two sites, with one
+and with four nodes each, by a `restore` that was killed and repeated. Every version was read through each original node, and through one node of each restored cluster.
+
+### First run, on `ae58c61`
+
+320,172 requests and commands saved 46,488 versions, and 320 purges were confirmed. **No check found a lost content, or a wrong byte, head, number, tree, tag or lock.** Of 336 saves over a lock,
+332 got 423, two 503 and two no reply. The nodes' files had 1,644 markers of versions that were not purged, and none of a purged one. Both restores were complete. There were 26 reports:
+
+| reports | cause | change |
+|---|---|---|
+| 3 of `purges` | With one link cut, a node at its other end served a purged content up to 0.4 s after the 201. The manual excepts a node that is "cut off"; this one still reached the third site. | The record of faults now lists both sites as `disconnected`. |
+| 17 of `working_files`, `workspace_versions` and `synced_trees` | The raw files were hex text. `resolve` wrote conflict markers, and `save` then stored nothing, with status 3, as documented. | They have NUL bytes. |
+| 2 of `workspace_versions` | The artist wrote an old content at a path that a move had emptied, which is a stale edit by design. | Copies get unused names, and the samples are not moved. |
+| 4 of `availability` | `rm` refused a file with unsaved changes; the check repeated a `resolve` that was complete, with a new message. | `rm` and `mv`, which use no network, are exempt again. |
+
+The first attempt at the restores failed, because the script started the second `restore` before the killed one had exited.
+
+### Final run, on `3279bc3`
+
+The run was made once, with the same faults. 307,083 requests and commands saved 44,785 versions, and 254 purges were confirmed. **33 of the 36 checks found no violation. No content was lost,
+but one answer was wrong.** No check was changed afterwards, so a new run may report the last two rows again.
+
+| reports | cause | state |
+|---|---|---|
+| 2 of `synced_trees` | While all disks of its site were full, a plain `sync` twice exited with 0 and reported change 576 without later changes. Its tree still had a file that another site had deleted by that number. The next `sync` after the fault removed it. `sync --at` and `--change` were right meanwhile. A guess: the position and the feed came from different replicas. | a fault of the product; open when this was written |
+| 3 of `availability` | With one link cut, a content was saved and purged at one end within 0.5 s. A node at the other end answered 503 for it, not 410, for at least 5 s. | left; no wrong bytes |
+| 3 of `availability` | `resolve` exited with 1 and asked for `--take`, because the working file was older than every head. | intended; the check does not model it |
+| 2 of `workspace_versions` | In that state, with one head beside a deletion, `resolve` stored that head's content and not the working file. | intended; the check does not model it |
+
+Of 275 saves over a lock, 269 got 423 and 6 no reply. The nodes' files had 1,573 markers of other versions, and none of a purged one. Both restored clusters, of 27,995 and 46,923 versions, passed `restores` and `verify`.
+The first of those backups had warned that two sites did not answer.
+
+Not covered: membership changes, old or corrupt disks, a hung disk, a destroyed site, packet loss, `force=true`, `backup purge` and `--undo-purge`, workspaces after a restore, a `sync` that meets a
+purged head under load, a `sync` that moves an unsaved edit, and all that [is listed below](#not-checked) but `branch`, `edit` and `revert`.
 
 ## Workspaces, the depot log and availability
 
