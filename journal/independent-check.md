@@ -82,6 +82,9 @@ but one answer was wrong.** No check was changed afterwards, so a new run may re
 | 3 of `availability` | `resolve` exited with 1 and asked for `--take`, because the working file was older than every head. | intended; the check does not model it |
 | 2 of `workspace_versions` | In that state, with one head beside a deletion, `resolve` stored that head's content and not the working file. | intended; the check does not model it |
 
+The poll that `sync` and `clone` use now reports only a number that a whole quorum has applied (`find_quorum_number`), not the highest of one replica.
+That is the likely cause of the `synced_trees` reports. The check was not repeated after the fix.
+
 Of 275 saves over a lock, 269 got 423 and 6 no reply. The nodes' files had 1,573 markers of other versions, and none of a purged one. Both restored clusters, of 27,995 and 46,923 versions, passed `restores` and `verify`.
 The first of those backups had warned that two sites did not answer.
 

@@ -7,14 +7,18 @@ use deltastore_model::{ChangeNumber, ErrorCode, NumberQuery, NumberedChange, Res
 use deltastore_runtime::Priority;
 use deltastore_store::Catalog;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::commands::Command;
 use super::state::DepotLog;
 use crate::replication::LearnLog;
-use crate::rpc::{Failure, FanOut, Outcome, Peer, REQUEST_TIMEOUT, Request, View, retry_until};
+use crate::rpc::{
+    Failure, FanOut, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until,
+};
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a read waits for a quorum to apply a number that one replica has applied.
+const QUORUM_APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause between two index lookups of a long poll.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -91,6 +95,20 @@ impl DepotLog {
         known.is_some_and(|(id, closed_time_us)| id == start_id && closed_time_us >= time_us)
     }
 
+    /// Returns the answers of a quorum of this site.
+    async fn gather_answers(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        depot: &str,
+        query: NumberQuery,
+        announcement: Option<LearnLog>,
+    ) -> Outcome<Replies<Option<NumberedChange>>> {
+        let request = FindNumber { depot: depot.into(), query, announcement, after: None };
+        let ask = |peer: Arc<Peer>| self.rpc.call_peer(view, &peer, request.clone());
+        let target = (view.get_site(), view.layout.get_partition(depot));
+        self.rpc.gather_quorum(view, target, FanOut::Minimal, ask).await
+    }
+
     /// Returns the highest answer of a quorum of this site.
     async fn read_local_quorum(
         self: &Arc<Self>,
@@ -99,10 +117,7 @@ impl DepotLog {
         query: NumberQuery,
         announcement: Option<LearnLog>,
     ) -> Outcome<Option<Located>> {
-        let request = FindNumber { depot: depot.into(), query, announcement, after: None };
-        let ask = |peer: Arc<Peer>| self.rpc.call_peer(view, &peer, request.clone());
-        let target = (view.get_site(), view.layout.get_partition(depot));
-        let replies = self.rpc.gather_quorum(view, target, FanOut::Minimal, ask).await?;
+        let replies = self.gather_answers(view, depot, query, announcement).await?;
         let answers = replies.into_iter().filter_map(|(peer, found)| Some((peer, found?)));
         Ok(answers.max_by_key(|(peer, change)| (change.number, peer.is_self)))
     }
@@ -160,6 +175,46 @@ impl DepotLog {
             |_| async { self.read_local_quorum(&self.rpc.get_view(), depot, query, None).await };
         let found = retry_until(Instant::now() + REQUEST_TIMEOUT, read).await?;
         Ok(found.map(|(_, change)| change))
+    }
+
+    /// Returns whether a quorum of this site applies `number` within `QUORUM_APPLY_TIMEOUT`.
+    async fn wait_for_quorum(&self, view: &Arc<View>, depot: &str, number: ChangeNumber) -> bool {
+        let (query, after) = (NumberQuery::Last, number.checked_sub(1));
+        let request = FindNumber { depot: depot.into(), query, announcement: None, after };
+        let (site, partition) = (view.get_site(), view.layout.get_partition(depot));
+        let ask = |peer: Arc<Peer>| self.rpc.call_peer(view, &peer, request.clone());
+        let is_quorum = |replies: &Replies<Option<NumberedChange>>| {
+            site.has_quorum(partition, |name| {
+                replies.iter().any(|(peer, last)| {
+                    peer.name == *name && last.is_some_and(|last| last.number >= number)
+                })
+            })
+        };
+        let gather = self.rpc.gather_replies(view.get_replicas(site, partition), ask, is_quorum);
+        timeout(QUORUM_APPLY_TIMEOUT, gather).await.is_ok_and(|replies| is_quorum(&replies))
+    }
+
+    /// Returns a recent number that a whole quorum of this site has applied, so that every later
+    /// listing or feed includes its changes. `NumberQuery::Last` may be on one replica only.
+    pub async fn find_quorum_number(self: &Arc<Self>, depot: &str) -> Result<NumberedChange> {
+        let find = |_| async {
+            let view = self.rpc.get_view();
+            let replies = self.gather_answers(&view, depot, NumberQuery::Last, None).await?;
+            let answers = Vec::from_iter(replies.into_iter().map(|(_, last)| last));
+            let get_number = |last: &Option<NumberedChange>| last.map(|last| last.number);
+            let lowest = answers.iter().copied().min_by_key(get_number).flatten();
+            let highest = match answers.into_iter().max_by_key(get_number).flatten() {
+                Some(highest) => highest,
+                None => self.locate_number(depot, NumberQuery::Last).await?.1,
+            };
+            if get_number(&lowest) == Some(highest.number)
+                || self.wait_for_quorum(&view, depot, highest.number).await
+            {
+                return Ok(highest);
+            }
+            lowest.ok_or(Failure::NotReady)
+        };
+        Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, find).await?)
     }
 
     /// Numbers what this site and a majority of sites hold of `depot`, and returns the last number.

@@ -22,6 +22,11 @@ impl Node {
         Ok(self.records.depot_log.locate_number(depot, query).await?.1)
     }
 
+    /// Returns a recent number whose changes every later listing or feed of this site includes.
+    pub async fn find_quorum_number(&self, depot: &str) -> Result<NumberedChange> {
+        self.records.depot_log.find_quorum_number(depot).await
+    }
+
     /// Returns the answer to `query` if this site knows it, without asking another site.
     pub async fn find_local_number(
         &self,

@@ -74,7 +74,8 @@ pub async fn poll_depot(call: &mut Call) -> HandlerResult {
     };
     let last = match &depot {
         Some(depot) if !request.keeps_position => {
-            find_position(call, depot, NumberQuery::Last).await.ok()
+            let last = timeout(LOG_TIMEOUT, call.service.node.find_quorum_number(depot)).await;
+            last.ok().and_then(Result::ok).map(describe_position)
         }
         _ => None,
     };
@@ -86,7 +87,11 @@ pub async fn poll_depot(call: &mut Call) -> HandlerResult {
     let (continuity, feeds) = (continuity.unwrap_or(Continuity::Unknown), feeds?);
     let position = match request.keeps_position {
         true => request.position.filter(|_| continuity == Continuity::Intact),
-        false => last,
+        // The feeds may lack the changes of an intact position above `last`, so neither is reported.
+        false => last.filter(|last| {
+            continuity != Continuity::Intact
+                || request.position.is_none_or(|known| known.number <= last.number)
+        }),
     };
     let heads = feeds.iter().flatten().flat_map(|feed| &feed.files).flat_map(|file| &file.heads);
     let ids = BTreeSet::from_iter(heads.map(|head| head.change).chain(request.unnumbered));

@@ -116,6 +116,15 @@ impl World {
         self.observe_answer(depot, machine.send_request(("long poll", 0), request).await)
     }
 
+    pub async fn find_quorum_number(
+        &self,
+        machine: &Machine,
+        depot: &str,
+    ) -> Result<NumberedChange> {
+        let request = async |node: Arc<Node>| node.find_quorum_number(depot).await;
+        self.observe_answer(depot, machine.send_request(("quorum number", 0), request).await)
+    }
+
     fn observe_answer(
         &self,
         depot: &str,

@@ -107,6 +107,33 @@ fn every_site_gets_numbers_unasked_also_after_the_loss_of_the_leading_site() {
     });
 }
 
+#[test]
+fn quorum_number_excludes_a_number_that_only_one_replica_has_applied() {
+    check_scenario(&[3, 3, 3], async |world| {
+        let [(_, first), _, (site, third)] = list_candidates(world);
+        let machine = world.get_machine(&third);
+        let find_quorum_number = async || {
+            retry_request(async || world.find_quorum_number(&machine, "depot").await).await
+        };
+        save_version(world, &first, None).await;
+        sleep_ms(5000).await;
+        assert_eq!(find_quorum_number().await.number, 1);
+        let leading_name = third.clone();
+        let block = world.block_messages(move |message| {
+            [LEARN_LOG, CAST_LOG_VOTE, FETCH_LOG_ENTRIES].contains(&message.request_kind)
+                && *message.receiver.site == *site
+                && message.receiver.name != leading_name
+        });
+        save_version(world, &first, None).await;
+        sleep_ms(5000).await;
+        assert_eq!(find_number(world, &third, NumberQuery::Last).await.number, 2);
+        assert_eq!(find_quorum_number().await.number, 1);
+        drop(block);
+        sleep_ms(30_000).await;
+        assert_eq!(find_quorum_number().await.number, 2);
+    });
+}
+
 /// Locks new paths through `node` until `deadline`, and returns the longest duration of a request.
 async fn measure_locks(world: &World, node: &str, client_index: u8, deadline: Instant) -> Duration {
     let (machine, mut duration_max) = (world.get_machine(node), Duration::ZERO);
