@@ -75,7 +75,7 @@ whether 1 Gbit/s is filled.
 versions: 729 saves and no error. Each generator's median was 258 to 553 ms against a mean limit of 320, and its p99 2.2 to 11 times
 the limit. The generators' own p99 lag of 0.4 to 3.3 s is included, so the run does not show what the nodes can do. It did find that
 every sync waited 2 s for change numbers while others saved in its depot; a sync no longer waits for them. A
-[later run](../docs/performance.md#separate-machines) without that lag still missed by 2.1 times.
+[later run](figures-of-0.2.0.md#separate-machines) without that lag still missed by 2.1 times.
 
 ## Small saves beside a large one
 
@@ -88,4 +88,4 @@ disk as their cause but does not prove it: processors were separate too, and thi
 - The second read and the extra requests were expected to be a large part of a save. They were about 10 ms on one machine.
 - The preload of the base and the saved directory sync have no measured gain: the bases were in the page cache, and no stored
   delta reached 4 MiB. On a disk with few IOPS, a preload by `WILLNEED` made a cold save [slower](large-nodes.md#on-a-capped-disk).
-- The gain on one machine did not survive: with all changes of the day, a fresh seed showed [none](../docs/performance.md#one-machine).
+- The gain on one machine did not survive: with all changes of the day, a fresh seed showed [none](figures-of-0.2.0.md#one-machine).

@@ -111,3 +111,10 @@ the call for the page that followed had none. Both now share one (`34318c2`), an
 
 On `1d53aac`, which also simulates unreadable sectors, 100,000 seeds from 70,000,000 had no violation. Nor had 300 s of the fault harness (40 faults,
 77,569 acknowledged saves), and every planted bug was caught.
+
+## 100,000 seeds at 3279bc3
+
+Seeds 1,000,000 to 1,099,999 gave two violations. Neither has been replayed or explained.
+
+- 1005877, `Convergence`: node c1 is ready, but still lacks 8 contents after 180 s.
+- 1028366, `FalseError`: a 404 for a version of `depot0/file2` that was acknowledged.

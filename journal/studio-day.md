@@ -37,7 +37,7 @@ so a p99 is nearly the worst sample. Each fault lasted 45 s.
 | | a node hangs | 249 / 1,556 | 7.4 | 87 / 864 | 4.6 | 0 |
 | | a node is killed | 201 / 3,555 | 5.6 | 67 / 2,163 | 3.6 | 0 |
 
-The mean version had 26 MB in the first run and 32 MB in the second. No check found a wrong answer. In the first run three generators ended
+The mean version had 26 MB in the first run and 32 MB in the second. No check found a wrong answer. In the first run two generators ended
 before their farm's deltas were applied, and in the second one did. The power loss dropped no unsynced writes; the independent check covers those.
 
 ## What was the bottleneck
@@ -62,6 +62,16 @@ The nodes' processors and disks are not: they were 20% and 4% busy.
   the largest files, and the limit assumes an idle link. Not profiled further.
 - **Cold compressed bases**, which cost a full read before the save. See [cached heads](cached-heads.md).
 - **The machines.** One node lost a core to other tenants, and its site had the worst tails. The first touch of a page cost 4.5 ms for each MB.
+
+## Thirty-six nodes
+
+One run of 90 s at 3279bc3, without the 2 GB file: 3 sites of 12 nodes, 27 replay generators, 6,000 polling clients, five fetches of each edit and
+about one of each new file. About 520 saves/s were offered and 417 done, with a mean of 23 MB; 568 changes found no idle file. Nodes used 3.4 to 6.9 of
+their 8 cores and received 28 to 169 MB/s. Workspaces saved in 352 / 3,277 ms (ratio 13.0) and synced in 258 / 938 (14.8), and none failed.
+
+The replay figures are from 21 generators, since six had not finished when the results were copied. 546 of their reads and 9 saves were refused for
+one user's share of request memory: all generators use one token. A node spent about twice as much CPU time for each saved byte as in the small cluster.
+The cause was not profiled; the cached heads of 1,900 files may not fit.
 
 ## Wrong guesses
 
