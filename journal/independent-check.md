@@ -148,7 +148,7 @@ Both are false conflicts: `save` exited with 3, and every content was stored. Th
 
 1. `sync` was killed after it had removed a file. The artist created a new file at that path, and `save` gave it the removed version as its parent, not the deletion.
    That is the rest of finding 5.
-2. The artist renamed a file to a path whose deleted file had the same content. `save` took that for a stale editor buffer, as `docs/workspaces.md` says it does for a change that is undone by hand.
+2. The artist renamed a file to a path whose deleted file had the same content. `save` took that for a stale editor buffer, as `docs/artist/conflicts.md` says it does for a change that is undone by hand.
 
 A separate trial shows that the fix of finding 5 covers only an edit in place, because it compares inodes. With `sync` killed at the sync of the directory,
 an append to the file was then saved with status 0. The same edit through a temporary file and a rename, which is how many editors save, gave a false conflict.
@@ -166,7 +166,7 @@ an append to the file was then saved with status 0. The same edit through a temp
 | versions of the four real-size assets; their deepest chain | 163; 14 |
 | damages that the node corrupted while stopped detected; that remained | 82; 0 |
 
-- Reads at the full site all succeeded. The case that `docs/operations.md` still excepts, in which each full replica has a change that another lacks, gave no error in this run.
+- Reads at the full site all succeeded. The case that `docs/operator/failures.md` still excepts, in which each full replica has a change that another lacks, gave no error in this run.
 - Repair can cost a second near-full copy: a corrupted node ended with 14.7 MB for the `.blend`, where the other sites had 7.4 MB.
 - Two artists who created the same PNG or zip at once, as two roots, stored two snapshots.
 - In both runs, the tags of the machine that lost power were not read in the audit.
@@ -180,7 +180,7 @@ The run was made once. The checks were committed before it (`dd121ef`), and the 
 
 ### Method
 
-Sites of 5, 4 and 3 two-core virtual machines, 80 ms apart, with TLS, were installed as `docs/operations.md` says.
+Sites of 5, 4 and 3 two-core virtual machines, 80 ms apart, with TLS, were installed as `docs/operator/install.md` says.
 Two more nodes, and a fourth site of one four-core node, joined under load. One node held no catalog, two had a content cache of
 16 MiB, three had `save_count_max = 8`, and one scrubbed every 15 s. Each site had a closed-loop client of 34 threads, on a
 machine that ran no node and was in no partition. All clients edit the same files, unevenly, and merge each other's heads.
@@ -314,12 +314,12 @@ The first three had three sites of three one-core machines. The last two had abo
    `blocked_on` was left from an earlier attempt. Fixed in the same commit, without a test of its own.
 3. **"504 for about two seconds after the other sites go silent" was false.** In a trial on one machine, a
    save that began 5.3 s into an outage got 504: each node detects failures only through its own requests.
-   That is by design, so `docs/guarantees.md` was corrected, and the check's 4 s now count from that node's
+   That is by design, so `docs/operator/guarantees.md` was corrected, and the check's 4 s now count from that node's
    first 504 instead of from the outage. This is the only check that changed after a failure.
    The protocol's author reviewed the change: it is as strict about acknowledgements, which is promise 5, and
    looser about how soon 504 gives way to 503, for which the interface states no time.
 4. **"507 only when three holders are full" was incomplete.** With a site's disks full, 82 saves got 504,
-   and a large body gets 507 from the receiving node alone. `docs/operations.md` now says so, and also how
+   and a large body gets 507 from the receiving node alone. `docs/operator/failures.md` now says so, and also how
    to replace a lost site's machines.
 
 ### Mistakes of the check

@@ -1,5 +1,5 @@
 //! The content disks of a node, each with a `ContentStore` of its own. See
-//! `docs/contributor/content-disks.md`.
+//! `docs/contributor/content-store.md`.
 
 mod closable;
 mod disk;
