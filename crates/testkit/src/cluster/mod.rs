@@ -96,9 +96,6 @@ pub struct ClusterOptions {
     /// The directory of a started cluster that outlives the command, instead of a temporary one
     #[arg(skip)]
     pub kept_directory: Option<PathBuf>,
-    /// The `DELTASTORE_LOG` of a started cluster
-    #[arg(skip)]
-    pub log_filter: Option<&'static str>,
 }
 
 impl ClusterOptions {

@@ -65,7 +65,6 @@ pub struct Processes {
     children: Mutex<Vec<Child>>,
     cluster_directory: PathBuf,
     directory: TempDir,
-    log_filter: Option<&'static str>,
 }
 
 impl Processes {
@@ -78,8 +77,7 @@ impl Processes {
             fs::remove_file(&manifest_path)?;
         }
         let (nodes, children) = Default::default();
-        let processes =
-            Self { nodes, children, cluster_directory, directory, log_filter: options.log_filter };
+        let processes = Self { nodes, children, cluster_directory, directory };
         let mut command = Command::new(options.get_binary()?);
         command.arg("dev").arg("--dir").arg(processes.get_cluster_directory());
         command.args(["--sites", &options.sites.to_string()]);
@@ -124,7 +122,6 @@ impl Processes {
     fn spawn_process(&self, mut command: Command) -> Result<Process> {
         let log = File::options().create(true).append(true).open(self.get_log_path())?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
-        command.envs(self.log_filter.map(|filter| ("DELTASTORE_LOG", filter)));
         let child = command.spawn().with_context(|| format!("command={command:?}"))?;
         let process = Process::new(child.id());
         self.children.lock().push(child);

@@ -1,7 +1,7 @@
 //! Scenarios that compare the `studio` load during some event with the same load before it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use deltastore_model::api::StatusReply;
@@ -197,38 +197,6 @@ pub async fn run_storm(
     Ok(())
 }
 
-pub async fn run_large_save(
-    bench: &mut Bench,
-    arguments: StudioArguments,
-    size: usize,
-) -> Result<()> {
-    let studio = Studio::start(bench, arguments, None, false).await?;
-    let (cluster, target) = (&studio.cluster, &studio.cluster.target);
-    let file = UniformFile {
-        kind: ContentKind::Incompressible,
-        size,
-        version_count: 0,
-        edit_fraction: 0.02,
-    };
-    let driver = Driver::new(
-        target,
-        Workload::create_uniform(1, &file, bench.seed),
-        DriverOptions::new(target),
-    )?;
-    let save = driver.prepare_save(0)?;
-    let transfer = async {
-        let start = Instant::now();
-        driver.send_save(&save, 1, &mut Rng::new()).await?;
-        let elapsed = start.elapsed();
-        cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
-        Ok(elapsed)
-    };
-    let (_, elapsed) =
-        studio.measure_event(bench, ("beside a large save", "<= 1.5"), transfer).await?;
-    bench.results.add_figure("the large save s", elapsed.as_secs_f64());
-    Ok(())
-}
-
 /// Polls one node at a time: under load, `nodes` rarely all have an empty queue at once.
 async fn wait_until_each_replicated(cluster: &Cluster, nodes: &[Node]) -> Result<()> {
     for node in nodes.chunks(1) {
@@ -287,6 +255,21 @@ pub async fn run_membership(bench: &mut Bench, arguments: StudioArguments) -> Re
     };
     let (report, ()) = studio.measure_event(bench, ("add", "<= 1.5"), addition).await?;
     add_movement(bench, "add", &report, &between, &cluster.get_statuses().await?);
+    studio.driver.check_all_versions(0, 16).await
+}
+
+pub async fn run_dead_node(bench: &mut Bench, arguments: StudioArguments) -> Result<()> {
+    let studio = Studio::start(bench, arguments, Some(Routing::Client), false).await?;
+    let (cluster, site) = (&studio.cluster, &studio.cluster.target.sites[0]);
+    let (survivors, dead) = site.split_at(site.len() - 1);
+    let lost_bytes = cluster.target.get_status(&dead[0]).await?.content_bytes as f64;
+    let removal = async {
+        cluster.get_processes()?.kill_nodes(dead).await?;
+        remove_node(&cluster.target, &site[0], &dead[0], true, REPLICATION_TIMEOUT).await?;
+        cluster.wait_for_status(survivors, REPLICATION_TIMEOUT, is_replicated).await
+    };
+    studio.measure_event(bench, ("removal", "<= 1.5"), removal).await?;
+    bench.results.add_figure("removal: content of the dead node MB", lost_bytes / 1e6);
     studio.driver.check_all_versions(0, 16).await
 }
 

@@ -9,7 +9,7 @@ use rustix::fs::{Advice, fadvise};
 
 use super::{Bench, NO_CONTENT_CACHE};
 use crate::cluster::Cluster;
-use crate::load::{Driver, DriverOptions, run_tasks};
+use crate::load::{Driver, DriverOptions};
 use crate::workload::{ContentKind, UniformFile, Workload};
 
 const RANGE_BYTES: usize = 1 << 20;
@@ -23,26 +23,15 @@ pub struct Arguments {
     content: ContentKind,
     #[arg(long, default_value_t = 17)]
     versions: usize,
-    /// The clients that fetch the newest version at the same time at one site
-    #[arg(long, default_value_t = 200)]
-    readers: usize,
 }
 
-fn create_driver(
-    bench: &Bench,
-    cluster: &Cluster,
-    arguments: &Arguments,
-) -> Result<std::sync::Arc<Driver>> {
+pub async fn run_large_version(bench: &mut Bench, arguments: Arguments) -> Result<()> {
     let (kind, size, version_count) = (arguments.content, arguments.bytes, arguments.versions);
     ensure!(version_count > 0 && size >= 2 * RANGE_BYTES, "use at least 1 version of 2 MiB");
     let file = UniformFile { kind, size, version_count, edit_fraction: 0.02 };
     let workload = Workload::create_uniform(1, &file, bench.seed);
-    Driver::new(&cluster.target, workload, DriverOptions::new(&cluster.target))
-}
-
-pub async fn run_large_version(bench: &mut Bench, arguments: Arguments) -> Result<()> {
     let cluster = Cluster::open(&bench.options.add_default_setting(NO_CONTENT_CACHE)).await?;
-    let driver = create_driver(bench, &cluster, &arguments)?;
+    let driver = Driver::new(&cluster.target, workload, DriverOptions::new(&cluster.target))?;
     let (mut rng, mut expected_ranges) = (Rng::with_seed(bench.seed), Vec::new());
     for version_index in 0..arguments.versions {
         let save = driver.prepare_save(0)?;
@@ -130,40 +119,5 @@ async fn measure_four_transfers(
         try_join_all(versions.map(check_version))
     )?;
     bench.add_peak_memory("four transfers", cluster, "<= 256 above the caches");
-    Ok(())
-}
-
-pub async fn run_many_readers(bench: &mut Bench, arguments: Arguments) -> Result<()> {
-    let cluster = Cluster::open(&bench.options).await?;
-    let driver = create_driver(bench, &cluster, &arguments)?;
-    driver.preload_history(1).await?;
-    cluster.wait_until_replicated(super::REPLICATION_TIMEOUT).await?;
-    let newest = *driver.get_versions(0).last().expect("a version was saved");
-    let sum_rebuilt_bytes = || cluster.sum_status(|status| status.rebuilt_bytes);
-    let (initial_bytes, usages, start) =
-        (sum_rebuilt_bytes().await?, cluster.read_usages(), Instant::now());
-    let read_version = |_| {
-        let driver = driver.clone();
-        async move { Ok(driver.check_version(0, 0, newest, &mut Rng::new()).await?) }
-    };
-    run_tasks((0..arguments.readers).map(read_version), arguments.readers).await?;
-    let (elapsed_s, size, results) =
-        (start.elapsed().as_secs_f64(), newest.size as f64, &mut bench.results);
-    results.add_figure("all reads s", elapsed_s);
-    results.add_figure("served MB/s", arguments.readers as f64 * size / 1e6 / elapsed_s);
-    results.add_goal(
-        "rebuilds",
-        (sum_rebuilt_bytes().await? - initial_bytes) / size,
-        "about 1 per serving node",
-    );
-    for ((node, old), new) in cluster.target.sites[0].iter().zip(usages).zip(cluster.read_usages())
-    {
-        results.add_goal(
-            format!("CPU of node {} s", node.name),
-            new.cpu_seconds - old.cpu_seconds,
-            "spread over the site",
-        );
-    }
-    bench.add_peak_memory("many readers", &cluster, "");
     Ok(())
 }

@@ -12,7 +12,6 @@ mod scale;
 mod site_rebuild;
 mod workload_run;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,9 +20,8 @@ use anyhow::Result;
 use crate::cluster::{Cluster, ClusterOptions};
 use crate::load::{Driver, DriverOptions};
 use crate::results::Results;
-use crate::workload::{ContentKind, UniformFile, Workload};
+use crate::workload::{UniformFile, Workload};
 use disturbance::StudioArguments;
-use peers::PeerArguments;
 
 const NO_CONTENT_CACHE: &str = "content_cache_bytes=0";
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
@@ -43,29 +41,6 @@ pub enum Scenario {
     Run(workload_run::Arguments),
     /// Save the corpus and two extreme files at one site, erase it, and read them at the others
     EndToEnd(end_to_end::Arguments),
-    /// Stored bytes and random reads of the corpus, beside the peers
-    Corpus {
-        /// The corpus directory: <source>/<file name>/<version index>
-        directory: PathBuf,
-        #[command(flatten)]
-        peers: PeerArguments,
-    },
-    /// Save and read a large file with 2% edits through the CLI, beside the peers
-    LargeFile {
-        #[arg(long, default_value_t = 256 << 20)]
-        bytes: usize,
-        #[arg(long, value_enum, default_value_t = ContentKind::Incompressible)]
-        content: ContentKind,
-        #[arg(long, default_value_t = 20)]
-        versions: usize,
-        #[command(flatten)]
-        peers: PeerArguments,
-    },
-    /// Save an edit of every file of a tree and clone an old tag, beside svn
-    Tree {
-        #[arg(long, default_value_t = 2000)]
-        files: usize,
-    },
     /// Status and sync of a large workspace, beside git status
     Status {
         #[arg(long, default_value_t = 200_000)]
@@ -75,8 +50,6 @@ pub enum Scenario {
     Numbers(peers::NumbersArguments),
     /// First byte, ranges, cold reads and node memory for a very large file
     LargeVersion(large_version::Arguments),
-    /// Many clients fetch the same very large version
-    ManyReaders(large_version::Arguments),
     /// Many files pass the depth limit in the same minute
     Storm {
         #[command(flatten)]
@@ -88,13 +61,6 @@ pub enum Scenario {
     NodeFailure(StudioArguments),
     /// Every node of a remote site is paused
     SilentSite(StudioArguments),
-    /// A large first version is saved beside the small saves
-    LargeSave {
-        #[command(flatten)]
-        studio: StudioArguments,
-        #[arg(long, default_value_t = 2_000_000_000)]
-        bytes: usize,
-    },
     /// Three times the given rates, which should be the peak
     Overload(StudioArguments),
     /// A site returns after missing many saves
@@ -116,19 +82,8 @@ pub enum Scenario {
     },
     /// Very many files in one depot, beside fewer; and the restart and catch-up of a node
     ManyFiles(many_files::Arguments),
-    /// The content moved and the WAN bytes of removing and adding a node, without a load
-    MembershipTraffic {
-        #[arg(long, default_value_t = 100_000)]
-        versions: usize,
-    },
     /// A node is killed and removed as dead under load from the client library
-    DeadNode {
-        #[arg(long, default_value_t = 100_000)]
-        versions: usize,
-        /// Saves and reads per second
-        #[arg(long, value_name = "SAVES:READS", value_parser = workload_run::parse_rates, default_value = "500:5000")]
-        rates: (f64, f64),
-    },
+    DeadNode(StudioArguments),
     /// The spread of content over the nodes of each site, before and after `site rebalance`
     Balance {
         #[arg(long, default_value_t = 1_000_000)]
@@ -167,26 +122,13 @@ impl Bench {
             Scenario::Run(arguments) => workload_run::run_workload(self, arguments).await,
             Scenario::Numbers(arguments) => peers::run_numbers(self, arguments).await,
             Scenario::EndToEnd(arguments) => end_to_end::run_end_to_end(self, arguments).await,
-            Scenario::Corpus { directory, peers } => {
-                peers::run_corpus(self, &directory, peers).await
-            }
-            Scenario::LargeFile { bytes, content, versions, peers } => {
-                peers::run_large_file(self, (content, bytes, versions), peers).await
-            }
-            Scenario::Tree { files } => peers::run_tree(self, files).await,
             Scenario::Status { files } => peers::run_status(self, files).await,
             Scenario::LargeVersion(arguments) => {
                 large_version::run_large_version(self, arguments).await
             }
-            Scenario::ManyReaders(arguments) => {
-                large_version::run_many_readers(self, arguments).await
-            }
             Scenario::Storm { studio, files } => disturbance::run_storm(self, studio, files).await,
             Scenario::NodeFailure(studio) => disturbance::run_node_failure(self, studio).await,
             Scenario::SilentSite(studio) => disturbance::run_silent_site(self, studio).await,
-            Scenario::LargeSave { studio, bytes } => {
-                disturbance::run_large_save(self, studio, bytes).await
-            }
             Scenario::Overload(studio) => disturbance::run_overload(self, studio).await,
             Scenario::CatchUp { studio, missed_versions } => {
                 disturbance::run_catch_up(self, studio, missed_versions).await
@@ -195,12 +137,7 @@ impl Bench {
             Scenario::Membership(studio) => disturbance::run_membership(self, studio).await,
             Scenario::LongHistory { versions } => scale::run_long_history(self, versions).await,
             Scenario::ManyFiles(arguments) => many_files::run_many_files(self, arguments).await,
-            Scenario::MembershipTraffic { versions } => {
-                scale::run_membership_traffic(self, versions).await
-            }
-            Scenario::DeadNode { versions, rates } => {
-                scale::run_dead_node(self, versions, rates).await
-            }
+            Scenario::DeadNode(studio) => disturbance::run_dead_node(self, studio).await,
             Scenario::Balance { versions } => scale::run_balance(self, versions).await,
             Scenario::Idle { versions, settle_s } => {
                 scale::run_idle(self, versions, settle_s).await

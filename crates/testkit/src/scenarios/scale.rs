@@ -1,33 +1,20 @@
 //! Scenarios about size: long histories, many nodes, and moving or rebuilding their content.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use deltastore_model::api::{MembershipChange, StatusReply};
 use deltastore_model::{Layout, Name};
 
 use super::{Bench, NO_CONTENT_CACHE, REPLICATION_TIMEOUT, create_files, preload_workload};
-use crate::cluster::{Cluster, ClusterOptions, Routing, is_replicated, wait_until};
-use crate::faults::{change_layout, remove_node};
+use crate::cluster::Cluster;
+use crate::faults::change_layout;
 use crate::load::{Driver, DriverOptions, LoadPlan, LoadReport};
 use crate::workload::{ContentKind, UniformFile, Workload};
 
 pub const MEASUREMENT_DURATION: Duration = Duration::from_secs(20);
 const ROUND_COUNT: usize = 3;
-/// The kinds of call between nodes whose request or reply can hold content.
-const CONTENT_KINDS: [&str; 9] = [
-    "ExportContents",
-    "ExportForSignature",
-    "GetSignature",
-    "PushChunk",
-    "ReadLinks",
-    "ReadPart",
-    "ReadPayload",
-    "Replicate",
-    "StoreContent",
-];
 
 /// Runs `plan` on the reference and the subject in turn, and compares each round and their sums.
 /// A round has `slice_count` slices, each of which uses the next of a side's drivers.
@@ -86,12 +73,8 @@ pub async fn run_long_history(bench: &mut Bench, version_count: usize) -> Result
     compare_alternately(bench, [("20 versions", &short), (&name, &long)], plan, slice_count).await
 }
 
-pub async fn open_studio(
-    bench: &Bench,
-    options: &ClusterOptions,
-    version_count: usize,
-) -> Result<(Cluster, Arc<Driver>)> {
-    let cluster = Cluster::open(options).await?;
+pub async fn open_studio(bench: &Bench, version_count: usize) -> Result<(Cluster, Arc<Driver>)> {
+    let cluster = Cluster::open(&bench.options).await?;
     let options = DriverOptions { depot_count: 16, ..DriverOptions::new(&cluster.target) };
     let driver =
         preload_workload(&cluster, Workload::create_studio(version_count, bench.seed), options)
@@ -116,7 +99,7 @@ fn compute_moved_fraction(before: &[StatusReply], after: &[StatusReply], site: &
 }
 
 pub async fn run_balance(bench: &mut Bench, version_count: usize) -> Result<()> {
-    let (cluster, driver) = open_studio(bench, &bench.options, version_count).await?;
+    let (cluster, driver) = open_studio(bench, version_count).await?;
     let (target, before) = (&cluster.target, cluster.get_statuses().await?);
     for nodes in &target.sites {
         let change = MembershipChange::Rebalance { site: nodes[0].site.clone() };
@@ -142,114 +125,8 @@ pub async fn run_balance(bench: &mut Bench, version_count: usize) -> Result<()> 
     driver.check_all_versions(0, 16).await
 }
 
-/// Without a load, so that every WAN byte is the change's or the idle cluster's.
-pub async fn run_membership_traffic(bench: &mut Bench, version_count: usize) -> Result<()> {
-    let options =
-        ClusterOptions { log_filter: Some("info,wan_calls=trace"), ..bench.options.clone() };
-    let (cluster, driver) = open_studio(bench, &options, version_count).await?;
-    let (processes, target) = (cluster.get_processes()?, &cluster.target);
-    let (operator, node) = (&target.sites[0][0], &target.sites[0][target.sites[0].len() - 1]);
-    let nodes = std::slice::from_ref(node);
-    let idle = async {
-        tokio::time::sleep(MEASUREMENT_DURATION).await;
-        Ok(())
-    };
-    measure_traffic(bench, &cluster, "idle", idle).await?;
-    let removal = remove_node(target, operator, node, false, REPLICATION_TIMEOUT);
-    let request = measure_traffic(bench, &cluster, "remove", removal).await?;
-    processes.erase_nodes(nodes).await?;
-    processes.start_nodes(nodes)?;
-    wait_until(REPLICATION_TIMEOUT, || cluster.get_statuses()).await?;
-    let addition = async {
-        let is_added = |layout: &Layout| layout.find_node(&node.name).is_some();
-        change_layout(target, operator, &request, REPLICATION_TIMEOUT, is_added).await?;
-        cluster.wait_until_replicated(REPLICATION_TIMEOUT).await
-    };
-    measure_traffic(bench, &cluster, "add", addition).await?;
-    driver.check_all_versions(0, 16).await
-}
-
-async fn measure_traffic<T>(
-    bench: &mut Bench,
-    cluster: &Cluster,
-    name: &str,
-    event: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let log_path = cluster.get_processes()?.get_log_path();
-    let log_offset = std::fs::metadata(&log_path)?.len() as usize;
-    let (before, start) = (cluster.get_statuses().await?, Instant::now());
-    let output = event.await?;
-    let (after, results) = (cluster.get_statuses().await?, &mut bench.results);
-    let sum_wan_bytes = |statuses: &[StatusReply]| {
-        statuses.iter().map(|status| status.wan_bytes_sent as f64).sum::<f64>()
-    };
-    let (site, wan_bytes) =
-        (&cluster.target.sites[0][0].site, sum_wan_bytes(&after) - sum_wan_bytes(&before));
-    let sizes = list_content_bytes(&before, site);
-    let fraction = compute_moved_fraction(&before, &after, site);
-    results.add_figure(format!("{name}: duration s"), start.elapsed().as_secs_f64());
-    results.add_goal(
-        format!("{name}: moved content / (site content / N)"),
-        fraction * sizes.len() as f64,
-        "<= 1.2",
-    );
-    results.add_figure(
-        format!("{name}: moved content MB"),
-        fraction * sizes.iter().sum::<f64>() / 1e6,
-    );
-    results.add_figure(format!("{name}: WAN MB"), wan_bytes / 1e6);
-    let kinds = sum_wan_calls(&String::from_utf8_lossy(&std::fs::read(log_path)?[log_offset..]));
-    let mut content_bytes = 0;
-    for (kind, bytes) in kinds {
-        results.add_figure(format!("{name}: WAN KB of {kind}"), bytes as f64 / 1e3);
-        content_bytes += if CONTENT_KINDS.contains(&kind.as_str()) { bytes } else { 0 };
-    }
-    results.add_goal(format!("{name}: WAN B of calls with content"), content_bytes as f64, "0");
-    Ok(output)
-}
-
-/// Returns the bytes of the requests and replies between sites that `log` records, by kind.
-fn sum_wan_calls(log: &str) -> BTreeMap<String, u64> {
-    let mut kinds = BTreeMap::new();
-    for line in log.lines().filter(|line| line.contains(" wan_calls: ")) {
-        if let Some((start, bytes)) = line.rsplit_once(" bytes=")
-            && let (Some((_, kind)), Ok(bytes)) = (start.rsplit_once("::"), bytes.parse::<u64>())
-        {
-            *kinds.entry(kind.into()).or_default() += bytes;
-        }
-    }
-    kinds
-}
-
-/// Kills a node, and removes it as dead under load from the client library.
-pub async fn run_dead_node(
-    bench: &mut Bench,
-    version_count: usize,
-    (saves_per_s, reads_per_s): (f64, f64),
-) -> Result<()> {
-    let options = ClusterOptions { routing: Routing::Client, ..bench.options.clone() };
-    let (cluster, driver) = open_studio(bench, &options, version_count).await?;
-    let (duration, seed) = (MEASUREMENT_DURATION, bench.seed);
-    let plan = LoadPlan { saves_per_s, reads_per_s, duration, seed, ..LoadPlan::default() };
-    let reference = driver.run_load(plan).await?;
-    bench.results.add_load("reference", &reference)?;
-    let (target, site) = (&cluster.target, &cluster.target.sites[0]);
-    let (survivors, dead) = site.split_at(site.len() - 1);
-    let lost_bytes = target.get_status(&dead[0]).await?.content_bytes as f64;
-    let removal = async {
-        cluster.get_processes()?.kill_nodes(dead).await?;
-        remove_node(target, &site[0], &dead[0], true, REPLICATION_TIMEOUT).await?;
-        cluster.wait_for_status(survivors, REPLICATION_TIMEOUT, is_replicated).await
-    };
-    let (report, ()) = driver.run_load_during(LoadPlan { seed: !seed, ..plan }, removal).await?;
-    bench.results.compare_loads("removal", &report, &reference, "<= 1.5")?;
-    bench.results.add_figure("removal: duration s", report.duration_s);
-    bench.results.add_figure("removal: content of the dead node MB", lost_bytes / 1e6);
-    driver.check_all_versions(0, 16).await
-}
-
 pub async fn run_idle(bench: &mut Bench, version_count: usize, settle_s: u64) -> Result<()> {
-    let (cluster, _) = open_studio(bench, &bench.options, version_count).await?;
+    let (cluster, _) = open_studio(bench, version_count).await?;
     tokio::time::sleep(Duration::from_secs(settle_s)).await;
     let sum_wan_bytes = || cluster.sum_status(|status| status.wan_bytes_sent);
     let (initial_bytes, initial_cpu_s) = (sum_wan_bytes().await?, cluster.read_cpu_seconds());

@@ -36,7 +36,7 @@ struct Probe {
 }
 
 pub async fn run_site_rebuild(bench: &mut Bench, arguments: Arguments) -> Result<()> {
-    let (cluster, driver) = open_studio(bench, &bench.options, arguments.versions).await?;
+    let (cluster, driver) = open_studio(bench, arguments.versions).await?;
     for _ in 0..arguments.rounds {
         measure_rebuild(bench, &cluster, &driver, arguments.probes_per_s).await?;
     }

@@ -12,12 +12,9 @@ use crate::history::get_time_us;
 use crate::load::{Driver, DriverOptions, LoadPlan, LoadReport, OperationKind};
 use crate::workload::{STUDIO_VERSION_COUNT, Workload};
 
-const FULLSIZE_VERSION_COUNT: usize = 1000;
-
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum WorkloadName {
     Studio,
-    Fullsize,
     Corpus,
 }
 
@@ -27,9 +24,9 @@ pub struct Arguments {
     /// The directory of the corpus workload: <source>/<file name>/<version index>
     #[arg(long)]
     corpus: Option<PathBuf>,
-    /// The versions saved before the measurement [default: studio 292000, fullsize 1000]
-    #[arg(long)]
-    versions: Option<usize>,
+    /// The versions of `studio` that are saved before the measurement
+    #[arg(long, default_value_t = STUDIO_VERSION_COUNT)]
+    versions: usize,
     #[arg(long, default_value_t = 1)]
     depots: usize,
     /// Saves and reads per second; a list is measured step by step on one history
@@ -65,12 +62,7 @@ pub fn parse_rates(text: &str) -> Result<(f64, f64), String> {
 impl Arguments {
     fn create_workload(&self, seed: u64) -> Result<Workload> {
         Ok(match self.workload {
-            WorkloadName::Studio => {
-                Workload::create_studio(self.versions.unwrap_or(STUDIO_VERSION_COUNT), seed)
-            }
-            WorkloadName::Fullsize => {
-                Workload::create_fullsize(self.versions.unwrap_or(FULLSIZE_VERSION_COUNT), seed)
-            }
+            WorkloadName::Studio => Workload::create_studio(self.versions, seed),
             WorkloadName::Corpus => {
                 Workload::load_corpus(self.corpus.as_ref().context("corpus needs --corpus DIR")?)?
             }

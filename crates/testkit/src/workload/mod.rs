@@ -15,7 +15,6 @@ pub use editor::{Editor, Revision, RevisionKind, edit_content};
 pub const STUDIO_VERSION_COUNT: usize = 292_000;
 const VERSIONS_PER_FILE: f64 = 14.6;
 const ZIPF_EXPONENT: f64 = 0.8;
-const FULLSIZE_SCALE: f64 = 1000.0;
 /// Quantiles of the `studio` file size in bytes; the size is log-uniform between two rows.
 const SIZE_QUANTILES: [(f64, f64); 7] =
     [(0.0, 1.0), (0.02, 100.0), (0.1, 1e3), (0.5, 6e3), (0.9, 48e3), (0.99, 320e3), (1.0, 2e6)];
@@ -56,15 +55,6 @@ pub struct Workload {
 impl Workload {
     /// Returns the studio scaled down 1,000 times, with a history of about `version_count`.
     pub fn create_studio(version_count: usize, seed: u64) -> Self {
-        Self::create_scaled(version_count, 1.0, seed)
-    }
-
-    /// Returns the studio with its real file sizes.
-    pub fn create_fullsize(version_count: usize, seed: u64) -> Self {
-        Self::create_scaled(version_count, FULLSIZE_SCALE, seed)
-    }
-
-    fn create_scaled(version_count: usize, size_scale: f64, seed: u64) -> Self {
         let file_count = ((version_count as f64 / VERSIONS_PER_FILE).round() as usize).max(1);
         let edit_count = version_count.saturating_sub(file_count) as f64;
         let count_edits_before =
@@ -77,7 +67,7 @@ impl Workload {
             FileSpec {
                 name: create_name(rank, kind),
                 kind,
-                size: (compute_size(quantile) * size_scale) as usize,
+                size: compute_size(quantile) as usize,
                 version_count: 1 + count_edits_before(rank + 1) - count_edits_before(rank),
                 seed: rng.u64(..),
                 edit_fraction: None,

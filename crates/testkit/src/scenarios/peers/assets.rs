@@ -33,14 +33,14 @@ pub async fn measure_peer_edits(
         let (content, initial_bytes) = (revision?.content, sandbox.get_stored_bytes()?);
         let weight = if round == 0 { 0.0 } else { 1.0 / (file.version_count - 1) as f64 };
         sandbox.write_file(NAME, &content)?;
-        mean.save_s += weight * sandbox.run_script(tool.save, round, &[NAME.into()]).await?.seconds;
+        mean.save_s += weight * sandbox.run_script(tool.save, round, &[NAME.into()]).await?;
         mean.bytes += weight
             * match tool.name == RSYNC.name {
                 true => sandbox.read_rsync_bytes()?,
                 false => sandbox.get_stored_bytes()? - initial_bytes,
             };
         if tool.name == GIT_LFS.name {
-            mean.sync_s += weight * sandbox.run_script(tool.read, round, &[]).await?.seconds;
+            mean.sync_s += weight * sandbox.run_script(tool.read, round, &[]).await?;
             sandbox.check_file(&format!("other/{NAME}"), blake3::hash(&content))?;
         }
     }

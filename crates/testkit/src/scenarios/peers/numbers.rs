@@ -36,8 +36,7 @@ async fn run_for_json(
     script: &str,
     arguments: &[String],
 ) -> Result<(f64, Value)> {
-    let seconds =
-        sandbox.run_script(&format!("exec >output; {script}"), 0, arguments).await?.seconds;
+    let seconds = sandbox.run_script(&format!("exec >output; {script}"), 0, arguments).await?;
     let output = std::fs::read_to_string(sandbox.get_path("output"))?;
     Ok((seconds, serde_json::from_str(output.lines().last().context("no output")?)?))
 }
@@ -129,7 +128,7 @@ pub async fn run_numbers(bench: &mut Bench, arguments: Arguments) -> Result<()> 
         ));
     }
     let clone = r#""$DELTASTORE" clone "$PREFIX" build --change $1"#;
-    let seconds = sandbox.run_script(clone, 0, &[trees[1].0.clone()]).await?.seconds;
+    let seconds = sandbox.run_script(clone, 0, &[trees[1].0.clone()]).await?;
     bench.results.add_figure("clone --change s", seconds);
     let (_, prefix) =
         sandbox.environment.iter().find(|(name, _)| *name == "PREFIX").context("no prefix")?;

@@ -1,31 +1,21 @@
 //! A temporary directory in which the commands of one tool run and are timed.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
-use std::process::Stdio;
-use std::time::{Duration, Instant};
+use std::process::{Output, Stdio};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
-use tokio::net::TcpStream;
-use tokio::process::{Child, Command};
+use tokio::process::Command;
 use walkdir::WalkDir;
 
-use super::tools::{SVN, Tool};
-use crate::cluster::{Cluster, ClusterOptions, wait_until};
-
-#[derive(Clone, Copy, Default)]
-pub struct Measurement {
-    pub seconds: f64,
-    pub peak_mib: f64,
-}
+use super::tools::{DEFAULT, Tool};
+use crate::cluster::{Cluster, ClusterOptions};
 
 pub struct Sandbox {
     pub tool: Tool,
     pub environment: Vec<(&'static str, String)>,
-    /// `svnserve`, which stops when this is dropped.
-    server: Option<Child>,
     directory: TempDir,
 }
 
@@ -37,10 +27,7 @@ impl Sandbox {
         }
         // The user's own configuration would change what the tools do.
         let environment = vec![("HOME", directory.path().to_string_lossy().into_owned())];
-        let mut sandbox = Self { tool, environment, server: None, directory };
-        if tool.name == SVN.name {
-            sandbox.start_svnserve().await?;
-        }
+        let sandbox = Self { tool, environment, directory };
         sandbox.run_script(tool.setup, 0, &[]).await?;
         Ok(sandbox)
     }
@@ -48,7 +35,8 @@ impl Sandbox {
     /// Creates a sandbox whose `$DELTASTORE` talks to one site, with a new path in `$PREFIX`.
     pub async fn create_for_product(cluster: &Cluster, site_index: usize) -> Result<Self> {
         let target = &cluster.target;
-        let mut sandbox = Self::create(&target.options, super::tools::PRODUCT).await?;
+        let mut sandbox =
+            Self::create(&target.options, Tool { name: "deltastore", ..DEFAULT }).await?;
         sandbox.environment.extend(target.list_client_variables(site_index)?);
         sandbox.environment.extend([
             ("DELTASTORE", target.options.get_binary()?.to_string_lossy().into_owned()),
@@ -57,48 +45,26 @@ impl Sandbox {
         Ok(sandbox)
     }
 
-    async fn start_svnserve(&mut self) -> Result<()> {
-        let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?.port();
-        let mut command = Command::new("svnserve");
-        command.args(["--daemon", "--foreground", "--threads", "--listen-host", "127.0.0.1"]);
-        command.args(["--listen-port", &port.to_string(), "--root"]).arg(self.directory.path());
-        self.server = Some(command.kill_on_drop(true).spawn()?);
-        self.environment.push(("SVN_URL", format!("svn://127.0.0.1:{port}/store")));
-        let connect = async || Ok(TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?);
-        wait_until(Duration::from_secs(10), connect).await.map(drop)
-    }
-
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }
 
-    /// Runs `script` with bash under GNU `time`, which reports the largest process's memory.
+    /// Runs `script` with bash, and returns its duration in seconds.
     pub async fn run_script(
         &self,
         script: &str,
         round: usize,
         arguments: &[String],
-    ) -> Result<Measurement> {
-        let memory_path = self.get_path("memory");
-        let mut command = Command::new("time");
-        command.args(["-f", "%M", "-o"]).arg(&memory_path).args(["bash", "-ec", script, "bash"]);
-        command
-            .args(arguments)
-            .envs(self.environment.iter().cloned())
-            .env("ROUND", round.to_string());
+    ) -> Result<f64> {
+        let mut command = Command::new("bash");
+        command.args(["-ec", script, "bash"]).args(arguments);
+        command.envs(self.environment.iter().cloned()).env("ROUND", round.to_string());
         command.current_dir(self.directory.path()).stdin(Stdio::null()).kill_on_drop(true);
         let start = Instant::now();
-        let output =
-            command.output().await.context("cannot run GNU time (Debian package: time)")?;
-        let (seconds, stderr) =
-            (start.elapsed().as_secs_f64(), String::from_utf8_lossy(&output.stderr));
-        ensure!(
-            output.status.success(),
-            "script={script:?} failed with {}: {stderr}",
-            output.status
-        );
-        let peak_kib: f64 = fs::read_to_string(memory_path)?.trim().parse()?;
-        Ok(Measurement { seconds, peak_mib: peak_kib / 1024.0 })
+        let Output { status, stderr, .. } = command.output().await?;
+        let stderr = String::from_utf8_lossy(&stderr);
+        ensure!(status.success(), "script={script:?} failed with {status}: {stderr}");
+        Ok(start.elapsed().as_secs_f64())
     }
 
     /// Replaces a file of `work/`, and keeps the old one in `previous/`.

@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use super::sandbox::{Sandbox, is_installed};
-use super::tools::{GIT, SVN};
+use super::tools::GIT;
 use crate::cluster::Cluster;
 use crate::scenarios::Bench;
 use crate::workload::{ContentKind, Editor, UniformFile, Workload};
@@ -42,63 +42,13 @@ pub(super) fn check_files(
         .try_for_each(|(name, hash)| sandbox.check_file(&format!("{directory}/{name}"), *hash))
 }
 
-/// Returns the product's sandbox with an empty workspace, and the peer's if it is installed.
-async fn create_sandboxes(cluster: &Cluster, peer: super::tools::Tool) -> Result<Vec<Sandbox>> {
-    let mut sandboxes = vec![Sandbox::create_for_product(cluster, 0).await?];
-    sandboxes[0].run_script(INITIALIZE, 0, &[]).await?;
-    if is_installed(peer.program) {
-        sandboxes.push(Sandbox::create(&cluster.target.options, peer).await?);
-    }
-    Ok(sandboxes)
-}
-
-pub async fn run_tree(bench: &mut Bench, file_count: usize) -> Result<()> {
-    let cluster = Cluster::open(&bench.options).await?;
-    let sandboxes = create_sandboxes(&cluster, SVN).await?;
-    let mut editors = create_editors(file_count, 30_000, bench.seed);
-    let (mut trees, mut save_times, mut clone_times) =
-        (Vec::new(), [vec![], vec![]], [vec![], vec![]]);
-    for round in 0..=REPEAT_COUNT {
-        trees.push(edit_files(&sandboxes, &mut editors)?);
-        for ((sandbox, script), times) in
-            sandboxes.iter().zip([SAVE, SVN.save]).zip(&mut save_times)
-        {
-            let seconds = sandbox.run_script(script, round, &[]).await?.seconds;
-            times.extend((round > 0).then_some(seconds));
-        }
-        sandboxes[0]
-            .run_script(r#"cd work; "$DELTASTORE" tag create "${PREFIX//\//-}$ROUND""#, round, &[])
-            .await?;
-    }
-    let scripts = [
-        r#""$DELTASTORE" clone "$PREFIX" "tree$ROUND" --tag "${PREFIX//\//-}$ROUND""#,
-        r#"svn checkout -q -r $((ROUND + 1)) "$SVN_URL" "tree$ROUND""#,
-    ];
-    for (round, tree) in trees.iter().enumerate().take(REPEAT_COUNT) {
-        for ((sandbox, script), times) in sandboxes.iter().zip(scripts).zip(&mut clone_times) {
-            times.push(sandbox.run_script(script, round, &[]).await?.seconds);
-            check_files(sandbox, &format!("tree{round}"), tree)?;
-        }
-    }
-    for (measure, [times, peer_times], goal) in
-        [("save", save_times, "near 0.4"), ("clone", clone_times, "near 0.25")]
-    {
-        let seconds =
-            bench.add_median_and_worst(&format!("deltastore: {measure}"), "s", times, goal);
-        let peer_seconds =
-            bench.add_median_and_worst(&format!("svn: {measure}"), "s", peer_times, "");
-        bench.results.add_goal(
-            format!("svn / deltastore: {measure}"),
-            peer_seconds / seconds,
-            ">= 3",
-        );
-    }
-    Ok(())
-}
-
 pub async fn run_status(bench: &mut Bench, file_count: usize) -> Result<()> {
     let cluster = Cluster::open(&bench.options).await?;
-    let sandboxes = create_sandboxes(&cluster, GIT).await?;
+    let mut sandboxes = vec![Sandbox::create_for_product(&cluster, 0).await?];
+    sandboxes[0].run_script(INITIALIZE, 0, &[]).await?;
+    if is_installed(GIT.program) {
+        sandboxes.push(Sandbox::create(&bench.options, GIT).await?);
+    }
     let (product, mut editors) = (&sandboxes[0], create_editors(file_count, 200, bench.seed));
     edit_files(&sandboxes, &mut editors)?;
     // One change holds at most 100,000 files, so the first save takes 200 directories at a time.
@@ -106,7 +56,7 @@ pub async fn run_status(bench: &mut Bench, file_count: usize) -> Result<()> {
     for (measure, script) in
         [("first saves", first_save), ("clone", r#""$DELTASTORE" clone "$PREFIX" other"#)]
     {
-        let seconds = product.run_script(script, 0, &[]).await?.seconds;
+        let seconds = product.run_script(script, 0, &[]).await?;
         bench.results.add_figure(format!("deltastore: {measure} s"), seconds);
     }
     if let Some(git) = sandboxes.get(1) {
@@ -118,11 +68,10 @@ pub async fn run_status(bench: &mut Bench, file_count: usize) -> Result<()> {
         fastrand::Rng::with_seed(round as u64).shuffle(&mut editors);
         let files = edit_files(&sandboxes, &mut editors[..CHANGED_FILE_COUNT.min(file_count)])?;
         for ((sandbox, script), times) in sandboxes.iter().zip(scripts).zip(&mut status_times) {
-            times.push(sandbox.run_script(script, round, &[]).await?.seconds);
+            times.push(sandbox.run_script(script, round, &[]).await?);
         }
         product.run_script(SAVE, round, &[]).await?;
-        sync_times
-            .push(product.run_script(r#"cd other; "$DELTASTORE" sync"#, round, &[]).await?.seconds);
+        sync_times.push(product.run_script(r#"cd other; "$DELTASTORE" sync"#, round, &[]).await?);
         check_files(product, "other", &files)?;
     }
     let [status_times, git_times] = status_times;
