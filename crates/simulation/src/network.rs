@@ -31,6 +31,7 @@ pub struct NetworkFaults {
 
 /// Request kinds, from the table in the cluster's `rpc::dispatch`.
 pub mod request_kind {
+    pub const CAST_VOTE: u8 = 2;
     pub const GET_GENERATION: u8 = 10;
     pub const COMMIT: u8 = 11;
     pub const FIND_VERSIONS: u8 = 12;
@@ -47,6 +48,8 @@ pub mod request_kind {
     pub const REPLICATE: u8 = 40;
     pub const ANNOUNCE_TERM: u8 = 45;
     pub const GET_TERM: u8 = 46;
+    pub const PUSH_CHUNK: u8 = 62;
+    pub const CANCEL_PUSH: u8 = 63;
     /// Every kind is below this.
     pub const END: u8 = 64;
 }

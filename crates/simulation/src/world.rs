@@ -53,6 +53,11 @@ impl Machine {
         Some(self.get_process()?.1.get_status())
     }
 
+    /// Unlike `get_status`, this may be called by a rule of the network.
+    pub fn get_epoch(&self) -> Option<u64> {
+        Some(self.get_process()?.1.get_layout().epoch)
+    }
+
     pub fn is_ready(&self) -> bool {
         self.get_status().is_some_and(|status| status.is_ready())
     }

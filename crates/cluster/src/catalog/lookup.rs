@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_model::{
-    ContentHash, ErrorCode, FileHeads, FilePath, Partition, Result, SiteState, Version, VersionId,
+    ContentHash, ErrorCode, FileHeads, FilePath, Partition, Result, Site, SiteState, Version,
+    VersionId,
 };
 use deltastore_store::ComparisonPage;
 use futures::stream::{self, FuturesUnordered, StreamExt};
@@ -74,6 +75,19 @@ fn select_version(found: Option<Version>, path: &FilePath, id: VersionId) -> Res
         let message = format!("path={path:?} has no version={id}; see its log for the ids");
         ErrorCode::NotFound.with_message(message)
     })
+}
+
+/// Returns the sites that must all lack a version before it is denied. The joining sites may be
+/// active already, in an epoch that no other site has heard of. Two of them can then acknowledge a
+/// save, and one can mark a single active site lost.
+fn list_required_sites(view: &View) -> Vec<&Site> {
+    let mut sites = Vec::from_iter(view.get_source_sites());
+    let is_joining = |site: &&Site| site.state == SiteState::Joining;
+    if sites.iter().copied().filter(is_joining).count() == 1 && view.get_active_sites().count() > 1
+    {
+        sites.retain(|site| !is_joining(site));
+    }
+    sites
 }
 
 impl CatalogReader {
@@ -270,9 +284,9 @@ impl CatalogReader {
         if self.rpc.try_in_order(local_replicas, ask_locally).await.is_ok() {
             return Ok(());
         }
-        let sites: Vec<_> = view.get_source_sites().collect();
+        let required_sites = list_required_sites(view);
         let mut replies = FuturesUnordered::new();
-        for peer in sites.iter().flat_map(|site| view.get_replicas(site, partition)) {
+        for peer in view.get_source_sites().flat_map(|site| view.get_replicas(site, partition)) {
             let reply = ask_replica(peer.clone());
             replies.push(async move { (peer, reply.await) });
         }
@@ -284,8 +298,8 @@ impl CatalogReader {
                 Ok((false, false)) => {}
                 Err(next) => failure = next,
             }
-            let mut voting_sites = sites.iter().filter(|site| site.state != SiteState::Joining);
-            if voting_sites
+            if required_sites
+                .iter()
                 .all(|site| site.has_quorum(partition, |name| ready_names.contains(name)))
             {
                 return Ok(());

@@ -127,11 +127,10 @@ impl Fetcher {
         source: Option<&Name>,
         transfer: Option<Transfer>,
     ) -> Outcome<()> {
-        let _insert = self.in_flight.begin_after_parent(name).await;
-        let pushed = match &transfer {
-            Some(transfer) => self.pushes.receive_push(name, &transfer.payload).await,
-            None => None,
-        };
+        // The inserts of a chain run in turn, so the timeouts of their pushes must overlap.
+        let receive = async { self.pushes.receive_push(name, &transfer.as_ref()?.payload).await };
+        let (_insert, pushed) =
+            tokio::join!(biased; self.in_flight.begin_after_parent(name), receive);
         if matches!(pushed, Some(Pushed::Inserted))
             || self.holder.verify_own_copy(name, false).await
         {

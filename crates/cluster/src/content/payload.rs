@@ -11,6 +11,7 @@ use deltastore_model::{ContentHash, Name};
 use deltastore_runtime::{Disk, Priority, watch};
 use deltastore_store::{Blob, BlobWriter, StoreError};
 use derive_new::new;
+use futures::FutureExt;
 use futures::stream::{self, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -249,13 +250,17 @@ impl Payloads {
             let (payloads, view, peer) = (self.clone(), view.clone(), peer.clone());
             let deadline =
                 Instant::now() + 2 * compute_transfer_timeout(CHUNK_BYTES * CHUNK_WINDOW as u64);
-            self.executor.run_parallel(retry_until(deadline, move |_| {
-                payloads.rpc.call_peer(
-                    &view,
-                    &peer,
-                    ReadPayload { handle, length, offset, is_background },
-                )
-            }))
+            let read_chunk = move |_| {
+                let request = ReadPayload { handle, length, offset, is_background };
+                payloads.rpc.call_peer(&view, &peer, request).map(|outcome| match outcome {
+                    // A released payload never returns, so the call is not repeated.
+                    Err(Failure::Absent) => Ok(None),
+                    outcome => outcome.map(Some),
+                })
+            };
+            self.executor.run_parallel(async move {
+                retry_until(deadline, read_chunk).await?.ok_or(Failure::Absent)
+            })
         };
         let offsets = (0..length).step_by(CHUNK_BYTES as usize);
         Ok(stream::iter(offsets).map(pull_chunk).buffered(CHUNK_WINDOW))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use deltastore_model::{FilePath, Version};
 use deltastore_simulation::random::{draw_bytes, draw_item};
-use deltastore_simulation::request_kind::FETCH_CHANGES;
+use deltastore_simulation::request_kind::{CANCEL_PUSH, FETCH_CHANGES, PUSH_CHUNK};
 use deltastore_simulation::{Block, IntentEntry, Machine, World, run_scenario};
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -138,6 +138,21 @@ fn two_full_replicas_that_each_lack_a_change_block_no_read() {
             world.list_files(machine, "depot/").await.unwrap();
         }
         machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+    });
+}
+
+/// A purge drops the pushes that a node has received, which has the same effect as their loss.
+#[test]
+fn site_that_lost_the_pushes_of_a_chain_waits_for_them_only_once() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let _block = world.block_messages(|message| {
+            [PUSH_CHUNK, CANCEL_PUSH].contains(&message.request_kind)
+                && *message.receiver.site == *"c"
+        });
+        world.set_wan_delay_ms(2);
+        let (versions, _) = save_history(world, "a1", 60).await;
+        sleep_ms(10_000).await;
+        assert_eq!(world.find_durable_sites(&versions).len(), 3);
     });
 }
 

@@ -6,7 +6,7 @@ use deltastore_model::api::MembershipChange;
 use deltastore_model::{ErrorCode, FilePath, NumberQuery, Version};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::GET_ROOTS;
-use deltastore_simulation::{IntentEntry, World};
+use deltastore_simulation::{IntentEntry, Machine, World};
 
 use crate::support::*;
 
@@ -175,6 +175,37 @@ fn site_that_rejoins_with_a_diverged_log_answers_nothing_and_hands_over_its_vers
             erase_site(world, "b").await;
         });
     }
+}
+
+/// The only active site has not heard that the joining site is active, and has replaced it.
+#[test]
+fn site_that_missed_the_end_of_a_join_denies_no_acknowledged_version() {
+    check_scenario(&[3, 1], async |world| {
+        switch_site_off(world, "b");
+        world.mark_site_lost("b").await;
+        let final_epoch = world.get_layout().epoch + 2;
+        let has_final_epoch = move |machine: &Machine| machine.get_epoch() >= Some(final_epoch);
+        let _block = world.block_messages(move |message| {
+            *message.receiver.site == *"a"
+                && has_final_epoch(message.sender)
+                && !has_final_epoch(message.receiver)
+        });
+        world.add_site(1).await;
+        let is_joined = || has_final_epoch(&world.get_machine("c1"));
+        world.wait_until_clear(|| (!is_joined()).then(|| "site=c is joining".into())).await;
+        let _partition = isolate_site(world, "a");
+        let change = MembershipChange::MarkLost { site: "a".into(), force: true };
+        world.send_membership_change(&world.get_machine("c1"), &change).await.unwrap();
+        world.add_site(1).await;
+        let version = save_history(world, "c1", 1).await.0.remove(0);
+        let mut machines = world.list_site_machines("a");
+        machines.retain(|machine| !has_final_epoch(machine));
+        assert_eq!(machines.len(), 2);
+        for machine in machines {
+            let error = world.read_version(&machine, version.id).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::Unavailable);
+        }
+    });
 }
 
 async fn wait_until_ready(world: &World, nodes: &[&str]) {
