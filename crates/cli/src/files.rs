@@ -9,6 +9,7 @@ mod query;
 
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
+use crate::workspace::store_paths::convert_separators;
 
 #[derive(clap::Subcommand)]
 pub enum FileCommand {
@@ -49,11 +50,6 @@ pub fn run_command(command: FileCommand, context: &Context) -> anyhow::Result<Ex
             }
         }
     })
-}
-
-/// Returns a path or prefix of the store with the platform's separators replaced by `/`.
-fn convert_separators(text: &str) -> String {
-    text.replace(std::path::is_separator, "/")
 }
 
 pub fn parse_path(text: &str) -> deltastore_model::Result<deltastore_model::FilePath> {

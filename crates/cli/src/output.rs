@@ -15,6 +15,14 @@ pub fn write_line(text: &mut String, line: &str) {
     text.push('\n');
 }
 
+/// Appends the lines of a file or a patch, with every control character but the tab escaped.
+pub fn write_lines(text: &mut String, content: &str) {
+    for line in content.lines() {
+        *text += &line.split('\t').map(escape_text).collect::<Vec<_>>().join("\t");
+        text.push('\n');
+    }
+}
+
 pub fn format_count(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
@@ -66,7 +74,7 @@ pub fn describe_version(version: &Version) -> String {
     let line = format!(
         "{:.SHORT_ID_DIGITS$}  {}  {} at {}  {size}  {}",
         version.id,
-        version.time.strftime("%Y-%m-%d %H:%M:%SZ"),
+        version.time.strftime(TIME_FORMAT),
         version.author,
         version.site,
         version.message.trim_end(),

@@ -10,7 +10,6 @@ pub mod store_paths;
 mod templates;
 
 use std::cell::RefCell;
-
 use std::path::{Path, PathBuf};
 
 use deltastore_client::Error;
@@ -20,7 +19,7 @@ use deltastore_workspace::commands::{
 use deltastore_workspace::{Remote, STATE_DIRECTORY, Selection, Workspace};
 use serde_json::json;
 
-use self::arguments::{CloneArguments, InnerCommand, TargetArguments};
+use self::arguments::{CloneArguments, InnerCommand, SaveArguments, TargetArguments};
 pub use self::arguments::{Command, parse_time};
 use self::merge_tool::run_merge_tool;
 pub use self::print::Printer;
@@ -106,6 +105,24 @@ fn confirm_renames(pairs: &[(&str, &str)]) -> bool {
     ask_question(&question).unwrap_or(false)
 }
 
+fn create_save_options(arguments: &SaveArguments, context: &Context) -> SaveOptions {
+    SaveOptions {
+        message: arguments.message.clone(),
+        keeps_open: arguments.keep_open,
+        allows_mass_deletion: arguments.allow_mass_deletion,
+        on_stale: match (arguments.trust_parents, arguments.save_stale) {
+            (true, _) => StalePolicy::Trust,
+            (_, true) => StalePolicy::Conflict,
+            _ => StalePolicy::Ask,
+        },
+        is_forced: arguments.force,
+        confirm_renames: match arguments.accept_renames {
+            true => Some(|_| true),
+            false => (can_ask() && !context.json).then_some(confirm_renames),
+        },
+    }
+}
+
 fn run_save(
     session: &mut Session,
     paths: &[PathBuf],
@@ -138,34 +155,9 @@ fn run_status(paths: &[PathBuf], is_remote: bool, context: &Context) -> anyhow::
 
 fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<ExitStatus> {
     let report = match command {
-        InnerCommand::Save {
-            paths,
-            message,
-            keep_open,
-            allow_mass_deletion,
-            trust_parents,
-            save_stale,
-            accept_renames,
-            force,
-        } => {
-            let on_stale = match (trust_parents, save_stale) {
-                (true, _) => StalePolicy::Trust,
-                (_, true) => StalePolicy::Conflict,
-                _ => StalePolicy::Ask,
-            };
-            let (keeps_open, allows_mass_deletion) = (keep_open, allow_mass_deletion);
-            let options = SaveOptions {
-                message,
-                keeps_open,
-                allows_mass_deletion,
-                on_stale,
-                is_forced: force,
-                confirm_renames: match accept_renames {
-                    true => Some(|_| true),
-                    false => (can_ask() && !session.context.json).then_some(confirm_renames),
-                },
-            };
-            return run_save(&mut session, &paths, options);
+        InnerCommand::Save(arguments) => {
+            let options = create_save_options(&arguments, session.context);
+            return run_save(&mut session, &arguments.paths, options);
         }
         InnerCommand::Sync { paths, target, exact } => {
             let options = convert_target(&session.workspace, &session.current_directory, target)?;

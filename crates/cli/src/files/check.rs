@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::output::{ProgressBar, SHORT_ID_DIGITS, escape_text, format_bytes};
-use crate::workspace::store_paths::{locate_file, locate_path};
+use crate::workspace::store_paths::{check_matched, locate_file, locate_path};
 
 const CONCURRENT_FILE_COUNT: usize = 16;
 /// One request stays within both limits, or has one version, so that it ends within seconds.
@@ -112,7 +112,11 @@ async fn verify_file(client: &Client, path: &FilePath) -> anyhow::Result<Vec<Ver
 pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<ExitStatus> {
     let client = context.create_client()?;
     let options = ListOptions { includes_deleted: true, at: None };
-    let files = client.list_files(&locate_path(prefix, &client).await?, &options).await?.files;
+    let prefix = locate_path(prefix, &client).await?;
+    let files = client.list_files(&prefix, &options).await?.files;
+    if files.is_empty() && !prefix.is_empty() {
+        check_matched(&client, &prefix).await?;
+    }
     let mut report = VerifyReport { file_count: files.len(), ..VerifyReport::default() };
     let bar = ProgressBar::for_count("verifying", files.len() as u64);
     let mut checks = stream::iter(&files)

@@ -12,7 +12,7 @@ use same_file::Handle;
 
 use crate::context::Context;
 use crate::exit_status::{ExitStatus, UsageError};
-use crate::output::{ProgressBar, escape_text};
+use crate::output::{ProgressBar, write_lines};
 use crate::workspace::store_paths::locate_file;
 
 const TERMINAL_BYTES_MAX: u64 = 4 << 20;
@@ -138,12 +138,7 @@ async fn print_text(
     anyhow::ensure!(version.content.size <= TERMINAL_BYTES_MAX, refuse());
     let bytes = client.read_bytes(&version).await?;
     let content = std::str::from_utf8(&bytes).map_err(|_| refuse())?;
-    context.print(&content, |text| {
-        for line in content.lines() {
-            *text += &line.split('\t').map(escape_text).collect::<Vec<_>>().join("\t");
-            text.push('\n');
-        }
-    })
+    context.print(&content, |text| write_lines(text, content))
 }
 
 async fn resolve_base(

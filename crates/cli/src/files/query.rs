@@ -4,13 +4,12 @@ use std::collections::HashSet;
 
 use deltastore_client::{ListOptions, ListedFile, Version, list_predecessors};
 use deltastore_model::{ErrorCode, FilePath, VersionId};
-
 use serde_json::json;
 
 use super::graph::Graph;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
-use crate::output::{SHORT_ID_DIGITS, describe_version, escape_text, format_bytes};
+use crate::output::{SHORT_ID_DIGITS, TIME_FORMAT, describe_version, escape_text, format_bytes};
 use crate::workspace::store_paths::{locate_file, locate_path};
 
 #[derive(clap::Args)]
@@ -82,7 +81,7 @@ fn describe_file(file: &ListedFile) -> String {
         (_, true) => "purged".into(),
         _ => format_bytes(head.size),
     };
-    let (id, time) = (head.id, head.time.strftime("%Y-%m-%d %H:%M:%SZ"));
+    let (id, time) = (head.id, head.time.strftime(TIME_FORMAT));
     let line = format!("{id:.SHORT_ID_DIGITS$}  {time}  {size:>11}  {path}");
     match file.heads.len() {
         1 => line,

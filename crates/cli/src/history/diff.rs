@@ -15,7 +15,7 @@ use serde_json::json;
 use super::select_prefix;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
-use crate::output::{escape_text, write_line};
+use crate::output::{write_line, write_lines};
 use crate::workspace::Session;
 
 /// Marks a tag whose name looks like a change number or id.
@@ -102,11 +102,14 @@ fn classify_file(file: &FileDifference<Version>) -> Option<&'static str> {
     }
 }
 
-/// Returns the unified difference of the newest heads, if both are text.
+/// Returns the unified difference of the newest heads, if both are text and neither is purged.
 async fn create_patch(
     client: &Client,
     file: &FileDifference<Version>,
 ) -> anyhow::Result<Option<String>> {
+    if [&file.from, &file.to].iter().any(|heads| heads.last().is_some_and(|head| head.purged)) {
+        return Ok(None);
+    }
     let read_text =
         async |heads: &[Version]| match heads.last().and_then(VersionReference::from_version) {
             Some(version) => client.read_text(&version).await,
@@ -129,13 +132,7 @@ fn format_patch([old_path, new_path]: [&str; 2], [from, to]: [&[u8]; 2]) -> Stri
 
 fn write_file(text: &mut String, file: &ChangedFile) {
     write_line(text, &format!("{:<9} {}", file.kind, file.path));
-    write_patch(text, file.patch.as_deref());
-}
-
-fn write_patch(text: &mut String, patch: Option<&str>) {
-    for line in patch.unwrap_or_default().lines() {
-        *text += &(line.split('\t').map(escape_text).collect::<Vec<_>>().join("\t") + "\n");
-    }
+    write_lines(text, file.patch.as_deref().unwrap_or_default());
 }
 
 async fn list_changed_files(
@@ -180,7 +177,7 @@ fn print_unsaved_work(paths: &[PathBuf], context: &Context) -> anyhow::Result<Ex
     context.print(&json!({"files": files, "failures": failures}), |text| {
         for UnsavedFile { change, patch } in &files {
             session.printer.write_files(text, std::slice::from_ref(change), 1);
-            write_patch(text, patch.as_deref());
+            write_lines(text, patch.as_deref().unwrap_or_default());
         }
     })?;
     Ok(session.printer.finish_command(&failures, false))

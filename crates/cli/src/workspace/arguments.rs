@@ -54,30 +54,7 @@ pub enum Command {
 #[derive(Subcommand)]
 pub enum InnerCommand {
     /// Save new, changed and deleted files as one atomic change
-    Save {
-        /// Files or directories [default: the whole workspace]
-        paths: Vec<PathBuf>,
-        #[arg(short, long)]
-        message: String,
-        /// Keep the locks and the marks of `edit` on the saved files
-        #[arg(long)]
-        keep_open: bool,
-        /// Save the deletions of missing files even if they are much of the tree
-        #[arg(long)]
-        allow_mass_deletion: bool,
-        /// Do not check whether an edit was made from a version that `sync` has replaced
-        #[arg(long)]
-        trust_parents: bool,
-        /// Save a locked file that seems to be such an edit as a second head
-        #[arg(long, conflicts_with = "trust_parents")]
-        save_stale: bool,
-        /// Save a new file that resembles a deleted one as a rename of it, without asking
-        #[arg(long)]
-        accept_renames: bool,
-        /// Save files that someone else has locked, and files with conflict markers
-        #[arg(long)]
-        force: bool,
-    },
+    Save(SaveArguments),
     /// Fetch other versions of the files, never overwriting unsaved work
     Sync {
         /// Files or directories [default: the whole workspace]
@@ -160,6 +137,32 @@ pub enum InnerCommand {
         #[arg(long, short)]
         force: bool,
     },
+}
+
+#[derive(Args)]
+pub struct SaveArguments {
+    /// Files or directories [default: the whole workspace]
+    pub paths: Vec<PathBuf>,
+    #[arg(short, long)]
+    pub message: String,
+    /// Keep the locks and the marks of `edit` on the saved files
+    #[arg(long)]
+    pub keep_open: bool,
+    /// Save the deletions of missing files even if they are much of the tree
+    #[arg(long)]
+    pub allow_mass_deletion: bool,
+    /// Do not check whether an edit was made from a version that `sync` has replaced
+    #[arg(long)]
+    pub trust_parents: bool,
+    /// Save a locked file that seems to be such an edit as a second head
+    #[arg(long, conflicts_with = "trust_parents")]
+    pub save_stale: bool,
+    /// Save a new file that resembles a deleted one as a rename of it, without asking
+    #[arg(long)]
+    pub accept_renames: bool,
+    /// Save files that someone else has locked, and files with conflict markers
+    #[arg(long)]
+    pub force: bool,
 }
 
 #[derive(Args)]

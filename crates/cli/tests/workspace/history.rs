@@ -140,3 +140,23 @@ fn a_conflict_elsewhere_blocks_neither_a_build_nor_its_tag() {
         assert_eq!(user.read_text("art/a"), expected);
     }
 }
+
+#[test]
+fn a_patch_omits_only_the_purged_files() {
+    let (_cluster, ann, _) = start_pair(&[("key", "1\n"), ("notes", "1\n")]);
+    let id = ann.save_file("key", "secret\n", 0);
+    ann.save_file("notes", "2\n", 0);
+    ann.run_json(&["purge", "game/key", "--version", &id, "--reason", "leak", "--yes"], 0);
+    let files = &ann.run_json(&["diff", "1", "3", "--patch"], 0)["files"];
+    assert_eq!(list_fields(files, "path"), ["game/key", "game/notes"]);
+    assert!(files[0]["patch"].is_null());
+    assert!(files[1]["patch"].as_str().unwrap().ends_with("-1\n+2\n"));
+}
+
+#[test]
+fn verify_fails_for_a_prefix_without_files() {
+    let (cluster, ..) = start_pair(&[("a", "1")]);
+    let operator = User::new(&cluster, "a");
+    assert_eq!(operator.run_json(&["verify", "game/"], 0)["verified_count"], 2);
+    assert_eq!(operator.run_json(&["verify", "gaem/"], 1)["error"], "not_found");
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deltastore_model::api::*;
-use deltastore_model::limits::{MESSAGE_BYTES_MAX, PAGE_ENTRY_COUNT_MAX};
+use deltastore_model::limits::MESSAGE_BYTES_MAX;
 use deltastore_model::{
     ChangeNumber, ErrorCode, NumberQuery, NumberedChange, PathPrefix, PathRange, Result,
 };
@@ -11,6 +11,7 @@ use deltastore_store::ChangeFilter;
 use jiff::Timestamp;
 
 use super::disclosure::Viewer;
+use super::listings::check_page_limit;
 use super::trees::describe_head;
 use crate::http::*;
 use crate::service::Call;
@@ -55,10 +56,7 @@ impl DepotPrefix {
 
 /// Returns the size of a page of at most `item_count_max` items, and reserves its memory.
 pub fn reserve_items(call: &mut Call, limit: Option<usize>, item_count_max: u64) -> Result<usize> {
-    let limit = limit.unwrap_or(PAGE_ENTRY_COUNT_DEFAULT).min(PAGE_ENTRY_COUNT_MAX);
-    if limit == 0 {
-        return Err(create_request_error("limit=0; use at least 1"));
-    }
+    let limit = check_page_limit(limit)?;
     let item_count = item_count_max.min(limit as u64) as usize;
     call.permit.reserve_memory((item_count * ITEM_MEMORY_BYTES_MAX).min(PAGE_MEMORY_BYTES_MAX))?;
     Ok(limit)

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 
+use super::changes::DepotPrefix;
 use super::disclosure::Viewer;
 use super::downloads::resolve_version;
 use super::listing_filters::{CollisionFinder, NameFilter, has_conflict};
@@ -23,12 +24,16 @@ const PAGE_ENTRY_MEMORY_BYTES: usize = 1024;
 /// The heads of one file that are in memory at a time.
 pub const HEAD_BATCH_LENGTH: usize = 512;
 
+pub fn check_page_limit(limit: Option<usize>) -> Result<usize> {
+    match limit.unwrap_or(PAGE_ENTRY_COUNT_DEFAULT) {
+        0 => Err(create_request_error("limit=0; use at least 1")),
+        limit => Ok(limit.min(PAGE_ENTRY_COUNT_MAX)),
+    }
+}
+
 /// Returns the size of a page, and reserves its memory.
 pub fn reserve_page(call: &mut Call, limit: Option<usize>) -> Result<usize> {
-    let limit = limit.unwrap_or(PAGE_ENTRY_COUNT_DEFAULT).min(PAGE_ENTRY_COUNT_MAX);
-    if limit == 0 {
-        return Err(create_request_error("limit=0; use at least 1"));
-    }
+    let limit = check_page_limit(limit)?;
     call.permit.reserve_memory(limit * PAGE_ENTRY_MEMORY_BYTES)?;
     Ok(limit)
 }
@@ -64,10 +69,8 @@ pub async fn get_heads(call: &mut Call) -> HandlerResult {
         Err(ErrorCode::CursorExpired
             .with_message("the heads have changed; start again without the cursor"))?;
     }
-    let end = match query.limit {
-        Some(0) => Err(create_request_error("limit=0; use at least 1"))?,
-        limit => ids.len().min(limit.unwrap_or(usize::MAX).saturating_add(start)),
-    };
+    check_page_limit(query.limit)?;
+    let end = ids.len().min(query.limit.unwrap_or(usize::MAX).saturating_add(start));
     call.permit.reserve_memory((end - start).min(HEAD_BATCH_LENGTH) * 2 * MESSAGE_BYTES_MAX)?;
     let next_cursor = (end < ids.len()).then(|| call.seal_cursor(&(end, digest)));
     let read_batch = move |(index, ids): (usize, Vec<VersionId>)| {
@@ -223,13 +226,7 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
 
 pub async fn list_changes(call: &mut Call) -> HandlerResult {
     let query: FeedQuery = call.parse_query()?;
-    let prefix = PathPrefix::parse(&query.prefix)?;
-    if prefix.get_depot().is_none() {
-        let message = format!("prefix={:?} does not name one depot; add a '/'", query.prefix);
-        Err(create_request_error(message))?;
-    }
-    // Within one depot, the rights narrow to one prefix.
-    let prefix = call.principal.narrow_prefix(&prefix)?.swap_remove(0);
+    let prefix = DepotPrefix::parse(call, &query.prefix)?.readable_prefix;
     let limit = reserve_page(call, query.limit)?;
     let page = call.service.node.list_changes(&prefix, &query.cursor, limit).await?;
     let envelope = FeedReply { files: Vec::new(), cursor: page.cursor, has_more: page.has_more };
