@@ -62,6 +62,9 @@ pub struct CommitOptions {
     pub is_forced: bool,
     /// The user's locks by folded path. Each overrides an older lock that the site still knows.
     pub grants: HashMap<String, LockRequestId>,
+    /// The user's locks that end with the save, by folded path: at most `limits::RELEASE_COUNT_MAX`.
+    /// A retry must name the same ones.
+    pub releases: HashMap<String, LockRequestId>,
     /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
     pub workspace: Option<String>,
 }
@@ -79,6 +82,10 @@ struct Commit<'a> {
 impl Commit<'_> {
     fn get_grant(&self, entry: &SaveEntry) -> Option<LockRequestId> {
         self.options.grants.get(entry.path.get_folded()).copied()
+    }
+
+    fn get_release(&self, entry: &SaveEntry) -> Option<LockRequestId> {
+        self.options.releases.get(entry.path.get_folded()).copied()
     }
 
     /// Returns how a request names `base`, or `None` if that is an entry without a receipt yet.
@@ -288,6 +295,7 @@ fn create_commit_request(
             parents: entry.parents.clone(),
             attributes: entry.attributes.clone(),
             grant: commit.get_grant(entry),
+            release: commit.get_release(entry),
             source: match &entry.source {
                 SaveSource::Deletion => ChangeSource::Deletion,
                 SaveSource::Copy(source) => ChangeSource::Copy(convert_copy_source(source)),
@@ -416,6 +424,7 @@ impl Client {
                 author: request.author.clone(),
                 time: request.time,
                 grant: commit.get_grant(entry),
+                release: commit.get_release(entry),
                 ..SaveQuery::default()
             };
             let put_request = Request::for_path(Method::PUT, "files", entry.path.as_str());

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::*;
 use crate::{
-    ChangeId, ContentHash, Error, ErrorCode, FilePath, IdempotencyKey, Name, Result, StorageKey,
-    VersionId,
+    ChangeId, ContentHash, Error, ErrorCode, FilePath, IdempotencyKey, LockRequestId, Name, Result,
+    StorageKey, VersionId,
 };
 
 /// The attribute with the RFC 3339 time at which an imported commit of a side branch was merged.
@@ -55,6 +55,16 @@ pub struct Stamp {
     pub site: Name,
 }
 
+/// What a save asks of the depot log. It is outside the id, so a retry that asks for something else
+/// is still the same change; a replica keeps the first directives that it stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogDirectives {
+    /// The changes of the depot that get their numbers first: those that the workspace had saved or synced.
+    pub predecessors: Vec<ChangeId>,
+    /// The author's locks on saved files that end once the change has its number.
+    pub releases: Vec<(FilePath, LockRequestId)>,
+}
+
 /// The valid entries of one atomic save: one depot, in order of their distinct folded paths.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "UncheckedChange")]
@@ -63,21 +73,21 @@ pub struct Change {
     id: ChangeId,
     header: ChangeHeader,
     entries: Vec<Entry>,
-    predecessors: Vec<ChangeId>,
+    directives: LogDirectives,
 }
 
 #[derive(Deserialize)]
 struct UncheckedChange {
     header: ChangeHeader,
     entries: Vec<Entry>,
-    predecessors: Vec<ChangeId>,
+    directives: LogDirectives,
 }
 
 impl TryFrom<UncheckedChange> for Change {
     type Error = Error;
 
     fn try_from(change: UncheckedChange) -> Result<Self> {
-        Self::new(change.header, change.entries)?.with_predecessors(change.predecessors)
+        Self::new(change.header, change.entries)?.with_directives(change.directives)
     }
 }
 
@@ -138,19 +148,30 @@ impl Change {
         let fields = (header.idempotency_key, text_digest.as_bytes(), header.authored_time_us);
         let encoding = encode_fields(&(fields, &entries));
         check_limit("change_bytes", encoding.len(), CHANGE_BYTES_MAX)?;
-        Ok(Self { id: blake3::hash(&encoding).into(), header, entries, predecessors: Vec::new() })
+        Ok(Self {
+            id: blake3::hash(&encoding).into(),
+            header,
+            entries,
+            directives: Default::default(),
+        })
     }
 
-    /// Names the changes of the depot that get their numbers before this one: those that its
-    /// workspace had saved or synced. They are outside the id, so a retry that names others is
-    /// still the same change; a replica keeps the first list that it stores.
-    pub fn with_predecessors(self, predecessors: Vec<ChangeId>) -> Result<Self> {
-        check_limit("predecessor_count", predecessors.len(), PREDECESSOR_COUNT_MAX)?;
-        Ok(Self { predecessors, ..self })
+    pub fn with_directives(self, directives: LogDirectives) -> Result<Self> {
+        check_limit("predecessor_count", directives.predecessors.len(), PREDECESSOR_COUNT_MAX)?;
+        check_limit("release_count", directives.releases.len(), RELEASE_COUNT_MAX)?;
+        match directives.releases.iter().find(|(path, _)| self.find_entry_index(path).is_none()) {
+            None => Ok(Self { directives, ..self }),
+            Some((path, _)) => Err(ErrorCode::InvalidRequest
+                .with_message(format!("the change releases path={path:?}, but does not save it"))),
+        }
     }
 
-    pub fn get_predecessors(&self) -> &[ChangeId] {
-        &self.predecessors
+    pub fn get_directives(&self) -> &LogDirectives {
+        &self.directives
+    }
+
+    pub fn find_entry_index(&self, path: &FilePath) -> Option<usize> {
+        self.entries.binary_search_by_key(&path.get_folded(), |entry| entry.path.get_folded()).ok()
     }
 
     pub fn get_id(&self) -> ChangeId {

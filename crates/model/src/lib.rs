@@ -13,7 +13,7 @@ mod path;
 mod path_range;
 
 pub use change::{
-    Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, FileHeads,
+    Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, FileHeads, LogDirectives,
     MERGE_TIME_ATTRIBUTE, Stamp, Version,
 };
 pub use depot_log::{

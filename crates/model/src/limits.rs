@@ -13,6 +13,8 @@ pub const CHANGE_ENTRY_COUNT_MAX: usize = 100_000;
 pub const CHANGE_BYTES_MAX: usize = 48 << 20;
 pub const PAGE_ENTRY_COUNT_MAX: usize = 10_000;
 pub const PREDECESSOR_COUNT_MAX: usize = 64;
+/// The locks that one change can release.
+pub const RELEASE_COUNT_MAX: usize = 256;
 /// The paths of one lock request.
 pub const LOCK_PATH_COUNT_MAX: usize = 10_000;
 /// The locks that the outcome of a lock request lists; further ones are left out.

@@ -6,7 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::change::check_limit;
 use crate::limits::{AUTHOR_BYTES_MAX, LOCK_PATH_COUNT_MAX, PATH_BYTES_MAX};
-use crate::{ChangeId, ChangeNumber, ErrorCode, FilePath, LockRequestId, Result};
+use crate::{Change, ChangeId, ChangeNumber, ErrorCode, FilePath, LockRequestId, Result};
+
+/// The log has only exclusive locks. A shared lock is one on a path of its own, below its file's,
+/// with this segment, which no workspace can use.
+const SHARED_INFIX: &str = "/.deltastore/";
 
 /// A user in one workspace. The same user in another workspace is another owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +70,43 @@ pub enum LockOutcome {
     Broken { broken_count: usize, broken: Vec<Lock> },
 }
 
+impl Lock {
+    /// Returns the path under which the log keeps a shared lock on `file`.
+    pub fn create_shared_path(file: &FilePath, grant: LockRequestId) -> Result<FilePath> {
+        FilePath::parse(&format!("{file}{SHARED_INFIX}{grant}"))
+    }
+
+    /// Returns the file of a shared lock.
+    pub fn find_shared_file(&self) -> Option<FilePath> {
+        let suffix = format!("{SHARED_INFIX}{}", self.grant);
+        FilePath::parse(self.path.as_str().strip_suffix(&suffix)?).ok()
+    }
+
+    pub fn is_released_by(&self, request: &LockRequest) -> bool {
+        let LockAction::Release { grants, .. } = &request.action else { return false };
+        let names_lock = |(path, grant): &(FilePath, _)| {
+            *grant == self.grant && path.get_folded() == self.path.get_folded()
+        };
+        request.owner.user == self.owner.user && grants.iter().any(names_lock)
+    }
+}
+
 impl LockRequest {
+    /// Returns the request that ends the locks, exclusive or shared, that `change` releases.
+    pub fn from_releases(change: &Change) -> Self {
+        let list_grants = |(file, grant): &(FilePath, LockRequestId)| {
+            let (paths, grant) =
+                ([Ok(file.clone()), Lock::create_shared_path(file, *grant)], *grant);
+            paths.into_iter().flatten().map(move |path| (path, grant))
+        };
+        let grants = change.get_directives().releases.iter().flat_map(list_grants).collect();
+        Self {
+            id: blake3::hash(&[b"release".as_slice(), &change.get_id().0].concat()).into(),
+            owner: LockOwner { user: change.get_header().author.clone(), workspace: "".into() },
+            action: LockAction::Release { grants, saved_change: Some(change.get_id()) },
+        }
+    }
+
     pub fn list_paths(&self) -> Vec<&FilePath> {
         match &self.action {
             LockAction::Acquire(paths) | LockAction::Break(paths) => paths.iter().collect(),

@@ -296,8 +296,9 @@ impl Catalog {
                 })
             })?;
         }
+        let directives = tables.require(header.to_directives(&entries))?;
         let change = Change::new(header.to_header(), entries)
-            .and_then(|change| change.with_predecessors(header.list_predecessors()))
+            .and_then(|change| change.with_directives(directives))
             .ok()
             .filter(|change| change.get_id() == header.id);
         Ok(ChangeRecord {

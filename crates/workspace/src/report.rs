@@ -273,6 +273,9 @@ pub struct SaveReport {
     pub missing_count: usize,
     /// Why the rest was not saved after `changes` were stored.
     pub interruption: Option<String>,
+    /// The key, grant and user of each lock that one of `changes` has named for release.
+    #[serde(skip)]
+    pub(crate) sent_releases: Vec<(String, deltastore_model::LockRequestId, std::sync::Arc<str>)>,
     pub locks: LockNotices,
     #[serde(flatten)]
     pub number: WorkspaceNumber,

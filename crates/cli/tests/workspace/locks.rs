@@ -150,7 +150,8 @@ fn a_lost_reply_neither_refuses_the_winner_nor_ends_a_later_lock() {
     bob.run_json(&["lock", "notes"], 3);
     ann.run_json(&["lock", "notes"], 0);
     ann.write_file("notes", "ann");
-    assert!(unlucky.run_text(&["save", "-m", "edit"], 0).contains("tries again"));
+    ann.run_json(&["save", "-m", "edit", "--keep-open"], 0);
+    assert!(unlucky.run_text(&["save", "notes", "-m", "edit"], 0).contains("tries again"));
     assert_eq!(bob.run_json(&["lock", "notes"], 3)["locked"][0], "notes");
     assert_eq!(ann.run_json(&["sync"], 0)["locks"]["released"][0], "notes");
     ann.run_json(&["lock", "notes"], 3);
@@ -160,6 +161,27 @@ fn a_lost_reply_neither_refuses_the_winner_nor_ends_a_later_lock() {
     bob.run_json(&["sync"], 0);
     bob.save_file("notes", "bob", 0);
     ann.run_json(&["lock", "notes", "--accept-update"], 0);
+}
+
+#[test]
+fn a_save_releases_its_locks_without_another_request() {
+    let (cluster, ann, bob) = start_artists();
+    // The delay lets the listing beside the save see the locks, as a WAN does.
+    let drop_release = |line: &str| {
+        if line.starts_with("POST /v1/changes") {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        if line.starts_with("POST /v1/locks") { Verdict::DropReply } else { Verdict::Forward }
+    };
+    let proxied = ann.use_failing_proxy(&Proxy::start(&cluster.get_urls("a"), drop_release));
+    ann.run_json(&["edit", "notes", "art/a.map"], 0);
+    ann.write_file("notes", "ann");
+    ann.write_file("art/a.map", "ann");
+    let locks = &proxied.run_json(&["save", "-m", "edit"], 0)["locks"];
+    assert_eq!(locks["released"], serde_json::json!(["art/a.map"]));
+    assert_eq!(locks["warnings"], serde_json::json!([]));
+    assert!(list_locks(&ann).is_empty());
+    assert_eq!(bob.run_json(&["edit", "art/a.map"], 3)["locked"][0], "art/a.map");
 }
 
 #[test]

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::state::{DepotLog, Leadership, Submission, list_candidates};
 use crate::consensus::{Vote, VotingRule};
-use crate::replication::LearnLog;
+use crate::replication::{LearnLog, SHORT_ENTRY_COUNT};
 use crate::rpc::{Failure, FanOut, Health, Outcome, Peer, Request, View, compute_encoded_size};
 
 /// A replica with more unnumbered changes than this does not list them.
@@ -187,6 +187,23 @@ impl SubmitCommand {
             // The next owner must get the saves that the owner had not released yet.
             Command::Lock(request @ LockRequest { action: LockAction::Break(_), .. }) => {
                 log.collect_unnumbered(view, request.validate()?, site).await
+            }
+            // A save that releases one of these locks may be acknowledged and have no number yet.
+            Command::Lock(request @ LockRequest { action: LockAction::Acquire(paths), .. }) => {
+                let find_locks = || {
+                    let paths = paths.clone();
+                    let is_short = paths.len() <= SHORT_ENTRY_COUNT;
+                    log.catalog.run_job(is_short, move |catalog| catalog.find_locks(&paths))
+                };
+                let mut locks = find_locks().await?;
+                let may_conflict =
+                    locks.iter().any(|(lock, id)| id.is_none() && lock.owner != request.owner);
+                if may_conflict
+                    && log.collect_unnumbered(view, request.validate()?, site).await.is_ok()
+                {
+                    locks = find_locks().await?;
+                }
+                Ok(locks.into_iter().filter_map(|(_, id)| id).collect())
             }
             Command::Lock(_) => Ok(Vec::new()),
         }

@@ -242,17 +242,20 @@ impl Leader {
         let plan_numbers = move |catalog: &Catalog| {
             let plan = catalog.plan_numbering(partition, &query)?;
             let ids = plan.changes.iter().map(|(id, _)| *id);
-            let open_times_us = ids.map(|id| find_open_time_us(catalog, &closed_times, id));
-            Ok((open_times_us.collect::<Result<Vec<_>, _>>()?, plan))
+            let read_effects = |id| {
+                Ok((find_open_time_us(catalog, &closed_times, id)?, catalog.create_release(id)?))
+            };
+            Ok((ids.map(read_effects).collect::<Result<Vec<_>, StoreError>>()?, plan))
         };
-        let (open_times_us, plan) = log.catalog.run_job(false, plan_numbers).await?;
+        let (effects, plan) = log.catalog.run_job(false, plan_numbers).await?;
         let Some(now_us) = log.proposer.estimate_time_us(&view) else { return Ok(false) };
-        let create_operation = |(&(id, time_us), open_time_us)| LogOperation::Number {
-            id,
-            time_us: limit_time(time_us, now_us).max(open_time_us),
-        };
-        let changes = plan.changes.iter().zip(open_times_us);
-        self.push_operations(&Vec::from_iter(changes.map(create_operation)));
+        let mut operations = Vec::new();
+        for (&(id, time_us), (open_time_us, release)) in plan.changes.iter().zip(effects) {
+            let time_us = limit_time(time_us, now_us).max(open_time_us);
+            operations.push(LogOperation::Number { id, time_us });
+            operations.extend(release.map(|request| LogOperation::Lock { request, time_us }));
+        }
+        self.push_operations(&operations);
         self.is_numbering_due = plan.has_more;
         let missing: Vec<_> =
             plan.missing_dependencies.into_iter().take(SEARCH_LENGTH_MAX).collect();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use deltastore_model::api::{MembershipChange, Representation, StatusReply};
 use deltastore_model::{
-    ChangeHeader, ChangeId, ErrorCode, FileHeads, FilePath, Layout, Name, PathPrefix, Result,
-    Version, VersionId,
+    ChangeHeader, ChangeId, ErrorCode, FileHeads, FilePath, Layout, LogDirectives, Name,
+    PathPrefix, Result, Version, VersionId,
 };
 use deltastore_store::{Blob, BlobWriter, Catalog, ContentStore, DeltaKinds, Encoded, LockCheck};
 use futures::Stream;
@@ -192,7 +192,8 @@ impl Node {
         predecessors: Vec<ChangeId>,
         requests: Vec<EntryRequest>,
     ) -> Result<Vec<SavedVersion>> {
-        let outcome = self.save_unless_locked(header, predecessors, requests, None).await?;
+        let directives = LogDirectives { predecessors, ..Default::default() };
+        let outcome = self.save_unless_locked(header, directives, requests, None).await?;
         Ok(outcome.expect("only a lock check refuses a save"))
     }
 
@@ -200,11 +201,11 @@ impl Node {
     pub async fn save_unless_locked(
         &self,
         header: ChangeHeader,
-        predecessors: Vec<ChangeId>,
+        directives: LogDirectives,
         requests: Vec<EntryRequest>,
         lock_check: Option<LockCheck>,
     ) -> Result<SaveOutcome> {
-        self.services.coordinator.save_change(header, predecessors, requests, lock_check).await
+        self.services.coordinator.save_change(header, directives, requests, lock_check).await
     }
 
     /// Starts to encode a large upload, and to send it to the other sites, ahead of its save.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX};
 use deltastore_model::{
-    Change, ChangeHeader, ChangeId, ChangeRecord, Content, CopySource, Entry, ErrorCode, FilePath,
-    Layout, Partition, Result, Stamp, StorageKey, Version, VersionId,
+    Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, ErrorCode, FilePath, Layout,
+    LogDirectives, Partition, Result, Stamp, StorageKey, Version, VersionId,
 };
 use deltastore_store::{ContentInput, LockCheck};
 use futures::FutureExt;
@@ -119,7 +119,7 @@ impl SaveCoordinator {
     pub async fn save_change(
         self: &Arc<Self>,
         header: ChangeHeader,
-        predecessors: Vec<ChangeId>,
+        directives: LogDirectives,
         requests: Vec<EntryRequest>,
         lock_check: Option<LockCheck>,
     ) -> Result<SaveOutcome> {
@@ -172,7 +172,7 @@ impl SaveCoordinator {
             time_us: self.executor.get_time_us().min(i64::MAX as u64),
             site: self.rpc.site_name.clone(),
         };
-        let change = Change::new(header, entries)?.with_predecessors(predecessors)?;
+        let change = Change::new(header, entries)?.with_directives(directives)?;
         if let Some(check) = violated_check {
             let confirm =
                 self.depot_log.find_blocking_locks(partition, check, Some(change.get_id()));

@@ -6,8 +6,9 @@ use std::time::Duration;
 use deltastore_cluster::{EntryRequest, EntrySource};
 use deltastore_model::{
     ChangeHeader, FilePath, LockAction, LockOutcome, LockOwner, LockRequest, LockRequestId,
+    LogDirectives,
 };
-use deltastore_store::LockCheck;
+use deltastore_store::{LockCheck, LockQuery};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{Fixture, create_header, save_content, start_cluster};
@@ -82,7 +83,7 @@ async fn lock_check_adds_no_round_trip_and_yields_to_a_newer_grant() {
         let entry = EntryRequest { path, parents: vec![], attributes: Default::default(), source };
         let header = ChangeHeader { message: format!("{node} {user}").into(), ..create_header() };
         let (node, start_time) = (fixture.get_node(node), Instant::now());
-        let outcome = node.save_unless_locked(header, vec![], vec![entry], Some(check));
+        let outcome = node.save_unless_locked(header, Default::default(), vec![entry], Some(check));
         (outcome.await.unwrap().is_ok(), start_time.elapsed().div_duration_f64(ROUND_TRIP) as u32)
     };
     for node in ["a1", "a2", "a3", "a4", "a5"] {
@@ -110,9 +111,70 @@ async fn replica_that_missed_a_lock_refuses_the_save_too() {
         let source = EntrySource::Deletion;
         let entry = EntryRequest { path, parents: vec![], attributes: Default::default(), source };
         let node = fixture.get_node(name);
-        let outcome = node.save_unless_locked(create_header(), vec![], vec![entry], Some(check));
+        let outcome =
+            node.save_unless_locked(create_header(), Default::default(), vec![entry], Some(check));
         assert!(outcome.await.unwrap().is_err(), "node={name}");
         sleep(Duration::from_secs(5)).await;
+    }
+}
+
+/// Saves the file of `measure_lock(fixture, index, 1)` as `author`, and releases the grant `grant`.
+async fn save_with_release(
+    fixture: &Fixture,
+    node: &str,
+    author: &str,
+    index: usize,
+    grant: usize,
+) {
+    let path = FilePath::parse(&format!("game/levels/{index}/0.umap")).unwrap();
+    let releases = vec![(path.clone(), LockRequestId((grant as u128).to_le_bytes()))];
+    let directives = LogDirectives { releases, ..Default::default() };
+    let source = EntrySource::Deletion;
+    let entry = EntryRequest { path, parents: vec![], attributes: Default::default(), source };
+    let header = ChangeHeader {
+        author: author.into(),
+        message: grant.to_string().into(),
+        ..create_header()
+    };
+    let (node, start_time) = (fixture.get_node(node), Instant::now());
+    node.save_unless_locked(header, directives, vec![entry], None).await.unwrap().unwrap();
+    assert!(start_time.elapsed() < 2 * ROUND_TRIP, "{:?}", start_time.elapsed());
+}
+
+async fn count_locks(fixture: &Fixture, node: &str) -> usize {
+    let query = LockQuery { limit: 100, ..Default::default() };
+    fixture.get_node(node).list_locks(query).await.unwrap().len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_that_a_save_releases_is_free_at_every_site_once_the_save_returns() {
+    let fixture = start_wan_cluster().await;
+    for index in 1..=9 {
+        let (saver, next_holder) = (NODES[index % 3], NODES[index / 3 % 3]);
+        measure_lock(&fixture, index, 1).await;
+        save_with_release(&fixture, saver, "artist", index, index).await;
+        assert_eq!(count_locks(&fixture, saver).await, index);
+        let path = FilePath::parse(&format!("game/levels/{index}/0.umap")).unwrap();
+        let request = LockRequest {
+            id: LockRequestId((100 + index as u128).to_le_bytes()),
+            owner: LockOwner { user: "other".into(), workspace: "workspace".into() },
+            action: LockAction::Acquire(vec![path]),
+        };
+        let outcome = fixture.get_node(next_holder).submit_lock_request(request).await;
+        assert_eq!(outcome.unwrap(), LockOutcome::Granted { number: index as u64 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn save_releases_only_the_named_grant_of_its_author() {
+    let fixture = start_wan_cluster().await;
+    for (author, grant, expected_count) in [("other", 0, 1), ("artist", 1, 1), ("artist", 0, 0)] {
+        save_with_release(&fixture, "b1", author, 0, grant).await;
+        assert_eq!(count_locks(&fixture, "b1").await, expected_count);
+        sleep(Duration::from_secs(5)).await;
+        for node in NODES {
+            assert_eq!(count_locks(&fixture, node).await, expected_count, "node={node}");
+        }
     }
 }
 

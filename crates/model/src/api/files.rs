@@ -121,6 +121,8 @@ pub struct SaveQuery {
     pub force: bool,
     /// The user's lock on the file. It overrides an older one that this site still knows.
     pub grant: Option<LockRequestId>,
+    /// The user's lock on the file, exclusive or shared, that ends with this save.
+    pub release: Option<LockRequestId>,
     /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
     pub workspace: Option<String>,
 }

@@ -143,6 +143,9 @@ pub struct ChangeEntry {
     /// The user's lock on the file. It overrides an older one that this site still knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub grant: Option<crate::LockRequestId>,
+    /// The user's lock on the file, exclusive or shared, that ends with this save.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<crate::LockRequestId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -1,7 +1,4 @@
 //! Taking, releasing, breaking and listing locks.
-//!
-//! The depot log has only exclusive locks. A shared lock is one on a path of its own, below its
-//! file's, with a segment that no workspace can use.
 
 use deltastore_model::api::*;
 use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, PATH_BYTES_MAX};
@@ -20,17 +17,15 @@ use super::tag_creation::compute_request_id;
 use crate::http::*;
 use crate::service::Call;
 
-const SHARED_INFIX: &str = "/.deltastore/";
 /// Allows for the other fields of each path, and for escapes.
 const BODY_BYTES_MAX: usize = 4 * PATH_BYTES_MAX * LOCK_PATH_COUNT_MAX;
 /// A lock is an early sign of an edit, so the sites load the heads of this many of its paths.
 const PRELOADED_PATH_COUNT_MAX: usize = 4;
 
 fn describe_lock(lock: Lock) -> LockDocument {
+    let shared_file = lock.find_shared_file();
     let Lock { path, owner: LockOwner { user, workspace }, grant, number, time_us, broken_by } =
         lock;
-    let shared_file = path.as_str().strip_suffix(&format!("{SHARED_INFIX}{grant}"));
-    let shared_file = shared_file.and_then(|text| FilePath::parse(text).ok());
     let (broken_by, broken_time) = broken_by.map(|b| (b.user, convert_time(b.time_us))).unzip();
     let (shared, path, time) =
         (shared_file.is_some(), shared_file.unwrap_or(path), convert_time(time_us));
@@ -47,7 +42,7 @@ pub fn describe_refusal(conflicts: Vec<Lock>, create_message: fn(String) -> Stri
 
 /// Returns the path under which the log keeps a lock on `file`.
 fn get_logged_path(file: FilePath, grant: LockRequestId, is_shared: bool) -> Result<FilePath> {
-    if is_shared { FilePath::parse(&format!("{file}{SHARED_INFIX}{grant}")) } else { Ok(file) }
+    if is_shared { Lock::create_shared_path(&file, grant) } else { Ok(file) }
 }
 
 /// Returns the body, and an id that only a repetition of the request by the same user shares.

@@ -9,7 +9,7 @@ use deltastore_model::api::*;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{
     ChangeHeader, ChangeId, ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey, Lock,
-    LockRequestId, Result, VersionId,
+    LockRequestId, LogDirectives, Result, VersionId,
 };
 use deltastore_store::{BLOB_MEMORY_BYTES_MAX, Blob, ContentInput, Encoded, LockCheck};
 use hyper::StatusCode;
@@ -131,6 +131,23 @@ fn parse_predecessors(call: &Call) -> Result<Vec<ChangeId>> {
     items.map(parse_id).collect()
 }
 
+/// `grants` has each saved file with the lock that the save releases.
+fn parse_directives<'a>(
+    call: &Call,
+    header: &ChangeHeader,
+    grants: impl IntoIterator<Item = (&'a FilePath, Option<LockRequestId>)>,
+) -> Result<LogDirectives> {
+    let releases = grants.into_iter().filter_map(|(path, grant)| Some((path.clone(), grant?)));
+    let releases = Vec::from_iter(releases);
+    if !releases.is_empty() && *header.author != *call.principal.get_user() {
+        return Err(create_request_error(format!(
+            "a save with author={:?} cannot release locks; use /v1/locks/release",
+            header.author
+        )));
+    }
+    Ok(LogDirectives { predecessors: parse_predecessors(call)?, releases })
+}
+
 /// Refuses a body that cannot be written from `offset` on, before it is read.
 pub fn prepare_spooling(call: &mut Call, offset: u64) -> Result<()> {
     let length = call.body.get_length().unwrap_or(0);
@@ -229,8 +246,9 @@ async fn commit_entry(
         query.workspace.clone(),
         [(entry.path.clone(), query.grant)],
     );
-    let (node, predecessors) = (&call.service.node, parse_predecessors(call)?);
-    Ok(match node.save_unless_locked(header, predecessors, vec![entry], lock_check).await? {
+    let (node, directives) =
+        (&call.service.node, parse_directives(call, &header, [(&entry.path, query.release)])?);
+    Ok(match node.save_unless_locked(header, directives, vec![entry], lock_check).await? {
         Ok(mut saved) => {
             let mut saved = describe_saved(saved.swap_remove(0));
             Viewer::new(call).mark_version(&mut saved.version);
@@ -346,7 +364,8 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
         Err(create_request_error("a change needs at least one entry"))?;
     }
     let header = create_header(call, &request.message, request.author.as_deref(), request.time)?;
-    let grants = Vec::from_iter(request.entries.iter().map(|entry| entry.grant));
+    let (grants, releases): (Vec<_>, Vec<_>) =
+        request.entries.iter().map(|entry| (entry.grant, entry.release)).unzip();
     let mut references = Vec::new();
     for entry in &request.entries {
         if let ChangeSource::Base(reference) = &entry.source {
@@ -363,8 +382,9 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
     })?;
     let paths = entries.iter().map(|entry| entry.path.clone());
     let lock_check = create_lock_check(call, force, workspace, paths.zip(grants));
-    let (node, predecessors) = (&call.service.node, parse_predecessors(call)?);
-    let saved = match node.save_unless_locked(header, predecessors, entries, lock_check).await? {
+    let releases = entries.iter().map(|entry| &entry.path).zip(releases);
+    let (node, directives) = (&call.service.node, parse_directives(call, &header, releases)?);
+    let saved = match node.save_unless_locked(header, directives, entries, lock_check).await? {
         Ok(saved) => saved,
         Err(locks) => return Ok(create_locked_response(locks)),
     };

@@ -1,18 +1,23 @@
 //! The lock table, and the outcome of each lock request.
 
+use std::collections::btree_map::{BTreeMap, Entry};
+
 use deltastore_model::limits::OUTCOME_LOCK_COUNT_MAX;
 use deltastore_model::{
-    FilePath, Lock, LockAction, LockBreak, LockOutcome, LockRequest, LockRequestId, Partition,
-    PathPrefix,
+    ChangeId, FilePath, Lock, LockAction, LockBreak, LockOutcome, LockRequest, LockRequestId,
+    Partition, PathPrefix,
 };
 use serde::{Deserialize, Serialize};
 
 use super::depot_log::Transaction;
+use super::tables::StoredVersion;
 use super::{Catalog, keys};
 use crate::Result;
 use crate::index::{IndexBytes, compute_prefix_end};
 
 const SCAN_LENGTH: usize = 1024;
+/// The releases of later unnumbered changes show only once they are in the log.
+const PENDING_CHANGE_COUNT_MAX: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LockQuery {
@@ -133,7 +138,83 @@ impl LockQuery {
     }
 }
 
+/// The releases of the stored changes that await their numbers, read once for each partition. They
+/// are certain to reach the log, so their locks already count as ended.
+#[derive(Default)]
+struct PendingReleases(BTreeMap<Partition, Vec<(ChangeId, LockRequest)>>);
+
+impl PendingReleases {
+    fn find_change(&mut self, catalog: &Catalog, lock: &Lock) -> Result<Option<ChangeId>> {
+        let partition = catalog.get_partition(lock.path.get_depot());
+        let releases = match self.0.entry(partition) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let mut releases = Vec::new();
+                for address in
+                    catalog.tables.list_unnumbered(partition, PENDING_CHANGE_COUNT_MAX)?
+                {
+                    releases.extend(catalog.tables.visit_version(address, |version| {
+                        Ok(catalog
+                            .read_release(&version)?
+                            .map(|request| (version.header.id, request)))
+                    })?);
+                }
+                entry.insert(releases)
+            }
+        };
+        Ok(releases.iter().find(|(_, request)| lock.is_released_by(request)).map(|(id, _)| *id))
+    }
+
+    /// Returns whether `lock`, which was read from the table, has not ended. The table is read again,
+    /// because the change may have left the queue in between.
+    fn is_held(&mut self, catalog: &Catalog, lock: &Lock) -> Result<bool> {
+        Ok(self.find_change(catalog, lock)?.is_none() && catalog.read_lock(&lock.path)?.is_some())
+    }
+}
+
 impl Catalog {
+    fn read_lock(&self, path: &FilePath) -> Result<Option<Lock>> {
+        self.tables.get_value(&keys::create_lock_key(path.get_folded()))
+    }
+
+    fn read_release(&self, version: &StoredVersion) -> Result<Option<LockRequest>> {
+        let record =
+            version.header.has_releases().then(|| self.read_change(version)).transpose()?;
+        Ok(record.map(|record| LockRequest::from_releases(&record.change)))
+    }
+
+    /// Returns the request that must follow the number of the change `id`. It leaves out broken
+    /// locks, which stay listed until their owner has seen them.
+    pub fn create_release(&self, id: ChangeId) -> Result<Option<LockRequest>> {
+        let _session = self.enter_session()?;
+        let lookup = self
+            .tables
+            .find_version(id.get_version_id(0), |version| self.read_release(&version))?;
+        let mut request = lookup.into_option().flatten();
+        if let Some(LockRequest { action: LockAction::Release { grants, .. }, .. }) = &mut request {
+            for (path, grant) in std::mem::take(grants) {
+                if self
+                    .tables
+                    .index
+                    .get(&keys::create_broken_lock_key(path.get_folded(), grant))?
+                    .is_none()
+                {
+                    grants.push((path, grant));
+                }
+            }
+        }
+        Ok(request)
+    }
+
+    /// Returns the locks that the log has on `paths`, each with the unnumbered change that releases it.
+    pub fn find_locks(&self, paths: &[FilePath]) -> Result<Vec<(Lock, Option<ChangeId>)>> {
+        let (_session, mut pending) = (self.enter_session()?, PendingReleases::default());
+        let locks = paths.iter().filter_map(|path| self.read_lock(path).transpose());
+        locks
+            .map(|lock| lock.and_then(|lock| pending.find_change(self, &lock).map(|id| (lock, id))))
+            .collect()
+    }
+
     /// Returns `None` if no applied entry holds the request `id`.
     pub fn get_lock_outcome(&self, depot: &str, id: LockRequestId) -> Result<Option<LockOutcome>> {
         let _session = self.enter_session()?;
@@ -144,13 +225,16 @@ impl Catalog {
     /// is newer than every known lock, and so overrides that of its file.
     pub fn find_blocking_locks(&self, check: &LockCheck) -> Result<Vec<Lock>> {
         let _session = self.enter_session()?;
+        let mut pending = PendingReleases::default();
         let find_lock = |(path, grant): &(FilePath, Option<LockRequestId>)| {
-            let lock = self.tables.get_value::<Lock>(&keys::create_lock_key(path.get_folded()))?;
-            let lock = lock.filter(|Lock { owner, grant: held_grant, .. }| {
+            let lock = self.read_lock(path)?.filter(|Lock { owner, grant: held_grant, .. }| {
                 let is_elsewhere =
                     check.workspace.as_ref().is_some_and(|name| *owner.workspace != *name);
                 *owner.user != check.user || is_elsewhere && *grant != Some(*held_grant)
             });
+            if lock.as_ref().map(|lock| pending.is_held(self, lock)).transpose()? == Some(false) {
+                return Ok(None);
+            }
             let (Some(_), Some(grant)) = (&lock, grant) else { return Ok(lock) };
             let outcome_key = keys::create_outcome_key(path.get_depot(), *grant);
             Ok(self.tables.get_value::<LockOutcome>(&outcome_key)?.and(lock))
@@ -170,13 +254,15 @@ impl Catalog {
         if let Some((path, grant)) = &query.after {
             start = start.max(query.create_next_key(path, *grant));
         }
-        let mut locks = Vec::new();
+        let (mut locks, mut pending) = (Vec::new(), PendingReleases::default());
         loop {
             let rows = self.tables.index.scan(&start, end.as_deref(), SCAN_LENGTH)?;
             for (_, value) in &rows {
                 let lock: Lock = self.tables.decode_value(value)?;
                 start = query.create_next_key(&lock.path, lock.grant);
-                if partitions.contains(&self.get_partition(lock.path.get_depot())) {
+                if partitions.contains(&self.get_partition(lock.path.get_depot()))
+                    && (query.lists_broken || pending.is_held(self, &lock)?)
+                {
                     locks.push(lock);
                 }
             }

@@ -67,7 +67,7 @@ fn list_dependencies(record: &ChangeRecord) -> impl Iterator<Item = (VersionId, 
         let sources = sources.filter(|source| source.path.get_depot() == entry.path.get_depot());
         entry.parents.iter().copied().chain(sources.map(|source| source.id))
     });
-    let predecessors = record.change.get_predecessors().iter();
+    let predecessors = record.change.get_directives().predecessors.iter();
     ancestors.map(|id| (id, false)).chain(predecessors.map(|id| (id.get_version_id(0), true)))
 }
 

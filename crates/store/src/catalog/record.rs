@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{
     ChangeHeader, ChangeId, ChangeRecord, Content, ContentHash, CopySource, Entry, FilePath,
-    IdempotencyKey, LogEntry, Partition, Stamp, StorageKey, VersionId,
+    IdempotencyKey, LockRequestId, LogDirectives, LogEntry, Partition, Stamp, StorageKey,
+    VersionId,
 };
 
 use crate::encoding::{Reader, push_sized_bytes, push_varint};
@@ -24,7 +25,8 @@ const CHANGE_KIND: u8 = 8;
 const AUTHORED_TIME_FLAG: u8 = 1;
 const ENTRY_COUNT_FLAG: u8 = 2;
 const PREDECESSORS_FLAG: u8 = 4;
-const CHANGE_FLAGS: u8 = AUTHORED_TIME_FLAG | ENTRY_COUNT_FLAG | PREDECESSORS_FLAG;
+const RELEASES_FLAG: u8 = 16;
+const CHANGE_FLAGS: u8 = AUTHORED_TIME_FLAG | ENTRY_COUNT_FLAG | PREDECESSORS_FLAG | RELEASES_FLAG;
 
 /// The format of these payloads and of the index keys. Each session record carries it.
 pub(super) const FORMAT_VERSION: u64 = 2;
@@ -75,6 +77,7 @@ pub(super) struct StoredHeader<'a> {
     pub authored_time_us: Option<i64>,
     pub entry_count: usize,
     predecessor_bytes: &'a [u8],
+    release_bytes: &'a [u8],
 }
 
 /// An entry whose fields after the path are decoded on demand.
@@ -125,10 +128,11 @@ fn select_flag(is_set: bool, flag: u8) -> u8 {
 
 fn encode_header(record: &ChangeRecord, output: &mut Vec<u8>) {
     let (header, entry_count) = (record.change.get_header(), record.change.get_entries().len());
-    let predecessors = record.change.get_predecessors();
+    let LogDirectives { predecessors, releases } = record.change.get_directives();
     let flags = select_flag(header.authored_time_us.is_some(), AUTHORED_TIME_FLAG)
         | select_flag(entry_count > 1, ENTRY_COUNT_FLAG)
-        | select_flag(!predecessors.is_empty(), PREDECESSORS_FLAG);
+        | select_flag(!predecessors.is_empty(), PREDECESSORS_FLAG)
+        | select_flag(!releases.is_empty(), RELEASES_FLAG);
     output.push(CHANGE_KIND | flags);
     output.extend(record.change.get_id().0);
     output.extend(header.idempotency_key.0);
@@ -142,8 +146,17 @@ fn encode_header(record: &ChangeRecord, output: &mut Vec<u8>) {
         push_varint(output, entry_count as u64);
     }
     if !predecessors.is_empty() {
-        push_varint(output, size_of_val(predecessors) as u64);
+        push_varint(output, size_of_val(predecessors.as_slice()) as u64);
         output.extend(predecessors.iter().flat_map(|id| id.0));
+    }
+    if !releases.is_empty() {
+        let mut bytes = Vec::new();
+        for (path, grant) in releases {
+            let index = record.change.find_entry_index(path).expect("a released file is saved");
+            push_varint(&mut bytes, index as u64);
+            bytes.extend(grant.0);
+        }
+        push_sized_bytes(output, &bytes);
     }
 }
 
@@ -270,6 +283,10 @@ impl<'a> StoredHeader<'a> {
                 0 => &[],
                 _ => reader.read_sized_bytes()?,
             },
+            release_bytes: match flags & RELEASES_FLAG {
+                0 => &[],
+                _ => reader.read_sized_bytes()?,
+            },
         })
     }
 
@@ -280,6 +297,20 @@ impl<'a> StoredHeader<'a> {
 
     pub fn list_predecessors(&self) -> Vec<ChangeId> {
         self.predecessor_bytes.as_chunks().0.iter().copied().map(ChangeId).collect()
+    }
+
+    pub fn has_releases(&self) -> bool {
+        !self.release_bytes.is_empty()
+    }
+
+    /// `entries` are those of the change.
+    pub fn to_directives(&self, entries: &[Entry]) -> Option<LogDirectives> {
+        let (mut reader, mut releases) = (Reader::new(self.release_bytes), Vec::new());
+        while !reader.is_empty() {
+            let path = entries.get(reader.read_length()?)?.path.clone();
+            releases.push((path, LockRequestId(reader.read_array()?)));
+        }
+        Some(LogDirectives { predecessors: self.list_predecessors(), releases })
     }
 
     pub fn to_header(&self) -> ChangeHeader {

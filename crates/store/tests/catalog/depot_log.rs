@@ -2,7 +2,7 @@
 
 use deltastore_model::{
     ChangeId, CopySource, Layout, Lock, LockAction, LockOutcome, LockOwner, LockRequest,
-    LockRequestId, LogEntry, LogOperation, NumberQuery, Partition,
+    LockRequestId, LogDirectives, LogEntry, LogOperation, NumberQuery, Partition,
 };
 use deltastore_store::log::ScanItem;
 use deltastore_store::{AppliedEntry, LockQuery, NumberingPlan, NumberingQuery};
@@ -36,7 +36,8 @@ fn number_changes(catalog: &Catalog, limit: usize) -> Vec<ChangeId> {
 }
 
 fn save_after(catalog: &Catalog, mut record: ChangeRecord, predecessors: &[ChangeId]) -> Version {
-    let change = Change::clone(&record.change).with_predecessors(predecessors.to_vec());
+    let directives = LogDirectives { predecessors: predecessors.to_vec(), releases: Vec::new() };
+    let change = Change::clone(&record.change).with_directives(directives);
     record.change = Arc::new(change.unwrap());
     catalog.apply_change(&record).unwrap();
     assert_eq!(catalog.get_change(record.get_version(0).id).unwrap().as_ref(), Some(&record));

@@ -214,7 +214,14 @@ async fn stage_files(
         };
         let (path, parents) = (header.path.clone(), header.parent.into_iter().collect());
         let (attributes, source) = (Default::default(), ChangeSource::Receipt(receipt));
-        request.entries.push(ChangeEntry { path, parents, attributes, source, grant: None });
+        request.entries.push(ChangeEntry {
+            path,
+            parents,
+            attributes,
+            source,
+            grant: None,
+            release: None,
+        });
     }
     Ok(request)
 }

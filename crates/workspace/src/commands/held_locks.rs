@@ -12,7 +12,7 @@ use crate::plan::constraints::PathsByKey;
 use crate::plan::history::collect_ancestors;
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
-use crate::report::LockNotices;
+use crate::report::{LockNotices, SaveReport};
 use crate::selection::Selection;
 use crate::state::State;
 use crate::state::file::{Head, HeadsByKey, has_content, is_conflict};
@@ -240,6 +240,29 @@ pub fn adopt_locks(workspace: &mut Workspace, locks: &[Lock]) -> Result<()> {
         {
             locks.add_grant(&key, grant);
         }
+    })
+}
+
+/// Forgets the locks that the saved changes have released: those that they named, and that the user
+/// held as the save began, by `listed`. Every other lock still needs `send_releases`.
+pub fn confirm_sent_releases(
+    workspace: &mut Workspace,
+    listed: &[Lock],
+    report: &mut SaveReport,
+) -> Result<()> {
+    let sent = BTreeSet::from_iter(std::mem::take(&mut report.sent_releases));
+    let mut ended = BTreeSet::new();
+    for lock in listed {
+        let key = workspace.prefix.get_key(&lock.path);
+        if sent.contains(&(key.clone(), lock.grant, lock.user.clone())) {
+            if !lock.shared {
+                report.locks.released.push(workspace.state.find_file(&key, &key)?.path);
+            }
+            ended.insert((key, lock.grant));
+        }
+    }
+    workspace.state.commit_locks(|locks| {
+        locks.releasing.retain(|(key, grant)| !ended.contains(&(key.clone(), grant.id)))
     })
 }
 

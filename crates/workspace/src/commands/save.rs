@@ -24,7 +24,8 @@ use crate::commands::edit::set_marks;
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::executor::permissions::update_permissions;
 use crate::commands::held_locks::{
-    LockListing, acquire_locks, adopt_locks, check_unlocked, prefetch_locks, settle_listed_locks,
+    LockListing, acquire_locks, adopt_locks, check_unlocked, confirm_sent_releases, prefetch_locks,
+    settle_listed_locks,
 };
 use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
@@ -222,6 +223,7 @@ async fn save_selection(
             }
         };
         adopt_locks(workspace, &probe.own_locks)?;
+        confirm_sent_releases(workspace, &probe.own_locks, report)?;
         let Err(error) = result else {
             if !options.keeps_open && report.suspected.is_empty() {
                 close_saved_files(workspace, selection, report)?;

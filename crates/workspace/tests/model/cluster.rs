@@ -393,6 +393,9 @@ impl Cluster for MemoryCluster<'_> {
                 let versions =
                     request.entries.drain(..).map(create_version).collect::<Result<_>>()?;
                 store.changes.push(versions);
+                store.locks.retain(|lock| {
+                    options.releases.get(lock.path.get_folded()) != Some(&lock.grant)
+                });
             }
             let (number, tree) =
                 (store.find_number(&change.into())?, store.read_tree("", store.get_last_number()));

@@ -135,7 +135,14 @@ impl ReplayedFile {
             None => Err(Failure::new(Failure::MALFORMED_REPLY, "no result for the frame"))?,
         };
         let (path, parents) = (stage_header.path, self.heads.clone());
-        Ok(ChangeEntry { path, parents, attributes: Default::default(), grant: None, source })
+        Ok(ChangeEntry {
+            path,
+            parents,
+            attributes: Default::default(),
+            grant: None,
+            release: None,
+            source,
+        })
     }
 
     fn accept_version(&mut self, versions: &[SavedDocument]) -> Result<(), Failure> {

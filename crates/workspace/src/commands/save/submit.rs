@@ -7,7 +7,8 @@ use deltastore_client::{
     CommitOptions, Error, Result, SaveEntry, SaveSource, SavedVersion, Upload, Version,
     ignore_error,
 };
-use deltastore_model::{ChangeId, CopySource, ErrorCode, fold_path};
+use deltastore_model::limits::RELEASE_COUNT_MAX;
+use deltastore_model::{ChangeId, CopySource, ErrorCode, LockRequestId, fold_path};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::commands::executor::aliases::record_aliases;
@@ -46,6 +47,22 @@ fn create_save_entry(workspace: &Workspace, entry: &PendingEntry) -> Result<Save
     Ok(SaveEntry { path, parents: entry.get_parents(0).to_vec(), attributes, source })
 }
 
+/// Returns the key and the last grant of each lock that `save` can end itself. That spares the
+/// command the two WAN round trips of a release.
+fn select_releases(
+    workspace: &Workspace,
+    save: &PendingSave,
+) -> Result<Vec<(String, LockRequestId)>> {
+    let held = workspace.state.get_locks()?.held;
+    let has_later_merge = save.entries.iter().any(|entry| !entry.get_parents(1).is_empty());
+    if held.is_empty() || save.keeps_open || has_later_merge {
+        return Ok(Vec::new());
+    }
+    let keys = save.entries.iter().map(|entry| fold_path(&entry.path));
+    let releases = keys.filter_map(|key| held.get(&key)?.last().map(|grant| (key, grant.id)));
+    Ok(releases.take(RELEASE_COUNT_MAX).collect())
+}
+
 async fn send_change(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -60,10 +77,12 @@ async fn send_change(
     let grants = state.get_locks()?.held.into_iter().filter_map(|(key, grants)| {
         Some(([&*prefix, &key].concat(), grants.iter().rfind(|grant| !grant.is_shared)?.id))
     });
+    let releases = select_releases(workspace, save)?.into_iter();
     let options = CommitOptions {
         predecessors: state.get_or_default(setting::PENDING_PREDECESSORS)?,
         is_forced: state.get_or_default(setting::PENDING_FORCE)?,
         grants: grants.collect(),
+        releases: releases.map(|(key, grant)| ([&*prefix, &key].concat(), grant)).collect(),
         workspace: Some(workspace.get_holder_name()),
     };
     match depot.cluster.save_change(request, &options, upload_bytes).await {
@@ -95,8 +114,13 @@ pub async fn submit_change(
     update.put_setting(setting::PENDING_SAVE, &save);
     update.put_setting(setting::PENDING_PREDECESSORS, &workspace.state.get_numbering()?.unnumbered);
     workspace.state.commit_update(update)?;
+    let releases = select_releases(workspace, &save)?;
     match send_change(workspace, depot, &save).await {
-        Ok(versions) => complete_save(workspace, depot, save, versions, report).await,
+        Ok(versions) => {
+            let add_user = |(key, grant)| (key, grant, versions[0].version.author.clone());
+            report.sent_releases.extend(releases.into_iter().map(add_user));
+            complete_save(workspace, depot, save, versions, report).await
+        }
         Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => Err(error),
         Err(error) => discard_pending_save(workspace).and(Err(error)),
     }
