@@ -147,6 +147,12 @@ impl StorageKey {
         u16::from_be_bytes([self.0[0], self.0[1]])
     }
 
+    /// Returns the bytes after the slot. Whatever stands for the key in a token's replies, these
+    /// are equal for the files that share it.
+    pub fn get_suffix(self) -> [u8; 6] {
+        *self.0.last_chunk().expect("a key has 8 bytes")
+    }
+
     /// Returns the smallest key of the next slot.
     pub fn get_next_slot_start(self) -> Option<Self> {
         self.get_slot().checked_add(1).map(Self::create_slot_start)

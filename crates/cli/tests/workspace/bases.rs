@@ -158,16 +158,64 @@ fn a_reader_of_the_new_file_learns_nothing_of_its_base() {
     assert_eq!(get_head(&ann, "public/boss_v2.psd")["storage_key"], key);
     for command in ["heads", "log", "inspect", "verify", "ls"] {
         let reply = reader.run_json(&[command, "game/public/boss_v2.psd"], 0).to_string();
-        for text in ["secret", &key, secret["hash"].as_str().unwrap()] {
+        for text in ["secret", &key[4..], secret["hash"].as_str().unwrap()] {
             assert!(!reply.contains(text), "{command}: {reply}");
         }
     }
     assert!(inspect_file(&reader, "public/boss_v2.psd").iter().all(|contents| contents.len() == 1));
 
+    // The holders and the hash of a manifest are computed from the key.
+    let holders = reader.run_json(&["inspect", "game/public/boss_v2.psd"], 0)["holders"].clone();
+    assert_eq!(list_fields(&holders, "node"), ["(hidden)"; 2]);
+    ann.run_json(&["tag", "create", "game/public/v1", "--prefix", "game/public/"], 0);
+    let [real, shown] = [&ann, &reader]
+        .map(|user| user.run_json(&["tag", "list"], 0)["tags"][0]["manifest"].clone());
+    assert!(real.is_string() && shown.is_string() && real != shown);
+
     ann.save_file("public/boss_v3.psd", edit_content(&public, 2), 0);
     proxy.take_byte_count();
     reader.run_json(&["sync"], 0);
     assert!(proxy.take_byte_count() < 100_000);
+}
+
+#[test]
+fn a_restricted_token_gets_only_the_slots_of_paths_that_it_is_shown() {
+    let (cluster, ann, _bob) =
+        start_pair(&[("secret/a", "a"), ("secret/b", "b"), ("public/a", "c")]);
+    ann.write_file("public/equal_a", "a");
+    ann.write_file("public/equal_b", "b");
+    ann.run_json(&["cp", "public/a", "public/copy"], 0);
+    ann.run_json(&["save", "-m", "copies"], 0);
+    let reader = User::new(&cluster, "a").use_token(&ann.create_token(&["--read=game/public/"]));
+    let has_slot = |path: &str| {
+        let [real, shown] = [&ann, &reader].map(|user| get_head(user, path)["storage_key"].clone());
+        real.as_str().unwrap()[..4] == shown.as_str().unwrap()[..4]
+    };
+    assert!(has_slot("public/a") && has_slot("public/copy"));
+    // One substitute in 65,536 has the real slot.
+    assert!(!(has_slot("public/equal_a") && has_slot("public/equal_b")));
+}
+
+#[test]
+fn a_clone_makes_new_files_from_each_other() {
+    let (cluster, ann, _bob) = start_pair(&[("readme.txt", "text")]);
+    let mut contents = vec![create_content(1, SIZE)];
+    for number in 0..6 {
+        ann.write_file(&format!("shot_v{number}.psd"), &contents[number]);
+        contents.push(edit_content(&contents[number], 5 * number as u64));
+    }
+    ann.write_file("backup/shot.psd", &contents[3]);
+    ann.run_json(&["save", "-m", "numbered"], 0);
+    for token in ["--read=", "--read=game/"].map(|right| ann.create_token(&[right])) {
+        let proxy = Proxy::start(&cluster.get_urls("a"), |_| Verdict::Forward);
+        let reader = User::new(&cluster, "a").use_token(&token).use_proxy(&proxy);
+        reader.run_json(&["clone", "game", "."], 0);
+        assert!(proxy.take_byte_count() < SIZE as u64 + 200_000);
+        for (number, content) in contents[..6].iter().enumerate() {
+            assert!(fs::read(reader.root.join(format!("shot_v{number}.psd"))).unwrap() == *content);
+        }
+        assert!(fs::read(reader.root.join("backup/shot.psd")).unwrap() == contents[3]);
+    }
 }
 
 #[test]

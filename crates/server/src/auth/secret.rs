@@ -17,7 +17,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use deltastore_cluster::StagedContent;
 use deltastore_model::api::{Grant, Identity, TokenReply};
-use deltastore_model::{ErrorCode, FilePath, Result, StorageKey, VersionId};
+use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
 use quick_cache::sync::Cache;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
@@ -214,11 +214,9 @@ impl ClusterSecret {
         (identity.grant.expires? > jiff::Timestamp::now()).then(|| Principal::new(identity).ok())?
     }
 
-    /// Returns a stand-in for `key` that has its slot, and so selects the same nodes.
-    pub(crate) fn mask_storage_key(&self, key: StorageKey) -> StorageKey {
-        let mut masked = StorageKey::from(blake3::keyed_hash(&self.mask_key, &key.0));
-        masked.0[..2].copy_from_slice(&key.get_slot().to_be_bytes());
-        masked
+    /// Returns a substitute for `value`, against which a client cannot test a guess.
+    pub(crate) fn mask_value(&self, value: &[u8]) -> blake3::Hash {
+        blake3::keyed_hash(&self.mask_key, value)
     }
 
     fn compute_scope_tag(&self, scope: &ReceiptScope) -> [u8; 16] {

@@ -15,6 +15,7 @@ use crate::service::{Call, Service};
 
 pub const ADMINISTRATION_BODY_BYTES_MAX: usize = 1 << 20;
 const CONCURRENT_VERIFICATION_COUNT: usize = 16;
+const HIDDEN_NODE_NAME: &str = "(hidden)";
 
 /// Returns this node's status. It is ready only once it can also check tokens.
 pub fn describe_node(service: &Service) -> StatusReply {
@@ -82,10 +83,12 @@ fn describe_content(info: ContentInfo, may_name: impl Fn(&ContentHash) -> bool) 
 pub async fn inspect_file(call: &mut Call) -> HandlerResult {
     let path = call.get_readable_path()?;
     let holders = call.service.node.inspect_file(&path).await?;
-    let may_name = &Viewer::new(call).create_content_filter(&path).await?;
+    let viewer = Viewer::new(call);
+    let may_name = &viewer.create_content_filter(&path).await?;
+    let names_holders = viewer.may_name_holders(&path).await?;
     let holders = holders.into_iter().map(|HolderChains { site, node, contents }| HolderDocument {
         site,
-        node,
+        node: if names_holders { node } else { HIDDEN_NODE_NAME.into() },
         contents: (contents.into_iter().filter(|info| may_name(&info.content.hash)))
             .map(|info| describe_content(info, may_name))
             .collect(),

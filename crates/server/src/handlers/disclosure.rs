@@ -2,15 +2,18 @@
 //!
 //! Files share a storage key without any history that shows it. A key is the hash of a path, and the
 //! contents under it are those of all these files, so only a token that may read everything sees them.
+//! Any other token also gets nothing that is computed from the key: its slot, its holders, or the hash
+//! of a tag's manifest. For version ids, see `SaveCoordinator::conceal_storage_keys`.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use deltastore_model::api::VersionDocument;
+use deltastore_model::api::{TagDocument, VersionDocument};
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use deltastore_model::{ContentHash, FilePath, PathPrefix, Result, StorageKey, Version};
 
 use crate::service::{Call, Service};
+use crate::tags::StoredTag;
 
 #[derive(Clone)]
 pub struct Viewer {
@@ -29,21 +32,46 @@ impl Viewer {
         Self { service: service.clone(), is_unrestricted: true }
     }
 
-    /// Returns the `storage_key` and the `purged` to show for a version of `path`.
-    pub fn describe_storage(
+    /// Returns the `storage_key` and the `purged` to show for a version. A substitute has the slot
+    /// of `key`, which clients route by, only if `key` is the hash of one of the `shown_paths`.
+    pub fn describe_storage<'a>(
         &self,
-        path: &FilePath,
+        shown_paths: impl IntoIterator<Item = &'a FilePath>,
         key: StorageKey,
         hash: Option<ContentHash>,
     ) -> (StorageKey, bool) {
-        let is_shown = self.is_unrestricted || key == path.compute_storage_key();
-        let shown_key = if is_shown { key } else { self.service.secret.mask_storage_key(key) };
-        (shown_key, self.service.node.is_purged(key, hash))
+        let is_purged = self.service.node.is_purged(key, hash);
+        if self.is_unrestricted {
+            return (key, is_purged);
+        }
+        let mut masked = StorageKey::from(self.service.secret.mask_value(&key.0));
+        if shown_paths.into_iter().any(|path| path.compute_storage_key() == key) {
+            masked.0[..2].copy_from_slice(&key.get_slot().to_be_bytes());
+        }
+        (masked, is_purged)
     }
 
     pub fn mark_version(&self, version: &mut VersionDocument) {
+        let source = version.copied_from.as_ref().filter(|_| !self.is_unrestricted);
+        let source = source.and_then(|source| FilePath::parse(&source.path).ok());
+        let paths = [&version.path].into_iter().chain(&source);
         (version.storage_key, version.purged) =
-            self.describe_storage(&version.path, version.storage_key, version.hash);
+            self.describe_storage(paths, version.storage_key, version.hash);
+    }
+
+    /// Returns whether the nodes that hold the heads of `path` may be named.
+    pub async fn may_name_holders(&self, path: &FilePath) -> Result<bool> {
+        let has_own_key = |head: &Version| head.entry.storage_key == path.compute_storage_key();
+        Ok(self.is_unrestricted || self.service.node.get_heads(path).await?.iter().all(has_own_key))
+    }
+
+    pub fn describe_manifest(&self, tag: &StoredTag) -> ContentHash {
+        let hash = tag.get_manifest_hash();
+        if self.is_unrestricted { hash } else { self.service.secret.mask_value(&hash.0).into() }
+    }
+
+    pub fn describe_tag(&self, tag: &StoredTag) -> TagDocument {
+        TagDocument { manifest: self.describe_manifest(tag), ..tag.to_document() }
     }
 
     pub fn describe_version(&self, version: Version) -> VersionDocument {

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 
 use super::batches::look_up_versions;
+use super::disclosure::Viewer;
 use super::downloads::get_content;
 use super::tags::TAG_MEMORY_BYTES;
 use crate::http::*;
@@ -224,8 +225,11 @@ impl PreparedTag {
 
     /// Fails unless `owner` is an attempt of this request, or has its prefix and versions.
     async fn check_equal(&self, call: &Call, owner: &StoredTag) -> Result<()> {
-        let TagDocument { name, manifest, author, site, time, .. } = owner.to_document();
-        if manifest == self.manifest_hash || owner.get_request_id() == self.request_id {
+        let TagDocument { name, manifest, author, site, time, .. } =
+            Viewer::new(call).describe_tag(owner);
+        if owner.get_manifest_hash() == self.manifest_hash
+            || owner.get_request_id() == self.request_id
+        {
             return Ok(());
         }
         let mut subject = "other versions".to_owned();
@@ -273,5 +277,5 @@ pub async fn create_tag(call: &mut Call) -> HandlerResult {
             owner
         }
     };
-    Ok(create_json_response(StatusCode::CREATED, &owner.to_document()))
+    Ok(create_json_response(StatusCode::CREATED, &Viewer::new(call).describe_tag(&owner)))
 }

@@ -79,21 +79,20 @@ async fn select_tag(
     let owner = name.select_owner(node, &candidates).await?;
     // The others were refused, so they are no tags.
     candidates.retain(StoredTag::precedes_log);
-    let mut candidates = select_visible(call, candidates).await?;
-    if !candidates.iter().any(|tag| Some(tag.get_manifest_hash()) == manifest) {
+    let (mut candidates, viewer) = (select_visible(call, candidates).await?, Viewer::new(call));
+    let get_hash = |tag: &StoredTag| viewer.describe_manifest(tag);
+    if !candidates.iter().any(|tag| Some(get_hash(tag)) == manifest) {
         owner.check_visible(node, &call.principal).await?;
     }
-    let hash = manifest.unwrap_or(owner.get_manifest_hash());
+    let hash = manifest.unwrap_or(get_hash(&owner));
     if manifest.is_none() || owner.is_visible(node, &call.principal).await? {
         candidates.insert(0, owner);
     }
-    let hashes = candidates.iter().map(StoredTag::get_manifest_hash).filter(|other| *other != hash);
+    let hashes = candidates.iter().map(get_hash).filter(|other| *other != hash);
     let other_hashes = std::collections::BTreeSet::from_iter(hashes).into_iter().collect();
-    let tag =
-        candidates.into_iter().find(|tag| tag.get_manifest_hash() == hash).ok_or_else(|| {
-            ErrorCode::NotFound
-                .with_message(format!("tag={:?} has no manifest={hash}", name.as_str()))
-        })?;
+    let tag = candidates.into_iter().find(|tag| get_hash(tag) == hash).ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format!("tag={:?} has no manifest={hash}", name.as_str()))
+    })?;
     Ok((tag, other_hashes))
 }
 
@@ -111,15 +110,15 @@ pub async fn get_tag(call: &mut Call) -> HandlerResult {
     // Otherwise `hidden_count` would tell the names of hidden files.
     call.principal.narrow_prefix(&prefix)?;
     let (stored, other_manifests) = select_tag(call, query.manifest).await?;
-    let (node, tag) = (&call.service.node, stored.to_document());
+    let viewer = Viewer::new(call);
+    let (node, tag) = (&call.service.node, viewer.describe_tag(&stored));
     let line_count = (tag.entry_count + tag.difference_count) as usize;
     call.permit.reserve_memory((line_count * ENTRY_MEMORY_BYTES).min(TAG_MEMORY_BYTES))?;
     let entries =
         Manifest::open(node, &stored).await?.expand(node, prefix, ConflictPolicy::TakeNewest);
-    let viewer = Viewer::new(call);
     let mark_entry = move |entry: TagEntry| {
         let (storage_key, purged) =
-            viewer.describe_storage(&entry.path, entry.storage_key, Some(entry.hash));
+            viewer.describe_storage([&entry.path], entry.storage_key, Some(entry.hash));
         TagEntry { storage_key, purged, ..entry }
     };
     let entries = entries.map_ok(mark_entry).boxed();
@@ -148,6 +147,7 @@ pub async fn list_tags(call: &mut Call) -> HandlerResult {
             candidates => name.select_owner(node, candidates).await?,
         });
     }
-    let tags = select_visible(call, tags).await?.iter().map(StoredTag::to_document).collect();
+    let (tags, viewer) = (select_visible(call, tags).await?, Viewer::new(call));
+    let tags = tags.iter().map(|tag| viewer.describe_tag(tag)).collect();
     reply_json(&TagListReply { tags, next_cursor: cursor.seal_next(call, page.next_cursor, 1) })
 }

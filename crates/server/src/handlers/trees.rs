@@ -25,7 +25,8 @@ const PAGE_REPLACEMENT_COUNT_MAX: usize = 512;
 pub fn describe_head(viewer: &Viewer, head: TreeHead) -> TreeVersion {
     let TreeHead { id, change_id, entry } = head;
     let hash = entry.content.map(|content| content.hash);
-    let (storage_key, purged) = viewer.describe_storage(&entry.path, entry.storage_key, hash);
+    let paths = [&entry.path].into_iter().chain(entry.copied_from.iter().map(|from| &from.path));
+    let (storage_key, purged) = viewer.describe_storage(paths, entry.storage_key, hash);
     TreeVersion {
         id,
         path: entry.path,

@@ -49,8 +49,8 @@ fn link_equal<T: Eq + std::hash::Hash>(
 }
 
 /// Finds the removals and additions of `plan` that are one file, by content. The working file is
-/// then moved instead of downloaded. With `pairs_relatives`, it also pairs files whose storage keys
-/// have one slot, so that one is the base of the other's download. That proves no rename.
+/// then moved instead of downloaded. With `pairs_relatives`, it also pairs files that share a storage
+/// key, so that one is the base of the other's download. That proves no rename.
 pub fn pair_renames(plan: &mut Plan, pairs_relatives: bool) {
     let writes = &mut plan.writes;
     let is_removal =
@@ -69,13 +69,13 @@ pub fn pair_renames(plan: &mut Plan, pairs_relatives: bool) {
         write.renamed_from = write.renamed_from.filter(|index| removals.remove(index) || is_move);
     }
     link_equal(writes, &mut removals, |value, storage_key| {
-        Some((value?.content.hash, storage_key?.get_slot()))
+        Some((value?.content.hash, storage_key?.get_suffix()))
     });
     link_equal(writes, &mut removals, |value, _| {
         Some(value.filter(|v| v.content.size > 0)?.content.hash)
     });
     link_equal(writes, &mut removals, |_, storage_key| {
-        storage_key.filter(|_| pairs_relatives).map(StorageKey::get_slot)
+        storage_key.filter(|_| pairs_relatives).map(StorageKey::get_suffix)
     });
     for index in 0..writes.len() {
         let has_value = |old: usize| get_local_value(&writes[old].local) == writes[index].value;

@@ -1,6 +1,6 @@
 //! Changing the working files, in an order that leaves every renamed file one name.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use deltastore_client::{Download, Error, FileStat, LocalBase, Result, VersionRef
 use deltastore_model::VersionId;
 use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
 
-use crate::commands::executor::local_bases::find_local_bases;
+use crate::commands::executor::local_bases::{DownloadBase, find_download_bases};
 use crate::content_cache::ReplacedFile;
 use crate::names::STATE_DIRECTORY;
 use crate::plan::{Write, WriteSource};
@@ -50,7 +50,7 @@ struct Writer<'a> {
     /// By the version that a replaced file holds.
     retained_paths: HashMap<VersionId, PathBuf>,
     /// By the index of a write that adds a file.
-    local_bases: HashMap<usize, LocalBase>,
+    download_bases: HashMap<usize, DownloadBase>,
     /// With the index of the write of each.
     installations: Vec<(usize, Installation)>,
     /// With the index of the installation of each.
@@ -105,7 +105,6 @@ impl Writer<'_> {
                 retained_path =
                     base.as_ref().and_then(|base| self.retained_paths.remove(&base.version.id));
                 let base = base.or_else(|| find_local_base(workspace, old?));
-                let base = base.or_else(|| self.local_bases.remove(&index));
                 self.downloads.push((
                     self.installations.len(),
                     Download { version, output: output.clone(), base },
@@ -121,30 +120,59 @@ impl Writer<'_> {
         Ok(None)
     }
 
+    /// Removes the queued downloads, and returns them by round, each with its base.
+    fn plan_rounds(&mut self) -> BTreeMap<u32, Vec<(usize, Download)>> {
+        let find_addition = |write_index: usize| {
+            let index =
+                self.installations.binary_search_by_key(&write_index, |item| item.0).ok()?;
+            let file = self.workspace.files.get_path(&self.installations[index].1.location);
+            let version = self.writes[write_index].find_version(&self.workspace.prefix).ok()??;
+            Some(LocalBase { file, version })
+        };
+        let mut rounds = BTreeMap::<_, Vec<_>>::new();
+        for (index, mut download) in std::mem::take(&mut self.downloads) {
+            let base = self.download_bases.remove(&self.installations[index].0);
+            let round = base.as_ref().map_or(0, DownloadBase::get_round);
+            download.base = download.base.or_else(|| match base? {
+                DownloadBase::Local(base) => Some(base),
+                DownloadBase::Addition { write_index, .. } => find_addition(write_index),
+            });
+            rounds.entry(round).or_default().push((index, download));
+        }
+        rounds
+    }
+
     /// Downloads and installs the queued files.
-    async fn install_files(self, depot: Option<&Depot<'_>>, results: &mut [WriteResult]) {
+    async fn install_files(mut self, depot: Option<&Depot<'_>>, results: &mut [WriteResult]) {
+        let is_download =
+            |index: &usize| self.downloads.binary_search_by_key(index, |item| item.0).is_ok();
+        let texts = Vec::from_iter((0..self.installations.len()).filter(|i| !is_download(i)));
+        let rounds = self.plan_rounds();
         let (write_indexes, installations): (Vec<_>, Vec<_>) =
             self.installations.into_iter().unzip();
-        let (download_indexes, downloads): (Vec<_>, Vec<_>) = self.downloads.into_iter().unzip();
         let installer = Arc::new(Installer::new(self.workspace.files.clone(), installations));
-        let texts =
-            (0..write_indexes.len()).filter(|index| download_indexes.binary_search(index).is_err());
-        texts.for_each(|index| installer.queue_file(index));
-        let (shared, indexes) = (installer.clone(), download_indexes.clone());
-        let finish = Arc::new(move |index: usize| {
-            shared.queue_file(indexes[index]);
-            Ok(())
-        });
-        let outcomes = match depot.filter(|_| !downloads.is_empty()) {
-            Some(depot) => depot.cluster.download_files(downloads, finish).await,
-            None => vec![
-                Err(Error::Workspace("it needs a connection to the cluster".into()));
-                downloads.len()
-            ],
-        };
-        installer.install_batch();
-        for (index, outcome) in download_indexes.into_iter().zip(outcomes) {
-            results[write_indexes[index]] = outcome.map(|()| None);
+        texts.into_iter().for_each(|index| installer.queue_file(index));
+        if rounds.is_empty() {
+            installer.install_batch();
+        }
+        for round in rounds.into_values() {
+            let (download_indexes, downloads): (Vec<_>, Vec<_>) = round.into_iter().unzip();
+            let (shared, indexes) = (installer.clone(), download_indexes.clone());
+            let finish = Arc::new(move |index: usize| {
+                shared.queue_file(indexes[index]);
+                Ok(())
+            });
+            let outcomes = match depot {
+                Some(depot) => depot.cluster.download_files(downloads, finish).await,
+                None => vec![
+                    Err(Error::Workspace("it needs a connection to the cluster".into()));
+                    downloads.len()
+                ],
+            };
+            installer.install_batch();
+            for (index, outcome) in download_indexes.into_iter().zip(outcomes) {
+                results[write_indexes[index]] = outcome.map(|()| None);
+            }
         }
         for (index, write_index) in write_indexes.into_iter().enumerate() {
             if results[write_index].is_ok() {
@@ -237,7 +265,7 @@ pub async fn perform_writes(
         directory,
         shard_count,
         retained_paths,
-        local_bases: find_local_bases(workspace, writes),
+        download_bases: find_download_bases(workspace, writes),
         installations,
         downloads,
         used_ids,
