@@ -19,3 +19,22 @@ wrong only if the lock was taken between the two attempts and the first then com
 
 The content of a refused save is already stored, like one that was staged and never committed: the change's id, which finds an earlier
 attempt, needs its hash.
+
+# Releasing a lock with its save
+
+**Problem.** `save` released its locks with a request of its own, after the acknowledgement: one WAN round trip to the leader and one round. At 80 ms
+a tiny locked save took 290 to 320 ms against a limit of 130, and a fifth of a studio's saves are locked. So no size class could be inside its limit at p99.
+
+| option | why not |
+|---|---|
+| The node releases in the background | A colleague who is told "it is saved" is refused for 160 ms, and a node that dies then leaves the lock held, with no warning. |
+| Send the release beside the save | It still takes two round trips, and may end the lock of a save that fails. |
+| A flag that ends whatever locks the author has | A number that comes late would end a lock that was taken again (failure case 29). |
+
+**Chosen.** The change names its grants, outside its id, as it does its predecessors. It is durable at two sites with the change, and whoever
+leads appends an ordinary release after the change's number. Two rules make the release visible when `save` returns. A replica hides the locks that a
+stored, unnumbered change releases. A leader that is asked for a locked file first collects the unnumbered changes of a majority, so a real refusal
+now takes three round trips, not two. With four or more sites a majority can miss both copies of a change that is a few milliseconds old; the request is then refused, and a repetition succeeds.
+
+The workspace forgets a lock only if the listing that runs beside the save showed it as held by the change's author. A broken lock, another user's,
+a repeated save and a 257th lock all take the old request, which reports what happened.
