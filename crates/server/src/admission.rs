@@ -29,6 +29,8 @@ use pending::PendingCeiling;
 /// A request that reserves more than this may not use the last quarter of the memory, so large
 /// transfers cannot lock out small ones. Scans for compressed streams wait for a part of that quarter.
 const SMALL_REQUEST_BYTES_MAX: usize = 1 << 20;
+/// Such a download may use the memory divided by this, so downloads cannot lock out saves.
+const READ_MEMORY_DIVISOR: usize = 2;
 /// The TLS handshakes in progress on a node that sheds requests. Each request that waits makes its
 /// client open another connection.
 const SHEDDING_HANDSHAKE_COUNT_MAX: usize = 12;
@@ -211,13 +213,25 @@ impl Permit {
     /// Adds `byte_count` to the reservation. One request counts as at most half of the memory, so
     /// an idle node admits every request that is within the stated limits.
     pub fn reserve_memory(&mut self, byte_count: usize) -> Result<()> {
+        self.reserve_below(byte_count, usize::MAX)
+    }
+
+    /// Like `reserve_memory`, for the reply of a download.
+    pub fn reserve_download_memory(&mut self, byte_count: usize) -> Result<()> {
+        let limit = self.admission.get_budget(Resource::Memory).limit;
+        self.reserve_below(byte_count, limit / READ_MEMORY_DIVISOR)
+    }
+
+    fn reserve_below(&mut self, byte_count: usize, large_ceiling: usize) -> Result<()> {
         let limit = self.admission.get_budget(Resource::Memory).limit;
         let held_bytes = self.amounts[Resource::Memory as usize];
         let total_bytes = held_bytes.saturating_add(byte_count).min(limit / 2);
         let is_small = total_bytes <= SMALL_REQUEST_BYTES_MAX;
         let scan_bytes = deltastore_delta::get_scan_memory_bytes() as usize;
-        let ceiling =
-            limit.saturating_sub(if is_small { scan_bytes } else { scan_bytes.max(limit / 4) });
+        let ceiling = match is_small {
+            true => limit.saturating_sub(scan_bytes),
+            false => limit.saturating_sub(scan_bytes.max(limit / 4)).min(large_ceiling),
+        };
         if total_bytes > held_bytes {
             self.acquire(Resource::Memory, total_bytes - held_bytes, ceiling)?;
         }
@@ -263,6 +277,16 @@ mod tests {
         assert_eq!(admission.get_reserved_bytes(), 13 << 20);
         permits.clear();
         assert_eq!(admission.get_reserved_bytes(), 0);
+    }
+
+    #[test]
+    fn downloads_of_many_users_leave_memory_for_a_large_save() {
+        let admission = Admission::new(&Limits::default());
+        let reserve = |permit: &mut Permit| permit.reserve_download_memory(2 << 20);
+        let users = (0..600).map(|index| format!("user{index}"));
+        let shares = Vec::from_iter(users.map(|user| take_share(&admission, &user, reserve)));
+        assert!(shares[599].is_empty());
+        admission.create_permit("ann").reserve_memory(200 << 20).unwrap();
     }
 
     #[test]

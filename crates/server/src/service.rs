@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::admission::{Admission, Permit};
 use crate::auth::{ClusterSecret, Principal, Revocations};
 use crate::config::Limits;
+use crate::handlers::reads::ChainVerdicts;
 use crate::handlers::tickets::take_ticket;
 use crate::http::*;
 use crate::metrics::Metrics;
@@ -34,6 +35,7 @@ pub struct Service {
     pub admission: Arc<Admission>,
     pub uploads: Uploads,
     pub metrics: Metrics,
+    pub chain_verdicts: ChainVerdicts,
 }
 
 /// One authenticated request.
@@ -107,6 +109,7 @@ impl Service {
             secret,
             revocations: Revocations::default(),
             admission: Admission::new(&limits),
+            chain_verdicts: ChainVerdicts::default(),
             uploads: Uploads::new(&limits),
             metrics: Metrics::new(),
             limits,

@@ -1,8 +1,9 @@
 //! Downloads as chunks of a representation: the stored encodings where they serve, so that the
-//! holder only copies bytes, else a delta that it computes once, else the rebuilt content.
+//! holder only copies bytes, else an encoding that it computes once, else the rebuilt content.
 //!
 //! Each chunk is a request of its own, which any node serves, and no node keeps a download's state.
 
+use std::io::Write;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,14 +13,18 @@ use deltastore_model::api::{
 };
 use deltastore_model::{ContentHash, Result, Version};
 use deltastore_runtime::Priority;
-use deltastore_store::cache::{CacheItem, CachedValue};
-use deltastore_store::{Blob, DeltaKinds, Links};
+use deltastore_store::cache::{CacheItem, CacheKey, CachedValue};
+use deltastore_store::{Blob, BlobWriter, ContentStore, DeltaKinds, Encoded, Links, StoreError};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::name::{BULK_BYTES_MIN, ContentName};
 use super::read::{ContentReader, get_content_name};
 use crate::rpc::{Failure, Outcome, Peer, Request, View, encode_value};
+
+/// The chunks in flight while a node collects a representation.
+const CHUNK_WINDOW: usize = 3;
 
 /// One chunk of a representation of a content.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -32,7 +37,7 @@ pub struct Chunk {
 
 /// The reply to `ReadLinks`, in the cache of a node that does not own the content.
 #[derive(Clone)]
-struct CachedLinks(Option<Chunk>);
+pub(super) struct CachedLinks(pub Option<Chunk>);
 
 impl CachedValue for CachedLinks {
     fn get_memory_bytes(&self) -> u64 {
@@ -40,14 +45,26 @@ impl CachedValue for CachedLinks {
     }
 }
 
-/// Returns a chunk of the encodings that suit `base`, or `None` if the content itself suits best.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// The encodings that a reader accepts.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Selection {
+    /// Those that cost least, or none if that is the content itself. They are no more than those of
+    /// the reader's earlier chunks, which are the value.
+    Cheapest(Option<Representation>),
+    /// The stored chain. A node that has another than the value counts as lacking the content.
+    Stored(Option<Representation>),
+    /// One encoding, whatever it costs.
+    Single(DeltaKinds),
+}
+
+/// Returns chunk `index` of encodings of a content for a reader that has `base`.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ReadLinks {
-    name: ContentName,
-    base: Option<ContentHash>,
-    link_count_max: usize,
-    index: u32,
-    /// Whether a receiver that lacks the content fetches it first, once for all readers of its site.
+    pub(super) name: ContentName,
+    pub(super) base: Option<ContentHash>,
+    pub(super) selection: Selection,
+    pub(super) index: u32,
+    /// Whether a receiver that lacks the content fetches it, once for all readers of its site.
     fetches_if_absent: bool,
 }
 
@@ -60,56 +77,135 @@ impl Request for ReadLinks {
     }
 
     fn get_work_bytes(&self) -> u64 {
-        let size = self.name.content.size;
-        if self.base.is_some() { size } else { size.min(CHUNK_BYTES) }
+        let may_compute = self.base.is_some() || matches!(self.selection, Selection::Single(_));
+        self.name.content.size.min(if may_compute { u64::MAX } else { CHUNK_BYTES })
     }
 
     async fn serve(self, reader: &Arc<ContentReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { name, base, link_count_max, index, fetches_if_absent } = self;
-        if fetches_if_absent {
-            reader.wait_for_fetch(view, name).await;
+        let Self { name, index, .. } = self;
+        if self.fetches_if_absent {
+            reader.start_fetch(view, name);
+            if let Selection::Cheapest(expected) = &self.selection
+                && let Some(chunk) = reader.read_arriving_chunk(name, expected, index).await
+            {
+                return Ok(Some(chunk));
+            }
+            reader.wait_for_fetch(name).await;
         }
-        let (key, hash) = name.get_id();
+        let selection = self.selection.clone();
         let read_stored = move |reader: &ContentReader| {
-            reader.store.access_content((key, hash), |store| {
-                let is_useful =
-                    base.map(|base| store.is_useful_base(key, hash, base)).transpose()?;
-                let base = base.filter(|_| is_useful == Some(true));
-                let links = store.open_links(key, hash, base, link_count_max)?;
+            reader.store.access_content(name.get_id(), |store| {
+                let (base, links) = self.open_stored_links(store)?;
                 Ok((base, links.map(|links| read_chunk(links, index)).transpose()?))
             })
         };
         let is_short = reader.executor.is_short_content(name.content.size);
         let (base, stored) = reader.executor.run_job(reader, is_short, read_stored).await?;
-        let Some(base) = base.filter(|_| stored.is_none()) else { return Ok(stored) };
-        let links = reader.compute_delta(name, base).await?;
+        let kinds = match (selection, &stored) {
+            (Selection::Single(kinds), None) => kinds,
+            (Selection::Cheapest(_), None) if base.is_some() => DeltaKinds::PlainOrToken,
+            (Selection::Stored(Some(_)), None) => return Err(Failure::Absent),
+            _ => return Ok(stored),
+        };
+        let links = reader.compute_encoding(name, base, kinds).await?.into();
         let read =
             move |reader: &ContentReader| reader.store.check_result(read_chunk(links, index));
         reader.executor.run_job(reader, is_short, read).await.map(Some)
     }
 }
 
-fn read_chunk(links: Links, index: u32) -> deltastore_store::Result<Chunk> {
+impl ReadLinks {
+    pub(super) fn new(name: ContentName, selection: Selection, index: u32) -> Self {
+        Self { name, base: None, selection, index, fetches_if_absent: false }
+    }
+
+    fn with_base(self, base: Option<&Version>) -> Self {
+        let base = base.and_then(ContentName::from_version);
+        let base = base.filter(|base| base.key == self.name.key);
+        Self { base: base.map(|base| base.content.hash), ..self }
+    }
+
+    pub(super) fn get_cache_key(&self) -> CacheKey {
+        let digest = xxhash_rust::xxh3::xxh3_64(&encode_value(&self.selection));
+        (self.name.get_id(), CacheItem::EncodingChunk(self.base, self.index, digest))
+    }
+
+    /// Returns the base if it is of use, and the stored encodings if they are those to send.
+    fn open_stored_links(
+        &self,
+        store: &ContentStore,
+    ) -> deltastore_store::Result<(Option<ContentHash>, Option<Links>)> {
+        let (key, hash) = self.name.get_id();
+        let open_links = |base, expected: &Option<Representation>| {
+            let count_max = expected.as_ref().map_or(usize::MAX, |expected| expected.lengths.len());
+            store.open_links(key, hash, base, count_max)
+        };
+        Ok(match (&self.selection, self.base) {
+            (Selection::Single(kinds), base) => {
+                let info = base.map(|base| store.get_info(key, base)).transpose()?;
+                let base = base.filter(|_| info.flatten().is_some());
+                let encoded = store.export_stored_form(key, hash, base, *kinds, self.index == 0)?;
+                (base, encoded.map(Links::from))
+            }
+            (Selection::Stored(expected), _) => {
+                let is_expected = |links: &Links| {
+                    expected.as_ref().is_none_or(|expected| *expected == describe_links(links))
+                };
+                (None, open_links(None, expected)?.filter(is_expected))
+            }
+            (Selection::Cheapest(expected), Some(base))
+                if store.is_useful_base(key, hash, base)? =>
+            {
+                (Some(base), open_links(Some(base), expected)?)
+            }
+            (Selection::Cheapest(None), _) if store.has_converted_head(key, hash)? => (None, None),
+            (Selection::Cheapest(expected), _) => (None, open_links(None, expected)?),
+        })
+    }
+}
+
+fn describe_links(links: &Links) -> Representation {
     let lengths = links.blobs.iter().map(Blob::get_length).collect();
-    let representation = Representation { lengths, has_base: links.base.is_some() };
+    Representation { lengths, has_base: links.base.is_some() }
+}
+
+fn read_chunk(links: Links, index: u32) -> deltastore_store::Result<Chunk> {
+    let representation = describe_links(&links);
     let bytes = links.read_range(get_chunk_range(index, representation.get_length(0)))?;
     Ok(Chunk { representation, ancestors: links.ancestors, bytes })
 }
 
+/// Appends `bytes` to the first `writers` that have less than their entry of `lengths`.
+fn append_bytes(
+    writers: &mut [BlobWriter],
+    lengths: &[u64],
+    mut bytes: &[u8],
+) -> std::io::Result<()> {
+    for (writer, length) in writers.iter_mut().zip(lengths) {
+        let (head, rest) = bytes.split_at(bytes.len().min((length - writer.get_length()) as usize));
+        writer.write_all(head)?;
+        bytes = rest;
+    }
+    Ok(())
+}
+
 impl ContentReader {
-    /// Concurrent callers wait here for one computation, not in the queue of the saves' jobs.
-    async fn compute_delta(
+    /// Concurrent callers wait here for one computation, not in a queue of jobs.
+    async fn compute_encoding(
         self: &Arc<Self>,
         name: ContentName,
-        base: ContentHash,
-    ) -> Outcome<Links> {
+        base: Option<ContentHash>,
+        kinds: DeltaKinds,
+    ) -> Outcome<Encoded> {
         let (key, hash) = name.get_id();
         let export = move |reader: &ContentReader| {
-            reader.store.access_content((key, hash), |store| store.export(key, hash, &[base]))
+            let export = |store: &ContentStore| store.export_as(key, hash, base.as_slice(), kinds);
+            reader.store.access_content((key, hash), export)
         };
-        let compute = self.executor.run_queued_job(self, name.content.size, export);
-        let item = CacheItem::Delta(base, DeltaKinds::PlainOrToken);
-        Ok(self.cache.get_or_fetch((name.get_id(), item), compute).await?.into())
+        let compute = self.executor.run_download_job(self, name.content.size, export);
+        // No content has the hash that stands for the base of a snapshot.
+        let item = CacheItem::Delta(base.unwrap_or(ContentHash([0; 32])), kinds);
+        self.cache.get_or_fetch((name.get_id(), item), compute).await
     }
 
     /// Returns chunk `index` of a representation of `version` for a client that has `base`. That is
@@ -122,24 +218,15 @@ impl ContentReader {
         index: u32,
     ) -> Result<Chunk> {
         let name = get_content_name(version)?;
-        let base = base.and_then(ContentName::from_version).filter(|base| base.key == name.key);
-        let base = base.map(|base| base.content.hash);
         if !expected.is_some_and(Representation::is_content) {
-            let link_count_max = expected.map_or(usize::MAX, |expected| expected.lengths.len());
-            let request = ReadLinks { name, base, link_count_max, index, fetches_if_absent: false };
-            let digest = xxhash_rust::xxh3::xxh3_64(&encode_value(&expected));
-            let key = (name.get_id(), CacheItem::EncodingChunk(base, index, digest));
-            let fetch = async { self.fetch_links(request).await.map(CachedLinks) };
-            // The owner's copy is in the page cache.
-            let CachedLinks(mut chunk) = match self.rpc.get_view().is_owner(name.key) {
-                true => fetch.await?,
-                false => self.cache.get_or_fetch(key, fetch).await?,
-            };
-            // A holder that has not yet erased a purged content still has it in its chains.
-            let is_purged = |&hash: &ContentHash| self.purged.contains((name.key, hash));
-            if chunk.as_ref().is_some_and(|chunk| chunk.ancestors.iter().any(is_purged)) {
-                self.cache.remove_item(key);
-                chunk = self.fetch_links(ReadLinks { link_count_max: 1, ..request }).await?;
+            let mut request =
+                ReadLinks::new(name, Selection::Cheapest(expected.cloned()), index).with_base(base);
+            let mut chunk = self.read_links(&request).await?;
+            if chunk.as_ref().is_some_and(|chunk| self.has_purged_ancestor(name, chunk)) {
+                self.cache.remove_item(request.get_cache_key());
+                let single = Representation { lengths: vec![0], has_base: base.is_some() };
+                request.selection = Selection::Cheapest(Some(single));
+                chunk = self.read_links(&request).await?;
             }
             if let Some(chunk) = chunk {
                 return Ok(chunk);
@@ -150,14 +237,76 @@ impl ContentReader {
         Ok(Chunk { bytes, ..Chunk::default() })
     }
 
-    async fn fetch_links(self: &Arc<Self>, request: ReadLinks) -> Outcome<Option<Chunk>> {
+    /// A holder that has not yet erased a purged content still has it in its chains.
+    pub(super) fn has_purged_ancestor(&self, name: ContentName, chunk: &Chunk) -> bool {
+        chunk.ancestors.iter().any(|&hash| self.purged.contains((name.key, hash)))
+    }
+
+    /// Returns `version` as a delta against `base` if they share a lineage, or else as a snapshot.
+    pub async fn export_delta(
+        self: &Arc<Self>,
+        version: &Version,
+        base: Option<&Version>,
+        kinds: DeltaKinds,
+    ) -> Result<Encoded> {
+        let request =
+            ReadLinks::new(get_content_name(version)?, Selection::Single(kinds), 0).with_base(base);
+        let read = |index| {
+            let request = ReadLinks { index, ..request.clone() };
+            async move { self.read_links(&request).await?.ok_or(Failure::Absent) }
+        };
+        let first = read(0).await?;
+        let base = request.base.filter(|_| first.representation.has_base);
+        // The next request must not get a first chunk that the holder no longer continues.
+        let remove_first = |_: &_| self.cache.remove_item(request.get_cache_key());
+        let blobs = self.collect_encodings(first, read).await.inspect_err(remove_first)?;
+        Ok(Encoded { base, blob: blobs.into_iter().next().ok_or(Failure::Absent)? })
+    }
+
+    /// Returns each encoding of the representation that starts with `first`.
+    pub(super) async fn collect_encodings<F: Future<Output = Outcome<Chunk>>>(
+        &self,
+        first: Chunk,
+        read: impl FnMut(u32) -> F,
+    ) -> Outcome<Vec<Blob>> {
+        let representation = first.representation.clone();
+        if representation.lengths == [first.bytes.len() as u64] {
+            return Ok(vec![first.bytes.into()]);
+        }
+        let chunk_count = representation.get_length(0).div_ceil(CHUNK_BYTES) as u32;
+        let rest = stream::iter(1..chunk_count).map(read).buffered(CHUNK_WINDOW);
+        let mut chunks = std::pin::pin!(stream::iter([Ok(first)]).chain(rest));
+        let create_writer = |_| BlobWriter::new(self.disk.clone());
+        let mut writers = Vec::from_iter(representation.lengths.iter().map(create_writer));
+        while let Some(chunk) = chunks.try_next().await? {
+            if chunk.representation != representation {
+                return Err(Failure::Restarted);
+            }
+            let lengths = chunk.representation.lengths;
+            let append =
+                move || append_bytes(&mut writers, &lengths, &chunk.bytes).map(|()| writers);
+            let appended = self.executor.run_blocking(append).await;
+            writers = self.store.check_result(appended.map_err(StoreError::from))?;
+        }
+        let blobs = std::io::Result::from_iter(writers.into_iter().map(BlobWriter::finish));
+        self.store.check_result(blobs.map_err(StoreError::from))
+    }
+
+    /// Returns the reply of the first node that has the content.
+    async fn read_links(self: &Arc<Self>, request: &ReadLinks) -> Outcome<Option<Chunk>> {
         let read = |view: Arc<View>, peer: Arc<Peer>| {
             // A delta crosses the WAN by itself.
             let fetches_if_absent =
                 request.base.is_none() && Self::fetches_for_site(&view, &peer, request.name);
-            self.rpc.call_peer(&view, &peer, ReadLinks { fetches_if_absent, ..request })
+            self.rpc.call_peer(&view, &peer, ReadLinks { fetches_if_absent, ..request.clone() })
         };
-        self.try_content_sources(request.name, request.get_work_bytes(), read).await
+        let fetch = self.try_content_sources(request.name, request.get_work_bytes(), read);
+        // The owner's copy is in the page cache.
+        if self.rpc.get_view().is_owner(request.name.key) {
+            return fetch.await;
+        }
+        let fetch = async { fetch.await.map(CachedLinks) };
+        Ok(self.cache.get_or_fetch(request.get_cache_key(), fetch).await?.0)
     }
 
     /// Returns chunk `index` of a content as a zstd frame.

@@ -1,4 +1,4 @@
-//! Encoding contents for a node or a client that holds some of their relatives.
+//! Encoding contents for a node that holds some of their relatives.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use deltastore_delta::Encoding;
 use deltastore_model::{ContentHash, StorageKey};
 use deltastore_runtime::Priority;
 use deltastore_store::cache::CacheItem;
-use deltastore_store::{Blob, ContentStore, DeltaKinds, Encoded};
+use deltastore_store::{Blob, ContentStore, Encoded};
 use derive_new::new;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -23,21 +23,13 @@ use crate::rpc::{Failure, Outcome, Peer, Request, Rpc, View};
 const EXPORT_DURATION_MAX: Duration = Duration::from_secs(1);
 const CLIENT_DELTA_SIZE_DIVISOR: u64 = 32;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, new)]
 pub(crate) struct ExportItem {
     pub name: ContentName,
     /// The contents that the receiver holds, the best base first.
     pub bases: Vec<ContentHash>,
     /// If not, the reply is `MissingBase` when the sender holds none of `bases`.
     pub accepts_snapshot: bool,
-    pub kinds: DeltaKinds,
-}
-
-impl ExportItem {
-    /// Returns an item for a node, which applies every kind of delta.
-    pub fn new(name: ContentName, bases: Vec<ContentHash>, accepts_snapshot: bool) -> Self {
-        Self { name, bases, accepts_snapshot, kinds: DeltaKinds::PlainOrToken }
-    }
 }
 
 /// Returns a transfer for each item of a prefix of `items`, as many as fit one reply.
@@ -205,9 +197,9 @@ impl Exporter {
             let transfer = self.publish_encoding(delta.ok_or(Failure::MissingBase)?)?;
             return Ok(Transfer { is_unverified: true, ..transfer });
         }
-        self.publish_encoding(self.store.access_content((key, hash), |store| {
-            store.export_as(key, hash, &item.bases, item.kinds)
-        })?)
+        self.publish_encoding(
+            self.store.access_content((key, hash), |store| store.export(key, hash, &item.bases))?,
+        )
     }
 
     pub(crate) async fn export_from(

@@ -2,23 +2,22 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_delta::{PART_BYTES, PartHasher, hash_part};
 use deltastore_model::{ContentHash, ErrorCode, Result, Version};
-use deltastore_runtime::Priority;
+use deltastore_runtime::{Disk, Priority};
+use deltastore_store::Blob;
 use deltastore_store::cache::{CacheItem, CachedValue, ContentCache};
-use deltastore_store::{Blob, DeltaKinds, Encoded};
 use derive_new::new;
 use futures::stream::{self, BoxStream, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::export::{ExportItem, Exporter, GetSignature};
+use super::export::GetSignature;
 use super::fallback::Fallback;
 use super::name::{BULK_BYTES_MIN, ContentName};
-use super::payload::{Payloads, Transfer};
+use super::payload::Payloads;
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
 use crate::purged_contents::PurgedContents;
@@ -29,10 +28,6 @@ use crate::rpc::{
 
 /// Parts in flight per read, which bounds its memory.
 const PART_WINDOW: usize = 8;
-/// How long a read waits for a local holder to fetch its content, before it reads one part from
-/// another site. For a large content, that adds to the load of the link, so it waits longer.
-const FETCH_WAIT: Duration = Duration::from_secs(3);
-const LARGE_FETCH_WAIT: Duration = Duration::from_secs(7);
 
 pub struct ContentStream {
     /// The depth of the stored form of the first part.
@@ -85,7 +80,8 @@ impl ReadPart {
         let Self { name, index, fetches_if_absent } = self;
         let (key, hash) = name.get_id();
         if fetches_if_absent {
-            reader.wait_for_fetch(view, name).await;
+            reader.start_fetch(view, name);
+            reader.wait_for_fetch(name).await;
         }
         let offset = index.saturating_mul(PART_BYTES);
         let read = move |reader: &ContentReader| {
@@ -125,8 +121,8 @@ pub(crate) struct ContentReader {
     pub(super) store: Arc<ContentDisks>,
     pub(super) purged: Arc<PurgedContents>,
     payloads: Arc<Payloads>,
-    exporter: Arc<Exporter>,
-    fallback: Arc<Fallback>,
+    pub(super) fallback: Arc<Fallback>,
+    pub(super) disk: Arc<dyn Disk>,
 }
 
 impl ContentReader {
@@ -141,10 +137,9 @@ impl ContentReader {
         let size = name.content.size;
         let last_index = range.end.min(size).saturating_sub(1) / PART_BYTES;
         let first_index = (range.start / PART_BYTES).min(last_index);
-        let first = self.read_part(name, first_index).await?;
-        let depth = first.depth;
         if first_index == last_index {
-            let bytes = slice_part(first.bytes, first_index, &range);
+            let Part { bytes, depth, .. } = self.read_part(name, first_index).await?;
+            let bytes = slice_part(bytes, first_index, &range);
             return Ok(ContentStream { depth, parts: stream::iter([Ok(bytes)]).boxed() });
         }
         let reader = self.clone();
@@ -152,7 +147,9 @@ impl ContentReader {
             let part_reader = reader.clone();
             reader.executor.run_parallel(async move { part_reader.read_part(name, index).await })
         };
-        let rest = stream::iter(first_index + 1..=last_index).map(read_part).buffered(PART_WINDOW);
+        let mut rest = stream::iter(first_index..=last_index).map(read_part).buffered(PART_WINDOW);
+        let first = rest.next().await.expect("the range has two parts")?;
+        let depth = first.depth;
         let mut hasher = (range.start == 0 && range.end >= size).then(PartHasher::new);
         let reader = self.clone();
         let check_part = move |(part, index): (Outcome<Part>, u64)| {
@@ -205,11 +202,6 @@ impl ContentReader {
         self.cache.get_or_fetch((name.get_id(), CacheItem::Part(index)), fetch()).await
     }
 
-    pub(super) async fn wait_for_fetch(&self, view: &View, name: ContentName) {
-        let wait = if name.content.size > PART_BYTES { LARGE_FETCH_WAIT } else { FETCH_WAIT };
-        let _ = tokio::time::timeout(wait, self.fallback.fetch_for_reads(view, name)).await;
-    }
-
     /// Returns whether `peer`, if it lacks `name`, fetches it once for all readers of this site.
     pub(super) fn fetches_for_site(view: &View, peer: &Peer, name: ContentName) -> bool {
         // Repair soon brings a small content to its owner.
@@ -259,35 +251,6 @@ impl ContentReader {
             try_sources,
         )
         .await
-    }
-
-    /// Returns `version` as a delta against `base` if they share a lineage, or else as a snapshot.
-    pub async fn export_delta(
-        self: &Arc<Self>,
-        version: &Version,
-        base: Option<&Version>,
-        kinds: DeltaKinds,
-    ) -> Result<Encoded> {
-        let name = get_content_name(version)?;
-        let base = base.and_then(ContentName::from_version).filter(|base| base.key == name.key);
-        let bases: Vec<_> = base.iter().map(|base| base.content.hash).collect();
-        let export = |view, peer| {
-            let item = ExportItem { name, bases: bases.clone(), accepts_snapshot: true, kinds };
-            async move {
-                let Transfer { base, payload, .. } =
-                    self.exporter.export_from(&view, &peer, item).await?;
-                Ok(Encoded { base, blob: self.payloads.take_payload(payload, false).await? })
-            }
-        };
-        let export = self.try_content_sources(name, name.content.size, export);
-        Ok(match bases.first().filter(|_| self.rpc.get_view().is_owner_down(name.key)) {
-            Some(&base) => {
-                self.cache
-                    .get_or_fetch((name.get_id(), CacheItem::Delta(base, kinds)), export)
-                    .await?
-            }
-            None => export.await?,
-        })
     }
 
     /// Returns the block signature of `version`, against which a client encodes its edit.

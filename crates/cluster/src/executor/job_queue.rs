@@ -28,16 +28,17 @@ const DECODED_BYTES_MAX: u64 = 64 << 20;
 const TOKEN_FACTOR: u64 = 24;
 const TOKEN_BYTES_MAX: u64 = 320 << 20;
 
-/// For whom a job runs. Each origin has queues of its own, so the replication of a large change, or
-/// the catch-up of a node, neither delays nor refuses the saves of this site's users.
+/// For whom a job runs. Each origin has queues of its own, so the replication of a large change, the
+/// catch-up of a node or many syncs neither delay nor refuse the saves of this site's users.
 #[derive(Clone, Copy)]
 pub(crate) enum JobOrigin {
     User,
+    Download,
     Replication,
     Repair,
 }
 
-const ORIGIN_COUNT: usize = 3;
+const ORIGIN_COUNT: usize = 4;
 
 /// The sizes that decide the queue and the memory of a job.
 #[derive(Clone, Copy)]
@@ -181,11 +182,11 @@ mod tests {
     #[tokio::test]
     async fn backlog_of_other_origins_neither_refuses_nor_delays_a_save() {
         let (queues, size) = (JobQueues::new(2 << 30), 20 << 20);
-        let origins = [JobOrigin::Replication, JobOrigin::Repair].repeat(100);
+        let origins = [JobOrigin::Download, JobOrigin::Replication, JobOrigin::Repair].repeat(100);
         let create_job = |origin| Box::pin(queues.acquire_permit(origin, size.into()));
         let mut jobs = Vec::from_iter(origins.into_iter().map(create_job));
         let running = Vec::from_iter(jobs.iter_mut().filter_map(|job| job.now_or_never()));
-        assert_eq!(running.len(), 8);
+        assert_eq!(running.len(), 12);
         assert!(queues.admit_step(SaveStep::Signature, size).is_ok());
         assert!(create_job(JobOrigin::User).now_or_never().is_some());
     }

@@ -150,6 +150,16 @@ impl Executor {
         self.run_after_queue(target, (JobOrigin::User, size.into()), job).await
     }
 
+    /// Like `run_queued_job`, for an encoding that a user downloads.
+    pub async fn run_download_job<C: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        target: &Arc<C>,
+        size: u64,
+        job: impl FnOnce(&C) -> T + Send + 'static,
+    ) -> T {
+        self.run_after_queue(target, (JobOrigin::Download, size.into()), job).await
+    }
+
     async fn run_after_queue<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,

@@ -177,11 +177,12 @@ impl ContentComponents {
         let pushes = create_component!(Pushes, [executor, rpc, store, holder, payloads]);
         let fetcher =
             create_component!(Fetcher, [executor, rpc, store, holder, payloads, exporter, pushes]);
-        let fallback = create_component!(Fallback, [executor, rpc, store, holder, fetcher]);
+        let fallback = create_component!(Fallback, [rpc, store, holder, fetcher]);
         let uploads = create_component!(Uploads, [executor, rpc, store, holder, payloads, pushes]);
         let content_reader = create_component!(
             ContentReader,
-            [executor, rpc, store, purged, payloads, exporter, fallback]
+            [executor, rpc, store, purged, payloads, fallback],
+            core.disk.clone()
         );
         Self {
             upload_relay: create_component!(UploadRelay, [rpc, payloads]),

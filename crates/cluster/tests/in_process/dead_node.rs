@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_cluster::{EntrySource, ListRequest, Node, Settings, Upload};
-use deltastore_delta::{EncodeOptions, TokenForm, encode_token_delta};
+use deltastore_delta::{
+    Chain, EncodeOptions, Encoding, TokenForm, compute_hash, encode_token_delta,
+};
+use deltastore_model::api::CHUNK_BYTES;
 use deltastore_model::{ContentHash, ErrorCode, FilePath, PathPrefix, Result, Version};
 use deltastore_store::{ContentInput, DeltaKinds, Encoded};
 use futures::TryStreamExt;
@@ -14,6 +17,8 @@ use tokio::time::sleep;
 
 use crate::fixture::{Fixture, save_content, save_source, start_cluster_with_cache};
 use crate::rebuild::CONTENT_KINDS;
+
+const READ_LINKS: u8 = 43;
 
 /// Returns a compressed text of over one part. Its versions share no block, so only a token delta
 /// is short.
@@ -146,7 +151,7 @@ async fn syncs_share_one_delta_from_another_site() {
         let export =
             |_| scenario.nodes[0].export_delta(version, Some(base), DeltaKinds::PlainOrToken);
         let delta_bytes = join_all((0..20).map(export)).await.remove(19).unwrap().blob.get_length();
-        let wan_bytes = scenario.fixture.wan_bytes.lock()[&crate::rebuild::EXPORT_CONTENTS];
+        let wan_bytes = scenario.fixture.wan_bytes.lock()[&READ_LINKS];
         assert!(wan_bytes < (2 * delta_bytes as usize).min(scenario.size / 4), "{wan_bytes}");
     };
     scenario.run_without_owner(sync).await;
@@ -251,6 +256,50 @@ async fn downloads_share_one_transfer_from_another_site() {
         }
     };
     scenario.run_without_owner(download).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunks_are_served_before_the_chain_is_stored_and_cross_the_wan_once() {
+    let mut scenario = Scenario::start(&["a", "b", "c"]).await;
+    let (origin, mut content) =
+        (scenario.fixture.get_node("b1"), vec![0; 5 * CHUNK_BYTES as usize]);
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    for edit in [1, 2] {
+        content[edit] = 0;
+        let parents = &scenario.versions[scenario.versions.len() - 1..];
+        let version = save_content(&origin, &scenario.path, parents, content.clone()).await;
+        scenario.versions.push(version.unwrap());
+    }
+    scenario.size = content.len();
+    scenario.take_wan_percent().await;
+    let version = &scenario.versions[3];
+    let download = async |node: &Arc<Node>| {
+        let first = node.read_chunk(version, None, None, 0).await.unwrap();
+        let is_early = scenario.nodes[0].get_status().content_bytes == 0;
+        let (expected, mut bytes) = (first.representation, first.bytes.to_vec());
+        for index in 1..expected.get_length(0).div_ceil(CHUNK_BYTES) as u32 {
+            let chunk = node.read_chunk(version, None, Some(&expected), index).await.unwrap();
+            assert_eq!(chunk.representation, expected);
+            bytes.extend(chunk.bytes);
+        }
+        let mut bytes = Bytes::from(bytes);
+        let open =
+            |&length| Encoding::open(Arc::new(bytes.split_to(length as usize))).map(Arc::new);
+        let links = expected.lengths.iter().map(open).collect::<std::result::Result<_, _>>();
+        let hash = compute_hash(&Chain::new(links.unwrap(), None).unwrap()).unwrap();
+        assert_eq!(hash, blake3::hash(&content));
+        is_early
+    };
+    let download_twice = async {
+        scenario.fixture.wan_delays.lock().insert(READ_LINKS, Duration::from_millis(100));
+        for (is_early, expected_percent) in [(true, 95..105), (false, 0..1)] {
+            assert_eq!(join_all(scenario.nodes.iter().map(&download)).await, [is_early; 4]);
+            let percent = scenario.take_wan_percent().await;
+            assert!(expected_percent.contains(&percent), "percent={percent}");
+        }
+    };
+    scenario.run_without_owner(download_twice).await;
+    scenario.check_return(version).await;
 }
 
 #[tokio::test(start_paused = true)]

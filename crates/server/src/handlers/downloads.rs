@@ -144,7 +144,7 @@ pub async fn get_file(call: &mut Call) -> HandlerResult {
     let download = Download::new(call, version.id, content.size);
     let range = download.body_range.clone();
     let length = range.end - range.start;
-    call.permit.reserve_memory(length.min(DOWNLOAD_MEMORY_BYTES_MAX) as usize)?;
+    call.permit.reserve_download_memory(length.min(DOWNLOAD_MEMORY_BYTES_MAX) as usize)?;
     let stream = call.service.node.read_content(&version, range).await?;
     let body =
         if length == 0 { ResponseBody::default() } else { ResponseBody::from_stream(stream.parts) };
@@ -167,7 +167,7 @@ pub async fn get_chunk(call: &mut Call) -> HandlerResult {
     if index > 0 && get_chunk_range(index, size).is_empty() {
         Err(create_request_error(format!("index={index} selects no byte of size={size}")))?;
     }
-    call.permit.reserve_memory(3 * size.min(CHUNK_BYTES) as usize)?;
+    call.permit.reserve_download_memory(3 * size.min(CHUNK_BYTES) as usize)?;
     let content = Representation::default();
     let chunk = call.service.node.read_chunk(&version, None, Some(&content), index).await?;
     send_blob(call, &version, chunk.bytes.into()).await
@@ -208,7 +208,8 @@ pub fn get_delta_kinds(call: &Call) -> DeltaKinds {
 pub async fn get_delta(call: &mut Call) -> HandlerResult {
     let query: DeltaQuery = call.parse_query()?;
     let version = resolve_version(call, Some(query.version)).await?;
-    reserve_encoding_memory(call, &version)?;
+    // Most deltas are one chunk. A longer one reserves more before it is sent.
+    call.permit.reserve_download_memory(get_content(&version)?.size.min(CHUNK_BYTES) as usize)?;
     let node = &call.service.node;
     let base_path = match &query.base_path {
         Some(path) => call.principal.parse_readable(path)?,
@@ -221,6 +222,9 @@ pub async fn get_delta(call: &mut Call) -> HandlerResult {
     };
     let base = base.filter(|base| base.entry.content.is_some());
     let encoded = node.export_delta(&version, base.as_ref(), get_delta_kinds(call)).await?;
+    if encoded.blob.get_length() > CHUNK_BYTES {
+        call.permit.reserve_download_memory(BLOB_MEMORY_BYTES_MAX)?;
+    }
     let format = create_header_value(get_format(&encoded).to_string());
     let mut response = send_blob(call, &version, encoded.blob).await?;
     response.headers_mut().insert(FORMAT_HEADER, format);

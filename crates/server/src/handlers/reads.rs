@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_cluster::{Chunk, Node};
+use deltastore_cluster::Chunk;
 use deltastore_model::api::*;
-use deltastore_model::{Content, ErrorCode, Result, Version};
+use deltastore_model::{Content, ContentHash, Error, ErrorCode, Result, Version, VersionId};
 use deltastore_store::DeltaKinds;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +16,7 @@ use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size, look_up_versions};
 use super::disclosure::Viewer;
 use super::downloads::{convert_read_error, get_content, get_delta_kinds, get_format};
 use crate::http::*;
-use crate::service::Call;
+use crate::service::{Call, Service};
 
 /// A group of reads is one task. It ends at either limit.
 const GROUP_ENTRY_COUNT_MAX: usize = 32;
@@ -25,10 +25,21 @@ const CONCURRENT_GROUP_COUNT: usize = 8;
 /// A smaller content is rebuilt in less time than its file's log is read.
 const LOG_SEARCH_BYTES_MIN: u64 = 256 << 10;
 const LOG_SEARCH_VERSION_COUNT: usize = 128;
+const VERDICT_COUNT_MAX: usize = 16_384;
+
+/// Whether the log of a version's file has these contents. Otherwise every chunk that a restricted
+/// token reads would ask the catalog's replicas for that log.
+pub struct ChainVerdicts(quick_cache::sync::Cache<(VersionId, Vec<ContentHash>), bool>);
+
+impl Default for ChainVerdicts {
+    fn default() -> Self {
+        Self(quick_cache::sync::Cache::new(VERDICT_COUNT_MAX))
+    }
+}
 
 /// What the reads of one request share.
 struct Reader {
-    node: Arc<Node>,
+    service: Arc<Service>,
     kinds: DeltaKinds,
     /// Whether the token may read every path.
     is_unrestricted: bool,
@@ -80,15 +91,22 @@ impl Reader {
         if size < LOG_SEARCH_BYTES_MIN {
             return false;
         }
-        let log = self.node.get_log(&version.entry.path, None, LOG_SEARCH_VERSION_COUNT).await;
-        let versions = log.map(|page| page.versions).unwrap_or_default();
-        let contents = || versions.iter().filter_map(|version| version.entry.content);
-        chunk.ancestors.iter().all(|&hash| contents().any(|content| content.hash == hash))
+        let search = async {
+            let log =
+                self.service.node.get_log(&version.entry.path, None, LOG_SEARCH_VERSION_COUNT);
+            let versions = log.await?.versions;
+            let contents = || versions.iter().filter_map(|version| version.entry.content);
+            Ok::<_, Error>(
+                chunk.ancestors.iter().all(|&hash| contents().any(|content| content.hash == hash)),
+            )
+        };
+        let key = (version.id, chunk.ancestors.clone());
+        self.service.chain_verdicts.0.get_or_insert_async(&key, search).await.unwrap_or(false)
     }
 
     async fn read_payload(&self, job: &ReadJob) -> Result<(ReadResult, Vec<Bytes>)> {
         let (version, content) = job.target.as_ref().map_err(Clone::clone)?;
-        let (node, base) = (&self.node, job.base.as_ref());
+        let (node, base) = (&self.service.node, job.base.as_ref());
         if let Some(index) = job.chunk {
             let mut chunk =
                 node.read_chunk(version, base, job.representation.as_ref(), index).await?;
@@ -173,14 +191,18 @@ pub async fn read_contents(call: &mut Call) -> HandlerResult {
     });
     let groups = group_jobs(jobs);
     let group_bytes = groups.iter().map(|group| group.content_bytes).max().unwrap_or(0) as usize;
-    call.permit.reserve_memory(2 * group_bytes * groups.len().min(CONCURRENT_GROUP_COUNT))?;
+    // A list of codings is a library's default, and not all of those decode consecutive frames.
+    let compresses = call.parts.headers.get(ACCEPT_ENCODING).is_some_and(|value| value == "zstd");
+    // A reply is copied to compress it, or to join short payloads.
+    let copy_bytes =
+        if compresses { group_bytes } else { group_bytes.min(2 * GROUP_BYTES as usize) };
+    let concurrent_count = groups.len().min(CONCURRENT_GROUP_COUNT);
+    call.permit.reserve_download_memory((group_bytes + copy_bytes) * concurrent_count)?;
     let reader = Arc::new(Reader {
-        node: call.service.node.clone(),
+        service: call.service.clone(),
         kinds: get_delta_kinds(call),
         is_unrestricted: Viewer::new(call).is_unrestricted(),
     });
-    // A list of codings is a library's default, and not all of those decode consecutive frames.
-    let compresses = call.parts.headers.get(ACCEPT_ENCODING).is_some_and(|value| value == "zstd");
     let read_group = move |group: ReadGroup| {
         let reader = reader.clone();
         join_task(tokio::spawn(async move {

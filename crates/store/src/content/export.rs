@@ -52,10 +52,8 @@ impl ContentStore {
         receiver_bases: &[ContentHash],
         kinds: DeltaKinds,
     ) -> Result<Encoded> {
-        if let Some(encoded) =
-            self.export_stored_form(key, hash, receiver_bases.first().copied())?
-            && (kinds == DeltaKinds::PlainOrToken || kinds.includes(&open_encoding(&encoded.blob)?))
-        {
+        let first_base = receiver_bases.first().copied();
+        if let Some(encoded) = self.export_stored_form(key, hash, first_base, kinds, true)? {
             return Ok(encoded);
         }
         let encode = || self.encode_export(key, hash, receiver_bases, kinds);
@@ -71,21 +69,32 @@ impl ContentStore {
         }
     }
 
-    /// Returns the stored encoding if it is intact and has `base`. Reads no other link of the chain.
-    fn export_stored_form(
+    /// Returns the stored encoding if it is intact, has `base` and is of `kinds`. Without `is_checked`,
+    /// only one that is known to be damaged is verified. Reads no other link of the chain.
+    pub fn export_stored_form(
         &self,
         key: StorageKey,
         hash: ContentHash,
         base: Option<ContentHash>,
+        kinds: DeltaKinds,
+        is_checked: bool,
     ) -> Result<Option<Encoded>> {
         let base_id = base.map(|base| ContentId::new(key, base));
         let entry = self.storage.get_entry(ContentId::new(key, hash))?;
         let entry = entry.filter(|entry| entry.get_base_id() == base_id);
         let info = self.get_info(key, hash)?.filter(|info| info.base == base);
-        match info.and(entry).map(|entry| self.read_checked_encoding(&entry)) {
-            Some(Ok(blob)) => Ok(Some(Encoded { base, blob })),
-            Some(Err(error)) if !is_damage(&error) => Err(error),
-            _ => Ok(None),
+        let open = |entry| {
+            let blob = match is_checked || self.damage.contains(ContentId::new(key, hash)) {
+                true => self.read_checked_encoding(&entry)?,
+                false => self.storage.open_body(&entry)?,
+            };
+            let is_usable =
+                kinds == DeltaKinds::PlainOrToken || kinds.includes(&open_encoding(&blob)?);
+            Ok(is_usable.then_some(Encoded { base, blob }))
+        };
+        match info.and(entry).map_or(Ok(None), open) {
+            Err(error) if is_damage(&error) => Ok(None),
+            result => result,
         }
     }
 

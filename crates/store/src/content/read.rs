@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use deltastore_delta::{PART_BYTES, compute_hash};
+use deltastore_delta::{Encoding, PART_BYTES, compute_hash};
 use deltastore_model::{Content, ContentHash, StorageKey};
 
 use super::cache::{CacheItem, OpenChain, OpenLinks, Part};
@@ -44,6 +44,20 @@ impl ContentStore {
         // A caller that keeps a slice would keep all of a large content in memory.
         let is_copied = part.content.size > PART_BYTES && bytes.len() < part.bytes.len();
         Ok((if is_copied { Bytes::copy_from_slice(&bytes) } else { bytes }, part.depth))
+    }
+
+    /// Returns whether a content is cached whole and is stored as a token delta. Its bytes are then
+    /// about as short as its chain, and spare a client the conversion of every edited stream.
+    pub fn has_converted_head(&self, key: StorageKey, hash: ContentHash) -> Result<bool> {
+        let head = self.caches.items.get_item::<Part>(((key, hash), CacheItem::Whole));
+        if head.is_none_or(|head| head.depth == 0 || head.content.size <= PART_BYTES) {
+            return Ok(false);
+        }
+        let Some(entry) = self.storage.get_entry(ContentId::new(key, hash))? else {
+            return Ok(false);
+        };
+        let encoding = self.storage.open_body(&entry).map(|blob| Encoding::open(Arc::new(blob)));
+        Ok(matches!(encoding, Ok(Ok(encoding)) if encoding.is_token_delta()))
     }
 
     fn read_large_range(
