@@ -67,7 +67,12 @@ fn compute_volume(from: &Tree, to: &Tree) -> Volume {
         };
         let size = if versions.is_empty() { 0 } else { history.get_size(*index) };
         let encoded_bytes = versions.iter().map(|version| version.encoded_bytes).sum();
-        Volume { size, encoded_bytes, has_new_file: old_index.is_none() }
+        Volume {
+            size,
+            encoded_bytes,
+            has_new_file: old_index.is_none(),
+            file_count: usize::from(size > 0),
+        }
     };
     to.iter().map(compute_file_volume).sum()
 }

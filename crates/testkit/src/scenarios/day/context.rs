@@ -12,6 +12,9 @@ use super::lineage::Histories;
 use crate::cluster::{Failure, ReplayClient, Target};
 use crate::load::{LoadReport, OperationKind, Sample};
 
+pub const SAMPLE_COLUMNS: &str =
+    "actor,kind,start_s,latency_ms,size,encoded_bytes,file_count,has_failed\n";
+
 /// Who performed an operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Actor {
@@ -27,6 +30,7 @@ pub struct Volume {
     pub size: u64,
     pub encoded_bytes: u64,
     pub has_new_file: bool,
+    pub file_count: usize,
 }
 
 impl std::iter::Sum for Volume {
@@ -35,6 +39,7 @@ impl std::iter::Sum for Volume {
             size: sum.size + volume.size,
             encoded_bytes: sum.encoded_bytes + volume.encoded_bytes,
             has_new_file: sum.has_new_file || volume.has_new_file,
+            file_count: sum.file_count + volume.file_count,
         })
     }
 }
@@ -47,6 +52,8 @@ pub struct Recorder {
     pub reports: Mutex<BTreeMap<(Actor, u32), LoadReport>>,
     /// The sizes of the saved versions, and whether each was a new file.
     pub saved_versions: Mutex<Vec<(u64, bool)>>,
+    /// A row for each operation, with the columns of `SAMPLE_COLUMNS`.
+    pub sample_rows: Option<Mutex<String>>,
 }
 
 pub struct Context {
@@ -87,6 +94,14 @@ impl Context {
                 OperationKind::Read if volume.has_new_file => OperationKind::ReadNew,
                 kind => kind,
             };
+            if let Some(rows) = &recorder.sample_rows {
+                let Volume { size, encoded_bytes, file_count, .. } = volume;
+                let (start_s, latency_ms) = (elapsed.as_secs_f64(), latency.as_secs_f64() * 1e3);
+                *rows.lock() += &format!(
+                    "{actor:?},{kind:?},{start_s:.3},{latency_ms:.1},{size},{encoded_bytes},{file_count},{}\n",
+                    result.is_err()
+                );
+            }
             let sample = Sample {
                 kind,
                 start: elapsed.saturating_sub(recorder.phase_duration * phase_index),

@@ -37,7 +37,7 @@ impl Fetch {
     fn get_volume(&self) -> Volume {
         let index = if self.version.parents.is_empty() { 0 } else { self.indexes[0] };
         let encoded_bytes = self.lineage.history.versions[index].encoded_bytes;
-        Volume { size: self.version.size, encoded_bytes, has_new_file: index == 0 }
+        Volume { size: self.version.size, encoded_bytes, has_new_file: index == 0, file_count: 1 }
     }
 }
 

@@ -71,6 +71,9 @@ pub struct Arguments {
     morning_syncs: usize,
     #[arg(long, default_value_t = 2000)]
     morning_files: usize,
+    /// Also write every operation to this CSV file
+    #[arg(long, value_name = "FILE")]
+    samples: Option<PathBuf>,
     /// A name that the cluster has not seen. The generators with the same name start together
     #[arg(long)]
     run_name: Option<String>,
@@ -170,6 +173,7 @@ pub async fn run_day(bench: &mut Bench, arguments: Arguments) -> Result<()> {
         phase_duration: Duration::from_secs(phase_s),
         reports: Default::default(),
         saved_versions: Default::default(),
+        sample_rows: arguments.samples.as_ref().map(|_| context::SAMPLE_COLUMNS.to_owned().into()),
     });
     let run_name = arguments.run_name.clone().unwrap_or_else(create_idempotency_key);
     let identity = (run_name.as_str(), bench.seed);
@@ -196,6 +200,9 @@ pub async fn run_day(bench: &mut Bench, arguments: Arguments) -> Result<()> {
     if bench.options.cluster.is_none() {
         let core_count = (cluster.read_cpu_seconds() - initial_cpu_s) / duration_s;
         bench.results.add_figure("busy cores of all nodes", core_count);
+    }
+    if let Some((path, rows)) = arguments.samples.as_ref().zip(recorder.sample_rows.as_ref()) {
+        std::fs::write(path, &*rows.lock())?;
     }
     add_results(bench, &recorder, duration_s)?;
     for farm in farms {

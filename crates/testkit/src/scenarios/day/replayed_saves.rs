@@ -50,6 +50,7 @@ impl ReplayedFile {
             size: history.get_size(0),
             encoded_bytes: history.versions[0].encoded_bytes,
             has_new_file: true,
+            file_count: 1,
         };
         let request = SaveRequest {
             key: create_idempotency_key(),
@@ -76,6 +77,7 @@ impl ReplayedFile {
             size: history.get_size(index),
             encoded_bytes: history.versions[index].encoded_bytes,
             has_new_file: false,
+            file_count: 1,
         }
     }
 
