@@ -7,7 +7,9 @@
 use std::collections::HashMap;
 
 use deltastore_model::api::{TagEntry, TreeQuery, TreeReply};
-use deltastore_model::{ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey};
+use deltastore_model::{
+    ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey, has_conflict,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
@@ -99,7 +101,9 @@ impl Branch<'_> {
 
     fn select_head(&self, file: ListedFile) -> Result<Option<TagEntry>> {
         let ListedFile { path, heads } = file;
-        if !self.takes_newest && heads.iter().any(|head| head.hash != heads[0].hash) {
+        if !self.takes_newest
+            && has_conflict(heads.iter().map(|head| (head.hash, &head.attributes)))
+        {
             let message = format!(
                 "path={path:?} has unmerged heads; resolve them, or let the branch take the newest"
             );

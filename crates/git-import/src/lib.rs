@@ -19,8 +19,8 @@ use std::io;
 use std::path::Path;
 
 use deltastore_client::{Client, Error, ListOptions, Result, normalize_prefix};
-use deltastore_model::fold_path;
-use deltastore_workspace::{Failure, FileValue, Remote};
+use deltastore_model::{fold_path, has_conflict};
+use deltastore_workspace::{Failure, Remote};
 use serde::Serialize;
 
 use self::commits::list_line;
@@ -165,10 +165,9 @@ impl Planner<'_> {
 }
 
 async fn list_conflicts(client: &Client, prefix: &str) -> Result<Vec<String>> {
-    let get_value = FileValue::from_version;
     let files = client.list_files(prefix, &ListOptions::default()).await?.files;
     let conflicts = (files.iter())
-        .filter(|file| file.heads.iter().any(|head| get_value(head) != get_value(&file.heads[0])));
+        .filter(|file| has_conflict(file.heads.iter().map(|head| (head.hash, &head.attributes))));
     Ok(conflicts.map(|file| file.path.to_string()).collect())
 }
 

@@ -4,6 +4,7 @@ pub mod api;
 mod change;
 mod depot_log;
 mod error;
+mod file_mode;
 mod id;
 mod layout;
 pub mod limits;
@@ -20,6 +21,7 @@ pub use depot_log::{
     ChangeNumber, ClosedTimes, LogEntry, LogHead, LogOperation, NumberQuery, NumberedChange,
 };
 pub use error::{Error, ErrorCode, Result};
+pub use file_mode::{FileMode, has_conflict};
 pub use id::{
     ChangeId, ContentHash, IdempotencyKey, LockRequestId, LogDigest, ParseIdError, StorageKey,
     VersionId,

@@ -268,3 +268,18 @@ fn edit_gives_the_write_permissions_of_the_umask() {
     assert!(output.status.success(), "{output:?}");
     assert_eq!(fs::metadata(ann.root.join("a.map")).unwrap().permissions().mode() & 0o222, 0o220);
 }
+
+#[test]
+fn heads_that_differ_only_in_mode_stop_a_tag_and_a_branch() {
+    let (_cluster, ann, bob) = start_pair(&[("build.sh", "1")]);
+    let path = ann.root.join("build.sh");
+    fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+    ann.save_file("build.sh", "2", 0);
+    bob.save_file("build.sh", "2", 3);
+    for command in
+        [&["tag", "create", "v1", "--prefix", "game"][..], &["branch", "create", "game", "v1"]]
+    {
+        assert_eq!(ann.run_json(command, 3)["error"], "multiple_heads");
+        ann.run_json(&[command, &["--on-conflict", "newest"]].concat(), 0);
+    }
+}

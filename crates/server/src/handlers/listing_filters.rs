@@ -1,6 +1,6 @@
 //! The filters that a listing applies to each page: `name` and `conflicts`.
 
-use deltastore_model::api::{Collision, FileDocument, VersionDocument};
+use deltastore_model::api::{Collision, FileDocument};
 use deltastore_model::{FilePath, fold_path};
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
@@ -26,14 +26,6 @@ impl NameFilter {
         };
         text.contains(&self.folded_text) || self.pattern.matches(text)
     }
-}
-
-pub fn has_conflict(file: &FileDocument) -> bool {
-    let get_value = |head: &VersionDocument| {
-        let is_set = |name| head.attributes.get(name).is_some_and(|value| value == "true");
-        (head.hash, ["executable", "symbolic_link"].map(is_set))
-    };
-    file.heads.iter().any(|head| get_value(head) != get_value(&file.heads[0]))
 }
 
 /// Finds the files whose path is also a directory, in a listing in byte order. `notes.txt` lies

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use deltastore_cluster::ListRequest;
 use deltastore_model::api::*;
 use deltastore_model::limits::{MESSAGE_BYTES_MAX, PAGE_ENTRY_COUNT_MAX};
-use deltastore_model::{ContentHash, ErrorCode, PathPrefix, Result, VersionId};
+use deltastore_model::{ContentHash, ErrorCode, PathPrefix, Result, VersionId, has_conflict};
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::changes::DepotPrefix;
 use super::disclosure::Viewer;
 use super::downloads::resolve_version;
-use super::listing_filters::{CollisionFinder, NameFilter, has_conflict};
+use super::listing_filters::{CollisionFinder, NameFilter};
 use super::past_listings::list_files_at;
 use crate::http::*;
 use crate::service::Call;
@@ -209,7 +209,9 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
     if query.conflicts {
         let readable_files = files.iter().filter(|file| call.principal.can_read(&file.path));
         collisions.extend(readable_files.filter_map(|file| cursor.collision_finder.add_file(file)));
-        files.retain(has_conflict);
+        files.retain(|file| {
+            has_conflict(file.heads.iter().map(|head| (head.hash, &head.attributes)))
+        });
     }
     if let Some(filter) = query.name.as_deref().map(NameFilter::new) {
         files.retain(|file| filter.matches_path(&file.path));

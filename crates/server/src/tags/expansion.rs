@@ -7,7 +7,7 @@ use std::sync::Arc;
 use deltastore_cluster::Node;
 use deltastore_model::api::TagEntry;
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
-use deltastore_model::{ChangeNumber, ErrorCode, PathPrefix, Result};
+use deltastore_model::{ChangeNumber, ErrorCode, PathPrefix, Result, has_conflict};
 use deltastore_store::{ComparisonQuery, FileSelection, TreeHead};
 use futures::stream::{self, BoxStream, Peekable};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -17,7 +17,7 @@ use super::{Manifest, ManifestLine};
 /// A check of rights needs only one file.
 const FIRST_PAGE_ENTRY_COUNT: usize = 64;
 
-/// What to do with a file of the base tree whose heads differ in content.
+/// What to do with a file of the base tree whose heads differ in content or mode.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ConflictPolicy {
     Refuse,
@@ -27,9 +27,13 @@ pub enum ConflictPolicy {
 impl ConflictPolicy {
     /// Returns the last of `heads` that is not a deletion, as a workspace does.
     pub fn select_head(self, mut heads: Vec<TreeHead>) -> Result<Option<TagEntry>> {
+        let entries = heads.iter().map(|head| &head.entry);
+        let values =
+            entries.map(|entry| (entry.content.map(|content| content.hash), &entry.attributes));
+        let is_refused = self == Self::Refuse && has_conflict(values);
         heads.sort_by_key(|head| head.entry.content.is_some());
         let Some(TreeHead { id, entry, .. }) = heads.pop() else { return Ok(None) };
-        if self == Self::Refuse && heads.iter().any(|head| head.entry.content != entry.content) {
+        if is_refused {
             return Err(ErrorCode::MultipleHeads.with_message(format!(
                 "path={:?} has {} unmerged heads; resolve them, or let the tag take the newest",
                 entry.path,

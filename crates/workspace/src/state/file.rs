@@ -4,39 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_client::{FileStat, Version, VersionReference};
+pub use deltastore_model::FileMode;
 use deltastore_model::{ChangeId, Content, ContentHash, StorageKey, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// A save may download each of them, as a delta, to find the one that an edit descends from.
 const EARLIER_BASE_COUNT_MAX: usize = 4;
-const EXECUTABLE_ATTRIBUTE: &str = "executable";
-
-const SYMBOLIC_LINK_ATTRIBUTE: &str = "symbolic_link";
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum FileMode {
-    #[default]
-    Regular,
-    Executable,
-    /// The content is the link's target.
-    SymbolicLink,
-}
-
-impl FileMode {
-    const ATTRIBUTES: [(Self, &str); 2] =
-        [(Self::SymbolicLink, SYMBOLIC_LINK_ATTRIBUTE), (Self::Executable, EXECUTABLE_ATTRIBUTE)];
-
-    pub fn from_attributes(attributes: &BTreeMap<String, String>) -> Self {
-        let is_set = |name: &str| attributes.get(name).is_some_and(|text| text == "true");
-        let found = Self::ATTRIBUTES.into_iter().find(|(_, name)| is_set(name));
-        found.map_or(Self::Regular, |(mode, _)| mode)
-    }
-
-    pub fn to_attributes(self) -> BTreeMap<String, String> {
-        let matching = Self::ATTRIBUTES.into_iter().filter(|(mode, _)| *mode == self);
-        matching.map(|(_, name)| (name.into(), "true".into())).collect()
-    }
-}
 
 /// What two copies of a file must share to be equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
