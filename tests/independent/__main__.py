@@ -25,7 +25,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from audit import audit_site
+from audit import audit_site, audit_tags
 from branches import create_branch
 from checks import CHECKS
 from commands import Commands
@@ -35,6 +35,7 @@ from large_saves import LargeSaves
 from load import Load, Loop
 from locks_load import LocksLoad
 from numbers_load import NumbersLoad
+from operations import run_operation
 from purges import PurgeLoad, scan_directories
 from recorder import Json, Recorder
 from workspace_users import create_loops
@@ -48,18 +49,17 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     commands = parser.add_subparsers(dest="command", required=True)
-    load, workspaces, branch, purge, audit, scan, check = map(
-        commands.add_parser, ("load", "workspaces", "branch", "purge", "audit", "scan", "check")
-    )
-    for command in (load, workspaces, branch, purge, audit, scan):
+    names = ("load", "workspaces", "branch", "operate", "purge", "audit", "scan", "check")
+    load, workspaces, branch, operate, purge, audit, scan, check = map(commands.add_parser, names)
+    for command in (load, workspaces, branch, operate, purge, audit, scan):
         command.add_argument("--cluster", type=Path, required=True, help="a cluster.json")
         command.add_argument("--ca-file", type=Path)
         command.add_argument("--site", required=True)
         command.add_argument("--output", type=Path, required=True, help="a new record file")
     load.add_argument("--binary", type=Path, help="also run `put` and `get` of this executable")
-    for command in (load, workspaces, branch, purge):
+    for command in (load, workspaces, branch, operate, purge):
         command.add_argument("--duration-s", type=float, default=600, help="or until SIGTERM")
-    for command in (workspaces, branch):
+    for command in (workspaces, branch, operate):
         command.add_argument("--binary", type=Path, required=True)
     workspaces.add_argument("--directory", type=Path, required=True, help="new, or of a cut run")
     workspaces.add_argument("samples", type=Path, nargs="*", help="real-size assets to edit")
@@ -69,6 +69,8 @@ def parse_arguments() -> argparse.Namespace:
     audit.add_argument(
         "--backup-start", type=float, help="for a restored cluster: when its backup began"
     )
+    audit.add_argument("--tags-only", action="store_true", help="for a site's second client")
+    operate.add_argument("arguments", nargs="+", help="after --, such as: node remove a2")
     scan.add_argument("directories", type=Path, nargs="+", help="data directories of nodes")
     audit.add_argument("records", type=Path, nargs="+", help="load records with tags and tokens")
     check.add_argument("records", type=Path, nargs="+")
@@ -124,10 +126,16 @@ def main() -> int:
     elif arguments.command == "branch":
         load = Load(recorder, arguments.duration_s)
         create_branch(Commands(load, arguments.binary, arguments.ca_file))
+    elif arguments.command == "operate":
+        load = Load(recorder, arguments.duration_s)
+        commands = Commands(load, arguments.binary, arguments.ca_file)
+        return run_operation(commands, arguments.arguments)
     elif arguments.command == "purge":
         PurgeLoad(Load(recorder, arguments.duration_s)).purge_assets()
     elif arguments.command == "scan":
         scan_directories(recorder, arguments.directories)
+    elif arguments.tags_only:
+        audit_tags(recorder, read_events(arguments.records))
     else:
         if arguments.backup_start:
             recorder.labels = {"backup": arguments.backup_start}

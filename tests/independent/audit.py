@@ -35,6 +35,14 @@ def audit_site(recorder: Recorder, load_events: list[Json], timeout_s: float) ->
     verify_site(recorder, nodes, results[0])
 
 
+def audit_tags(recorder: Recorder, load_events: list[Json]) -> None:
+    """For a second client of a site, whose first one audits the nodes."""
+    nodes = cycle(node for node in recorder.nodes if node.site == recorder.site)
+    for event in load_events:
+        if event["kind"] in TAG_READ_KINDS:
+            audit_event(recorder, next(nodes), event)
+
+
 def split_batches(versions: list[Json]) -> list[list[Json]]:
     batches: list[list[Json]] = []
     byte_count = 0
@@ -57,6 +65,10 @@ def verify_site(recorder: Recorder, nodes: list[Node], versions: list[Json]) -> 
 def audit_node(recorder: Recorder, node: Node, load_events: list[Json]) -> list[Json]:
     """Returns the versions with content that the node lists."""
     recorder.write_event({"kind": "audit", "node": node.name, "start": time.time()})
+    reply = recorder.send_request(node, "GET", "/v1/layout")
+    sites = reply.parse_json()["layout"]["sites"] if reply.status == 200 else []
+    members = [m for site in sites if site["state"] == "active" for m in site["nodes"]]
+    recorder.record_reply(reply, "layout", nodes=sorted(member["name"] for member in members))
     files, _ = queries.read_listing(recorder, node, "", 1000) or ({}, "")
     with ThreadPoolExecutor(NODE_CONCURRENCY) as executor:
         logs = executor.map(lambda path: queries.read_log(recorder, node, path, 1000), files)

@@ -1,8 +1,11 @@
 """Checks that whatever the documents promise during a fault did work."""
 
+from functools import partial
+
 from history import LARGE_DEPOT, History, Violations, describe_event
 from recorder import Json
-from workspace import COMPLETE_STATUSES, EXIT_KILLED
+from workspace import COMPLETE_STATUSES, EXIT_KILLED, needs_chosen_head
+from workspace_checks import collect_merged_hashes
 
 # The requests that need only a quorum at their own site.
 LOCAL_KINDS = {"heads", "log", "list", "feed", "changes", "locks"}
@@ -22,7 +25,11 @@ ACCEPTED_ERRORS = {"overloaded", "receipt_expired", "ConnectionAbortedError"}
 COMMAND_DURATION_MAX_S = 15
 
 
-def has_failed(event: Json) -> bool:
+def has_failed(history: History, event: Json) -> bool:
+    if needs_chosen_head(event):
+        path = f"{event['depot']}/{event['arguments'][1]}"
+        heads = event["shown_heads"].get(path, [])
+        return len(collect_merged_hashes(history, event, path, heads)) < 2
     if "matches no file and no lock" in event.get("text", ""):
         # The right answer to `unlock` after a `lock` of a new file was killed in time.
         return f"{event['depot']}/{event['arguments'][1]}" in event["before"]
@@ -51,7 +58,7 @@ def check_availability(history: History) -> Violations:
         for site in interval["sites"]:
             if not any(e["site"] == site and e["status"] == 201 for e in events):
                 yield f"site {site} acknowledged no save during {interval}"
-        for event in filter(has_failed, events):
+        for event in filter(partial(has_failed, history), events):
             yield f"unavailable during {interval['name']}: {describe_event(event)}"
         for event in history.commands + history.get_events("query"):
             duration_s = min(event["end"], interval["end"]) - max(event["start"], interval["start"])

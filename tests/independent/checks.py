@@ -3,12 +3,14 @@
 from collections import defaultdict
 from collections.abc import Callable
 
+import lock_checks
 import log_checks
 import workspace_checks
 from availability import check_availability
 from branches import check_branches
 from history import BRANCH_DEPOT, WORKSPACE_DEPOT_PREFIX, History, Violations, describe_event
 from merges import check_text_merges
+from operations import check_operations
 from purges import check_purges
 from recorder import TRANSFER_BYTES_PER_S, Json
 from restores import check_restores
@@ -344,6 +346,8 @@ CHECKS: list[Callable[[History], Violations]] = [
     log_checks.check_trees,
     log_checks.check_tag_owners,
     log_checks.check_locks,
+    lock_checks.check_releases,
+    lock_checks.check_workspace_locks,
     workspace_checks.check_working_files,
     workspace_checks.check_workspace_saves,
     workspace_checks.check_workspace_versions,
@@ -353,4 +357,5 @@ CHECKS: list[Callable[[History], Violations]] = [
     check_branches,
     check_purges,
     check_restores,
+    check_operations,
 ]

@@ -22,11 +22,12 @@ KILL_DELAY_MAX_S = 0.3
 class Commands:
     """A command's event has `exit_status`, and `status` 0 unless the command succeeded."""
 
-    def __init__(self, load: Load, binary: Path, ca_file: Path | None) -> None:
+    def __init__(self, load: Load, binary: Path, ca_file: Path | None, site: str = "") -> None:
+        """Uses the nodes of `site`, by default those of the recorder's site."""
         self.load = load
         self.recorder = recorder = load.recorder
-        self.binary = binary.resolve()
-        urls = [node.url for node in recorder.nodes if node.site == recorder.site]
+        self.binary, self.ca_file, self.site = binary.resolve(), ca_file, site or recorder.site
+        urls = [node.url for node in recorder.nodes if node.site == self.site]
         self.environment = {"DELTASTORE_URL": ",".join(urls), "DELTASTORE_TOKEN": recorder.token}
         if ca_file:
             self.environment["DELTASTORE_CA_FILE"] = str(ca_file.resolve())
@@ -40,7 +41,7 @@ class Commands:
         config_directory: Path | None = None,
     ) -> tuple[Json, Json]:
         """Returns the command's event and its output. Sends SIGKILL after `kill_delay_s`."""
-        site, start = self.recorder.site, time.time()
+        site, start = self.site, time.time()
         process = subprocess.Popen(
             [self.binary, *arguments, "--json"],
             cwd=directory,

@@ -17,6 +17,8 @@ WORKSPACE_DEPOT_PREFIX = "studio-"
 LOCKED_DEPOT = "locked"
 SMALL_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}small"
 LARGE_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}large"
+# Each file of this depot is locked in turn by two workspaces of one machine, at two sites.
+HANDOFF_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}handoff-{LOCKED_DEPOT}"
 # `resolve` merges the files of this depot line by line.
 TEXT_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}text"
 # Only `branch create` saves to this depot.
@@ -65,6 +67,7 @@ class History:
         self.intents = {intent["key"]: intent for intent in self.get_events("intent")}
         self.audit_starts = {event["node"]: event["start"] for event in self.get_events("audit")}
         self.commands = sorted((e for e in self.replies if "after" in e), key=lambda e: e["start"])
+        self._index_shown_heads()
         self.acknowledgements: list[Json] = self.get_successes("save") + [
             event | {"ids": ids}
             for event in self.commands
@@ -144,6 +147,17 @@ class History:
 
     def list_ids(self, path: str, bits: int) -> list[str]:
         return [version_id for version_id in self.path_ids[path] if self.bits[version_id] & bits]
+
+    def _index_shown_heads(self) -> None:
+        """Gives each command `shown_heads`: the conflicts that its workspace last reported."""
+        conflicts: dict[str, list[Json]] = defaultdict(list)
+        for event in self.commands:
+            event["shown_heads"] = {
+                f"{event['depot']}/{conflict['path']}": [head["id"] for head in conflict["heads"]]
+                for conflict in conflicts[event["client"]]
+            }
+            if event["kind"] != "workspace_resolve" or event["exit_status"] in (0, 3):
+                conflicts[event["client"]] = event["report"].get("conflicts", [])
 
     def _index_versions(self) -> None:
         graph = {version_id: version["parents"] for version_id, version in self.versions.items()}

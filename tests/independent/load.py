@@ -33,6 +33,8 @@ class Entry:
     source: Json | None = None
     # The content of the first parent, if it was read.
     base: bytes | None = None
+    # The grant of the lock that ends with this save.
+    release: str | None = None
 
     def describe(self) -> Json:
         content_hash = self.source["hash"] if self.source else None
@@ -163,7 +165,8 @@ class Load:
     def send_file(self, node: Node, key: str, entry: Entry, token: str | None) -> Reply:
         source = entry.source or {}
         copy = {"copy_path": source.get("path"), "copy_version": source.get("id")}
-        target = build_target("files", entry.path, parent=entry.parents, message=key, **copy)
+        query = {"parent": entry.parents, "message": key, "release": entry.release}
+        target = build_target("files", entry.path, **query, **copy)
         method = "DELETE" if entry.content is None and not source else "PUT"
         headers = {"Idempotency-Key": key}
         return self.recorder.send_request(
@@ -188,6 +191,7 @@ class Load:
             return None
         documents = [
             {"path": entry.path, "parents": entry.parents, "source": result}
+            | ({"release": entry.release} if entry.release else {})
             for entry, result in zip(entries, reply.parse_json()["results"], strict=True)
         ]
         body = {"message": key, "entries": documents}

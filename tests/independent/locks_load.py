@@ -18,6 +18,7 @@ class LocksLoad:
         self.load = load
         self.recorder = load.recorder
         self.other_token: str | None = None
+        self.ended_grants: Json = {}
 
     def edit_locked_files(self) -> None:
         indexes = random.sample(range(FILE_COUNT), random.choice([1, 1, 2]))
@@ -31,14 +32,39 @@ class LocksLoad:
         start = time.time()
         if random.random() < 0.3:
             self.save_as_other_user(paths[0], grant["grant"])
-        change = self.save_files(paths, grant["number"])
-        hold = {"kind": "hold", "paths": paths, "start": start, "end": time.time(), "key": key}
+        tree = NumbersLoad(self.load).read_tree(
+            self.load.choose_node(), LOCKED_DEPOT, grant["number"]
+        )
+        end, is_releasing = time.time(), random.random() < 0.6
+        # A save that names a grant that has ended must not end the current one.
+        releases = dict.fromkeys(paths, grant["grant"]) if is_releasing else self.ended_grants
+        change = None if tree is None else self.save_files(paths, tree, releases)
+        if is_releasing and change:
+            event = {"kind": "releasing_save", "released": grant["grant"], "end": time.time()}
+            self.recorder.write_event(event)
+        elif not is_releasing:
+            self.probe_lock(paths[-1], is_held=True)
+            end = time.time()
+        hold = {"kind": "hold", "paths": paths, "start": start, "end": end, "key": key}
         self.recorder.write_event(hold | {"number": grant["number"], "change": change})
-        locks = [{"path": path, "grant": grant["grant"]} for path in paths]
+        if is_releasing and change:
+            self.probe_lock(paths[-1], is_held=False)
         # A second release is a delayed one, which must not end the next holder's lock.
-        for _ in range(random.choice([1, 1, 2])):
-            body = {"locks": locks, "saved_change": change}
-            self.repeat_request("unlock", "/v1/locks/release", uuid.uuid4().hex, body)
+        for _ in range(random.choice([1, 1, 2]) - bool(is_releasing and change)):
+            self.release_locks(paths, grant["grant"], change)
+        self.ended_grants |= dict.fromkeys(paths, grant["grant"])
+
+    def release_locks(self, paths: list[str], grant: str, change: str | None) -> None:
+        body = {"locks": [{"path": path, "grant": grant} for path in paths], "saved_change": change}
+        self.repeat_request("unlock", "/v1/locks/release", uuid.uuid4().hex, body, released=grant)
+
+    def probe_lock(self, path: str, is_held: bool) -> None:
+        """Requests the lock for another workspace, and releases it at once."""
+        key = uuid.uuid4().hex
+        request = {"paths": [path], "workspace": key}
+        grant = self.repeat_request("lock", "/v1/locks", key, request, is_held=is_held)
+        if "grant" in grant:
+            self.release_locks([path], grant["grant"], None)
 
     def save_as_other_user(self, path: str, grant: str) -> None:
         """Expects 423 from any node of a site that has listed the lock."""
@@ -64,6 +90,8 @@ class LocksLoad:
         while time.time() < self.load.deadline:
             reply = self.recorder.send_request(node, "POST", target, body, {"Idempotency-Key": key})
             document = reply.parse_json() if 200 <= reply.status < 300 else {}
+            if reply.status == 409:
+                fields["holders"] = [lock["grant"] for lock in reply.parse_json()["locks"]]
             self.recorder.record_reply(reply, kind, key=key, grant=document.get("grant"), **fields)
             if 200 <= reply.status < 500:
                 return document
@@ -71,13 +99,15 @@ class LocksLoad:
             node = self.load.choose_node(is_local=False)
         return {}
 
-    def save_files(self, paths: list[str], number: int) -> str | None:
-        """Saves on top of the tree at `number`, and returns the id of the change."""
-        tree = NumbersLoad(self.load).read_tree(self.load.choose_node(), LOCKED_DEPOT, number)
-        if tree is None:
-            return None
+    def save_files(
+        self, paths: list[str], tree: dict[str, list[str]], releases: Json
+    ) -> str | None:
+        """Saves on top of `tree`, and returns the id of the change."""
         ids = self.load.save_entries(
-            [Entry(p, tree.get(p, []), random.randbytes(99)) for p in paths]
+            [
+                Entry(p, tree.get(p, []), random.randbytes(99), release=releases.get(p))
+                for p in paths
+            ]
         )
         versions = reversed(self.load.saved_versions) if ids else ()
         return next((version["change"] for version in versions if version["id"] in ids), None)

@@ -11,7 +11,9 @@ import workspace_checks
 from availability import check_availability
 from branches import check_branches
 from history import History, Violations
-from merges import check_text_merges, format_counters
+from lock_checks import check_releases, check_workspace_locks
+from merges import TEXT_PATH, check_text_merges, format_values
+from operations import check_operations
 from purges import check_purges
 from recorder import Json
 from restores import check_restores
@@ -24,6 +26,7 @@ EDITED_TREE = NEW_TREE | {"studio-d/p": "unsaved"}
 ALL_HEADS = HEADS | {"studio-d/p": ["p2"], "studio-d/q": ["q2"]}
 REPORT: Json = {"files": [], "number": 2, "has_later_changes": False}
 LATER_REPORT = {"files": [{"id": "p2"}], "number": 1, "has_later_changes": True}
+TEXT_CONFLICT = {"conflicts": [{"path": "counters.txt", "heads": [{"id": "t1"}, {"id": "t2"}]}]}
 HASHES = [[version_id, f"hash-{version_id}"] for version_id in ("x1", "x2", "x3", "y1")]
 
 
@@ -171,28 +174,56 @@ def create_version(version_id: str, path: str, *parents: str) -> Json:
     return version | {"hash": path[-1], "message": version_id, "change": version_id}
 
 
-def create_texts(*merged_counters: int) -> list[list[str]]:
-    counters = {"t1": (1, 0), "t2": (0, 1), "t3": merged_counters}
-    return [[i, format_counters([*values, *[0] * 14]).decode()] for i, values in counters.items()]
+def create_texts(**replacements: str) -> list[list[str]]:
+    """Each version has two counters and three settings. t1 deletes a line, and t2 inserts one."""
+    digits = {"t0": "00 101", "t1": "10 001", "t2": "01 121", "t3": "11 021"} | replacements
+    lines = {i: (text.replace(" ", "0" * 14) + "0" * 9) for i, text in digits.items()}
+    return [[i, format_values(list(map(int, line))).decode()] for i, line in lines.items()]
+
+
+def create_lock_record() -> dict[str, Json]:
+    """Returns releases over HTTP, and a lock on p that passes from workspace w to workspace v."""
+    on_file = {"arguments": ["lock", "p"], "report": {"locks": {"warnings": []}}}
+    refusal = on_file | {"client": "v", "exit_status": 3, "error": "locked"}
+    report = create_record()["key2"]["report"] | on_file["report"]
+    return {
+        "releasing save": {"kind": "releasing_save", "released": "g", "end": 5},
+        "unlock": create_reply("unlock", "a", 7, 200, released="h"),
+        "refused lock": create_reply("lock", "a", 4, 409, key="m", grant=None, holders=["g"]),
+        "refused again": create_reply("lock", "a", 9, 409, key="m", grant=None, holders=["g"]),
+        "lock probe": create_reply("lock", "a", 6, 409, key="n", grant=None, is_held=True),
+        "first lock": create_command("lock", 1.1, {}, {}, **on_file, end=1.2),
+        "rival lock": create_command("lock", 1.4, {}, {}, **refusal, end=1.6),
+        "key1": create_record()["key1"] | {"exit_status": 4},
+        "key2": create_record()["key2"] | {"report": report},
+        "next lock": create_command("lock", 5.2, OLD_TREE, NEW_TREE, **on_file, client="v"),
+    }
 
 
 def create_feature_record() -> dict[str, Json]:
     """Adds a text merge, a branch, a purge of y1, and a restored backup from before that purge."""
-    record, text_path = create_record(), "studio-text/counters.txt"
+    record = create_record()
     for name in ("x1", "log x a", "log y a", "batch a", "changes a", "read tag"):
         record[f"restored {name}"] = record[name] | {"backup": 52}
     for name in ("log p a", "log q a", "asset batch a", "asset changes a"):
         record[f"restored {name}"] = record[name] | {"backup": 52}
     changes = [[1, "r1", 1], [2, "r2", 2]]
     return record | {
-        "t1": create_version("t1", text_path),
-        "t2": create_version("t2", text_path),
-        "t3": create_version("t3", text_path, "t1", "t2"),
-        "merge": create_command("resolve", 9, {}, {}, key="t3"),
-        "texts": create_reply("batch", "a", 101, 200, texts=create_texts(1, 1)),
+        "t0": create_version("t0", TEXT_PATH),
+        "t1": create_version("t1", TEXT_PATH, "t0"),
+        "t2": create_version("t2", TEXT_PATH, "t0"),
+        "t3": create_version("t3", TEXT_PATH, "t1", "t2"),
+        "conflict": create_command("sync", 8.5, {}, {}, depot="studio-text", report=TEXT_CONFLICT),
+        "merge": create_command(
+            "resolve", 9, {TEXT_PATH: "other"}, {}, key="t3", depot="studio-text"
+        ),
+        "texts": create_reply("batch", "a", 101, 200, texts=create_texts()),
+        "unknown operation": create_reply("operation", "a", 1, 0, arguments=["x"], exit_status=4),
+        "operation": create_reply("operation", "a", 3, 200, arguments=["x"], exit_status=0),
+        "layout": create_reply("layout", "a", 101, 200, nodes=["a1", "b1"]),
         "s1": create_version("s1", "trunk/1"),
         "r1": create_version("r1", "release/1"),
-        "log": create_reply("log", "a", 101, 200, ids=["t1", "t2", "t3", "s1", "r1"]),
+        "log": create_reply("log", "a", 101, 200, ids=["t0", "t1", "t2", "t3", "s1", "r1"]),
         "branch": create_reply("branch", "a", 9, 200, exit_status=3, expected_exit_status=3),
         "branch changes": create_reply(
             "changes", "a", 101, 200, depot="release", changes=changes, incomplete_numbers=[1]
@@ -206,8 +237,24 @@ def create_feature_record() -> dict[str, Json]:
 
 
 FEATURE_CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
-    (check_text_merges, "texts", {"texts": create_texts(1, 0)}),
-    (check_text_merges, "texts", {"texts": [[i, f"<<<<<<<{t}"] for i, t in create_texts(1, 1)]}),
+    (check_text_merges, "texts", {"texts": create_texts(t3="10 021")}),
+    (check_text_merges, "texts", {"texts": create_texts(t3="11 121")}),
+    (check_text_merges, "texts", {"texts": create_texts(t3="11 001")}),
+    (check_text_merges, "texts", {"texts": create_texts(t3="11 020")}),
+    (check_text_merges, "texts", {"texts": create_texts(t2="01 221")}),
+    (check_text_merges, "texts", {"texts": [[i, f"<<<<<<<{t}"] for i, t in create_texts()]}),
+    (check_text_merges, "merge", {"bases": {TEXT_PATH: "markers"}}),
+    (check_text_merges, "merge", {"report": {"overlapping": ["counters.txt"]}}),
+    (check_operations, "operation", {"exit_status": 4}),
+    (check_operations, "unknown operation", {"exit_status": 1}),
+    (check_operations, "layout", {"nodes": ["a1", "a2", "b1"]}),
+    (check_releases, "refused lock", {"start": 5.2}),
+    (check_releases, "lock probe", {"start": 8.2, "holders": ["h"]}),
+    (check_releases, "lock probe", {"grant": "i"}),
+    (check_workspace_locks, "next lock", {"exit_status": 3, "error": "locked"}),
+    (check_workspace_locks, "next lock", {"after": OLD_TREE}),
+    (check_workspace_locks, "rival lock", {"exit_status": 0}),
+    (check_workspace_locks, "first lock", {"exit_status": 3, "error": "locked"}),
     (check_branches, "branch", {"exit_status": 0}),
     (check_branches, "r1", {"hash": "other"}),
     (check_branches, "branch changes", {"incomplete_numbers": []}),
@@ -362,6 +409,8 @@ def test_corrupt_feature_record_fails(
     check: Callable[[History], Violations], name: str, fields: Json
 ) -> None:
     record = create_feature_record()
+    if check in (check_releases, check_workspace_locks):
+        record |= create_lock_record()
     assert not list(check(History(list(record.values()))))
     record[name] = record[name] | fields
     assert list(check(History(list(record.values()))))
@@ -382,3 +431,41 @@ def test_second_head_of_locked_file_fails() -> None:
     versions = [record[name] | {"path": "locked/x"} for name in ("x1", "x2", "x3")]
     assert not list(log_checks.check_locks(History(versions[:2])))
     assert list(log_checks.check_locks(History(versions)))
+
+
+def test_revert_of_a_shared_edit_survives_a_merge_of_three_heads() -> None:
+    record = create_feature_record()
+    record["t4"], record["t5"] = (create_version(i, TEXT_PATH, "t1") for i in ("t4", "t5"))
+    record["t3"]["parents"] = ["t2", "t4", "t5"]
+    for merged, is_valid in (("21 121", True), ("21 021", False)):
+        record["texts"]["texts"] = create_texts(t4="20 101", t5="10 001", t3=merged)
+        assert (not list(check_text_merges(History(list(record.values()))))) == is_valid
+
+
+@pytest.mark.parametrize(
+    ("other_hash", "result_hash", "is_valid"),
+    [(None, "hash-p2", True), (None, "hash-p1", False), ("hash-p3", "hash-p2", False)],
+)
+def test_superseded_working_file_takes_the_only_content(
+    other_hash: str | None, result_hash: str, is_valid: bool
+) -> None:
+    record = create_record()
+    record["p3"] = record["p2"] | {"id": "p3", "hash": other_hash, "message": "key3"}
+    record["key3"] = record["key2"] | {"key": "key3", "before": {"studio-d/p": other_hash}}
+    record["p4"] = record["p3"] | {"id": "p4", "hash": result_hash, "message": "key4"}
+    record["p4"]["parents"] = ["p2", "p3"]
+    record["key4"] = create_command("resolve", 9, OLD_TREE, NEW_TREE, key="key4")
+    history = History(list(record.values()))
+    assert (not list(workspace_checks.check_workspace_versions(history))) == is_valid
+
+
+def test_resolve_may_ask_for_a_head_only_if_the_working_file_is_superseded() -> None:
+    record = create_record()
+    record["p3"] = record["p2"] | {"id": "p3", "hash": "hash-p3"}
+    conflicts = [{"path": "p", "heads": [{"id": "p2"}, {"id": "p3"}]}]
+    record["fixed sync"]["report"] = {"conflicts": conflicts}
+    report = {"failures": [{"message": "the working file is older than every head"}]}
+    fields = {"arguments": ["resolve", "p"], "exit_status": 1, "report": report}
+    for tree, is_valid in ((OLD_TREE, True), (NEW_TREE, False)):
+        record["resolve"] = create_command("resolve", 8.5, tree, tree, **fields)
+        assert (not list(check_availability(History(list(record.values()))))) == is_valid

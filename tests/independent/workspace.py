@@ -28,6 +28,11 @@ def is_already_resolved(event: Json) -> bool:
     return "has no conflicting heads" in event.get("text", "")
 
 
+def needs_chosen_head(event: Json) -> bool:
+    failures = event.get("report", {}).get("failures", [])
+    return bool(failures) and all("older than every head" in f["message"] for f in failures)
+
+
 class Workspace:
     """`state` is durable, so a process that starts after a power loss records the cut command.
 
@@ -78,7 +83,7 @@ class Workspace:
     def run_command(self, *arguments: str, **fields: Any) -> Json:
         """Runs a command, sometimes kills it, and returns its event."""
         event = {"kind": f"workspace_{arguments[0]}", "arguments": arguments, **fields}
-        event |= {"client": self.state["name"], "site": self.commands.recorder.site}
+        event |= {"client": self.state["name"], "site": self.commands.site}
         event |= {"node": "command", "depot": self.depot, "bases": self.state["bases"]}
         event |= {"before": self.hash_files(), "start": time.time()}
         self.update_state(running=event)
@@ -114,7 +119,7 @@ class Workspace:
             if event["exit_status"] in COMPLETE_STATUSES or is_already_resolved(event):
                 self.update_state(pending=None, bases={})
                 return True
-            if not is_unknown:
+            if not is_unknown or needs_chosen_head(event):
                 self.update_state(pending=None)
                 break
             time.sleep(0.2)

@@ -32,6 +32,14 @@ def is_text_merge(event: Json) -> bool:
     return bool(event["kind"] == "workspace_resolve" and event["depot"] == TEXT_DEPOT)
 
 
+def collect_merged_hashes(history: History, event: Json, path: str, ids: list[str]) -> set[str]:
+    """Returns the working file's hash, or if it is only an ancestor of the heads `ids`, theirs."""
+    working_hash, hashes = event["before"].get(path), {history.versions[i]["hash"] for i in ids}
+    ancestors = history.list_ids(path, history.get_closure(ids))
+    is_superseded = working_hash in {history.versions[i]["hash"] for i in ancestors} - hashes
+    return hashes - {None} if is_superseded and path not in event["bases"] else {working_hash}
+
+
 def check_working_files(history: History) -> Violations:
     """A command, even if it is cut, removes only stored contents and writes only whole versions."""
     stored_hashes = {content_hash for _, content_hash in collect_stored_files(history)}
@@ -80,10 +88,12 @@ def check_workspace_versions(history: History) -> Violations:
             continue
         if ids.setdefault((event["key"], path), version["id"]) != version["id"]:
             yield f"a repeated command made two versions of {path}: {describe_event(event)}"
-        expected, arguments = event["before"].get(path), event["arguments"]
+        expected, arguments = {event["before"].get(path)}, event["arguments"]
         if "--take" in arguments:
-            expected = history.versions[arguments[arguments.index("--take") + 1]]["hash"]
-        if version["hash"] != expected and not is_text_merge(event):
+            expected = {history.versions[arguments[arguments.index("--take") + 1]]["hash"]}
+        elif event["kind"] == "workspace_resolve":
+            expected = collect_merged_hashes(history, event, path, version["parents"])
+        if {version["hash"]} != expected and not is_text_merge(event):
             yield f"{version['id']} is not the working file {path}: {describe_event(event)}"
         if event["kind"] == "workspace_save":
             bases = {history.versions[parent]["hash"] for parent in version["parents"]} or {None}

@@ -8,7 +8,14 @@ from pathlib import Path
 
 from assets import SUFFIXES, create_asset, edit_asset
 from commands import Commands
-from history import LARGE_DEPOT, LOCKED_DEPOT, SMALL_DEPOT, TEXT_DEPOT, WORKSPACE_DEPOT_PREFIX
+from history import (
+    HANDOFF_DEPOT,
+    LARGE_DEPOT,
+    LOCKED_DEPOT,
+    SMALL_DEPOT,
+    TEXT_DEPOT,
+    WORKSPACE_DEPOT_PREFIX,
+)
 from load import Loop
 from merges import edit_text_file
 from numbers_load import format_time
@@ -103,16 +110,26 @@ def edit_large_files(workspace: Workspace, samples: list[Path]) -> None:
         workspace.store_files("save")
 
 
-def edit_locked_file(workspace: Workspace) -> None:
-    """Never runs `sync`, so only `lock` can bring the file up to date."""
+def edit_locked_file(workspace: Workspace, name: str = "", rival: Workspace | None = None) -> None:
+    """Only `lock` can bring the file up to date. Meanwhile `rival` must not end or get the lock."""
     if not workspace.prepare_directory():
         return
-    name = f"file{random.randrange(5)}.bin"
+    name = name or f"file{random.randrange(5)}.bin"
     lock = ("lock", name, "--accept-update")
     if not workspace.state["bases"] and workspace.run_command(*lock)["exit_status"] == 0:
+        if rival and random.random() < 0.5:
+            rival.run_command(*random.choice([("sync",), ("unlock", name)]))
+            rival.run_command(*lock)
         edit_file(workspace, workspace.root / name)
-    if not workspace.state["bases"] or workspace.store_files("save"):
+    if not workspace.state["bases"] or (workspace.store_files("save") and random.random() < 0.2):
         workspace.run_command("unlock", name)
+
+
+def hand_off_lock(first: Workspace, second: Workspace) -> None:
+    """Each workspace locks the file as soon as the other's `save` has returned."""
+    for workspace, rival in [(first, second), (second, first)] * 2:
+        if rival.prepare_directory():
+            edit_locked_file(workspace, f"{first.state['name']}.bin", rival)
 
 
 def sync_fixed_tree(workspace: Workspace) -> None:
@@ -162,13 +179,18 @@ def run_queries(commands: Commands, directory: Path) -> None:
 
 
 def create_loops(commands: Commands, directory: Path, samples: list[Path]) -> list[Loop]:
-    def open_workspace(name: str, depot: str) -> Workspace:
-        return Workspace(commands, directory.resolve() / name, depot)
+    def open_workspace(name: str, depot: str, site: str = "") -> Workspace:
+        site_commands = Commands(commands.load, commands.binary, commands.ca_file, site)
+        return Workspace(site_commands, directory.resolve() / name, depot)
 
+    sites = sorted({node.site for node in commands.recorder.nodes})
+    handoff_sites = [commands.site, sites[sites.index(commands.site) - 1]]
+    handoff = [open_workspace(f"handoff-{site}", HANDOFF_DEPOT, site) for site in handoff_sites]
     loops: list[Loop] = [
         (partial(edit_small_files, open_workspace("artist", SMALL_DEPOT)), 0.7),
         (partial(sync_fixed_tree, open_workspace("build", SMALL_DEPOT)), 2),
         (partial(edit_text_file, open_workspace("text", TEXT_DEPOT)), 0.5),
+        (partial(hand_off_lock, *handoff), 0.5),
         (partial(run_queries, commands, directory.resolve() / "queries" / SMALL_DEPOT), 1),
         (
             partial(
