@@ -23,6 +23,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from probe import IDLE_S, count_requests
+
 ROOT = Path(os.environ.get("TMPDIR", "/dev/shm")) / "cold-disk"
 READ_COPY_COUNT = 7
 # The saves of each file in the phases: alone, beside a farm, and beside a farm and a scrub.
@@ -129,21 +131,30 @@ class Histories:
         while not json.load(self.cluster.send_request("GET", "/v1/status"))["last_scrub_time"]:
             time.sleep(1)
 
-    def count_requests(self) -> tuple[int, int, int]:
-        """Return the disk's reads, its megabytes read, and its writes."""
+    def count_read_megabytes(self) -> int:
         device = self.disk.stat().st_dev
         path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
-        fields = list(map(int, path.read_text().split()))
-        return fields[0], fields[2] * 512 // 1_000_000, fields[4]
+        return int(path.read_text().split()[2]) * 512 // 1_000_000
 
-    def time_request(self, is_save: bool, copy: int, name: str, start_time: float) -> int:
+    def time_request(self, kind: str, copy: int, name: str, start_time: float) -> int:
+        """A `read` gets the rebuilt bytes, and a `get` is the client's download of the links."""
         time.sleep(max(0, start_time - time.time()))
-        if is_save:
+        path, manifest = f"game/{copy}/{name}", self.cluster.manifest
+        output_path = ROOT / f"{copy}.{name}"
+        if kind == "save":
             self.save_version(copy, name, len(self.index[name]) - 1)
-            return round(1000 * (time.time() - start_time))
-        content = self.cluster.send_request("GET", f"/v1/files/game/{copy}/{name}").read()
+        elif kind == "read":
+            content = self.cluster.send_request("GET", f"/v1/files/{path}").read()
+        else:
+            login = {"DELTASTORE_URL": manifest["nodes"][0]["url"]}
+            login["DELTASTORE_TOKEN"] = manifest["token"]
+            command = [self.cluster.binary, "get", path, "--output", str(output_path)]
+            subprocess.run(command, env=os.environ | login, check=True, capture_output=True)
         duration_ms = round(1000 * (time.time() - start_time))
-        assert hashlib.sha1(content).hexdigest() == self.index[name][-2][1]
+        if kind == "get":
+            content = output_path.read_bytes()
+            output_path.unlink()
+        assert kind == "save" or hashlib.sha1(content).hexdigest() == self.index[name][-2][1]
         return duration_ms
 
     def evict_disk(self) -> None:
@@ -160,38 +171,38 @@ class Histories:
     def measure_alone(self, save_copies: range) -> None:
         self.restart_cold()
         for name in self.index:
-            for is_save, copies in ((False, range(3)), (True, save_copies)):
+            for kind, copies in (("read", range(4, 7)), ("get", range(1, 4)), ("save", save_copies)):
                 rows = []
                 for copy in copies:
                     self.evict_disk()
-                    before = self.count_requests()
-                    duration_ms = self.time_request(is_save, copy, name, time.time())
-                    counts = [end - start for start, end in zip(before, self.count_requests())]
-                    rows.append("{} ms ({} reads, {} MB, {} writes)".format(duration_ms, *counts))
-                    time.sleep(0.2)
-                print(name, "save" if is_save else "read", ", ".join(rows))
+                    time.sleep(IDLE_S)
+                    before = count_requests(self.disk)
+                    duration_ms = self.time_request(kind, copy, name, time.time())
+                    counts = [end - start for start, end in zip(before, count_requests(self.disk))]
+                    rows.append("{} ms ({}r {}w {}f)".format(duration_ms, *counts))
+                print(name, kind, ", ".join(rows))
 
     def measure_load(self, save_copies: range, scrubs: bool) -> None:
         """Each file is used once, so every request is cold. The schedule is open-loop."""
         self.restart_cold(scrubs)
         if scrubs:
-            initial_mb = self.count_requests()[1]
+            initial_mb = self.count_read_megabytes()
             time.sleep(2)
-            print(f"idle_scrub_mb_per_s={(self.count_requests()[1] - initial_mb) / 2}")
-        jobs = [(False, copy, name) for copy in range(READ_COPY_COUNT) for name in self.index]
-        jobs += [(True, copy, name) for copy in save_copies for name in self.index]
-        generator, before, now = random.Random(1), self.count_requests(), time.time()
+            print(f"idle_scrub_mb_per_s={(self.count_read_megabytes() - initial_mb) / 2}")
+        jobs = [("get", copy, name) for copy in range(READ_COPY_COUNT) for name in self.index]
+        jobs += [("save", copy, name) for copy in save_copies for name in self.index]
+        generator, before, now = random.Random(1), self.count_read_megabytes(), time.time()
         times = [now + generator.uniform(0, LOAD_DURATION_S) for _ in jobs]
         with ThreadPoolExecutor(len(jobs) + 1) as pool:
             futures = [pool.submit(self.time_request, *job, at) for job, at in zip(jobs, times)]
             while not all(future.done() for future in futures):
                 time.sleep(0.5)
                 self.evict_disk()
-        rate = (self.count_requests()[1] - before[1]) / (time.time() - now)
+        rate = (self.count_read_megabytes() - before) / (time.time() - now)
         print(f"scrubs={scrubs} read_mb_per_s={rate:.0f}")
-        for is_save in (True, False):
-            values = sorted(f.result() for f, job in zip(futures, jobs) if job[0] == is_save)
-            print(" saves" if is_save else " reads", f"mean={statistics.mean(values):.0f}", values)
+        for kind in ("save", "get"):
+            values = sorted(f.result() for f, job in zip(futures, jobs) if job[0] == kind)
+            print(f" {kind} mean={statistics.mean(values):.0f}", values)
 
 
 def main() -> None:

@@ -11,7 +11,8 @@ pub const EIO: i32 = 5;
 pub trait Disk: Send + Sync + 'static {
     /// Opens `name`, creating it empty if it does not exist.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
-    /// Fails with `ErrorKind::NotFound` instead of creating `name`.
+    /// Fails with `ErrorKind::NotFound` instead of creating `name`. The file is expected to be read
+    /// whole, so a read may load much more than it returns.
     fn open_existing_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Creates an unnamed file that is removed when its last handle is dropped.
     fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>>;

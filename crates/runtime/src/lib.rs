@@ -9,6 +9,8 @@ mod memory_disk;
 #[cfg(feature = "simulation")]
 mod memory_file;
 mod network;
+#[cfg(target_os = "linux")]
+mod ordered_reads;
 mod system_disk;
 mod system_host;
 mod tcp;

@@ -5,7 +5,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+#[cfg(target_os = "linux")]
+use crate::ordered_reads::BlockLoader;
 use crate::{Disk, DiskFile};
+
+#[cfg(not(target_os = "linux"))]
+type BlockLoader = ();
 
 const LOCK_FILE_NAME: &str = "LOCK";
 
@@ -13,6 +18,7 @@ pub struct SystemDisk {
     path: PathBuf,
     /// The operating system releases the lock when this handle closes or the process ends.
     _lock: File,
+    block_loader: Arc<BlockLoader>,
 }
 
 impl SystemDisk {
@@ -30,7 +36,7 @@ impl SystemDisk {
         if let Err(error) = platform::restrict_directory(&path) {
             tracing::warn!(%error, "cannot make data directory {} private", path.display());
         }
-        Ok(Self { path, _lock: lock })
+        Ok(Self { path, _lock: lock, block_loader: Arc::default() })
     }
 
     fn get_subdirectory(&self, name: &str) -> Option<PathBuf> {
@@ -93,16 +99,17 @@ fn normalize_error(error: io::Error) -> io::Error {
 
 impl Disk for SystemDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(SystemFile(open_or_create(&self.path.join(name)).map_err(normalize_error)?)))
+        let file = open_or_create(&self.path.join(name)).map_err(normalize_error)?;
+        Ok(Arc::new(SystemFile(file, None)))
     }
 
     fn open_existing_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let file = OpenOptions::new().read(true).write(true).open(self.path.join(name))?;
-        Ok(Arc::new(SystemFile(file)))
+        Ok(Arc::new(SystemFile(file, Some(self.block_loader.clone()))))
     }
 
     fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(SystemFile(tempfile::tempfile_in(&self.path).map_err(normalize_error)?)))
+        Ok(Arc::new(SystemFile(tempfile::tempfile_in(&self.path).map_err(normalize_error)?, None)))
     }
 
     fn list_directory(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -146,10 +153,17 @@ impl Disk for SystemDisk {
     }
 }
 
-struct SystemFile(File);
+struct SystemFile(
+    File,
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))] Option<Arc<BlockLoader>>,
+);
 
 impl DiskFile for SystemFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        if let Some(loader) = &self.1 {
+            loader.load_range(&self.0, offset..offset + buffer.len() as u64);
+        }
         deltastore_system::read_exact_at(&self.0, buffer, offset)
     }
 

@@ -37,8 +37,13 @@ pub const RECORD_BYTES_MAX: usize = 64 << 20;
 const FORMAT_VERSION: u64 = 3;
 /// Covers a typical catalog record, so that it takes one read.
 const RECORD_BYTES_HINT: usize = 320;
-pub const PADDING_BYTES_MAX: usize = 128 << 10;
-/// The padding is at most the size of a segment divided by this.
+/// The unit in which the page cache reads, and so fails.
+const PAGE_BYTES: u64 = 4 << 10;
+/// Holds many records of the catalog. `with_padding_limit` lets a long log have more.
+const PADDING_BYTES: u64 = 128 << 10;
+/// Holds several deltas of large contents.
+pub const PADDING_BYTES_MAX: usize = 4 << 20;
+/// The padding is at most the size of a segment divided by this, and grows with the log likewise.
 const PADDING_DIVISOR: u64 = 16;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -73,7 +78,7 @@ pub struct Log {
     disk: Arc<dyn Disk>,
     prefix: String,
     segment_bytes: u64,
-    padding_bytes: usize,
+    padding_bytes_max: u64,
     segments: Segments,
     /// The start of the segment that was active at `open`, if it has an earlier format version. It
     /// takes no appends, because an earlier release checks only the version of the last segment.
@@ -114,7 +119,7 @@ impl Log {
             disk,
             prefix: prefix.into(),
             segment_bytes,
-            padding_bytes: PADDING_BYTES_MAX.min((segment_bytes / PADDING_DIVISOR) as usize),
+            padding_bytes_max: 0,
             segments,
             outdated_segment_start: is_outdated.then_some(writer.segment_start),
             sync_lock: Mutex::new(()),
@@ -129,12 +134,12 @@ impl Log {
         log.remove_orphans(tail.watermark, &tail.attachments)?;
         log.resolve_parts(&file_names, &tail.attachments)?;
         log.sync()?;
-        Ok(log)
+        Ok(Self { padding_bytes_max: PADDING_BYTES, ..log })
     }
 
-    /// Lowers the number of zeros that are written ahead of short appends.
+    /// Sets the most zeros that are written ahead of the appends.
     pub fn with_padding_limit(self, padding_bytes_max: usize) -> Self {
-        Self { padding_bytes: self.padding_bytes.min(padding_bytes_max), ..self }
+        Self { padding_bytes_max: padding_bytes_max as u64, ..self }
     }
 
     /// After a failed fsync, discards everything after the synced end, whose addresses are then
@@ -212,7 +217,7 @@ impl Log {
         }
         let bytes = batch.into_bytes();
         if !bytes.is_empty() {
-            writer.write_with_padding(&bytes, self.padding_bytes)?;
+            writer.write_frames(bytes)?;
             writer.announced_watermark = self.get_synced_end();
         }
         self.end.store(writer.end, Ordering::Release);
@@ -298,13 +303,24 @@ impl Log {
             writer.failure = Some(cause);
             return writer.check_health();
         }
-        self.synced_end.store(end, Ordering::Release);
+        let synced_bytes = end - self.synced_end.swap(end, Ordering::AcqRel);
         writer.unsynced_rename_id.take_if(|id| includes_directory && *id < end);
+        let padding_bytes = (end / PADDING_DIVISOR)
+            .max(PADDING_BYTES)
+            .min(self.padding_bytes_max.min(self.segment_bytes / PADDING_DIVISOR));
+        // Padding would double the writes of a bulk load.
+        let is_padded = (1..padding_bytes).contains(&synced_bytes);
+        let padding = is_padded.then(|| writer.extend_padding(padding_bytes)).flatten();
         if writer.end == end && end > writer.segment_start {
             // Without this frame, damage to the last batch would look like a torn tail. The next
             // append overwrites it, and a failure only loses that distinction.
             let frame = Control::Watermark.encode_frame(end, Some(end));
             let _ = writer.file.write_all_at(&frame, end - writer.segment_start);
+        }
+        if let Some(range) = padding {
+            let file = writer.file.clone();
+            drop(writer);
+            file.start_writeback(range);
         }
         Ok(())
     }

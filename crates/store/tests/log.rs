@@ -329,9 +329,9 @@ fn short_appends_overwrite_padding_that_no_scan_or_sealed_segment_shows() {
     let get_length = || disk.mount().open_file(FIRST_SEGMENT).unwrap().get_length().unwrap();
     let log = open_log(&disk);
     let first = log.append(&[b"first"]).unwrap();
+    log.sync().unwrap();
     let padded_length = get_length();
     assert!(padded_length > first.end + 100);
-    log.sync().unwrap();
     let second = log.append(&[b"second"]).unwrap();
     log.sync().unwrap();
     assert_eq!(get_length(), padded_length);
@@ -343,6 +343,23 @@ fn short_appends_overwrite_padding_that_no_scan_or_sealed_segment_shows() {
     log.append(&[b"third"]).unwrap();
     log.seal_segment().unwrap();
     assert_eq!(log.list_sealed_segments()[0].end, get_length());
+}
+
+#[test]
+fn log_that_was_rolled_back_to_before_its_checkpoint_ends_there_despite_its_padding() {
+    let disk = MemoryDisk::new(1);
+    let open_at = |checkpoint| Log::open(disk.mount(), "test", u64::MAX, checkpoint).unwrap();
+    let log = open_at(0);
+    log.append(&[b"first"]).unwrap();
+    log.sync().unwrap();
+    let second = log.append(&[b"second"]).unwrap();
+    log.sync().unwrap();
+    let snapshot = disk.take_snapshot();
+    let checkpoint = log.append(&[&[3; 100]]).unwrap().end;
+    log.sync().unwrap();
+    assert!(snapshot[FIRST_SEGMENT].len() as u64 > checkpoint);
+    disk.restore_snapshot(&snapshot);
+    assert_eq!(open_at(checkpoint).get_end(), second.end);
 }
 
 const PAGE_BYTES: u64 = 4096;

@@ -85,13 +85,8 @@ pub(crate) struct DiskSupervisor {
 impl DiskSupervisor {
     /// Starts to open the new and the failed ones of `directories`, and to close all others.
     pub fn set_directories(self: &Arc<Self>, directories: Vec<ContentDirectory>) {
-        // Zeros at the end of a log would hide that it was rolled back behind its index.
-        let options = ContentOptions {
-            padding_bytes_max: 0,
-            ..self
-                .settings
-                .create_content_options(self.disks.get_cache().clone(), directories.len())
-        };
+        let cache = self.disks.get_cache().clone();
+        let options = self.settings.create_content_options(cache, directories.len());
         let names = directories.iter().map(|directory| directory.name.clone()).collect();
         let mut added_names = self.disks.configure_directories(names);
         for directory in directories.into_iter().filter(|entry| added_names.remove(&entry.name)) {

@@ -33,8 +33,13 @@ pub struct BlockPool {
 
 impl BlockPool {
     pub fn wrap_blob(self: &Arc<Self>, blob: Blob) -> Arc<dyn ReadAt> {
-        let slots = (0..blob.get_length().div_ceil(BLOCK_BYTES)).map(|_| Mutex::default());
-        Arc::new(BlockReader { slots: slots.collect(), blob, pool: self.clone() })
+        let block_count = blob.get_length().div_ceil(BLOCK_BYTES);
+        let mut slots = Vec::from_iter((0..block_count).map(|_| Mutex::<Slot>::default()));
+        // Opening a link reads its window table, long before the rest of its last block.
+        if let [_, .., last] = &mut slots[..] {
+            last.get_mut().reload_threshold_bytes = 1;
+        }
+        Arc::new(BlockReader { slots, blob, pool: self.clone() })
     }
 
     fn record_use(&self, block: &Block) {
@@ -88,13 +93,6 @@ impl BlockReader {
         };
         drop(slot);
         self.pool.record_use(&block);
-        // One thread loads the next block while the others use the second half of this one.
-        if (1..=requested_bytes).contains(&threshold_bytes)
-            && let Some(mut next) = self.slots.get(block_index + 1).and_then(Mutex::try_lock)
-            && (next.block.strong_count(), next.reload_threshold_bytes) == (0, 0)
-        {
-            self.load_block(block_index + 1, &mut next);
-        }
         Some(block)
     }
 

@@ -9,6 +9,7 @@ use super::frame::Control;
 use super::scan::{FrameItem, LogScan};
 use super::segments::Segments;
 use super::{FORMAT_VERSION, Writer};
+use crate::encoding::CHECKSUM_BYTES;
 use crate::{Result, StoreError};
 
 const REWRITE_BYTES: u64 = 1 << 20;
@@ -38,6 +39,18 @@ pub(super) fn check_format_version(segments: &Segments) -> Result<Option<u64>> {
     Ok(None)
 }
 
+/// A frame ends with a checksum, so a checkpoint after zeros is in the padding of a log that was
+/// rolled back apart from its index.
+fn follows_zeros(segments: &Segments, checkpoint: u64) -> bool {
+    let mut checksum = [0; CHECKSUM_BYTES];
+    checkpoint.checked_sub(CHECKSUM_BYTES as u64).is_some_and(|address| {
+        segments.find_segment(address).is_ok_and(|segment| {
+            let result = segment.file.read_exact_at(&mut checksum, address - segment.range.start);
+            result.is_ok() && checksum == [0; CHECKSUM_BYTES]
+        })
+    })
+}
+
 /// Scans from `checkpoint`. Invalid bytes below `stored_watermark` or a later frame's watermark were
 /// durable, so they are damage and the frames after them are kept. Any others are a torn tail.
 pub(super) fn find_tail(
@@ -46,7 +59,8 @@ pub(super) fn find_tail(
     stored_watermark: u64,
 ) -> Result<Tail> {
     let file_end = segments.list_ranges().pop().map_or(0, |range| range.end);
-    let start = if checkpoint <= file_end { checkpoint } else { 0 };
+    let is_valid = checkpoint <= file_end && !follows_zeros(segments, checkpoint);
+    let start = if is_valid { checkpoint } else { 0 };
     let mut tail = Tail { watermark: start, end: start, attachments: Vec::new() };
     // The start of each invalid range above the watermark, and the batch boundary before it.
     let mut tears: Vec<(u64, u64)> = Vec::new();

@@ -147,7 +147,10 @@ impl<'a> LogScan<'a> {
         let Some(header) = self.verify_frame(start, segment_end)? else {
             let mut address = start + 1;
             while address < segment_end && self.verify_frame(address, segment_end)?.is_none() {
-                address += 1;
+                // No frame starts with that many zeros, and the padding has megabytes of them.
+                let rest = &self.buffer[(address - self.buffer_address) as usize..];
+                let zero_count = rest.iter().take_while(|&&byte| byte == 0).count();
+                address += 1 + zero_count.saturating_sub(HEADER_BYTES_MAX) as u64;
             }
             (self.range.start, self.is_after_seal) = (address, false);
             return Ok(Some(FrameItem::Damage(start..address)));

@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
+use super::PAGE_BYTES;
 use super::segments::Segment;
 use crate::error::is_medium_error;
 
-/// The unit in which the page cache reads, and so fails.
-const PAGE_BYTES: u64 = 4 << 10;
 /// More unreadable pages than this in one segment mean a failed device, which may come back with
 /// all of its data. They are an error, so that no intact record is given up.
 const PAGE_COUNT_MAX: usize = 64;

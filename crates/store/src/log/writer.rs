@@ -1,9 +1,11 @@
 //! The end of the active segment.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use deltastore_runtime::DiskFile;
 
+use super::PAGE_BYTES;
 use crate::{Result, StoreError};
 
 pub(super) struct Writer {
@@ -40,21 +42,38 @@ impl Writer {
         Ok(())
     }
 
-    /// Like `write_bytes`. If `bytes` is short and extends the file, `padding_bytes` zeros follow it.
-    ///
-    /// The next appends then overwrite allocated blocks, so their syncs write no file system
-    /// metadata. To a recovery the zeros are a torn tail. See `journal/storage-log.md`.
-    pub fn write_with_padding(&mut self, bytes: &[u8], padding_bytes: usize) -> Result<()> {
-        self.write_bytes(bytes)?;
-        if self.end > self.padding_end && bytes.len() <= padding_bytes / 8 {
-            let offset = self.end - self.segment_start;
-            self.padding_end = self.end + padding_bytes as u64;
-            if self.file.write_all_at(&vec![0; padding_bytes], offset).is_err() {
-                // The append has succeeded. The last free blocks are left to other files.
-                let _ = self.truncate_file();
-            }
+    /// Like `write_bytes`. A write that enters a page of zeros fills it, or the kernel would read it.
+    pub fn write_frames(&mut self, mut bytes: Vec<u8>) -> Result<()> {
+        let (offset, end) = (self.end - self.segment_start, self.end + bytes.len() as u64);
+        let page_end = (offset + bytes.len() as u64).next_multiple_of(PAGE_BYTES);
+        if page_end > offset + PAGE_BYTES && self.segment_start + page_end <= self.padding_end {
+            bytes.resize((page_end - offset) as usize, 0);
         }
-        Ok(())
+        self.write_bytes(&bytes).map(|()| self.end = end)
+    }
+
+    /// Extends the zeros after `end` to `padding_bytes` once half of them are used, and returns the
+    /// offsets of the new ones.
+    ///
+    /// Appends then overwrite allocated blocks, so their syncs write no file system metadata. To a
+    /// recovery the zeros are a torn tail. See `journal/storage-log.md`.
+    pub fn extend_padding(&mut self, padding_bytes: u64) -> Option<Range<u64>> {
+        let start = self.end.max(self.padding_end);
+        if start - self.end >= padding_bytes / 2 {
+            return None;
+        }
+        self.padding_end = self.end + padding_bytes;
+        let range = start - self.segment_start..self.padding_end - self.segment_start;
+        if self
+            .file
+            .write_all_at(&vec![0; (range.end - range.start) as usize], range.start)
+            .is_err()
+        {
+            // The last free blocks are left to other files.
+            let _ = self.truncate_file();
+            return None;
+        }
+        Some(range)
     }
 
     /// Removes everything after `end`.
