@@ -171,7 +171,11 @@ class Histories:
     def measure_alone(self, save_copies: range) -> None:
         self.restart_cold()
         for name in self.index:
-            for kind, copies in (("read", range(4, 7)), ("get", range(1, 4)), ("save", save_copies)):
+            for kind, copies in (
+                ("read", range(4, 7)),
+                ("get", range(1, 4)),
+                ("save", save_copies),
+            ):
                 rows = []
                 for copy in copies:
                     self.evict_disk()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times plain system calls on a disk, which gives the rooflines. Run it as root: probe.py DIRECTORY"""
+"""Times plain system calls on a disk, for the rooflines: probe.py DIRECTORY"""
 
 import mmap
 import os
@@ -69,20 +69,10 @@ class Probe:
         with self.path.open("rb") as file:
             self.read_blocks(file.fileno())
 
-    def read_hybrid(self, touches: bool) -> None:
-        for offset in range(0, FILE_BYTES, BLOCK_BYTES):
-            with self.path.open("rb") as file:
-                if touches and offset == 0:
-                    with mmap.mmap(file.fileno(), FILE_BYTES, prot=mmap.PROT_READ) as mapping:
-                        mapping.madvise(mmap.MADV_HUGEPAGE)
-                        mapping[0]
-                os.preadv(file.fileno(), [memoryview(self.buffer)[:BLOCK_BYTES]], offset)
-
     def read_mapped(self) -> None:
-        with self.path.open("rb") as file:
-            with mmap.mmap(file.fileno(), FILE_BYTES, prot=mmap.PROT_READ) as mapping:
-                mapping.madvise(mmap.MADV_HUGEPAGE)
-                sum(mapping[offset] for offset in range(0, FILE_BYTES, 4096))
+        with mmap.mmap(self.file, FILE_BYTES, prot=mmap.PROT_READ) as mapping:
+            mapping.madvise(mmap.MADV_HUGEPAGE)
+            sum(mapping[offset] for offset in range(0, FILE_BYTES, mmap.PAGESIZE))
 
     def write_and_sync(self, offset: int | None, length: int, count: int = 1) -> None:
         for _ in range(count):
@@ -97,8 +87,6 @@ def main() -> None:
     probe.measure_calls("32 MiB, O_DIRECT", partial(probe.read_blocks, probe.direct_file))
     probe.measure_calls("32 MiB, buffered", probe.read_buffered)
     probe.measure_calls("32 MiB, mapped", probe.read_mapped)
-    probe.measure_calls("32 MiB, reopened", partial(probe.read_hybrid, False))
-    probe.measure_calls("32 MiB, first mapped", partial(probe.read_hybrid, True))
     for snapshot_mib in (6, 23):
         for saves in (False, True):
             name = f"6 links and {snapshot_mib} MiB, saves={saves}"
