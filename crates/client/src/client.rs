@@ -58,6 +58,7 @@ impl Client {
         {
             transport.record_round_trip(stored.round_trip);
             topology = restored;
+            topology.rotation = stored.rotation;
         }
         Ok(Self {
             topology: Arc::new(RwLock::new(Arc::new(topology))),
@@ -139,7 +140,8 @@ impl Client {
             *self.topology.write() = topology.clone();
             // Only a reply shows that a balancer is reachable, and the nodes behind it may not be.
             if let Some(file) = self.layout_file.clone().filter(|_| !topology.has_balancer()) {
-                let stored = StoredLayout { reply, round_trip: self.transport.get_round_trip() };
+                let round_trip = self.transport.get_round_trip();
+                let stored = StoredLayout { reply, round_trip, rotation: topology.rotation };
                 // After a failure, the next process asks for the layout.
                 let _ = run_blocking(move || file.write_layout(&stored)).await;
             }

@@ -3,6 +3,7 @@
 //! A download is the chunks of one representation of its content: a delta against a local file, the
 //! stored encodings, or the content itself. First chunks are read in batches, and complete most files.
 
+mod memory;
 mod output;
 mod partial;
 mod spool;
@@ -13,7 +14,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use deltastore_delta::compute_hash;
 use deltastore_model::ContentHash;
 use deltastore_model::api::{
     self, CHUNK_BYTES, ReadEntry, ReadHeader, ReadRequest, ReadResult, Representation,
@@ -25,7 +25,7 @@ use hyper::Method;
 
 use self::transfer::{Limits, Transfer};
 use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, plan_batches};
-use crate::client::{SHORT_JOB_BYTES_MAX, run_blocking, run_job};
+use crate::client::{run_blocking, run_job};
 use crate::endpoint::Endpoint;
 use crate::failover::Policy;
 use crate::routing::Route;
@@ -34,6 +34,10 @@ use crate::{Client, Error, Progress, Result, VersionReference};
 
 /// Below this size a delta saves less than its base costs to look up and read.
 const DELTA_BYTES_MIN: u64 = 4 << 10;
+/// Up to these limits, all downloads are one request to any node. Its hop to their holders takes less
+/// time than the handshakes of a new connection.
+const SHORT_SET_BYTES_MAX: u64 = 256 << 10;
+const SHORT_SET_COUNT_MAX: usize = 32;
 /// Bounds a frame's header and the overhead of the encodings of incompressible content.
 const FRAME_OVERHEAD_BYTES: u64 = 128 << 10;
 
@@ -233,11 +237,27 @@ impl Client {
         let items = downloads.iter().enumerate().map(|(index, Download { version, .. })| {
             (index, version.storage_key, version.content.size)
         });
-        let batches = plan_batches(&topology, items);
+        let total_bytes = items.clone().map(|(_, _, size)| size).sum();
+        let is_short = total_bytes <= SHORT_SET_BYTES_MAX && downloads.len() <= SHORT_SET_COUNT_MAX;
+        let batches = match is_short {
+            true => vec![Batch {
+                storage_key: downloads[0].version.storage_key,
+                indexes: (0..downloads.len()).collect(),
+                total_bytes,
+            }],
+            false => plan_batches(&topology, items),
+        };
+        let create_route = if is_short { Route::OpenConnection } else { Route::Content };
         let (progress, limits) = (progress.clone(), Limits::default());
         let set = Arc::new(DownloadSet { downloads, finish, progress, limits });
         let mut results = stream::iter(batches)
-            .map(|batch| run_task(self.clone().download_batch(set.clone(), batch)))
+            .map(|Batch { storage_key, indexes, .. }| {
+                run_task(self.clone().download_batch(
+                    set.clone(),
+                    create_route(storage_key),
+                    indexes,
+                ))
+            })
             .buffer_unordered(CONCURRENT_BATCH_COUNT)
             .concat()
             .await;
@@ -245,23 +265,12 @@ impl Client {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
-    /// Returns the whole content of `version`, checked by its hash.
-    pub async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes> {
-        let (request, size) = (&version.create_request("files"), version.content.size);
-        let read = |endpoint| async move {
-            let mut response = self.transport.send(&endpoint, request).await?;
-            let mut bytes = Vec::with_capacity(size as usize);
-            response.read_body_into(&mut bytes, size as usize).await?;
-            let hash_bytes = move || (compute_hash(&bytes).expect("memory is readable"), bytes);
-            let (hash, bytes) = run_job(size <= SHORT_JOB_BYTES_MAX, hash_bytes).await;
-            check_hash(hash.into(), version).map(|()| bytes.into())
-        };
-        let route = Route::Content(version.storage_key);
-        self.run_attempts(route, Policy::for_transfer(size), read).await
-    }
-
-    async fn download_batch(self, set: Arc<DownloadSet>, batch: Batch) -> Vec<(usize, Result<()>)> {
-        let Batch { storage_key, mut indexes, .. } = batch;
+    async fn download_batch(
+        self,
+        set: Arc<DownloadSet>,
+        route: Route<'static>,
+        mut indexes: Vec<usize>,
+    ) -> Vec<(usize, Result<()>)> {
         let has_equal_base = |index: &usize| {
             let Download { version, base, .. } = &set.downloads[*index];
             base.as_ref().is_some_and(|base| base.version.content == version.content)
@@ -277,7 +286,7 @@ impl Client {
         }
         let reads =
             Vec::from_iter(indexes.iter().map(|&index| ChunkRead::new(&set.downloads[index])));
-        let chunks = self.read_chunks(Route::Content(storage_key), &reads).await;
+        let chunks = self.read_chunks(route, &reads).await;
         let shared_set = set.clone();
         let use_chunk = move |(index, chunk)| (index, shared_set.use_first_chunk(index, chunk));
         let stages: Vec<_> =

@@ -127,6 +127,10 @@ impl Endpoint {
         timeout: Duration,
     ) -> Instant {
         let start_time = Instant::now();
+        // The first request to a node includes the handshakes, and its probe would need its own.
+        if !self.has_replied_within(Duration::MAX) {
+            tokio::time::sleep(PROBE_DELAY).await;
+        }
         loop {
             let interval = (start_time.elapsed() / 2).clamp(PROBE_DELAY, CHECK_INTERVAL_MAX);
             tokio::time::sleep(interval).await;

@@ -38,7 +38,7 @@ impl Client {
         let mut first = request.clone();
         first.unnumbered.truncate(BATCH_ENTRY_COUNT_MAX);
         first.feeds.truncate(POLL_FEED_COUNT_MAX);
-        let PollReply { identity, continuity, position, mut numbered, feeds } =
+        let PollReply { identity, continuity, position, mut numbered, feeds, .. } =
             self.send_poll(&first).await?;
         check_result_count(feeds.len(), first.feeds.len())?;
         let first_ids = feeds.iter().flatten().flat_map(|page| list_change_ids(&page.files));
@@ -62,7 +62,7 @@ impl Client {
             position: position.clone(),
             keeps_position: true,
             unnumbered: ids.into(),
-            feeds: Vec::new(),
+            ..PollRequest::default()
         };
         for ids in Vec::from_iter(ids).chunks(BATCH_ENTRY_COUNT_MAX) {
             numbered.extend(self.send_poll(&create_request(ids)).await?.numbered);

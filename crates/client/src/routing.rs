@@ -10,7 +10,7 @@ use deltastore_model::{Layout, NodeEntry, NodeState, Site, StorageKey};
 
 pub(crate) use self::layout_file::{LayoutFile, StoredLayout};
 use crate::endpoint::Endpoint;
-use crate::transport::check_url;
+use crate::transport::{POOL_IDLE_TIMEOUT, check_url};
 use crate::{Error, Result};
 
 /// Any node serves any request, so an old layout only costs a hop.
@@ -24,6 +24,8 @@ pub(crate) enum Route<'a> {
     Catalog(&'a str),
     /// The owner of this key, then its fallback holders.
     Content(StorageKey),
+    /// Like `Content`, but a node that has just replied comes first.
+    OpenConnection(StorageKey),
     /// The node that caches the range with this index of a popular content. All clients choose the
     /// same, so the site rebuilds each range once and every node serves a share.
     SharedRange(StorageKey, usize),
@@ -37,7 +39,7 @@ pub(crate) struct Topology {
     /// One for each node of `site`; `None` if the node is dead or its URL is unsafe.
     endpoints: Vec<Option<Arc<Endpoint>>>,
     /// Spreads the clients over equivalent nodes.
-    rotation: usize,
+    pub rotation: usize,
     expiry_time: Instant,
 }
 
@@ -119,7 +121,7 @@ impl Topology {
                 site.get_replicas(Layout::compute_partition(depot, site.replicas.len())),
                 self.rotation,
             ),
-            Route::Content(key) => site.get_holders(key),
+            Route::Content(key) | Route::OpenConnection(key) => site.get_holders(key),
             Route::SharedRange(key, index) => rotate(site.get_holders(key), index),
         };
         let nodes = preferred.into_iter().chain(rotate(site.nodes.iter().collect(), self.rotation));
@@ -129,6 +131,12 @@ impl Topology {
             .filter(|&index| !std::mem::replace(&mut is_ranked[index], true))
             .filter_map(|index| self.endpoints[index].clone())
             .collect();
+        let is_connected = |node: &Arc<Endpoint>| node.has_replied_within(POOL_IDLE_TIMEOUT);
+        if matches!(route, Route::OpenConnection(_))
+            && let Some(index) = ranked.iter().position(is_connected)
+        {
+            ranked[..=index].rotate_right(1);
+        }
         // A seed that is no node is a load balancer, which may be the only reachable address.
         let mut balancers = self.seeds.clone();
         balancers.retain(|seed| !ranked.iter().any(|endpoint| Arc::ptr_eq(endpoint, seed)));
@@ -178,5 +186,7 @@ mod tests {
         assert!(site.get_replicas(partition).iter().all(|node| urls[..3].contains(&node.url)));
         topology.seeds[1].record_reply(true);
         assert_eq!(rank_urls(Route::Content(key))[..2], [&expected[0], "https://proxy.test"]);
+        topology.rank_endpoints(Route::Content(key))[3].record_reply(true);
+        assert_eq!(rank_urls(Route::OpenConnection(key))[0], expected[2]);
     }
 }

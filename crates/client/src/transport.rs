@@ -33,7 +33,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// With `KEEPALIVE_RETRY_COUNT`, ends a connection whose peer vanished without closing it.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 const KEEPALIVE_RETRY_COUNT: u32 = 3;
-const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node reports any request that cannot progress within 10 seconds, so this is a broken stream.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const JSON_BYTES_MAX: usize = 1 << 30;

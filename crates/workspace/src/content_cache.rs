@@ -58,15 +58,19 @@ impl ContentCache {
         self.directory.join("replaced").join(id.to_string())
     }
 
-    /// Returns where to keep those of `files` that are worth it. Removes their predecessors.
-    pub fn plan_retention(&self, mut files: Vec<ReplacedFile>) -> HashMap<VersionId, PathBuf> {
+    /// Returns where to keep those of `files` that are worth it, and the paths of their
+    /// predecessors, which the caller removes.
+    pub fn plan_retention(
+        &self,
+        mut files: Vec<ReplacedFile>,
+    ) -> (HashMap<VersionId, PathBuf>, Vec<PathBuf>) {
         files.retain(|file| file.local.stat.size >= FILE_BYTES_MIN);
         files.sort_by_key(|file| Reverse(file.local.stat.modified_ns));
-        let (mut paths, mut total_bytes) = (HashMap::new(), 0);
+        let (mut paths, mut obsolete_paths, mut total_bytes) = (HashMap::new(), Vec::new(), 0);
         for ReplacedFile { id, local, earlier_bases } in files {
-            for earlier in earlier_bases {
-                let _ = fs::remove_file(self.get_retained_path(earlier.base.id));
-            }
+            let earlier_ids = earlier_bases.iter().map(|earlier| earlier.base.id);
+            let earlier_ids = earlier_ids.filter(|&earlier_id| earlier_id != id);
+            obsolete_paths.extend(earlier_ids.map(|id| self.get_retained_path(id)));
             let path = self.get_retained_path(id);
             if total_bytes + local.stat.size <= RETAINED_BYTES_MAX
                 && path.parent().is_some_and(|directory| fs::create_dir_all(directory).is_ok())
@@ -75,7 +79,7 @@ impl ContentCache {
                 paths.insert(id, path);
             }
         }
-        paths
+        (paths, obsolete_paths)
     }
 
     /// Removes the oldest files beyond the budget. After a failure, the next call tries again.

@@ -41,7 +41,7 @@ pub(super) fn open_base(download: &Download) -> io::Result<Arc<dyn ReadAt>> {
     Ok(Arc::new(FileSource::new(file)?))
 }
 
-fn open_content(
+pub(super) fn open_content(
     download: &Download,
     representation: &Representation,
     bytes: Arc<dyn ReadAt>,

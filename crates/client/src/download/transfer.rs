@@ -18,7 +18,7 @@ use crate::routing::Route;
 use crate::{Client, Error, Result};
 
 /// The chunks in flight, of all files together.
-const CONCURRENT_CHUNK_COUNT: usize = 8;
+pub(super) const CONCURRENT_CHUNK_COUNT: usize = 8;
 /// Few files at a time get those chunks, so that they end, and are rebuilt, one after another.
 const CONCURRENT_SPOOL_COUNT: usize = 2;
 /// A rebuild uses every core, except at its start and its end, and has its own caches.

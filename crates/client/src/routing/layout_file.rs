@@ -19,6 +19,8 @@ pub(crate) struct StoredLayout {
     pub reply: LayoutReply,
     /// The timeouts of the first request depend on it.
     pub round_trip: Duration,
+    /// A feed cursor names the replica that made it, so the next process asks the same one.
+    pub rotation: usize,
 }
 
 pub(crate) struct LayoutFile(PathBuf);

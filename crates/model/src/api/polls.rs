@@ -3,10 +3,10 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{DepotPosition, FeedReply, Identity};
+use super::{DepotPosition, FeedReply, Identity, VersionDocument};
 use crate::ChangeId;
 
-/// The feeds of one request to `/v1/poll`.
+/// The feeds, and the paths, of one request to `/v1/poll`.
 pub const POLL_FEED_COUNT_MAX: usize = 64;
 
 /// The body of `POST /v1/poll`. The reply is a `PollReply`.
@@ -22,6 +22,8 @@ pub struct PollRequest {
     /// Changes that may have got a number since.
     pub unnumbered: Vec<ChangeId>,
     pub feeds: Vec<FeedPosition>,
+    /// Files whose heads the reply includes, such as the ignore files above a workspace.
+    pub paths: Vec<String>,
 }
 
 /// A prefix, and a cursor of its feed.
@@ -55,4 +57,6 @@ pub struct PollReply {
     pub numbered: Vec<ChangeId>,
     /// The first page of each feed. Null means that its prefix must be listed again.
     pub feeds: Vec<Option<FeedReply>>,
+    /// The head of each of `paths`, if it has one and is readable. Null means that it has several.
+    pub heads: Vec<Option<Vec<VersionDocument>>>,
 }

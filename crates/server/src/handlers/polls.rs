@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size};
 use super::changes::DepotPrefix;
+use super::disclosure::Viewer;
 use super::listings::{create_message_filter, reserve_page};
 use crate::http::*;
 use crate::service::Call;
@@ -62,12 +63,32 @@ async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Opt
     Ok(Some(FeedReply { files, cursor: page.cursor, has_more: page.has_more }))
 }
 
+async fn read_heads(call: &Call, path: &str) -> Result<Option<Vec<VersionDocument>>> {
+    let find = async { call.service.node.find_heads(&call.principal.parse_readable(path)?).await };
+    let (ids, heads) = match find.await {
+        Err(error) if matches!(error.code, ErrorCode::Forbidden | ErrorCode::NotFound) => {
+            Default::default()
+        }
+        found => found?,
+    };
+    let heads = heads.into_iter().map(|head| Viewer::new(call).describe_version(head));
+    Ok((ids.len() <= 1).then(|| heads.collect()))
+}
+
 pub async fn poll_depot(call: &mut Call) -> HandlerResult {
     let request: PollRequest = call.read_json(BATCH_JSON_BYTES_MAX).await?;
     check_batch_size(request.unnumbered.len())?;
     check_limit("feed_count", request.feeds.len() as u64, POLL_FEED_COUNT_MAX as u64)?;
     let limit = reserve_page(call, None)? / request.feeds.len().max(1);
+    check_limit("path_count", request.paths.len() as u64, POLL_FEED_COUNT_MAX as u64)?;
     let call = &*call;
+    let heads = try_join_all(request.paths.iter().map(|path| read_heads(call, path)));
+    let (reply, heads) = tokio::try_join!(read_depot(call, &request, limit), heads)?;
+    reply_json(&PollReply { heads, ..reply })
+}
+
+/// Returns the reply without its `heads`. `limit` is the page length of each feed.
+async fn read_depot(call: &Call, request: &PollRequest, limit: usize) -> Result<PollReply> {
     let depot = match DepotPrefix::parse(call, &request.prefix) {
         Err(error) if error.code == ErrorCode::Forbidden => None,
         scope => Some(scope?.depot),
@@ -86,15 +107,15 @@ pub async fn poll_depot(call: &mut Call) -> HandlerResult {
     let (continuity, feeds) = tokio::join!(OptionFuture::from(continuity), feeds);
     let (continuity, feeds) = (continuity.unwrap_or(Continuity::Unknown), feeds?);
     let position = match request.keeps_position {
-        true => request.position.filter(|_| continuity == Continuity::Intact),
+        true => request.position.clone().filter(|_| continuity == Continuity::Intact),
         // The feeds may lack the changes of an intact position above `last`, so neither is reported.
         false => last.filter(|last| {
             continuity != Continuity::Intact
-                || request.position.is_none_or(|known| known.number <= last.number)
+                || request.position.as_ref().is_none_or(|known| known.number <= last.number)
         }),
     };
     let heads = feeds.iter().flatten().flat_map(|feed| &feed.files).flat_map(|file| &file.heads);
-    let ids = BTreeSet::from_iter(heads.map(|head| head.change).chain(request.unnumbered));
+    let ids = BTreeSet::from_iter(heads.map(|head| head.change).chain(request.unnumbered.clone()));
     let mut numbered = Vec::new();
     if let Some((depot, position)) = depot.zip(position.as_ref()).filter(|_| !ids.is_empty()) {
         let select = call.service.node.select_numbered(depot, position.number, Vec::from_iter(ids));
@@ -102,5 +123,5 @@ pub async fn poll_depot(call: &mut Call) -> HandlerResult {
         numbered.extend(timeout(LOG_TIMEOUT, select).await.into_iter().flatten().flatten());
     }
     let identity = call.principal.identity.clone();
-    reply_json(&PollReply { identity, continuity, position, numbered, feeds })
+    Ok(PollReply { identity, continuity, position, numbered, feeds, heads: Vec::new() })
 }

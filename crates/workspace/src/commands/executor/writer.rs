@@ -7,6 +7,8 @@ use std::sync::Arc;
 use deltastore_client::{Download, Error, FileStat, LocalBase, Result, VersionReference};
 use deltastore_model::VersionId;
 use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
+use deltastore_system::run_blocking;
+use futures::future::OptionFuture;
 
 use crate::commands::executor::local_bases::{DownloadBase, find_download_bases};
 use crate::content_cache::ReplacedFile;
@@ -182,7 +184,10 @@ impl Writer<'_> {
     }
 }
 
-fn plan_retention(workspace: &Workspace, writes: &[Write]) -> HashMap<VersionId, PathBuf> {
+fn plan_retention(
+    workspace: &Workspace,
+    writes: &[Write],
+) -> (HashMap<VersionId, PathBuf>, Vec<PathBuf>) {
     let replaced = writes.iter().filter(|write| write.value.is_some()).filter_map(
         |Write { file, local, .. }| {
             let local =
@@ -255,7 +260,8 @@ pub async fn perform_writes(
             && !renamed.contains(index)
     };
     remove_files(files, writes, (0..writes.len()).filter(is_removal).collect(), &mut results);
-    let (retained_paths, locator) = (plan_retention(workspace, writes), Locator::new(files));
+    let ((retained_paths, obsolete_paths), locator) =
+        (plan_retention(workspace, writes), Locator::new(files));
     let retains_files = !retained_paths.is_empty();
     let (installations, downloads, used_ids) = Default::default();
     let mut writer = Writer {
@@ -275,7 +281,11 @@ pub async fn perform_writes(
             results[index] = writer.start_write(index, value);
         }
     }
-    writer.install_files(depot, &mut results).await;
+    // Freeing a file's pages takes about as long as downloading the delta of its successor.
+    let remove_obsolete =
+        |paths: Vec<_>| run_blocking(|| map_in_parallel(paths, std::fs::remove_file));
+    let removal = Some(obsolete_paths).filter(|paths| !paths.is_empty()).map(remove_obsolete);
+    futures::join!(OptionFuture::from(removal), writer.install_files(depot, &mut results));
     finish_renames(files, writes, &mut results)?;
     if retains_files {
         workspace.cache.evict_files();
