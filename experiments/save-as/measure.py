@@ -2,6 +2,7 @@
 
     measure.py BINARY bytes ASSETS    bytes of one edit: in place, as Save As and with a move
     measure.py BINARY times ASSETS    the seconds of the same saves
+    measure.py BINARY edits ASSETS    full copies / stored bytes of all edits, by extension
     measure.py BINARY copy            a copy of a directory of 5,000 files
     measure.py BINARY unrelated       20,000 new files in a workspace of 300,000
     measure.py BINARY history GIT_DIR [COMMIT_COUNT]    each commit as one save
@@ -56,6 +57,7 @@ class Cluster:
         self.binary, self.directory = binary, directory
         options = ["--nodes-per-site", "1", "--wan-rtt-ms", str(wan_rtt_ms)]
         options += ["--wan-mbit-s", "1000" if wan_rtt_ms else "0", "--dir", str(directory / "c")]
+        options += ["--set", "settings.recompresses=false"]
         quiet = subprocess.DEVNULL
         self.process = subprocess.Popen([binary, "dev", *options], stdout=quiet, stderr=quiet)
         while not (directory / "c/cluster.json").exists():
@@ -135,6 +137,26 @@ def measure_edits(cluster: Cluster, assets: Path, counts_bytes: bool) -> None:
     print(
         {mode: [round(sum(c), 3) for c in zip(*rows, strict=True)] for mode, rows in totals.items()}
     )
+
+
+def measure_histories(cluster: Cluster, assets: Path) -> None:
+    root, url = cluster.directory / "author", cluster.urls[0]
+    edit_counts, full_bytes, stored_bytes = Counter[str](), Counter[str](), Counter[str]()
+    for index, first in enumerate(sorted(assets.glob("**/0000"))):
+        path, extension = f"game/{index}{first.parent.suffix}", first.parent.suffix.lower()
+        head = cluster.run_command(root, url, "put", str(first), path)
+        start_bytes = cluster.count_bytes()[0]
+        edits = sorted(first.parent.iterdir())[1:]
+        for edit in edits:
+            head = cluster.run_command(root, url, "put", str(edit), path, "--parent", head["id"])
+        edit_bytes = cluster.count_bytes()[0] - start_bytes
+        for name in ("all", extension):
+            edit_counts[name] += len(edits)
+            full_bytes[name] += sum(edit.stat().st_size for edit in edits)
+            stored_bytes[name] += edit_bytes
+    for name, size in full_bytes.most_common():
+        ratio = size / stored_bytes[name]
+        print(f"{name}: {edit_counts[name]} edits, {size} / {stored_bytes[name]} = {ratio:.2f}")
 
 
 def write_files(directory: Path, count: int, size_range: tuple[int, int]) -> None:
@@ -237,6 +259,8 @@ def main() -> None:
         try:
             if mode in ("bytes", "times"):
                 measure_edits(cluster, Path(arguments[0]), mode == "bytes")
+            elif mode == "edits":
+                measure_histories(cluster, Path(arguments[0]))
             elif mode == "history":
                 measure_history(cluster, arguments[0], int([*arguments, 10**6][1]))
             else:

@@ -3,11 +3,14 @@
 import asyncio
 import os
 import subprocess
-from contextlib import contextmanager
+from contextlib import asynccontextmanager, contextmanager
 from itertools import count
 from random import Random
 
-from cluster import build_target, find_binary, gather_results, wait_until
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from cluster import Client, build_target, find_binary, gather_results, wait_until
 from operations import MIB, create_user, open_dev, run_cli, save_change
 from test_purge import SECRET, list_files_with
 
@@ -254,11 +257,7 @@ async def test_workspace_that_is_newer_than_the_backup_loses_no_work(tmp_path):
         await run_cli(admin, "save", "-m", "lost", cwd=workspace)
         await run_cli(admin, "sync", cwd=workspace)
 
-        cluster.kill_nodes(cluster.nodes)
-        cluster.wipe_nodes(cluster.nodes)
-        cluster.restart_nodes(cluster.nodes)
-        await cluster.wait_until_ready()
-        await run_cli(admin, "backup", "restore", backup)
+        await restore_in_place(cluster, backup)
         await admin.save_file("game/other", b"takes the number of the lost change")
         report = await run_cli(admin, "sync", cwd=workspace, expected_status=3)
         assert "lost" in str(report), report
@@ -282,7 +281,112 @@ async def test_files_stored_against_another_file_stay_deltas_in_a_backup(tmp_pat
                 content[number * 1000] ^= 1
                 (workspace / f"shot_v{number}.bin").write_bytes(content)
             await run_cli(admin, "save", "-m", "Save as", cwd=workspace)
-            report = await run_cli(admin, "backup", "create", backup)
+            async with open_proxy(admin, lambda _: asyncio.sleep(0)) as (client, reply_sizes):
+                report = await create_backup(client, backup)
             assert report["stored_bytes"] < 1.1 * MIB
+            assert sum(reply_sizes) < (0.1 if numbers == [4] else 1.1) * MIB
         assert report["content_count"] == 4
         assert (await run_cli(None, "backup", "verify", backup))["damaged_versions"] == []
+
+
+async def restore_in_place(cluster, backup, *options):
+    cluster.kill_nodes(cluster.nodes)
+    cluster.wipe_nodes(cluster.nodes)
+    cluster.restart_nodes(cluster.nodes)
+    await cluster.wait_until_ready()
+    await run_cli(cluster.nodes[0].client, "backup", "restore", backup, *options)
+
+
+async def test_restore_revokes_the_tokens_that_the_backup_cannot_vouch_for(tmp_path):
+    backup = tmp_path / "backup"
+    async with open_dev("--set", "limits.revocation_interval_ms=600000") as cluster:
+        admin = cluster.nodes[0].client
+
+        async def get_statuses(*users):
+            url = cluster.nodes[1].client.url
+            clients = [Client(cluster.session, url, user.token) for user in users]
+            return [(await client.send_request("GET", "/v1/whoami")).status for client in clients]
+
+        early, late = await create_user(admin, "early"), await create_user(admin, "late")
+        await run_cli(admin, "token", "revoke", early.token)
+        await run_cli(admin, "backup", "create", backup)
+        await run_cli(admin, "token", "revoke", late.token)
+        unknown = await create_user(admin, "unknown")
+        await restore_in_place(cluster, backup, "--keep-tokens")
+        assert await get_statuses(admin, early, late, unknown) == [200, 401, 200, 200]
+        await restore_in_place(cluster, backup)
+        users = (admin, early, late, unknown, await create_user(admin, "late"))
+        assert await get_statuses(*users) == [200, 401, 401, 401, 200]
+        cluster.kill_nodes(cluster.nodes)
+        cluster.restart_nodes(cluster.nodes)
+        assert await get_statuses(*users) == [200, 401, 401, 401, 200]
+
+
+@asynccontextmanager
+async def open_proxy(client, observe_request):
+    """Yield a client whose requests wait for observe_request(path), and the sizes of the replies."""
+    reply_sizes = []
+
+    async def forward_request(request):
+        body = await request.read()
+        await observe_request(request.path)
+        reply = await client.send_request(request.method, request.raw_path, body or None)
+        reply_sizes.append(reply.size)
+        content_type = {"Content-Type": reply.headers.get("Content-Type", "")}
+        return web.Response(status=reply.status, body=reply.body, headers=content_type)
+
+    async with RawTestServer(forward_request) as server:
+        yield Client(client.session, f"http://127.0.0.1:{server.port}", client.token), reply_sizes
+
+
+async def create_backup(client, backup, expected_status=0):
+    arguments = ("backup", "create", backup)
+    variables = {"DELTASTORE_DISCOVER_NODES": "false"}
+    return await run_cli(client, *arguments, expected_status=expected_status, **variables)
+
+
+async def test_backup_ends_although_each_content_is_purged_before_it_is_copied(tmp_path):
+    backup = tmp_path / "backup"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        versions = [await admin.save_file("game/0", b"0")]
+
+        async def replace_file(path):
+            if path == "/v1/backup/content":
+                await run_cli(admin, "purge", versions[-1]["path"], "--yes")
+                versions.append(await admin.save_file(f"game/{len(versions)}", b"later"))
+
+        async with open_proxy(admin, replace_file) as (client, _):
+            assert (await create_backup(client, backup))["content_count"] == 0
+        assert (await run_cli(None, "backup", "verify", backup))["version_count"] == 1
+        await restore_in_place(cluster, backup)
+        (await admin.read_file("game/0")).check_error(410, "purged")
+
+
+async def test_restore_takes_the_purges_of_an_interrupted_run_and_not_its_contents(tmp_path):
+    backup, rng = tmp_path / "backup", Random(4)
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        kept = await admin.save_file("game/kept", b"kept")
+        await admin.save_file("game/leak", b"leak")
+        await run_cli(admin, "backup", "create", backup)
+        await run_cli(admin, "purge", "game/leak", "--yes")
+        copy = {"copy_path": "game/kept", "copy_version": kept["id"]}
+        (await admin.send_save("PUT", "game/copy", **copy)).get_json(201)
+        later = await admin.save_file("game/later", SECRET + rng.randbytes(5000))
+        await admin.save_file("game/later", b"never copied", [later])
+        created = await run_cli(admin, "token", "create", "--user", "ada", "--admin")
+        token = Client(cluster.session, admin.url, created["token"])
+
+        async def revoke_token(path):
+            if path == "/v1/backup/content" and list_files_with(SECRET[100:200], backup):
+                await run_cli(admin, "token", "revoke", token.token)
+
+        async with open_proxy(token, revoke_token) as (client, _):
+            await create_backup(client, backup, expected_status=1)
+        assert list_files_with(SECRET[100:200], backup)
+        await restore_in_place(cluster, backup)
+        (await admin.read_file("game/leak")).check_error(410, "purged")
+        await admin.check_version(kept)
+        assert await admin.get_heads("game/later") == []
+        assert list_files_with(SECRET[100:200], cluster.directory / "cluster") == []

@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from random import Random
 
-from cluster import build_target, wait_until
+from cluster import build_target, compute_hash, wait_until
 from operations import (
     MIB,
     create_user,
@@ -77,13 +77,16 @@ async def test_purge_erases_shared_contents_from_every_file_and_harms_no_other(t
 
         absent = cluster.sites[2]
         cluster.kill_nodes(absent)
-        await run_cli(admin, *arguments, "--yes", "-m", "leaked key")
-        await run_cli(admin, "purge", "archive/large", "--yes")
+        arguments += ("--yes", "-m", "leaked key")
+        purge = (await run_cli(admin, *arguments, expected_status=4))["purge"]
+        assert purge["unconfirmed_nodes"] == {absent[0].site: [node.name for node in absent]}
+        await run_cli(admin, "purge", "archive/large", "--yes", expected_status=4)
         (await cluster.sites[1][1].client.read_file("archive/large")).check_error(410, "purged")
         assert list_files_with(SECRET[100:200], cluster.directory / "cluster")
         cluster.restart_nodes(absent)
         (await absent[0].client.read_file("release/small")).check_error(410, "purged")
         await wait_until_erased(cluster, 2)
+        assert (await run_cli(admin, *arguments))["purge"]["id"] == purge["id"]
 
         for node in cluster.nodes:
             for version in (*leaks, branched, copy):
@@ -155,6 +158,22 @@ async def test_requests_that_would_erase_nothing_are_refused():
         ] == "not_found"
         assert (await run_cli(admin, "purge", "--list"))["purges"] == []
         await admin.check_version(empty)
+
+
+async def test_contents_of_failed_saves_are_purged_by_their_hash():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        kept = await admin.save_file("game/old", b"kept")
+        headers = [{"path": "game/old", "parent": kept["id"]}, {"path": "game/new"}]
+        await stage_contents(cluster.nodes[1].client, [(header, SECRET) for header in headers])
+        assert list_files_with(SECRET[100:200], cluster.directory / "cluster")
+        arguments = ("--hash", compute_hash(SECRET), "--yes")
+        refusal = await run_cli(admin, "purge", "game/other", *arguments, expected_status=1)
+        assert refusal["error"] == "not_found"
+        for header in headers:
+            assert (await run_cli(admin, "purge", header["path"], *arguments))["versions"] == []
+        await wait_until_erased(cluster, 2)
+        await admin.check_version(kept)
 
 
 async def test_status_counts_the_bytes_of_an_abandoned_save():

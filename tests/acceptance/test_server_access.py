@@ -114,6 +114,23 @@ async def test_https_certificate_outside_its_validity_is_never_served(tmp_path):
             cluster.stop_processes()
 
 
+async def test_revocation_is_complete_only_when_every_node_refuses_the_token():
+    # No poll falls into the test.
+    async with open_dev("--set", "limits.revocation_interval_ms=600000", sites=3) as cluster:
+        first, second, third = cluster.nodes
+        token = (await create_user(first.client, "ada")).token
+        users = [Client(cluster.session, node.client.url, token) for node in cluster.nodes]
+        cluster.pause_nodes([third])
+        for subject in ([token], ["--user", "ada"]):
+            report = await run_cli(first.client, "token", "revoke", *subject, expected_status=4)
+            assert report["unconfirmed_nodes"] == {third.site: [third.name]}
+        (await users[1].send_request("GET", "/v1/whoami")).check_error(401, "unauthenticated")
+        cluster.resume_nodes([third])
+        await cluster.wait_until_converged()
+        assert "unconfirmed_nodes" not in await run_cli(second.client, "token", "revoke", token)
+        (await users[2].send_request("GET", "/v1/whoami")).check_error(401, "unauthenticated")
+
+
 async def test_revoking_a_user_covers_all_current_tokens_and_no_later_one():
     async with open_dev("--set", "limits.revocation_interval_ms=100") as cluster:
         admin, other_site = (node.client for node in cluster.nodes)

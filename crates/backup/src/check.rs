@@ -91,7 +91,7 @@ impl Backup {
             damaged_ids.extend(checks.buffer_unordered(CONCURRENT_KEY_COUNT).try_concat().await?);
             report(format!("verified the histories of {key_count} files"));
         }
-        let purged_ids = self.list_purged_ids(snapshot.position, |_| true)?;
+        let purged_ids = self.list_purged_ids(|_| true)?;
         let (mut version_count, mut damaged_versions) = (0, Vec::new());
         let mut sequences = 0..snapshot.position.sequence;
         while let Some(versions) = self.take_versions(&mut sequences)? {

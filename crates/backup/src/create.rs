@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
@@ -9,7 +10,8 @@ use deltastore_model::api::{
     ChangeExportRequest, ContentExportRequest, LogExport, LogExportRequest, create_purge_prefix,
 };
 use deltastore_model::{
-    ChangeId, ChangeRecord, ErrorCode, Layout, Name, Partition, StorageKey, Version, VersionId,
+    ChangeId, ChangeRecord, ContentHash, ErrorCode, Layout, Name, Partition, StorageKey, Version,
+    VersionId,
 };
 use deltastore_store::{Applied, AppliedEntry, ContentInput, Encoded, InsertRequest, LogPosition};
 use deltastore_system::run_blocking;
@@ -26,8 +28,9 @@ use crate::{Backup, ReportProgress};
 const POSITION_NAME: &str = "backup.1";
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 const REQUEST_ID_COUNT_MAX: usize = 1024;
-/// A run is repeated only if a purge began during it.
-const RUN_COUNT_MAX: usize = 8;
+/// A node can refuse a purged content before its site has the record of the purge.
+const PURGE_RECORD_TIMEOUT: Duration = Duration::from_secs(30);
+const PURGE_RECORD_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Serialize)]
 pub struct CreateReport {
@@ -47,7 +50,11 @@ enum Copied {
     Present,
     Fetched,
     /// The cluster purged it after its records were copied.
-    Purged,
+    Purged(ContentId),
+}
+
+fn get_system_partition() -> Partition {
+    Layout::compute_partition(create_purge_prefix().get_depot().unwrap_or(""), PARTITIONS.len())
 }
 
 struct Run<'a> {
@@ -141,8 +148,7 @@ impl Run<'_> {
 
     /// The system depot comes first, so that whatever a tag names is copied too.
     async fn copy_records(&self) -> Result<BTreeSet<Name>> {
-        let prefix = create_purge_prefix();
-        let first = Layout::compute_partition(prefix.get_depot().unwrap_or(""), PARTITIONS.len());
+        let first = get_system_partition();
         let mut unreachable_sites = BTreeSet::from_iter(self.copy_partition(first).await?);
         let others = stream::iter(PARTITIONS.filter(|&partition| partition != first));
         let copies = others.map(|partition| self.copy_partition(partition));
@@ -152,18 +158,39 @@ impl Run<'_> {
         Ok(unreachable_sites)
     }
 
-    /// Returns the copy source or the first parent of `version`, if the backup has its content.
-    fn find_base(&self, Version { entry, .. }: &Version) -> Result<Option<Version>> {
+    /// Copies the records of the purges of `ids`, and no other change: a run that copied later
+    /// saves could meet their purges in turn, without end.
+    async fn copy_purges(&self, ids: &BTreeSet<ContentId>) -> Result<()> {
+        let hashes = BTreeSet::from_iter(ids.iter().map(|&(_, hash)| hash));
+        let deadline = Instant::now() + PURGE_RECORD_TIMEOUT;
+        loop {
+            let mut purges = self.remote.client.list_purges().await?;
+            purges.retain(|purge| purge.hashes.iter().any(|hash| hashes.contains(hash)));
+            self.copy_changes(get_system_partition(), purges.iter().map(|purge| purge.id)).await?;
+            let known_ids = self.backup.list_purged_ids(|_| true)?;
+            let Some((_, hash)) = ids.difference(&known_ids).next() else {
+                return Ok(self.backup.catalog.sync()?);
+            };
+            ensure!(
+                Instant::now() < deadline,
+                "hash={hash} is purged, but this site has no record of that; run the command \
+                 again once `deltastore cluster status` shows every site"
+            );
+            tokio::time::sleep(PURGE_RECORD_INTERVAL).await;
+        }
+    }
+
+    /// Returns a content of the backup that `version` probably resembles: that of its copy source or
+    /// first parent, or else the newest of its storage key. No record names the base of a Save As.
+    fn find_base(&self, (key, hash): ContentId, version: &Version) -> Result<Option<ContentHash>> {
+        let (Backup { catalog, contents, .. }, entry) = (&**self.backup, &version.entry);
         let id =
             entry.copied_from.as_ref().map(|source| source.id).or(entry.parents.first().copied());
-        let Some(base) = id.map(|id| self.backup.catalog.get_version(id)).transpose()?.flatten()
-        else {
-            return Ok(None);
-        };
-        match get_content_id(&base.entry) {
-            Some(id) if id.0 == entry.storage_key && self.backup.has_content(id)? => Ok(Some(base)),
-            _ => Ok(None),
-        }
+        let ancestor = id.map(|id| catalog.get_version(id)).transpose()?.flatten();
+        Ok(match ancestor.and_then(|ancestor| get_content_id(&ancestor.entry)) {
+            Some(id) if id.0 == key && self.backup.has_content(id)? => Some(id.1),
+            _ => contents.list_recent_hashes(key, 2)?.into_iter().find(|&other| other != hash),
+        })
     }
 
     async fn copy_content(&self, (key, hash): ContentId, version: &Version) -> Result<Copied> {
@@ -175,22 +202,18 @@ impl Run<'_> {
         if is_present {
             return Ok(Copied::Present);
         }
-        let mut request =
-            ContentExportRequest { version: version.clone(), base: self.find_base(version)? };
-        // No record names the base of a file that is stored against another file.
-        let recent_hashes = self.backup.contents.list_recent_hashes(key, 2)?;
-        let recent_hash = recent_hashes.into_iter().find(|&other| other != hash);
+        let parent = self.find_base((key, hash), version)?;
+        let mut request = ContentExportRequest { version: version.clone(), base: parent };
         loop {
-            let base = request.base.as_ref().and_then(|base| Some(base.entry.content?.hash));
+            let base = request.base;
             let blob = match self.remote.fetch_blob("/v1/backup/content", &request).await {
                 Err(error) if error.get_code() == Some(ErrorCode::Purged) => {
-                    return Ok(Copied::Purged);
+                    return Ok(Copied::Purged((key, hash)));
                 }
                 result => result?,
             };
             let (backup, input) =
                 (self.backup.clone(), ContentInput::Encoded(Encoded { base, blob }));
-            let parent = base.or(recent_hash);
             let insert = InsertRequest { key, parent, expected_hash: Some(hash), input };
             match run_blocking(move || backup.contents.insert_replicated(insert)).await {
                 // The backup's copy of the base has turned out to be damaged.
@@ -212,18 +235,14 @@ impl Run<'_> {
         Ok(results)
     }
 
-    /// Returns false if it met a purge whose record the backup lacks.
-    async fn copy_contents(
-        &self,
-        fetched_count: &mut u64,
-        report: ReportProgress<'_>,
-    ) -> Result<bool> {
+    /// Returns the number of contents that it fetched.
+    async fn copy_contents(&self, report: ReportProgress<'_>) -> Result<u64> {
         let Backup { catalog, contents, .. } = &**self.backup;
         let (end, stored) = (catalog.get_position(), contents.get_metadata(POSITION_NAME)?);
         let stored = stored.filter(|_| !self.repairs).map(|bytes| postcard::from_bytes(&bytes));
         let start = stored.transpose()?.map_or(0, |position| catalog.resolve_position(position));
-        let purged_ids = self.backup.list_purged_ids(end, |_| true)?;
-        let (mut sequences, mut is_complete) = (start..end.sequence, true);
+        let purged_ids = self.backup.list_purged_ids(|_| true)?;
+        let (mut sequences, mut fetched_count) = (start..end.sequence, 0);
         while let Some(versions) = self.backup.take_versions(&mut sequences)? {
             let mut lineages = BTreeMap::<StorageKey, Vec<_>>::new();
             for version in versions {
@@ -235,20 +254,26 @@ impl Run<'_> {
             }
             let copies = stream::iter(lineages.into_values()).map(|list| self.copy_lineage(list));
             let mut copies = copies.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+            let mut newly_purged_ids = BTreeSet::new();
             while let Some(results) = copies.try_next().await? {
-                *fetched_count +=
-                    results.iter().filter(|r| matches!(r, Copied::Fetched)).count() as u64;
-                is_complete &= !results.iter().any(|result| matches!(result, Copied::Purged));
+                for result in results {
+                    match result {
+                        Copied::Present => {}
+                        Copied::Fetched => fetched_count += 1,
+                        Copied::Purged(id) => _ = newly_purged_ids.insert(id),
+                    }
+                }
                 report(format!("copied {fetched_count} contents"));
             }
-            if is_complete {
-                let position = LogPosition { sequence: sequences.start, ..end };
-                contents.put_metadata(POSITION_NAME, &postcard::to_stdvec(&position)?)?;
+            if !newly_purged_ids.is_empty() {
+                self.copy_purges(&newly_purged_ids).await?;
             }
+            let position = LogPosition { sequence: sequences.start, ..end };
+            contents.put_metadata(POSITION_NAME, &postcard::to_stdvec(&position)?)?;
             contents.sync()?;
             self.backup.maintain_stores()?;
         }
-        Ok(is_complete)
+        Ok(fetched_count)
     }
 }
 
@@ -266,28 +291,22 @@ impl Backup {
             self.check_catalog()?;
         }
         run.check_history().await?;
-        let mut new_content_count = 0;
-        for _ in 0..RUN_COUNT_MAX {
-            let time = Timestamp::now();
-            report("copying records".into());
-            let unreachable_sites = run.copy_records().await?;
-            if !run.copy_contents(&mut new_content_count, report).await? {
-                continue;
-            }
-            self.contents.write_checkpoint()?;
-            self.catalog.write_checkpoint()?;
-            write_manifest(&*self.disk, Some(self.create_snapshot(time)?))?;
-            let statistics = self.contents.get_statistics();
-            return Ok(CreateReport {
-                time,
-                new_content_count,
-                content_count: statistics.content_count,
-                stored_bytes: statistics.content_bytes,
-                logical_bytes: statistics.logical_bytes,
-                unerased_count: self.list_unerased_purges()?.iter().map(|p| p.hashes.len()).sum(),
-                unreachable_sites,
-            });
-        }
-        anyhow::bail!("contents were purged during each of {RUN_COUNT_MAX} attempts; run it again")
+        let time = Timestamp::now();
+        report("copying records".into());
+        let unreachable_sites = run.copy_records().await?;
+        let new_content_count = run.copy_contents(report).await?;
+        self.contents.write_checkpoint()?;
+        self.catalog.write_checkpoint()?;
+        write_manifest(&*self.disk, Some(self.create_snapshot(time)?))?;
+        let statistics = self.contents.get_statistics();
+        Ok(CreateReport {
+            time,
+            new_content_count,
+            content_count: statistics.content_count,
+            stored_bytes: statistics.content_bytes,
+            logical_bytes: statistics.logical_bytes,
+            unerased_count: self.list_unerased_purges()?.iter().map(|p| p.hashes.len()).sum(),
+            unreachable_sites,
+        })
     }
 }

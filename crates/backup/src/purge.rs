@@ -7,7 +7,7 @@ use deltastore_model::api::{
     PurgeDocument, create_purge_prefix, describe_purges, parse_purge_path,
 };
 use deltastore_model::{ChangeId, Version};
-use deltastore_store::{ListQuery, LogPosition};
+use deltastore_store::ListQuery;
 
 use crate::Backup;
 use crate::directory::ContentId;
@@ -15,7 +15,9 @@ use crate::directory::ContentId;
 const PAGE_FILE_COUNT: usize = 1024;
 
 impl Backup {
-    fn list_purge_records(&self, position: LogPosition) -> Result<Vec<(ContentId, Version)>> {
+    /// Includes those that only an interrupted run has copied.
+    fn list_purge_records(&self) -> Result<Vec<(ContentId, Version)>> {
+        let position = self.catalog.get_position();
         let (prefix, limit) = (create_purge_prefix(), PAGE_FILE_COUNT);
         let mut query = ListQuery { prefix, limit, includes_deleted: true, ..Default::default() };
         let mut records = Vec::new();
@@ -29,25 +31,20 @@ impl Backup {
         }
     }
 
-    /// Returns the contents of those purges up to `position` that `is_selected` accepts.
+    /// Returns the contents of the purges that `is_selected` accepts.
     pub(crate) fn list_purged_ids(
         &self,
-        position: LogPosition,
         is_selected: impl Fn(ChangeId) -> bool,
     ) -> Result<BTreeSet<ContentId>> {
-        let records = self.list_purge_records(position)?.into_iter();
+        let records = self.list_purge_records()?.into_iter();
         Ok(records.filter(|(_, record)| is_selected(record.change_id)).map(|(id, _)| id).collect())
     }
 
     /// Returns the contents of the purges `ids`, each of which must be in the backup.
-    pub(crate) fn resolve_purges(
-        &self,
-        position: LogPosition,
-        ids: &[ChangeId],
-    ) -> Result<BTreeSet<ContentId>> {
+    pub(crate) fn resolve_purges(&self, ids: &[ChangeId]) -> Result<BTreeSet<ContentId>> {
         let mut content_ids = BTreeSet::new();
         for &id in ids {
-            let found = self.list_purged_ids(position, |other| other == id)?;
+            let found = self.list_purged_ids(|other| other == id)?;
             ensure!(
                 !found.is_empty(),
                 "the backup has no purge={id}; `backup purge DIR` lists them"
@@ -60,7 +57,7 @@ impl Backup {
     /// Returns the purges whose contents the backup still holds, with the hashes of only those.
     pub fn list_unerased_purges(&self) -> Result<Vec<PurgeDocument>> {
         let mut records = Vec::new();
-        for ((key, hash), record) in self.list_purge_records(self.read_snapshot()?.position)? {
+        for ((key, hash), record) in self.list_purge_records()? {
             records.extend(self.contents.has_record(key, hash)?.then_some(record));
         }
         Ok(describe_purges(records))
@@ -70,7 +67,9 @@ impl Backup {
     /// earlier erasure that was interrupted.
     pub fn erase_purges(&self, ids: &[ChangeId]) -> Result<()> {
         let mut hashes = BTreeMap::<_, Vec<_>>::new();
-        for (key, hash) in self.resolve_purges(self.read_snapshot()?.position, ids)? {
+        // A content may be absent only while the record of its purge is present.
+        self.catalog.sync()?;
+        for (key, hash) in self.resolve_purges(ids)? {
             hashes.entry(key).or_default().push(hash);
         }
         for (&key, hashes) in &hashes {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
-use deltastore_model::api::{RestoreRequest, RestoreStep, RestoredContent, VersionReference};
+use deltastore_model::api::{
+    RestoreRequest, RestoreStep, RestoredContent, VersionReference, parse_purge_path,
+};
 use deltastore_model::{
     ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Partition, StorageKey, Version,
 };
@@ -16,7 +18,7 @@ use jiff::Timestamp;
 use serde::Serialize;
 
 use crate::check::count_user_versions;
-use crate::directory::{ContentId, DAMAGE_REMEDY, PARTITIONS, Snapshot};
+use crate::directory::{ContentId, DAMAGE_REMEDY, PARTITIONS, Snapshot, get_content_id};
 use crate::remote::Remote;
 use crate::{Backup, ReportProgress};
 
@@ -32,6 +34,8 @@ pub struct RestoreOptions {
     pub undone_purges: Vec<ChangeId>,
     /// Whether to go on without damaged records and contents.
     pub allows_damage: bool,
+    /// Whether earlier tokens stay valid, although the backup lacks later revocations.
+    pub keeps_tokens: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -52,6 +56,8 @@ struct Restore<'a> {
     snapshot: Snapshot,
     id: [u8; 16],
     purged_ids: BTreeSet<ContentId>,
+    /// The contents that only the versions of an interrupted run name.
+    later_ids: BTreeSet<ContentId>,
 }
 
 impl Restore<'_> {
@@ -74,7 +80,7 @@ impl Restore<'_> {
         let (mut sent_hashes, mut last_hash, mut damaged_ids) = (BTreeSet::new(), None, Vec::new());
         for info in self.backup.contents.list_contents(key)? {
             let (hash, size) = (info.content.hash, info.content.size);
-            if self.purged_ids.contains(&(key, hash)) {
+            if self.purged_ids.contains(&(key, hash)) || self.later_ids.contains(&(key, hash)) {
                 continue;
             }
             let base = info.base.and_then(|base| sent_hashes.get(&base).copied().or(last_hash));
@@ -165,13 +171,9 @@ impl Restore<'_> {
 
 impl Backup {
     /// Returns the contents that stay purged. Fails if an undone purge cannot be undone.
-    fn select_purged_ids(
-        &self,
-        snapshot: &Snapshot,
-        undone: &[ChangeId],
-    ) -> Result<BTreeSet<ContentId>> {
-        let purged_ids = self.list_purged_ids(snapshot.position, |id| !undone.contains(&id))?;
-        for id @ (_, hash) in self.resolve_purges(snapshot.position, undone)? {
+    fn select_purged_ids(&self, undone: &[ChangeId]) -> Result<BTreeSet<ContentId>> {
+        let purged_ids = self.list_purged_ids(|id| !undone.contains(&id))?;
+        for id @ (_, hash) in self.resolve_purges(undone)? {
             ensure!(
                 !purged_ids.contains(&id),
                 "another purge also covers hash={hash}; undo that too (see `backup purge DIR`)"
@@ -182,6 +184,24 @@ impl Backup {
             );
         }
         Ok(purged_ids)
+    }
+
+    /// Returns the purges after the sequence `end`, and the contents that only versions after it name.
+    fn scan_interrupted_run(&self, end: u64) -> Result<(Vec<Version>, BTreeSet<ContentId>)> {
+        let (mut purges, mut ids) = (Vec::new(), BTreeSet::new());
+        let mut sequences = end..self.catalog.get_position().sequence;
+        while let Some(versions) = self.take_versions(&mut sequences)? {
+            ids.extend(versions.iter().filter_map(|version| get_content_id(&version.entry)));
+            purges
+                .extend(versions.into_iter().filter(|v| parse_purge_path(&v.entry.path).is_some()));
+        }
+        let mut sequences = if ids.is_empty() { 0..0 } else { 0..end };
+        while let Some(versions) = self.take_versions(&mut sequences)? {
+            for id in versions.iter().filter_map(|version| get_content_id(&version.entry)) {
+                ids.remove(&id);
+            }
+        }
+        Ok((purges, ids))
     }
 
     /// Restores the last complete run into the empty cluster of `client`, or continues to.
@@ -203,9 +223,11 @@ impl Backup {
             );
             snapshot = self.create_snapshot(time)?;
         }
-        let purged_ids = self.select_purged_ids(&snapshot, &options.undone_purges)?;
+        let purged_ids = self.select_purged_ids(&options.undone_purges)?;
         let (remote, end) = (Remote { client, backup: self }, snapshot.position.sequence);
-        let restore = Restore { backup: self, remote, options, snapshot, id, purged_ids };
+        let (later_purges, later_ids) = self.scan_interrupted_run(end)?;
+        let restore =
+            Restore { backup: self, remote, options, snapshot, id, purged_ids, later_ids };
         let progress = restore.run_step(RestoreStep::Begin).await?;
         let damaged_ids = restore.send_contents(progress, report).await?;
 
@@ -229,10 +251,11 @@ impl Backup {
             version_count += count_user_versions(&versions);
             report(format!("sent {version_count} versions"));
         }
+        restore.send_changes(&later_purges, 0).await?;
         for partition in PARTITIONS {
             restore.send_log(partition).await?;
         }
-        restore.run_step(RestoreStep::Finish).await?;
+        restore.run_step(RestoreStep::Finish { keeps_tokens: options.keeps_tokens }).await?;
         Ok(RestoreReport { time, version_count, has_lost_records, damaged_versions })
     }
 }

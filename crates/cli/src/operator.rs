@@ -41,8 +41,8 @@ pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitSt
         Command::Node(arguments) => node::run_command(arguments, context),
         Command::Cluster(command) => cluster::run_command(command, context),
         Command::Site(command) => membership::run_site_command(command, context),
-        Command::Token(command) => token::run_command(command, context),
-        Command::Purge(arguments) => purge::run_purge(arguments, context),
+        Command::Token(command) => return token::run_command(command, context),
+        Command::Purge(arguments) => return purge::run_purge(arguments, context),
         Command::Backup(command) => return backup::run_command(command, context),
     }?;
     Ok(ExitStatus::Done)

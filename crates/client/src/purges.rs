@@ -1,7 +1,9 @@
-//! Purges, which need the admin right.
+//! Purges and revocations, which need the admin right.
 
-use deltastore_model::api::{PurgeListReply, PurgePreviewRequest, PurgeRequest};
-use deltastore_model::{FilePath, VersionId};
+use deltastore_model::api::{
+    PurgeListReply, PurgePreviewRequest, PurgeRequest, REPRESENTATION_PREFERENCE, RevocationReply,
+    UnconfirmedNodes, header,
+};
 use hyper::Method;
 
 use crate::catalog::restart_on_expiry;
@@ -11,12 +13,12 @@ use crate::transport::Request;
 use crate::{Client, Purge, PurgePreview, Result};
 
 impl Client {
-    /// Searches every depot for the versions that `purge_versions` would erase, in order of their
+    /// Searches every depot for the versions that `purge_contents` would erase, in order of their
     /// paths and times.
-    pub async fn preview_purge(&self, path: &FilePath, ids: &[VersionId]) -> Result<PurgePreview> {
+    pub async fn preview_purge(&self, purge: &PurgeRequest) -> Result<PurgePreview> {
         restart_on_expiry(|| async {
-            let (path, versions) = (path.to_string(), ids.to_vec());
-            let mut request = PurgePreviewRequest { path, versions, cursor: None };
+            let PurgeRequest { path, versions, hashes, .. } = purge.clone();
+            let mut request = PurgePreviewRequest { path, versions, hashes, cursor: None };
             let mut preview = PurgePreview::default();
             loop {
                 let page: PurgePreview =
@@ -36,20 +38,23 @@ impl Client {
         .await
     }
 
-    /// Erases the contents of the versions `ids` of `path` at every site, and so those of all
-    /// versions that share them. A read of one then fails with `ErrorCode::Purged`.
-    pub async fn purge_versions(
-        &self,
-        path: &FilePath,
-        ids: &[VersionId],
-        reason: &str,
-    ) -> Result<Purge> {
-        let purge =
-            PurgeRequest { path: path.to_string(), versions: ids.to_vec(), reason: reason.into() };
-        let request = Request::new(Method::POST, "/v1/purges").with_json(&purge)?;
+    /// Erases contents at every site, for all versions that share them. A read of one then fails with
+    /// `ErrorCode::Purged`, except perhaps at the `unconfirmed_nodes`.
+    pub async fn purge_contents(&self, purge: &PurgeRequest) -> Result<Purge> {
+        let request = Request::new(Method::POST, "/v1/purges").with_json(purge)?;
         let policy = Policy::for_commit(request.get_body_size());
         self.run_attempts(Route::Any, policy, |endpoint| self.send_for_json(endpoint, &request))
             .await
+    }
+
+    /// Revokes the token with the id `name` if `resource` is `tokens`, or those of the user `name`
+    /// if it is `user-tokens`. Returns the nodes that may still accept them.
+    pub async fn revoke_tokens(&self, resource: &str, name: &str) -> Result<UnconfirmedNodes> {
+        let target = format!("/v1/{resource}/{}", crate::encode_url_text(name));
+        let request = Request::new(Method::DELETE, &target)
+            .with_header(header::PREFER, REPRESENTATION_PREFERENCE);
+        let reply: RevocationReply = self.request_json(Route::Any, request).await?;
+        Ok(reply.unconfirmed_nodes)
     }
 
     /// Returns every purge with its author and reason, oldest first.

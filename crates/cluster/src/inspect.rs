@@ -67,7 +67,10 @@ impl Inspector {
     /// Returns what each reachable node stores under the storage keys of the heads of `path`.
     pub async fn inspect_file(self: &Arc<Self>, path: &FilePath) -> Result<Vec<HolderChains>> {
         let heads = self.catalog_reader.get_heads(path).await?;
-        let keys: BTreeSet<_> = heads.iter().map(|head| head.entry.storage_key).collect();
+        Ok(self.inspect_keys(heads.iter().map(|head| head.entry.storage_key).collect()).await)
+    }
+
+    pub async fn inspect_keys(&self, keys: BTreeSet<StorageKey>) -> Vec<HolderChains> {
         let view = self.rpc.get_view();
         let mut calls = Vec::new();
         for site in view.get_source_sites() {
@@ -84,7 +87,13 @@ impl Inspector {
         let mut chains = join_all(calls).await;
         chains.retain(|chains| !chains.contents.is_empty());
         chains.sort_by(|left, right| left.site.cmp(&right.site));
-        Ok(chains)
+        chains
+    }
+
+    pub async fn list_contents(&self, key: StorageKey) -> Result<Vec<ContentInfo>> {
+        let view = self.rpc.get_view();
+        let list = |peer| self.rpc.call_peer(&view, &peer, ListContents(key));
+        Ok(self.rpc.try_in_order(view.get_holders(view.get_site(), key), list).await?)
     }
 
     /// Rebuilds `version` from disk at each site that is not marked lost. A deletion has no checks.

@@ -4,6 +4,7 @@
 //! production and in the deterministic simulation. `docs/contributor/protocol.md` explains the
 //! rules, and `docs/contributor/architecture.md` the components.
 
+mod announcement;
 mod api;
 mod audit;
 mod catalog;
@@ -31,6 +32,7 @@ mod trees;
 mod warm_up;
 mod worker;
 
+pub use announcement::RecordObserver;
 pub use api::*;
 pub use content::{
     Chunk, ContentStream, SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadRelay,
@@ -40,5 +42,6 @@ pub use deltastore_model::api::MembershipChange;
 pub use deltastore_store::LockQuery;
 pub use disks::{ContentDirectory, is_disk_label};
 pub use node::{Node, NodeOptions};
+pub use purge::PurgeTarget;
 pub use settings::Settings;
 pub use worker::WorkerStatus;

@@ -271,7 +271,7 @@ impl Restorer {
                 };
                 self.run_actions(id, create_action).await?
             }
-            RestoreStep::Finish => {
+            RestoreStep::Finish { .. } => {
                 self.run_actions(id, |_, _, _| Action::Restart).await?;
                 self.run_actions(id, |_, _, _| Action::Unmark).await?
             }

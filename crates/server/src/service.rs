@@ -106,8 +106,8 @@ impl Service {
         Arc::new(Self {
             name,
             node,
+            revocations: Revocations::new(&secret),
             secret,
-            revocations: Revocations::default(),
             admission: Admission::new(&limits),
             chain_verdicts: ChainVerdicts::default(),
             uploads: Uploads::new(&limits),
@@ -175,9 +175,9 @@ impl Service {
     async fn admit_request(&self, access: Access, principal: &Principal) -> Result<Permit> {
         let mut permit = self.admission.create_permit(principal.get_user());
         match access {
-            // The status of a node that reaches no replica is what an operator needs most.
-            Access::Monitor => drop(self.revocations.load_without_quorum(&self.node).await),
-            Access::Recovery => self.revocations.load_without_quorum(&self.node).await?,
+            Access::Monitor | Access::Recovery => {
+                self.revocations.load_without_quorum(&self.node).await?
+            }
             Access::Read | Access::Save | Access::Admin => {
                 permit.admit_request(access == Access::Save)?;
                 self.node.record_request();

@@ -88,6 +88,10 @@ fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Resul
         .with_context(describe)?;
     let service = Service::new(config.name.clone(), node, secret, config.limits.clone());
     service.node.get_upload_relay().set_handler(Arc::downgrade(&service) as _);
+    let observer = Arc::downgrade(&service);
+    service.node.set_record_observer(Box::new(move |path| {
+        observer.upgrade().and_then(|service| service.revocations.insert_path(path));
+    }));
     let admission = service.admission.clone();
     tokio::spawn(async move { admission.adapt_forever().await });
     let background = service.clone();

@@ -46,6 +46,10 @@ pub enum BackupCommand {
         /// Restore what is intact if DIR is damaged
         #[arg(long)]
         allow_damage: bool,
+        /// Keep earlier tokens valid, including those revoked after the backup; by default, all
+        /// but this command's are revoked
+        #[arg(long)]
+        keep_tokens: bool,
     },
     /// Erase from DIR the contents that the cluster has purged
     Purge {
@@ -162,6 +166,10 @@ async fn restore_backup(
     context.print(&report, |text| {
         write_damage(&report.damaged_versions, text);
         *text += &format!("Restored the backup of {:.0}.\n", report.time);
+        *text += match options.keeps_tokens {
+            true => "Repeat the purges and revocations that were made since then.\n",
+            false => "Every token but this one is revoked. Repeat the purges that were made since then, before you create tokens.\n",
+        };
         if report.has_lost_records {
             *text += "Damaged records and their descendants are missing, and later numbers may differ.\n";
         }
@@ -222,8 +230,12 @@ pub fn run_command(command: BackupCommand, context: &Context) -> anyhow::Result<
             context.block_on(create_backup(&directory, repair, context))
         }
         BackupCommand::Verify { directory } => context.block_on(verify_backup(&directory, context)),
-        BackupCommand::Restore { directory, undone_purges, allow_damage } => {
-            let options = RestoreOptions { undone_purges, allows_damage: allow_damage };
+        BackupCommand::Restore { directory, undone_purges, allow_damage, keep_tokens } => {
+            let options = RestoreOptions {
+                undone_purges,
+                allows_damage: allow_damage,
+                keeps_tokens: keep_tokens,
+            };
             context.block_on(restore_backup(&directory, options, context))
         }
         BackupCommand::Purge { directory, ids, yes } => purge_backup(&directory, ids, yes, context),

@@ -1,12 +1,14 @@
 //! `deltastore purge`.
 
 use deltastore_client::{Client, Purge, PurgePreview, Version};
-use deltastore_model::{ErrorCode, FilePath, VersionId};
+use deltastore_model::api::{PurgeRequest, UnconfirmedNodes};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, VersionId};
 use serde_json::json;
 
 use crate::context::Context;
+use crate::exit_status::ExitStatus;
 use crate::files::parse_path;
-use crate::output::{describe_version, format_count, write_line};
+use crate::output::{describe_version, format_count, print_warning, write_line};
 
 #[derive(clap::Args)]
 pub struct PurgeArguments {
@@ -16,6 +18,10 @@ pub struct PurgeArguments {
     /// A version to purge; by default, every version of PATH
     #[arg(long = "version", value_name = "ID")]
     versions: Vec<String>,
+    /// In place of versions, the BLAKE3 hash of a content that is stored for PATH, such as that of a
+    /// failed save
+    #[arg(long = "hash", value_name = "HASH", conflicts_with = "versions")]
+    hashes: Vec<ContentHash>,
     /// Why, for the record
     #[arg(short = 'm', long, visible_alias = "message", default_value = "")]
     reason: String,
@@ -23,18 +29,30 @@ pub struct PurgeArguments {
     #[arg(long)]
     yes: bool,
     /// List the earlier purges, with their authors and reasons
-    #[arg(long, conflicts_with_all = ["path", "versions", "reason", "yes"])]
+    #[arg(long, conflicts_with_all = ["path", "versions", "hashes", "reason", "yes"])]
     list: bool,
 }
 
 pub fn write_purges(purges: &[Purge], text: &mut String) {
-    for Purge { id, path, author, reason, time, hashes } in purges {
+    for Purge { id, path, author, reason, time, hashes, .. } in purges {
         let contents = format_count(hashes.len(), "content");
         write_line(
             text,
             format!("{id}  {time:.0}  {author}  {contents} of {path}  {reason}").trim_end(),
         );
     }
+}
+
+/// Reports the `nodes` that may still do `action`, and returns the exit status of the command.
+pub fn report_unconfirmed(nodes: &UnconfirmedNodes, action: &str) -> ExitStatus {
+    for (site, names) in nodes {
+        print_warning(&format!(
+            "not complete: site {site} ({}) has not confirmed it, and may {action} until it is \
+             connected again; run the command again then",
+            names.join(", ")
+        ));
+    }
+    if nodes.is_empty() { ExitStatus::Done } else { ExitStatus::OutcomeUnknown }
 }
 
 fn write_versions(versions: &[Version], text: &mut String) {
@@ -44,8 +62,15 @@ fn write_versions(versions: &[Version], text: &mut String) {
 }
 
 fn describe_outcome(preview: &PurgePreview, purge: Option<&Purge>, text: &mut String) {
-    let verb = if purge.is_some() { "Purged" } else { "This would purge" };
-    let count = format_count(preview.versions.len(), "version");
+    let verb = match purge {
+        None => "This would purge",
+        Some(purge) if purge.unconfirmed_nodes.is_empty() => "Purged",
+        Some(_) => "Began to purge",
+    };
+    let count = match preview.versions.len() {
+        0 => "contents that no version at this site names".into(),
+        count => format_count(count, "version"),
+    };
     *text +=
         &format!("{verb} {count}. Equal contents are stored once, so they are purged together:\n");
     write_versions(&preview.versions, text);
@@ -58,7 +83,8 @@ fn describe_outcome(preview: &PurgePreview, purge: Option<&Purge>, text: &mut St
         None => "Nothing was erased. Add --yes to erase them at every site, for good.\n".into(),
         Some(Purge { id, .. }) => format!(
             "Purge {id} is recorded; `deltastore cluster status` shows its erasure at each site.\n\
-             Backups and workspaces keep their copies.\n"
+             Workspaces and backups keep their copies. Run `deltastore backup create` now, since a \
+             restore of an earlier backup returns the contents.\n"
         ),
     };
 }
@@ -87,23 +113,31 @@ async fn purge_path(
     path: &str,
     arguments: &PurgeArguments,
     context: &Context,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ExitStatus> {
     let (client, path) = (context.create_client()?, parse_path(path)?);
-    let ids = select_versions(&client, &path, &arguments.versions).await?;
-    let preview = client.preview_purge(&path, &ids).await?;
+    let versions = match arguments.hashes.is_empty() {
+        true => select_versions(&client, &path, &arguments.versions).await?,
+        false => Vec::new(),
+    };
+    let (hashes, reason) = (arguments.hashes.clone(), arguments.reason.clone());
+    let request = PurgeRequest { path: path.to_string(), versions, hashes, reason };
+    let preview = client.preview_purge(&request).await?;
     let purge = match arguments.yes {
-        true => Some(client.purge_versions(&path, &ids, &arguments.reason).await?),
+        true => Some(client.purge_contents(&request).await?),
         false => None,
     };
     let PurgePreview { versions, other_copies, .. } = &preview;
     let document = json!({"versions": versions, "other_copies": other_copies, "purge": purge});
-    context.print(&document, |text| describe_outcome(&preview, purge.as_ref(), text))
+    context.print(&document, |text| describe_outcome(&preview, purge.as_ref(), text))?;
+    let nodes = purge.map(|purge| purge.unconfirmed_nodes).unwrap_or_default();
+    Ok(report_unconfirmed(&nodes, "serve the contents"))
 }
 
-pub fn run_purge(arguments: PurgeArguments, context: &Context) -> anyhow::Result<()> {
+pub fn run_purge(arguments: PurgeArguments, context: &Context) -> anyhow::Result<ExitStatus> {
     if let Some(path) = &arguments.path {
         return context.block_on(purge_path(path, &arguments, context));
     }
     let purges = context.block_on(context.create_client()?.list_purges())?;
-    context.print(&json!({"purges": purges}), |text| write_purges(&purges, text))
+    context.print(&json!({"purges": purges}), |text| write_purges(&purges, text))?;
+    Ok(ExitStatus::Done)
 }

@@ -3,17 +3,18 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use deltastore_client::{Method, encode_url_text};
-use deltastore_model::api::{Grant, TokenDocument, TokenListReply, TokenReply};
+use deltastore_client::Method;
+use deltastore_model::api::{Grant, TokenDocument, TokenListReply, TokenReply, UnconfirmedNodes};
 use deltastore_server::provision::ClusterDirectory;
 use deltastore_server::read_token_id;
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
-use serde_json::json;
+use serde_json::{Value, json};
 
+use super::purge::report_unconfirmed;
 use crate::context::Context;
-use crate::exit_status::UsageError;
-use crate::output::escape_text;
+use crate::exit_status::{ExitStatus, UsageError};
+use crate::output::{escape_text, write_line};
 
 const UNKNOWN_TOKEN_REMEDY: &str = "see `deltastore token list`. The revocation is stored, and \
                                     covers a token that was signed without a record";
@@ -27,7 +28,7 @@ pub enum TokenCommand {
         #[arg(long)]
         user: Option<String>,
     },
-    /// Refuse a token at every node from now on
+    /// Refuse a token at every node from now on; exits with 4 if a node has not confirmed that
     Revoke {
         /// The token's id, or the token itself
         #[arg(required_unless_present = "user", conflicts_with = "user")]
@@ -124,39 +125,49 @@ fn list_tokens(user: Option<&str>, context: &Context) -> anyhow::Result<()> {
     context.print(&reply, |text| text.extend(reply.tokens.iter().map(describe_token)))
 }
 
-fn send_revocation(resource: &str, name: &str, context: &Context) -> anyhow::Result<()> {
-    let (client, target) =
-        (context.create_client()?, format!("/v1/{resource}/{}", encode_url_text(name)));
-    Ok(context.block_on(client.call_json(Method::DELETE, &target, None::<&()>))?)
+/// Prints the revocation of `subject`, which `document` describes.
+fn report_revocation(
+    mut document: Value,
+    subject: &str,
+    nodes: &UnconfirmedNodes,
+    context: &Context,
+) -> anyhow::Result<ExitStatus> {
+    if !nodes.is_empty() {
+        document["unconfirmed_nodes"] = json!(nodes);
+    }
+    let verb = if nodes.is_empty() { "revoked" } else { "began to revoke" };
+    context.print(&document, |text| write_line(text, &format!("{verb} {subject}")))?;
+    Ok(report_unconfirmed(nodes, "accept a revoked token"))
 }
 
-fn revoke_user(user: &str, context: &Context) -> anyhow::Result<()> {
-    send_revocation("user-tokens", user, context)?;
+fn revoke_user(user: &str, context: &Context) -> anyhow::Result<ExitStatus> {
+    let nodes = context.block_on(context.create_client()?.revoke_tokens("user-tokens", user))?;
     let ids: Vec<_> =
         fetch_tokens(Some(user), context)?.into_iter().map(|t| t.identity.id).collect();
     ensure!(!ids.is_empty(), "user={user:?} has no known token; {UNKNOWN_TOKEN_REMEDY}");
-    context.print(&json!({"user": user, "revoked": ids}), |text| {
-        *text =
-            escape_text(&format!("revoked every token of {user}; {} were known", ids.len())) + "\n";
-    })
+    let subject = format!("every token of {user}; {} were known", ids.len());
+    report_revocation(json!({"user": user, "revoked": ids}), &subject, &nodes, context)
 }
 
-fn revoke_token(token_or_id: &str, context: &Context) -> anyhow::Result<()> {
+fn revoke_token(token_or_id: &str, context: &Context) -> anyhow::Result<ExitStatus> {
     let id = read_token_id(token_or_id.trim()).ok_or_else(|| {
         UsageError("the argument is neither a token nor a token id of 32 hex digits".into())
     })?;
-    send_revocation("tokens", &id, context)?;
+    let nodes = context.block_on(context.create_client()?.revoke_tokens("tokens", &id))?;
     let is_known = !id.eq_ignore_ascii_case(token_or_id.trim())
         || fetch_tokens(None, context)?.iter().any(|token| token.identity.id == id);
     ensure!(is_known, "token id={id} is unknown; {UNKNOWN_TOKEN_REMEDY}");
-    context.print(&json!({"revoked": id}), |text| *text = format!("revoked token id {id}\n"))
+    report_revocation(json!({"revoked": id}), &format!("token id {id}"), &nodes, context)
 }
 
-pub fn run_command(command: TokenCommand, context: &Context) -> anyhow::Result<()> {
+pub fn run_command(command: TokenCommand, context: &Context) -> anyhow::Result<ExitStatus> {
     match command {
-        TokenCommand::Create(arguments) => create_token(arguments, context),
-        TokenCommand::List { user } => list_tokens(user.as_deref(), context),
-        TokenCommand::Revoke { user: Some(user), .. } => revoke_user(&user, context),
-        TokenCommand::Revoke { token, .. } => revoke_token(&token.unwrap_or_default(), context),
+        TokenCommand::Create(arguments) => create_token(arguments, context)?,
+        TokenCommand::List { user } => list_tokens(user.as_deref(), context)?,
+        TokenCommand::Revoke { user: Some(user), .. } => return revoke_user(&user, context),
+        TokenCommand::Revoke { token, .. } => {
+            return revoke_token(&token.unwrap_or_default(), context);
+        }
     }
+    Ok(ExitStatus::Done)
 }

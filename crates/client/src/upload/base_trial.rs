@@ -7,8 +7,8 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use deltastore_delta::{
-    EncodeOptions, ReadAt, Signature, encode_delta, encode_from_signature, encode_snapshot,
-    has_compressed_streams, try_token_delta,
+    EncodeOptions, Encoding, ReadAt, Signature, encode_delta, encode_from_signature,
+    encode_snapshot, has_compressed_streams, refine_delta, try_token_delta, write_signature,
 };
 use deltastore_model::ContentHash;
 
@@ -30,6 +30,11 @@ const SAMPLE_BYTES: u64 = 16 << 10;
 const TINY_BYTES_MAX: u64 = 2 << 10;
 /// A longer delta is measured but not kept.
 const KEPT_BYTES_MAX: u64 = 64 << 20;
+/// A holder refines the delta of a larger target, and encodes a smaller one again.
+const REFINED_BYTES_MIN: u64 = 4 << 20;
+/// A delta is compared with another only if both are shorter than the size divided by this.
+const REFINED_DIVISOR: u64 = 8;
+const REFINED_RATIO_MAX: f64 = 1.05;
 /// A base that is not local is downloaded up to the first size, or for a compressed target, with
 /// which a signature shares few blocks, up to the second.
 const DOWNLOADED_BYTES_MAX: u64 = 256 << 10;
@@ -100,6 +105,25 @@ fn estimate_snapshot_bytes(content: &dyn ReadAt) -> io::Result<f64> {
     Ok(summary.encoded_bytes as f64 * size as f64 / samples.len() as f64)
 }
 
+/// Returns the delta that an edit in place would send, if the holder would store that in clearly fewer
+/// bytes than `delta`. Either can be a quarter longer, since the refinement keeps their long copies.
+fn find_better_delta(base: &dyn ReadAt, target: &dyn ReadAt, delta: &[u8]) -> Option<Vec<u8>> {
+    let (options, mut signature) = (EncodeOptions::default(), Vec::new());
+    write_signature(base, &mut signature).ok()?;
+    let mut output = BoundedWriter::new(target.get_length() / REFINED_DIVISOR);
+    encode_from_signature(&Signature::parse(&signature).ok()?, target, &options, &mut output)
+        .ok()?;
+    let measure_refined = |delta: &[u8]| {
+        let delta = Encoding::open(Arc::new(delta.to_vec())).ok()?;
+        Some(
+            refine_delta(&delta, base, target, &options, &mut io::sink()).ok()?.encoded_bytes
+                as f64,
+        )
+    };
+    let other = output.bytes?;
+    (measure_refined(delta)? > REFINED_RATIO_MAX * measure_refined(&other)?).then_some(other)
+}
+
 /// Returns a delta that is at most `ratio_max` of the compressed `target`, if it finds one.
 fn encode_short_delta(
     base: &BaseData,
@@ -121,7 +145,11 @@ fn encode_short_delta(
                 return Some(output);
             }
             output = BoundedWriter::new(length_max);
-            encode_delta(base, target, &options, &mut output).ok()?
+            let summary = encode_delta(base, target, &options, &mut output).ok()?;
+            let is_small_edit = size > REFINED_BYTES_MIN && output.length < size / REFINED_DIVISOR;
+            let delta = output.bytes.as_deref().filter(|_| is_small_edit);
+            output.bytes = delta.and_then(|d| find_better_delta(base, target, d)).or(output.bytes);
+            summary
         }
     };
     let new_bytes = size - summary.copied_bytes;

@@ -100,7 +100,7 @@ impl CatalogReader {
         Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, list).await?)
     }
 
-    /// Yields the files with `prefix` on each replica of its depot, ready or not, at every site that
+    /// Yields the files with `prefix`, deleted or not, on each replica of its depot, ready or not, at every site that
     /// is not marked lost. It needs no quorum, so each list may lack acknowledged saves.
     pub fn list_replica_files(
         self: &Arc<Self>,
@@ -127,7 +127,7 @@ impl CatalogReader {
                 prefix: prefix.clone(),
                 after: files.last().map(|file| get_folded_path(file).to_owned()),
                 limit: PAGE_ENTRY_COUNT_MAX,
-                includes_deleted: false,
+                includes_deleted: true,
                 directory_depth: None,
             };
             let request = ListFiles { query, positions: BTreeMap::from([(partition, position)]) };

@@ -83,6 +83,7 @@ impl Request for ReadLinks {
 
     async fn serve(self, reader: &Arc<ContentReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let Self { name, index, .. } = self;
+        reader.check_purge(name)?;
         if self.fetches_if_absent {
             reader.start_fetch(view, name);
             if let Selection::Cheapest(expected) = &self.selection

@@ -78,6 +78,7 @@ impl Request for ReadPart {
 impl ReadPart {
     async fn read_locally(self, reader: &Arc<ContentReader>, view: &View) -> Outcome<(Bytes, u8)> {
         let Self { name, index, fetches_if_absent } = self;
+        reader.check_purge(name)?;
         let (key, hash) = name.get_id();
         if fetches_if_absent {
             reader.start_fetch(view, name);
@@ -165,6 +166,15 @@ impl ContentReader {
         let parts =
             stream::iter([Ok(first)]).chain(rest).zip(stream::iter(first_index..)).map(check_part);
         Ok(ContentStream { depth, parts: parts.boxed() })
+    }
+
+    /// Refuses a request of a node that has not yet heard of a purge.
+    pub(super) fn check_purge(&self, name: ContentName) -> Result<()> {
+        if !self.purged.contains(name.get_id()) {
+            return Ok(());
+        }
+        let message = format!("hash={} is purged; use another version", name.content.hash);
+        Err(ErrorCode::Purged.with_message(message))
     }
 
     fn check_hash(&self, name: ContentName, actual: ContentHash) -> Result<()> {

@@ -7,6 +7,7 @@ use deltastore_runtime::RequestHandler;
 use futures::future::BoxFuture;
 
 use super::startup::Node;
+use crate::announcement::AnnounceRecords;
 use crate::audit::RunPass;
 use crate::catalog::{
     ExportLog, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListFiles, RepairFrom,
@@ -21,7 +22,6 @@ use crate::content::{
 use crate::depot_log::{FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand};
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
-use crate::purge::AnnouncePurge;
 use crate::repair::{AcceptHandoff, CompareInventory, CompareSlots};
 use crate::replica::GetGeneration;
 use crate::replication::{
@@ -121,7 +121,7 @@ define_request_kinds! {
     83 => FindChangesById at records.trees,
     84 => HasUnnumbered at records.trees,
     88 => SelectNumbered at records.trees,
-    100 => AnnouncePurge at services.operations.purges,
+    100 => AnnounceRecords at services.operations.announcer,
     101 => SearchHashes at records.catalog_reader,
     102 => ExportLog at records.catalog_reader,
     103 => RunRestoreAction at services.operations.restorer,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::components::{CatalogComponents, ContentComponents, CoreComponents, create_component};
+use crate::announcement::Announcer;
 use crate::content::ExpiryWorker;
 use crate::purge::{Eraser, ErasureWorker, PurgeLoader, Purges, UnnamedContents, UnnamedWorker};
 use crate::restore::Restorer;
@@ -10,6 +11,7 @@ use crate::save::SaveCoordinator;
 use crate::worker::Workers;
 
 pub(super) struct OperationComponents {
+    pub announcer: Arc<Announcer>,
     pub purges: Arc<Purges>,
     pub eraser: Arc<Eraser>,
     pub unnamed: Arc<UnnamedContents>,
@@ -29,10 +31,11 @@ impl OperationComponents {
             content;
         let transfers =
             ExpiryWorker::new(executor.clone(), payloads.clone(), uploads.clone(), pushes.clone());
+        let announcer = create_component!(Announcer, [rpc, purged, catalog_reader]);
         Self {
             purges: create_component!(
                 Purges,
-                [executor, rpc, purged, catalog_reader, depot_log, coordinator]
+                [executor, purged, catalog_reader, depot_log, coordinator, announcer]
             ),
             eraser: create_component!(Eraser, [executor, store, purged, holder], transfers),
             unnamed: create_component!(UnnamedContents, [executor, rpc, store]),
@@ -40,6 +43,7 @@ impl OperationComponents {
                 Restorer,
                 [rpc, catalog, purged, replicator, holder, payloads, exporter, fetcher]
             ),
+            announcer,
         }
     }
 

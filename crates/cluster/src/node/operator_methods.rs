@@ -1,13 +1,17 @@
-//! The public methods of a node for purges, backups and restores.
+//! The public methods of a node for purges, revocations, backups and restores.
 
 use deltastore_model::api::{
     ChangeExportRequest, LogExport, LogExportRequest, PurgeDocument, PurgePreview, RestoreRequest,
-    RestoredContent,
+    RestoredContent, UnconfirmedNodes,
 };
-use deltastore_model::{ChangeRecord, ContentHash, Result, StorageKey, Version};
-use deltastore_store::Blob;
+use deltastore_model::{ChangeRecord, ContentHash, FilePath, Result, StorageKey, Version};
+use deltastore_store::{Blob, ContentInfo};
+use tokio::time::Instant;
 
 use super::startup::Node;
+use crate::announcement::RecordObserver;
+use crate::api::HolderChains;
+use crate::purge::PurgeTarget;
 
 impl Node {
     /// Fails until this node has read the purges once since its start.
@@ -30,24 +34,66 @@ impl Node {
         hash.is_some_and(|hash| self.core.purged.contains((key, hash)))
     }
 
-    /// Returns a page of what `purge_versions` would erase.
     pub async fn preview_purge(
         &self,
         versions: &[Version],
         cursor: Option<&str>,
     ) -> Result<PurgePreview> {
-        self.services.operations.purges.preview_purge(versions, cursor).await
+        self.preview_target(&PurgeTarget::from_versions(versions)?, cursor).await
     }
 
-    /// Erases the contents of `versions`, and so of every version that shares one, at every site.
-    /// Returns once that is durable and the nodes that answer refuse them; erasure follows.
     pub async fn purge_versions(
         &self,
         versions: &[Version],
         author: &str,
         reason: &str,
     ) -> Result<PurgeDocument> {
-        self.services.operations.purges.purge_versions(versions, author, reason).await
+        self.purge_contents(&PurgeTarget::from_versions(versions)?, author, reason).await
+    }
+
+    /// Returns a page of the versions that `purge_contents` would erase.
+    pub async fn preview_target(
+        &self,
+        target: &PurgeTarget,
+        cursor: Option<&str>,
+    ) -> Result<PurgePreview> {
+        self.services.operations.purges.preview_purge(target, cursor).await
+    }
+
+    /// Erases contents at every site, for every version that shares one. Returns once that is
+    /// durable and the nodes that answer refuse them; erasure follows.
+    pub async fn purge_contents(
+        &self,
+        target: &PurgeTarget,
+        author: &str,
+        reason: &str,
+    ) -> Result<PurgeDocument> {
+        self.services.operations.purges.purge_contents(target, author, reason).await
+    }
+
+    /// Returns what each reachable node stores under `key`.
+    pub async fn inspect_key(&self, key: StorageKey) -> Vec<HolderChains> {
+        self.services.inspector.inspect_keys([key].into()).await
+    }
+
+    /// Returns what the first holder of this site that answers stores under `key`.
+    pub async fn list_contents(&self, key: StorageKey) -> Result<Vec<ContentInfo>> {
+        self.services.inspector.list_contents(key).await
+    }
+
+    /// Sets what receives the records of `announce_records` at this node. Only the first call counts.
+    pub fn set_record_observer(&self, observer: RecordObserver) {
+        let _ = self.services.operations.announcer.observer.set(observer);
+    }
+
+    /// Passes the `paths` of acknowledged records to the observer of every node, for a request that
+    /// began at `start_time`.
+    pub async fn announce_records(
+        &self,
+        paths: Vec<FilePath>,
+        start_time: Instant,
+    ) -> UnconfirmedNodes {
+        self.services.operations.announcer.announce_records(paths, start_time).await
     }
 
     pub async fn list_purges(&self) -> Result<Vec<PurgeDocument>> {

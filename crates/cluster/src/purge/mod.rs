@@ -5,5 +5,6 @@ mod records;
 mod unnamed;
 
 pub(crate) use erasure::{Eraser, ErasureWorker};
-pub(crate) use records::{AnnouncePurge, PurgeLoader, Purges};
+pub use records::PurgeTarget;
+pub(crate) use records::{PurgeLoader, Purges};
 pub(crate) use unnamed::{UnnamedContents, UnnamedWorker};

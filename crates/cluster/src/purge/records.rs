@@ -12,20 +12,19 @@ use deltastore_model::api::{
     create_purge_path, create_purge_prefix, describe_purges, parse_purge_path,
 };
 use deltastore_model::{
-    ChangeHeader, ChangeId, ErrorCode, IdempotencyKey, NumberQuery, Result, Version,
+    ChangeHeader, ChangeId, ErrorCode, FilePath, IdempotencyKey, NumberQuery, Result, Version,
 };
 use derive_new::new;
-use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::announcement::Announcer;
 use crate::api::{EntryRequest, EntrySource, ListRequest};
 use crate::catalog::CatalogReader;
 use crate::content::{ContentId, ContentName};
 use crate::depot_log::DepotLog;
 use crate::executor::Executor;
 use crate::purged_contents::PurgedContents;
-use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, Rpc, View};
+use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT};
 use crate::save::SaveCoordinator;
 use crate::worker::{Worker, WorkerState};
 
@@ -33,52 +32,46 @@ use crate::worker::{Worker, WorkerState};
 const POLL_INTERVAL: Duration = Duration::from_secs(4);
 const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// States that the record of a purge of these contents has a number.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct AnnouncePurge(BTreeSet<ContentId>);
-
-impl Request for AnnouncePurge {
-    type Handler = Purges;
-    type Reply = ();
-
-    async fn serve(self, purges: &Arc<Purges>, _: &Arc<View>) -> Outcome<()> {
-        purges.purged.add_durable(self.0);
-        Ok(())
-    }
-}
 
 /// Writes and reads the records of purges.
 #[derive(new)]
 pub(crate) struct Purges {
     executor: Arc<Executor>,
-    rpc: Arc<Rpc>,
     purged: Arc<PurgedContents>,
     catalog_reader: Arc<CatalogReader>,
     depot_log: Arc<DepotLog>,
     coordinator: Arc<SaveCoordinator>,
+    announcer: Arc<Announcer>,
 }
 
-/// Returns the contents of `versions` that a purge erases, which excludes the empty one.
-fn list_content_ids(versions: &[Version]) -> Result<BTreeSet<ContentId>> {
-    let names = versions.iter().filter_map(ContentName::from_version);
-    let ids = BTreeSet::from_iter(names.filter(|name| name.content.size > 0).map(|n| n.get_id()));
-    if ids.is_empty() {
-        let message =
-            "versions names only deletions and empty contents, which have nothing to purge";
-        return Err(ErrorCode::InvalidRequest.with_message(message));
+/// What a purge erases.
+pub struct PurgeTarget {
+    /// For the record.
+    pub path: FilePath,
+    pub ids: BTreeSet<ContentId>,
+}
+
+impl PurgeTarget {
+    /// Takes the contents of `versions`, but not the empty one.
+    pub fn from_versions(versions: &[Version]) -> Result<Self> {
+        let names = versions.iter().filter_map(ContentName::from_version);
+        let names = names.filter(|name| name.content.size > 0);
+        let ids = BTreeSet::from_iter(names.map(|name| name.get_id()));
+        if ids.is_empty() {
+            let message =
+                "versions names only deletions and empty contents, which have nothing to purge";
+            return Err(ErrorCode::InvalidRequest.with_message(message));
+        }
+        Ok(Self { path: versions[0].entry.path.clone(), ids })
     }
-    Ok(ids)
 }
 
 impl Purges {
     pub async fn preview_purge(
         &self,
-        versions: &[Version],
+        PurgeTarget { ids, .. }: &PurgeTarget,
         cursor: Option<&str>,
     ) -> Result<PurgePreview> {
-        let ids = list_content_ids(versions)?;
         let hashes = ids.iter().map(|&(_, hash)| hash).collect();
         let (found, next_cursor) = self.catalog_reader.search_hashes(hashes, cursor).await?;
         let mut preview = PurgePreview { next_cursor, ..Default::default() };
@@ -94,15 +87,14 @@ impl Purges {
         Ok(preview)
     }
 
-    /// Returns once the record has a number, and the nodes that answer refuse the contents.
-    pub async fn purge_versions(
+    /// Returns once the record has a number, and all but the `unconfirmed_nodes` refuse the contents.
+    pub async fn purge_contents(
         &self,
-        versions: &[Version],
+        PurgeTarget { path, ids }: &PurgeTarget,
         author: &str,
         reason: &str,
     ) -> Result<PurgeDocument> {
-        let (ids, deadline) = (list_content_ids(versions)?, Instant::now() + REQUEST_TIMEOUT);
-        let path = format!("{:.250}", versions[0].entry.path);
+        let (path, start_time) = (format!("{path:.250}"), Instant::now());
         let create_entry = |&id: &ContentId| EntryRequest {
             path: create_purge_path(id),
             parents: Vec::new(),
@@ -121,24 +113,19 @@ impl Purges {
         let Version { change_id, entry, .. } = &saved[0].version;
         let number =
             self.depot_log.locate_number(entry.path.get_depot(), NumberQuery::Change(*change_id));
-        if let Err(failure) =
-            timeout_at(deadline, number).await.unwrap_or(Err(Failure::from_timeout()))
+        if let Err(failure) = timeout_at(start_time + REQUEST_TIMEOUT, number)
+            .await
+            .unwrap_or(Err(Failure::from_timeout()))
         {
             return Err(ErrorCode::OutcomeUnknown.with_message(format!(
                 "the purge is recorded, and erasure starts when a majority of sites has confirmed \
                  it ({failure}); run it again to check"
             )));
         }
-        let (view, request) = (self.rpc.get_view(), AnnouncePurge(ids));
-        let mut calls = Vec::new();
-        for peer in view.get_all_peers() {
-            calls.push(timeout(
-                ANNOUNCEMENT_TIMEOUT,
-                self.rpc.call_peer(&view, &peer, request.clone()),
-            ));
-        }
-        join_all(calls).await;
-        Ok(describe_purges(saved.into_iter().map(|saved| saved.version)).swap_remove(0))
+        let paths = ids.iter().copied().map(create_purge_path).collect();
+        let unconfirmed_nodes = self.announcer.announce_records(paths, start_time).await;
+        let purge = describe_purges(saved.into_iter().map(|saved| saved.version)).swap_remove(0);
+        Ok(PurgeDocument { unconfirmed_nodes, ..purge })
     }
 
     pub async fn list_purges(&self) -> Result<Vec<PurgeDocument>> {

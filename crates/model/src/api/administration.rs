@@ -224,6 +224,19 @@ pub struct Identity {
     pub issued: Option<Timestamp>,
 }
 
+/// By site, the nodes that have not confirmed that they enforce a purge or a revocation. They do so
+/// once they are connected again. The same request asks them again.
+pub type UnconfirmedNodes = std::collections::BTreeMap<Name, Vec<Name>>;
+
+/// With this `Prefer` header, a revocation gives 200 and a `RevocationReply` in place of 204.
+pub const REPRESENTATION_PREFERENCE: &str = "return=representation";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct RevocationReply {
+    /// The nodes that may still accept the tokens.
+    pub unconfirmed_nodes: UnconfirmedNodes,
+}
+
 /// The reply of `GET /v1/tokens`: the tokens that a node created, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TokenListReply {

@@ -38,7 +38,8 @@ pub struct ChangeExportRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ContentExportRequest {
     pub version: Version,
-    pub base: Option<Version>,
+    /// A content with the storage key of `version`.
+    pub base: Option<ContentHash>,
 }
 
 /// The query of `PUT /v1/restore/content`, whose body is a snapshot, or a delta against `base`.
@@ -70,10 +71,7 @@ pub enum RestoreStep {
     /// Makes an empty cluster refuse saves and stop numbering, until `Finish`.
     Begin,
     /// Stores changes, parents first, and then entries that name only stored changes.
-    Apply {
-        changes: Vec<ChangeRecord>,
-        entries: Vec<(Partition, LogEntry)>,
-        progress: u64,
-    },
-    Finish,
+    Apply { changes: Vec<ChangeRecord>, entries: Vec<(Partition, LogEntry)>, progress: u64 },
+    /// Unless `keeps_tokens`, it first revokes every earlier token but that of the request.
+    Finish { keeps_tokens: bool },
 }

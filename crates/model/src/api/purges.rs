@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{VersionDocument, convert_time};
+use super::{UnconfirmedNodes, VersionDocument, convert_time};
 use crate::{ChangeId, ContentHash, FilePath, PathPrefix, StorageKey, Version, VersionId};
 
 /// Has a deletion named `STORAGE_KEY/HASH` for each purged content. Its change is the purge.
@@ -34,7 +34,11 @@ pub fn parse_purge_path(path: &FilePath) -> Option<(StorageKey, ContentHash)> {
 #[serde(deny_unknown_fields)]
 pub struct PurgePreviewRequest {
     pub path: String,
+    #[serde(default)]
     pub versions: Vec<VersionId>,
+    /// See `PurgeRequest`.
+    #[serde(default)]
+    pub hashes: Vec<ContentHash>,
     /// The `next_cursor` of the previous page.
     pub cursor: Option<String>,
 }
@@ -55,7 +59,12 @@ pub struct PurgePreview {
 #[serde(deny_unknown_fields)]
 pub struct PurgeRequest {
     pub path: String,
+    #[serde(default)]
     pub versions: Vec<VersionId>,
+    /// In place of `versions`: contents that a node stores under a storage key of `path`, such as
+    /// those of failed saves, which no version names.
+    #[serde(default)]
+    pub hashes: Vec<ContentHash>,
     #[serde(default)]
     pub reason: String,
 }
@@ -70,6 +79,9 @@ pub struct PurgeDocument {
     pub time: Timestamp,
     /// The hashes of the purged contents.
     pub hashes: Vec<ContentHash>,
+    /// In the reply to `POST /v1/purges`: the nodes that may still serve the contents.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unconfirmed_nodes: UnconfirmedNodes,
 }
 
 /// The reply of `GET /v1/purges`, oldest first.
@@ -90,6 +102,7 @@ pub fn describe_purges(records: impl IntoIterator<Item = Version>) -> Vec<PurgeD
             reason: record.message.clone(),
             time: convert_time(record.get_time_us()),
             hashes: Vec::new(),
+            unconfirmed_nodes: UnconfirmedNodes::new(),
         };
         purges.entry(record.change_id).or_insert_with(create_purge).hashes.push(hash);
     }

@@ -12,32 +12,34 @@ use deltastore_store::ContentInput;
 /// Has a file for each issued token, whose message is the token's identity in JSON.
 const ISSUED_DIRECTORY: &str = "tokens/";
 
-/// Saves an empty file for each of `names`, as one change.
-pub async fn save_records(
+/// Saves an empty file, and returns its path.
+pub async fn save_record(
     node: &Arc<Node>,
     author: &str,
     message: &str,
-    names: &[String],
-) -> Result<()> {
+    name: &str,
+) -> Result<FilePath> {
     let header = ChangeHeader {
-        idempotency_key: IdempotencyKey::compute(names.concat().as_bytes()),
+        idempotency_key: IdempotencyKey::compute(name.as_bytes()),
         author: author.into(),
         message: message.into(),
         authored_time_us: None,
     };
-    let create_entry = |name: &String| {
-        let path = FilePath::create_system_path(name)?;
-        let input = ContentInput::Raw(Bytes::new().into());
-        let source = EntrySource::Upload(Upload {
-            input,
-            expected_hash: None,
-            copied_from: None,
-            stream: None,
-            can_resend: false,
-        });
-        Ok(EntryRequest { path, parents: Vec::new(), attributes: BTreeMap::new(), source })
+    let source = EntrySource::Upload(Upload {
+        input: ContentInput::Raw(Bytes::new().into()),
+        expected_hash: None,
+        copied_from: None,
+        stream: None,
+        can_resend: false,
+    });
+    let path = FilePath::create_system_path(name)?;
+    let entry = EntryRequest {
+        path: path.clone(),
+        parents: Vec::new(),
+        attributes: BTreeMap::new(),
+        source,
     };
-    node.save_change(header, names.iter().map(create_entry).collect::<Result<_>>()?).await.map(drop)
+    node.save_change(header, vec![entry]).await.map(|_| path)
 }
 
 /// Returns the files under `prefix`, and the cursor of later changes.
@@ -50,7 +52,7 @@ pub async fn list_records(
         prefix: prefix.clone(),
         cursor: None,
         limit: PAGE_ENTRY_COUNT_DEFAULT,
-        includes_deleted: false,
+        includes_deleted: true,
     };
     loop {
         let page = node.list_files(request.clone()).await?;
@@ -64,7 +66,9 @@ pub async fn list_records(
 
 pub async fn record_token(node: &Arc<Node>, author: &str, identity: &Identity) -> Result<()> {
     let message = serde_json::to_string(identity).expect("an identity is serializable");
-    save_records(node, author, &message, &[format!("{ISSUED_DIRECTORY}{}", identity.id)]).await
+    save_record(node, author, &message, &format!("{ISSUED_DIRECTORY}{}", identity.id))
+        .await
+        .map(drop)
 }
 
 /// Returns each recorded token with the user who created it, oldest first.

@@ -1,23 +1,30 @@
-//! The revoked tokens: one empty file for each in the system depot, polled by every node.
+//! The revoked tokens: files in the system depot, announced to every node and polled by each.
 //!
-//! A file is named `TOKEN_ID`, or `USER_HASH/TIME_NS` for all tokens of a user until that time.
+//! | name | revokes |
+//! |---|---|
+//! | `TOKEN_ID` | that token |
+//! | `USER_HASH/TIME_NS` | all tokens of a user until that time |
+//! | `restore-SECRET_ID/TIME_NS/TOKEN_ID` | all tokens of one secret until that time, but that one |
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_cluster::Node;
-use deltastore_model::api::{Identity, PAGE_ENTRY_COUNT_DEFAULT};
-use deltastore_model::{Error, ErrorCode, FileHeads, PathPrefix, Result};
+use deltastore_model::api::{Identity, PAGE_ENTRY_COUNT_DEFAULT, UnconfirmedNodes};
+use deltastore_model::{
+    Change, ChangeHeader, ChangeRecord, Entry, Error, ErrorCode, FileHeads, FilePath, PathPrefix,
+    Result, Stamp,
+};
 use futures::StreamExt;
 use jiff::{SignedDuration, Timestamp};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::records::{list_records, save_records};
+use super::records::{list_records, save_record};
 use super::rights::parse_token_id;
-use super::{Principal, TokenId};
+use super::{ClusterSecret, Principal, TokenId};
 
 const DIRECTORY: &str = "revocations/";
 /// How long a request waits for the first load after a start.
@@ -29,6 +36,10 @@ const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Revocations {
+    /// The start of the names of the restores that concern this cluster's secret.
+    restore_directory: String,
+    /// The time of each such restore, and the token that it has left valid.
+    restores: RwLock<HashSet<(Timestamp, TokenId)>>,
     ids: RwLock<HashSet<TokenId>>,
     /// The issue time through which tokens are revoked, by the hash of their user.
     user_times: RwLock<HashMap<blake3::Hash, Timestamp>>,
@@ -44,12 +55,21 @@ fn create_prefix() -> PathPrefix {
 
 fn create_load_error() -> Error {
     ErrorCode::Unavailable.with_message(
-        "this node has not read the revoked tokens since it started; retry, or see blocked_on in \
-         /v1/status",
+        "this node has not read the revoked tokens since it started; retry, or see \
+         `deltastore cluster status` at another node",
     )
 }
 
+fn parse_time(time_ns: &str) -> Option<Timestamp> {
+    Timestamp::from_nanosecond(time_ns.parse().ok()?).ok()
+}
+
 impl Revocations {
+    pub fn new(secret: &ClusterSecret) -> Self {
+        let restore_directory = format!("restore-{:.32}/", secret.mask_value(b"restore").to_hex());
+        Self { restore_directory, ..Self::default() }
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.loaded.initialized()
     }
@@ -98,13 +118,16 @@ impl Revocations {
 
     /// Returns an issue time that no known revocation of `user` covers, even if this clock is slow.
     pub fn choose_issue_time(&self, user: &str) -> Timestamp {
-        let earliest = self.get_user_time(user).unwrap_or_default() + SignedDuration::from_nanos(1);
-        Timestamp::now().max(earliest)
+        let restore_time = self.restores.read().iter().map(|&(time, _)| time).max();
+        let latest = self.get_user_time(user).max(restore_time).unwrap_or_default();
+        Timestamp::now().max(latest + SignedDuration::from_nanos(1))
     }
 
     pub fn is_revoked(&self, principal: &Principal) -> bool {
         let Identity { grant, issued, .. } = &principal.identity;
+        let covers_token = |&(time, id): &_| *issued <= Some(time) && id != principal.token_id;
         self.ids.read().contains(&principal.token_id)
+            || self.restores.read().iter().any(covers_token)
             || self.get_user_time(&grant.user).is_some_and(|time| *issued <= Some(time))
     }
 
@@ -118,23 +141,26 @@ impl Revocations {
         Ok(())
     }
 
-    async fn save_revocations(
+    /// Saves a revocation at two sites, and applies it at every node that answers.
+    async fn save_revocation(
         &self,
         node: &Arc<Node>,
         author: &str,
-        names: &[String],
-    ) -> Result<()> {
-        let names: Vec<_> = names.iter().map(|name| format!("{DIRECTORY}{name}")).collect();
-        save_records(node, author, "", &names).await?;
-        for name in &names {
-            self.insert_name(name);
-        }
-        Ok(())
+        name: &str,
+    ) -> Result<UnconfirmedNodes> {
+        let start_time = Instant::now();
+        let path = save_record(node, author, "", &format!("{DIRECTORY}{name}")).await?;
+        self.insert_path(&path);
+        Ok(node.announce_records(vec![path], start_time).await)
     }
 
-    /// Saves the revocation at two sites, and applies it at this node.
-    pub async fn revoke_token(&self, node: &Arc<Node>, author: &str, id: &str) -> Result<()> {
-        self.save_revocations(node, author, &[hex::encode(parse_token_id(id)?)]).await
+    pub async fn revoke_token(
+        &self,
+        node: &Arc<Node>,
+        author: &str,
+        id: &str,
+    ) -> Result<UnconfirmedNodes> {
+        self.save_revocation(node, author, &hex::encode(parse_token_id(id)?)).await
     }
 
     /// Like `revoke_token`, for every token of `user` that was issued until `time`.
@@ -144,16 +170,61 @@ impl Revocations {
         author: &str,
         user: &str,
         time: Timestamp,
-    ) -> Result<()> {
+    ) -> Result<UnconfirmedNodes> {
         let name = format!("{}/{}", blake3::hash(user.as_bytes()), time.as_nanosecond());
-        self.save_revocations(node, author, &[name]).await
+        self.save_revocation(node, author, &name).await
     }
 
-    fn insert_name(&self, name: &str) -> Option<()> {
-        let name = name.strip_prefix(DIRECTORY)?;
-        if let Some((user_hash, time_ns)) = name.split_once('/') {
-            let time = Timestamp::from_nanosecond(time_ns.parse().ok()?).ok()?;
-            let mut user_times = self.user_times.write();
+    /// Returns a change that revokes every present token but that of `principal`. A backup lacks the
+    /// revocations that followed it, so a restore cannot tell which tokens are valid.
+    pub fn create_restore_record(
+        &self,
+        node: &Node,
+        principal: &Principal,
+    ) -> Result<ChangeRecord> {
+        let (time, directory, id) =
+            (Timestamp::now(), &self.restore_directory, &principal.identity.id);
+        let name = format!("{DIRECTORY}{directory}{}/{id}", time.as_nanosecond());
+        let path = FilePath::create_system_path(&name)?;
+        let header = ChangeHeader {
+            idempotency_key: Default::default(),
+            author: principal.get_user().into(),
+            message: "".into(),
+            authored_time_us: None,
+        };
+        let entry = Entry {
+            storage_key: path.compute_storage_key(),
+            path,
+            parents: Vec::new(),
+            content: None,
+            copied_from: None,
+            attributes: Default::default(),
+        };
+        let stamp =
+            Stamp { time_us: time.as_microsecond() as u64, site: node.get_site_name().clone() };
+        Ok(ChangeRecord { change: Change::new(header, vec![entry])?.into(), stamp })
+    }
+
+    /// Makes every node of the active sites apply the revocations that a restore has stored.
+    pub async fn announce_all(&self, node: &Arc<Node>) -> Result<()> {
+        let (start_time, files) = (Instant::now(), list_records(node, &create_prefix()).await?.0);
+        let paths = files.iter().map(|file| file.get_path().clone()).collect();
+        match node.announce_records(paths, start_time).await.into_values().flatten().next() {
+            None => Ok(()),
+            Some(name) => Err(ErrorCode::Unavailable.with_message(format!(
+                "the restore needs node={name}, which has not read the revoked tokens; run it again"
+            ))),
+        }
+    }
+
+    /// Applies the record `path`, if it is a revocation.
+    pub fn insert_path(&self, path: &FilePath) -> Option<()> {
+        let name = path.get_system_name()?.strip_prefix(DIRECTORY)?;
+        if let Some(name) = name.strip_prefix(&self.restore_directory) {
+            let (time_ns, id) = name.split_once('/')?;
+            self.restores.write().insert((parse_time(time_ns)?, parse_token_id(id).ok()?));
+        } else if let Some((user_hash, time_ns)) = name.split_once('/') {
+            let (time, mut user_times) = (parse_time(time_ns)?, self.user_times.write());
             let latest = user_times.entry(user_hash.parse().ok()?).or_insert(time);
             *latest = time.max(*latest);
         } else {
@@ -163,9 +234,7 @@ impl Revocations {
     }
 
     fn insert_files(&self, files: &[FileHeads]) {
-        for name in files.iter().filter_map(|file| file.get_path().get_system_name()) {
-            self.insert_name(name);
-        }
+        files.iter().for_each(|file| _ = self.insert_path(file.get_path()));
     }
 
     /// Reads the whole list and returns the cursor of later changes.

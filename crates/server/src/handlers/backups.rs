@@ -1,8 +1,10 @@
 //! The requests of `deltastore backup`, whose bodies are in postcard.
 
 use bytes::Bytes;
-use deltastore_model::Result;
-use deltastore_model::api::{ContentExportRequest, JSON_BODY_BYTES_MAX, RestoredContent};
+use deltastore_model::api::{
+    ContentExportRequest, JSON_BODY_BYTES_MAX, RestoreRequest, RestoreStep, RestoredContent,
+};
+use deltastore_model::{Content, Result};
 use deltastore_store::DeltaKinds;
 use hyper::StatusCode;
 use serde::Serialize;
@@ -10,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::downloads::{reserve_encoding_memory, send_blob};
 use crate::http::*;
-use crate::service::Call;
+use crate::service::{Call, Service};
 
 /// The memory of the decoded records and of their messages, for each byte of a body.
 const MEMORY_FACTOR: usize = 8;
@@ -41,13 +43,28 @@ pub async fn export_changes(call: &mut Call) -> HandlerResult {
 pub async fn export_content(call: &mut Call) -> HandlerResult {
     let ContentExportRequest { version, base } = read_request(call).await?;
     reserve_encoding_memory(call, &version)?;
+    // An export uses only the storage key and the hash of its base.
+    let base = base.map(|hash| {
+        let mut base = version.clone();
+        base.entry.content = Some(Content { hash, size: 0 });
+        base
+    });
     let export = call.service.node.export_delta(&version, base.as_ref(), DeltaKinds::PlainOrToken);
     send_blob(call, &version, export.await?.blob).await
 }
 
 pub async fn run_restore_step(call: &mut Call) -> HandlerResult {
-    let request = read_request(call).await?;
-    reply_binary(&call.service.node.run_restore_step(request).await?)
+    let request: RestoreRequest = read_request(call).await?;
+    let Service { node, revocations, .. } = &*call.service;
+    if let RestoreStep::Finish { keeps_tokens } = request.step {
+        if !keeps_tokens {
+            let changes = vec![revocations.create_restore_record(node, &call.principal)?];
+            let step = RestoreStep::Apply { changes, entries: Vec::new(), progress: 0 };
+            node.run_restore_step(RestoreRequest { id: request.id, step }).await?;
+        }
+        revocations.announce_all(node).await?;
+    }
+    reply_binary(&node.run_restore_step(request).await?)
 }
 
 pub async fn restore_content(call: &mut Call) -> HandlerResult {

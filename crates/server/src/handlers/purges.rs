@@ -1,8 +1,11 @@
 //! Previewing, making and listing purges.
 
+use std::collections::{BTreeSet, HashSet};
+
+use deltastore_cluster::{Node, PurgeTarget};
 use deltastore_model::api::{PurgeListReply, PurgePreviewRequest, PurgeRequest};
 use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
-use deltastore_model::{ErrorCode, FilePath, Result, Version, VersionId};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, VersionId};
 use hyper::StatusCode;
 
 use crate::http::*;
@@ -11,30 +14,63 @@ use crate::service::Call;
 /// Holds the ids of as many versions as one purge may name.
 const BODY_BYTES_MAX: usize = 8 << 20;
 
-async fn find_versions(call: &Call, path: &str, ids: Vec<VersionId>) -> Result<Vec<Version>> {
-    let (path, count) = (FilePath::parse(path)?, ids.len());
-    if count > CHANGE_ENTRY_COUNT_MAX {
-        let message =
-            format!("version_count={count} exceeds the limit of {CHANGE_ENTRY_COUNT_MAX}");
-        return Err(ErrorCode::TooLarge.with_message(message));
+/// Returns the contents with `hashes` that are stored or purged under a storage key of `path`.
+async fn find_contents(node: &Node, path: FilePath, hashes: &[ContentHash]) -> Result<PurgeTarget> {
+    let heads = match node.get_heads(&path).await {
+        Err(error) if error.code == ErrorCode::NotFound => Vec::new(),
+        heads => heads?,
+    };
+    let keys = heads.iter().map(|head| head.entry.storage_key).chain([path.compute_storage_key()]);
+    let mut ids = BTreeSet::new();
+    for key in BTreeSet::from_iter(keys) {
+        let infos = node.inspect_key(key).await.into_iter().flat_map(|chains| chains.contents);
+        let stored: HashSet<_> =
+            infos.filter(|info| info.content.size > 0).map(|info| info.content.hash).collect();
+        let is_known =
+            |hash: &&ContentHash| stored.contains(hash) || node.is_purged(key, Some(**hash));
+        ids.extend(hashes.iter().filter(is_known).map(|&hash| (key, hash)));
     }
-    if ids.is_empty() {
-        return Err(create_request_error("versions is empty; name the versions from the log"));
+    let found = HashSet::<_>::from_iter(ids.iter().map(|&(_, hash)| hash));
+    match hashes.iter().find(|hash| !found.contains(hash)) {
+        None => Ok(PurgeTarget { path, ids }),
+        Some(hash) => Err(ErrorCode::NotFound.with_message(format!(
+            "no reachable node stores hash={hash} for path={path:?}; see `deltastore inspect`, \
+             also of the file that it was copied from"
+        ))),
     }
-    let requests = Vec::from_iter(ids.into_iter().map(|id| (path.clone(), id)));
-    call.service.node.get_versions(&requests).await.into_iter().collect()
+}
+
+async fn find_target(
+    call: &Call,
+    path: &str,
+    ids: Vec<VersionId>,
+    hashes: &[ContentHash],
+) -> Result<PurgeTarget> {
+    let (node, path) = (&call.service.node, FilePath::parse(path)?);
+    check_limit("version_count", (ids.len() + hashes.len()) as u64, CHANGE_ENTRY_COUNT_MAX as u64)?;
+    match (ids.is_empty(), hashes.is_empty()) {
+        (false, true) => {
+            let requests = Vec::from_iter(ids.into_iter().map(|id| (path.clone(), id)));
+            let versions = node.get_versions(&requests).await;
+            PurgeTarget::from_versions(&versions.into_iter().collect::<Result<Vec<_>>>()?)
+        }
+        (true, false) => find_contents(node, path, hashes).await,
+        _ => Err(create_request_error("give either `versions`, from the log, or `hashes`")),
+    }
 }
 
 pub async fn preview_purge(call: &mut Call) -> HandlerResult {
-    let PurgePreviewRequest { path, versions, cursor } = call.read_json(BODY_BYTES_MAX).await?;
-    let versions = find_versions(call, &path, versions).await?;
-    reply_json(&call.service.node.preview_purge(&versions, cursor.as_deref()).await?)
+    let PurgePreviewRequest { path, versions, hashes, cursor } =
+        call.read_json(BODY_BYTES_MAX).await?;
+    let target = find_target(call, &path, versions, &hashes).await?;
+    reply_json(&call.service.node.preview_target(&target, cursor.as_deref()).await?)
 }
 
 pub async fn create_purge(call: &mut Call) -> HandlerResult {
-    let PurgeRequest { path, versions, reason } = call.read_json(BODY_BYTES_MAX).await?;
-    let (versions, user) = (find_versions(call, &path, versions).await?, call.principal.get_user());
-    let purge = call.service.node.purge_versions(&versions, user, &reason).await?;
+    let PurgeRequest { path, versions, hashes, reason } = call.read_json(BODY_BYTES_MAX).await?;
+    let target = find_target(call, &path, versions, &hashes).await?;
+    let user = call.principal.get_user();
+    let purge = call.service.node.purge_contents(&target, user, &reason).await?;
     tracing::info!(?user, id = %purge.id, ?path, ?reason, "purged contents");
     Ok(create_json_response(StatusCode::CREATED, &purge))
 }

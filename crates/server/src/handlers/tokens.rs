@@ -1,7 +1,10 @@
 //! Creating, listing and revoking tokens.
 
 use deltastore_model::Result;
-use deltastore_model::api::{Grant, Identity, TokenDocument, TokenListReply};
+use deltastore_model::api::{
+    Grant, Identity, REPRESENTATION_PREFERENCE, RevocationReply, TokenDocument, TokenListReply,
+    UnconfirmedNodes, header,
+};
 use hyper::StatusCode;
 use jiff::Timestamp;
 
@@ -35,11 +38,23 @@ pub async fn list_tokens(call: &mut Call) -> HandlerResult {
     reply_json(&TokenListReply { tokens: tokens.collect::<Result<_>>()? })
 }
 
+fn reply_revocation(call: &Call, unconfirmed_nodes: UnconfirmedNodes) -> HandlerResult {
+    match call
+        .parts
+        .headers
+        .get(header::PREFER)
+        .is_some_and(|value| value == REPRESENTATION_PREFERENCE)
+    {
+        true => reply_json(&RevocationReply { unconfirmed_nodes }),
+        false => Ok(create_empty_response()),
+    }
+}
+
 pub async fn revoke_token(call: &mut Call) -> HandlerResult {
     let (user, token_id) = (call.principal.get_user(), call.get_parameter()?);
-    call.service.revocations.revoke_token(&call.service.node, user, &token_id).await?;
+    let nodes = call.service.revocations.revoke_token(&call.service.node, user, &token_id).await?;
     tracing::info!(?user, token_id = &*token_id, "revoked a token");
-    Ok(create_empty_response())
+    reply_revocation(call, nodes)
 }
 
 pub async fn revoke_user_tokens(call: &mut Call) -> HandlerResult {
@@ -49,7 +64,7 @@ pub async fn revoke_user_tokens(call: &mut Call) -> HandlerResult {
     let tokens = list_issued_tokens(node).await?.into_iter().map(|(identity, _)| identity);
     let issue_times = tokens.filter(|token| token.grant.user == owner).filter_map(|t| t.issued);
     let time = issue_times.fold(Timestamp::now(), Timestamp::max);
-    call.service.revocations.revoke_user(node, user, &owner, time).await?;
+    let nodes = call.service.revocations.revoke_user(node, user, &owner, time).await?;
     tracing::info!(?user, ?owner, "revoked a user's tokens");
-    Ok(create_empty_response())
+    reply_revocation(call, nodes)
 }

@@ -31,7 +31,7 @@ use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
 };
 use crate::commands::resolve::conflicts::{find_moves, show_conflicts};
-use crate::commands::save::bases::choose_bases;
+use crate::commands::save::bases::submit_with_bases;
 use crate::commands::save::moves::{ConfirmRenames, detect_edited_renames};
 use crate::commands::save::parents::{choose_parents, fetch_neighbors};
 use crate::commands::save::submit::{settle_pending_save, submit_change};
@@ -67,8 +67,6 @@ const STORED_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The sites load the bases of this many files while those are hashed.
 const PRELOADED_BASE_COUNT: usize = 8;
-
-const BASE_ERRORS: [ErrorCode; 3] = [ErrorCode::Purged, ErrorCode::NotFound, ErrorCode::Forbidden];
 
 /// What `save` does with an edit whose bytes seem to descend from a version that was replaced since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -469,16 +467,10 @@ async fn save_unsaved(
             }
             save
         };
-        if let Some(entries) = choose_bases(workspace, depot, &entries).await? {
-            let save = create_save(entries);
-            match submit_change(workspace, depot, save, options.is_forced, report).await {
-                // A guess never fails a save: its base may be purged, lost or no longer readable.
-                Err(error) if error.get_code().is_some_and(|code| BASE_ERRORS.contains(&code)) => {}
-                Err(error) => return Err(error),
-                Ok(()) => continue,
-            }
-        }
-        submit_change(workspace, depot, create_save(entries), options.is_forced, report).await?;
+        let mut submit = async |workspace: &mut Workspace, entries| {
+            submit_change(workspace, depot, create_save(entries), options.is_forced, report).await
+        };
+        submit_with_bases(workspace, depot, entries, &mut submit).await?;
     }
     for key in colliding_keys {
         let conflicts = show_conflicts(workspace, depot, &key).await?;

@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 
 use deltastore_client::{BaseTrial, Result, VersionReference};
-use deltastore_model::{Content, StorageKey, fold_path};
+use deltastore_model::{Content, ErrorCode, StorageKey, fold_path};
 use rayon::prelude::*;
 
 use crate::remote::depot::Depot;
@@ -276,7 +276,7 @@ async fn find_bases(
 }
 
 /// Returns `entries` with a base for some of the new files, or `None` if it finds no base.
-pub async fn choose_bases(
+async fn choose_bases(
     workspace: &Workspace,
     depot: &Depot<'_>,
     entries: &[PendingEntry],
@@ -291,4 +291,32 @@ pub async fn choose_bases(
         bases.into_iter().for_each(|(index, base)| entries[index].origin = Some(base));
         entries
     }))
+}
+
+/// Submits `entries` with bases. A guess never fails a save: its base may be purged, lost, no longer
+/// readable, or under a full storage key. But a copy of a purged version is refused like that version.
+pub async fn submit_with_bases(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    entries: Vec<PendingEntry>,
+    submit: &mut impl AsyncFnMut(&mut Workspace, Vec<PendingEntry>) -> Result<()>,
+) -> Result<()> {
+    use ErrorCode::{Forbidden, NotFound, Purged, TooLarge};
+    let Some(mut with_bases) = choose_bases(workspace, depot, &entries).await? else {
+        return submit(workspace, entries).await;
+    };
+    let mut result = submit(workspace, with_bases.clone()).await;
+    let get_code = |result: &Result<()>| result.as_ref().err().and_then(|error| error.get_code());
+    if let Some(Purged | TooLarge) = get_code(&result) {
+        for (entry, planned) in with_bases.iter_mut().zip(&entries) {
+            let content = entry.value.map(|value| value.content);
+            let equal = entry.origin.take().filter(|b| !b.is_entry() && Some(b.content) == content);
+            entry.origin = planned.origin.clone().or(equal);
+        }
+        result = submit(workspace, with_bases).await;
+    }
+    match get_code(&result) {
+        Some(NotFound | Forbidden) => submit(workspace, entries).await,
+        _ => result,
+    }
 }

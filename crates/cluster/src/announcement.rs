@@ -1,0 +1,90 @@
+//! Tells every node of a purge or a revocation at once, and learns which nodes may not enforce it.
+//!
+//! A node confirms a record only when a quorum of its site has it too, since that is where it reads
+//! the records after a restart.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use deltastore_model::api::{UnconfirmedNodes, parse_purge_path};
+use deltastore_model::{FilePath, NodeState};
+use derive_new::new;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::catalog::CatalogReader;
+use crate::purged_contents::PurgedContents;
+use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, Rpc, View};
+
+/// How long a node waits for a record to reach its site.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// What an announcement gets even if its request has used up `REQUEST_TIMEOUT`.
+const ANNOUNCEMENT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+
+/// Receives the path of each announced record that is no purge.
+pub type RecordObserver = Box<dyn Fn(&FilePath) + Send + Sync>;
+
+/// Names acknowledged files of the system depot. That of a purge has a number.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AnnounceRecords(Vec<FilePath>);
+
+impl Request for AnnounceRecords {
+    type Handler = Announcer;
+    type Reply = ();
+
+    async fn serve(self, announcer: &Arc<Announcer>, _: &Arc<View>) -> Outcome<()> {
+        announcer.purged.add_durable(self.0.iter().filter_map(parse_purge_path));
+        if let Some(observer) = announcer.observer.get() {
+            self.0.iter().filter(|path| parse_purge_path(path).is_none()).for_each(observer);
+        }
+        let Some(path) = self.0.last() else { return Ok(()) };
+        let find_record = async {
+            let reader = &announcer.catalog_reader;
+            while !reader.get_head_ids(path).await.is_ok_and(|ids| !ids.is_empty()) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        timeout(RECORD_TIMEOUT, find_record).await.map_err(|_| Failure::Absent)
+    }
+}
+
+#[derive(new)]
+pub(crate) struct Announcer {
+    rpc: Arc<Rpc>,
+    purged: Arc<PurgedContents>,
+    catalog_reader: Arc<CatalogReader>,
+    #[new(default)]
+    pub observer: OnceLock<RecordObserver>,
+}
+
+impl Announcer {
+    /// Announces `paths` for a request that began at `start_time`. The result omits dead nodes and
+    /// the sites that are marked lost.
+    pub async fn announce_records(
+        &self,
+        paths: Vec<FilePath>,
+        start_time: Instant,
+    ) -> UnconfirmedNodes {
+        let deadline =
+            (start_time + REQUEST_TIMEOUT).max(Instant::now() + ANNOUNCEMENT_TIMEOUT_MIN);
+        let (view, request, mut calls) = (self.rpc.get_view(), AnnounceRecords(paths), Vec::new());
+        for peer in view.get_all_peers() {
+            let call = timeout_at(deadline, self.rpc.call_peer(&view, &peer, request.clone()));
+            calls.push(
+                async move { (!matches!(call.await, Ok(Ok(())))).then(|| peer.name.clone()) },
+            );
+        }
+        let names = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+        let mut unconfirmed = UnconfirmedNodes::new();
+        for site in view.get_source_sites() {
+            for node in &site.nodes {
+                if node.state != NodeState::Dead && names.contains(&node.name) {
+                    unconfirmed.entry(site.name.clone()).or_default().push(node.name.clone());
+                }
+            }
+        }
+        unconfirmed
+    }
+}
