@@ -68,6 +68,13 @@ impl Request for RepairFrom {
         if let (true, [source], &[partition]) =
             (self.is_deferred, &self.sources[..], &self.partitions[..])
         {
+            // A replica at another site has not copied the one that readers have seen so far.
+            let previous = reader.leading_replicas.lock().get(&partition).cloned();
+            if previous.is_some_and(|(name, _)| name != *source)
+                && view.find_peer(source).is_some_and(|peer| peer.is_remote)
+            {
+                reader.run_deferred_repair(view, partition).await?;
+            }
             let leader = (source.clone(), reader.executor.generate_random());
             reader.leading_replicas.lock().insert(partition, leader);
         } else {
@@ -202,7 +209,8 @@ impl CatalogReader {
 
     /// Pins a replica that includes one quorum and is included in another. Full replicas cannot be
     /// made equal, but if each stopped at another point of the same history, the middle one qualifies.
-    /// Otherwise it pins one that includes a quorum, and the others defer their repairs.
+    /// Otherwise it pins one that includes a quorum, and the others defer their repairs. If none
+    /// does, a replica at another site takes that part.
     pub(super) async fn pin_unequal_replicas(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -218,29 +226,44 @@ impl CatalogReader {
             };
             self.rpc.call_peer(view, peer, request)
         };
-        let mut leading_pin = None;
-        for candidate in &peers {
-            let others: Vec<_> = peers.iter().filter(|peer| peer.name != candidate.name).collect();
-            let is_quorum = |names: &[Name]| {
-                site.has_quorum(partition, |name| *name == candidate.name || names.contains(name))
-            };
-            let (mut holders, mut position) = (Vec::new(), None);
-            for &peer in &others {
-                if position.is_none() && is_quorum(std::slice::from_ref(&peer.name)) {
-                    position = repair(candidate, peer).await.ok();
+        let is_quorum = |candidate: &Peer, names: &[Name]| {
+            site.has_quorum(partition, |name| *name == candidate.name || names.contains(name))
+        };
+        let merge_quorum = async |candidate: &Arc<Peer>| {
+            let mut sources = Vec::new();
+            for peer in peers.iter().filter(|peer| peer.name != candidate.name) {
+                let Ok(position) = repair(candidate, peer).await else { continue };
+                sources.push(peer.name.clone());
+                if is_quorum(candidate, &sources) {
+                    return Some(Pin::new(&candidate.name, position));
                 }
             }
-            let Some(position) = position else { continue };
-            for &peer in &others {
+            None
+        };
+        let mut leading_pin = None;
+        for candidate in &peers {
+            let Some(pin) = merge_quorum(candidate).await else { continue };
+            let mut holders = Vec::new();
+            for peer in peers.iter().filter(|peer| peer.name != candidate.name) {
                 holders.extend(repair(peer, candidate).await.ok().map(|_| peer.name.clone()));
             }
-            if is_quorum(&holders) {
-                return Some(Pin::new(&candidate.name, position));
+            if is_quorum(candidate, &holders) {
+                return Some(pin);
             }
-            leading_pin.get_or_insert(Pin::new(&candidate.name, position));
+            leading_pin.get_or_insert(pin);
         }
-        let pin = leading_pin?;
-        self.defer_repairs(view, (site, partition), &pin.node).await.then_some(pin)
+        if let Some(pin) = leading_pin {
+            return self.defer_repairs(view, (site, partition), &pin.node).await.then_some(pin);
+        }
+        let other_sites = view.get_active_sites().filter(|other| other.name != site.name);
+        for candidate in other_sites.flat_map(|other| view.get_replicas(other, partition)) {
+            if let Some(pin) = merge_quorum(&candidate).await
+                && self.defer_repairs(view, (site, partition), &pin.node).await
+            {
+                return Some(pin);
+            }
+        }
+        None
     }
 
     /// Returns `None` if the replicas in `groups` are no ready quorum.

@@ -99,46 +99,53 @@ fn site_whose_disks_fill_in_turn_still_serves_reads() {
     });
 }
 
-#[test]
-fn two_full_replicas_that_each_lack_a_change_block_no_read() {
-    check_scenario(&[1, 1, 3], async |world| {
-        // Its record exceeds the padding of a log, for which a full disk still has room.
-        let save_large_change = async |node| {
-            let create_entry = |index| IntentEntry {
-                path: FilePath::parse(&format!("depot/{index:01000}")).unwrap(),
-                parents: Vec::new(),
-                content: None,
-                copied_from: None,
-            };
-            retry_save(world, node, &world.create_intent((0..150).map(create_entry).collect()))
-                .await
-        };
-        let machines = world.list_site_machines("c");
-        let no_fetches = world.block_messages(|message| {
-            message.request_kind == FETCH_CHANGES
-                && !message.is_reply
-                && *message.sender.site == *"c"
-        });
-        for (name, absent_name) in [("c1", "c2"), ("c2", "c1")] {
-            let cut = world.block_messages(move |message| *message.receiver.name == *absent_name);
-            save_large_change("c3").await;
-            world.get_machine(name).disk.set_capacity(Some(0));
-            // The blocked messages are lost by then.
-            sleep_ms(6000).await;
-            drop(cut);
-            sleep_ms(3000).await;
-        }
-        drop(no_fetches);
-        // Only the third replica of the site can store this one.
-        let path = save_large_change("a1").await.entry.path;
-        sleep_ms(10_000).await;
-        for machine in machines.iter().chain(&machines) {
-            assert_eq!(world.read_heads(machine, &path).await.unwrap().len(), 3);
-            world.read_log(machine, &path).await.unwrap();
-            world.list_files(machine, "depot/").await.unwrap();
-        }
-        machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+/// Its record exceeds the padding of a log, for which a full disk still has room.
+async fn save_large_change(world: &World, node: &str) -> FilePath {
+    let create_entry = |index| IntentEntry {
+        path: FilePath::parse(&format!("depot/{index:01000}")).unwrap(),
+        parents: Vec::new(),
+        content: None,
+        copied_from: None,
+    };
+    let intent = world.create_intent((0..150).map(create_entry).collect());
+    retry_save(world, node, &intent).await.entry.path
+}
+
+/// Saves at site c once without each of `absent_names`, and then fills the disks of those nodes.
+async fn fill_unequal_replicas(world: &World, absent_names: &[&'static str]) {
+    let _no_fetches = world.block_messages(|message| {
+        message.request_kind == FETCH_CHANGES && !message.is_reply && *message.sender.site == *"c"
     });
+    for &absent_name in absent_names {
+        let cut = world.block_messages(move |message| *message.receiver.name == *absent_name);
+        save_large_change(world, if absent_name == "c3" { "c1" } else { "c3" }).await;
+        // The blocked messages are lost by then.
+        sleep_ms(6000).await;
+        drop(cut);
+        sleep_ms(3000).await;
+    }
+    absent_names.iter().for_each(|name| world.get_machine(name).disk.set_capacity(Some(0)));
+}
+
+#[test]
+fn full_replicas_that_each_lack_a_change_block_no_read() {
+    for absent_names in [&["c1", "c2"][..], &["c1", "c2", "c3"]] {
+        check_scenario(&[1, 1, 3], async |world| {
+            fill_unequal_replicas(world, absent_names).await;
+            // No full replica can store this one.
+            let path = save_large_change(world, "a1").await;
+            sleep_ms(10_000).await;
+            let machines = world.list_site_machines("c");
+            for machine in machines.iter().chain(&machines) {
+                let heads = world.read_heads(machine, &path).await.unwrap();
+                assert_eq!(heads.len(), absent_names.len() + 1);
+                world.read_log(machine, &path).await.unwrap();
+                let checkout = world.list_files(machine, "depot/").await.unwrap();
+                world.follow_feed(machine, checkout).await.unwrap();
+            }
+            machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+        });
+    }
 }
 
 /// A purge drops the pushes that a node has received, which has the same effect as their loss.
