@@ -178,6 +178,25 @@ async def test_erased_node_starts_from_the_layout_that_it_wrote() -> None:
         assert reply.status == 503
 
 
+async def test_lost_site_that_forces_the_loss_of_the_survivor_gets_no_second_site() -> None:
+    async with open_dev() as cluster:
+        (first, second), writer = cluster.nodes, TopologyWriter()
+        cluster.kill_nodes([second])
+        await run_cli(first.client, "site", "mark-lost", "b", "--force")
+        added = await add_node(cluster, writer, "site", "c1")
+        await wait_until_settled(first.client)
+        cluster.kill_nodes([first, added])
+        cluster.restart_nodes([second])
+        await wait_for_problem(second.client, "cannot finish catching up without a1")
+        await run_cli(second.client, "site", "mark-lost", "a", "--force", "--yes")
+        directory = cluster.directory / "cluster"
+        writer.append_node(directory / "topology.toml", "d1")
+        refusal = await run_cli(
+            second.client, "site", "add", "d", "--dir", directory, expected_status=1
+        )
+        assert "site=b has not heard that site=c was added" in refusal["message"]
+
+
 async def test_node_that_cannot_write_its_layout_is_named_and_does_not_vote() -> None:
     async with open_dev(sites=3) as cluster:
         first, second, third = cluster.nodes

@@ -251,6 +251,12 @@ impl Layout {
         Ok(layout)
     }
 
+    /// Returns a site of `earlier` that this layout lacks. No epoch removes a site, so this layout
+    /// then is not a successor of `earlier`.
+    pub fn find_missing_site<'a>(&self, earlier: &'a Self) -> Option<&'a Name> {
+        earlier.sites.iter().map(|site| &site.name).find(|name| self.find_site(name).is_none())
+    }
+
     /// Checks what the other methods assume.
     pub fn validate(&self) -> Result<()> {
         match self.find_problem() {

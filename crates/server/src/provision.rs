@@ -11,8 +11,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use deltastore_model::Layout;
 use deltastore_model::api::Grant;
+use deltastore_model::{Layout, Name};
 pub use deltastore_runtime::create_private_directory;
 use deltastore_runtime::{CertificateAuthority, TlsIdentity};
 pub use topology::{NodeSpecification, Topology, merge_tables};
@@ -46,10 +46,13 @@ pub fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
     write().with_context(|| format!("cannot write file={}", path.display()))
 }
 
+fn read_layout_file(path: &Path) -> Option<Layout> {
+    serde_json::from_str(&read_text_file(path).ok()?).ok()
+}
+
 /// Durably writes `layout` to `path`, unless that file has a later epoch.
 pub(crate) fn update_layout_file(path: &Path, layout: &Layout) -> anyhow::Result<()> {
-    let stored = read_text_file(path).ok().and_then(|text| serde_json::from_str(&text).ok());
-    if stored.is_some_and(|stored: Layout| stored.epoch > layout.epoch) {
+    if read_layout_file(path).is_some_and(|stored| stored.epoch > layout.epoch) {
         return Ok(());
     }
     write_private_file(path, &serde_json::to_string(layout)?)
@@ -178,6 +181,14 @@ impl ClusterDirectory {
             }
         }
         Ok(paths)
+    }
+
+    /// Returns a site that the layout in some node's directory has and `layout` lacks.
+    pub fn find_missing_site(&self, layout: &Layout) -> Option<Name> {
+        self.topology.nodes.iter().find_map(|node| {
+            let written = read_layout_file(&self.get_node_path(node).join(LAYOUT_FILE))?;
+            layout.find_missing_site(&written).cloned()
+        })
     }
 
     /// Returns a new certificate for `node`. Fails if the authority is not valid for its host.

@@ -31,7 +31,6 @@ pub struct NetworkFaults {
 
 /// Request kinds, from the table in the cluster's `rpc::dispatch`.
 pub mod request_kind {
-    pub const CAST_VOTE: u8 = 2;
     pub const GET_GENERATION: u8 = 10;
     pub const COMMIT: u8 = 11;
     pub const FIND_VERSIONS: u8 = 12;

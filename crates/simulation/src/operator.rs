@@ -136,6 +136,22 @@ impl World {
         .await;
     }
 
+    /// Sends one `MarkLost`, and may not wait for the reply. It can take effect until a `Rejoin`.
+    pub(crate) async fn abandon_mark_lost(&self, site: &str) {
+        count_event("losses abandoned");
+        let machine = self.draw_any_machine();
+        let force = self.may_force_loss(&machine, site);
+        let change = MembershipChange::MarkLost { site: site.into(), force };
+        let timeout = draw_ms(0..draw_item(&[200, 12_000]));
+        drop(tokio::time::timeout(timeout, self.send_membership_change(&machine, &change)).await);
+    }
+
+    /// The manual allows `--force` only at a survivor that was not marked lost itself.
+    fn may_force_loss(&self, machine: &Machine, site: &str) -> bool {
+        *machine.site != *site
+            && self.is_active_since(&machine.site, machine.get_epoch().unwrap_or(0))
+    }
+
     pub async fn rejoin_site(&self, site: &str) {
         count_event("sites rejoined");
         self.change_membership(MembershipChange::Rejoin { site: site.into() }).await;
@@ -217,9 +233,7 @@ impl World {
             sleep(POLL_INTERVAL).await;
             let (machine, latest) = (self.draw_any_machine(), self.get_layout());
             if let MembershipChange::MarkLost { site, force } = &mut change {
-                // The manual allows `--force` only at a survivor that was not marked lost itself.
-                let epoch = machine.get_status().map_or(0, |status| status.epoch);
-                *force = machine.site != *site && self.is_active_since(&machine.site, epoch);
+                *force = self.may_force_loss(&machine, site);
             }
             match self.send_membership_change(&machine, &change).await {
                 Ok(layout) if !is_confirmation(&change, first_epoch, &layout) => {

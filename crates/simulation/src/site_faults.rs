@@ -157,7 +157,11 @@ impl World {
     pub(crate) async fn remove_site_or_node(&self, site: &Name) {
         sleep(draw_duration()).await;
         if draw_bool(0.6) {
-            self.mark_site_lost(site).await;
+            if draw_bool(0.3) {
+                self.abandon_mark_lost(site).await;
+            } else {
+                self.mark_site_lost(site).await;
+            }
             return self.replace_lost_site(site, false).await;
         }
         let Some(machine) = try_draw_item(&self.list_installed_machines(site)) else { return };

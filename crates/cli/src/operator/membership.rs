@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use deltastore_client::Method;
 use deltastore_model::api::{ClusterReply, LayoutReply, MembershipChange, StatusReply};
 use deltastore_model::{Layout, Name, NodeState, Site};
@@ -55,7 +55,7 @@ pub enum SiteCommand {
         #[arg(long)]
         yes: bool,
     },
-    /// Let a site that was marked lost join again, with or without its old disks
+    /// Let a lost site join again, with or without its old disks, or cancel an unconfirmed mark-lost
     Rejoin { name: String },
     /// Move content and catalog replicas from the most loaded nodes of a site to the least loaded
     Rebalance { name: String },
@@ -111,7 +111,8 @@ fn confirm_loss(site: &str, is_accepted: bool, context: &Context) -> anyhow::Res
          is lost. If one had its disks erased, rolled back or damaged, site={site} may hold the only \
          copy of acknowledged versions, change numbers, tags and locks. Those versions are then \
          missing until it rejoins, and the numbers, tag names and locks are given out again. Start \
-         site={site} instead if you can.",
+         site={site} instead if you can. If these nodes are of a site that was marked lost itself, \
+         do not continue: it lacks everything since then.",
         names.join(", ")
     );
     print_warning(&warning);
@@ -122,6 +123,19 @@ fn confirm_loss(site: &str, is_accepted: bool, context: &Context) -> anyhow::Res
         names.join(", ")
     );
     Ok(())
+}
+
+/// Fails if the answering site has missed the addition of a site. If it was marked lost and has
+/// forced the loss of the survivor, a new site would make it a second cluster that accepts saves.
+fn check_site_is_current(cluster: &ClusterDirectory, context: &Context) -> anyhow::Result<()> {
+    let client = context.create_client()?;
+    let LayoutReply { site, layout, .. } =
+        context.block_on(client.call_json(Method::GET, "/v1/layout", None::<&()>))?;
+    let Some(missing) = cluster.find_missing_site(&layout) else { return Ok(()) };
+    bail!(
+        "site={site} has not heard that site={missing} was added, and may have been marked lost; \
+         use the URL of site={missing}"
+    )
 }
 
 /// Adds the nodes of the topology that satisfy `is_selected`, and writes their directories.
@@ -141,6 +155,7 @@ fn add_nodes(
         topology_path.display()
     );
     nodes.iter().try_for_each(|node| cluster.issue_identity(node).map(drop))?;
+    check_site_is_current(&cluster, context)?;
     let layout = send_request(&create_request(&nodes), context)?;
     nodes.iter().try_for_each(|node| cluster.write_node(node, &layout))?;
     let configs: Vec<PathBuf> = nodes.iter().map(|node| cluster.get_config_path(node)).collect();

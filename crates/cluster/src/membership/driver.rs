@@ -152,8 +152,15 @@ impl Membership {
                 _ => {}
             }
         }
+        let alternative = match change {
+            MembershipChange::MarkLost { site, .. } => {
+                format!(", or cancel it with `deltastore site rejoin {site}`")
+            }
+            _ => String::new(),
+        };
         Err(ErrorCode::OutcomeUnknown.with_message(format!(
-            "a majority of sites has not confirmed the change ({last_failure}); run the command again"
+            "a majority of sites has not confirmed the change ({last_failure}), but it may still \
+             take effect; run the command again{alternative}"
         )))
     }
 

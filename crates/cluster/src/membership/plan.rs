@@ -88,7 +88,8 @@ pub(super) fn plan_epoch(
                     format!("site={site} is still being marked lost; retry when it is lost");
                 return Err(ErrorCode::Unavailable.with_message(message));
             }
-            SiteState::Active | SiteState::Joining => {}
+            // Any epoch ends a `MarkLost` of this one that some acceptor may still complete.
+            SiteState::Active | SiteState::Joining => return Ok(Some(finish_epoch(next))),
         },
     }
     next.validate()?;

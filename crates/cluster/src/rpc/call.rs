@@ -100,7 +100,9 @@ impl Rpc {
             return Ok(());
         }
         layout.validate().map_err(|error| Failure::Malformed(error.message))?;
-        let is_same_cluster = layout.get_partition_count() == current.layout.get_partition_count();
+        // A site that was marked lost may have forced epochs of its own since.
+        let is_same_cluster = layout.get_partition_count() == current.layout.get_partition_count()
+            && layout.find_missing_site(&current.layout).is_none();
         let next = View::new(layout, &self.name, &self.site_name, Some(&current))
             .filter(|_| is_same_cluster)
             .map(Arc::new)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deltastore_model::api::MembershipChange;
-use deltastore_model::{ErrorCode, FilePath, NumberQuery, Version};
+use deltastore_model::{ErrorCode, FilePath, NumberQuery, SiteState, Version};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::GET_ROOTS;
 use deltastore_simulation::{IntentEntry, Machine, World};
@@ -206,6 +206,33 @@ fn site_that_missed_the_end_of_a_join_denies_no_acknowledged_version() {
             assert_eq!(error.code, ErrorCode::Unavailable);
         }
     });
+}
+
+/// Site a is cut off at each step of its proposal, so also when it alone has accepted it.
+#[test]
+fn rejoin_cancels_an_unconfirmed_mark_lost() {
+    for cut_delay_ms in (0..400).step_by(50) {
+        check_scenario(&[1, 1, 1], async |world| {
+            world.set_wan_delay_ms(40);
+            let change = MembershipChange::MarkLost { site: "c".into(), force: false };
+            let cut_site = async {
+                sleep_ms(cut_delay_ms).await;
+                isolate_site(world, "a")
+            };
+            let machine = world.get_machine("a1");
+            let (outcome, partition) =
+                tokio::join!(biased; world.send_membership_change(&machine, &change), cut_site);
+            let change = MembershipChange::Rejoin { site: "c".into() };
+            let cancellation =
+                world.send_membership_change(&world.get_machine("b1"), &change).await;
+            drop(partition);
+            if outcome.is_ok() || cancellation.is_err() {
+                world.rejoin_site("c").await;
+            }
+            sleep_ms(15_000).await;
+            assert_eq!(world.get_layout().sites[2].state, SiteState::Active, "{cut_delay_ms} ms");
+        });
+    }
 }
 
 async fn wait_until_ready(world: &World, nodes: &[&str]) {
