@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, StageRequest, Upload};
+use deltastore_cluster::{
+    EntryRequest, EntrySource, ListRequest, Node, StageRequest, StagedContent, StorageBase, Upload,
+};
 use deltastore_delta::{
     EncodeOptions, Signature, encode_delta, encode_from_signature, write_signature,
 };
@@ -14,7 +16,7 @@ use deltastore_model::{
     ChangeHeader, ContentHash, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result,
     Version, VersionId,
 };
-use deltastore_store::{ContentInput, Encoded};
+use deltastore_store::{ContentInput, Encoded, LockCheck};
 use futures::TryStreamExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
@@ -86,8 +88,13 @@ fn can_resend(request: &EntryRequest) -> bool {
     matches!(&request.source, EntrySource::Upload(upload) if upload.can_resend)
 }
 
-fn create_request(history: &History, entry: &IntentEntry, is_whole: bool) -> EntryRequest {
-    let parent = entry.parents.first().and_then(|&id| history.get_entry(id).content.clone());
+fn create_request(
+    history: &History,
+    intent: &Intent,
+    index: usize,
+    is_whole: bool,
+) -> EntryRequest {
+    let (entry, parent) = (&intent.entries[index], history.find_base_content(intent, index));
     let source = match (&entry.copied_from, &entry.content) {
         (Some(source), _) => EntrySource::Copy(source.clone()),
         (None, Some(content)) => {
@@ -187,12 +194,15 @@ impl World {
             Vec::from_iter(hashes)
         );
         let create_requests = |is_whole| {
-            let create = |entry| create_request(&self.history.lock(), entry, is_whole);
-            Vec::from_iter(intent.entries.iter().map(create))
+            let create = |index| create_request(&self.history.lock(), intent, index, is_whole);
+            Vec::from_iter((0..intent.entries.len()).map(create))
         };
         let send = async |requests| {
-            let requests = self.stage_requests(machine, intent, requests, staging).await?;
-            send_change(machine, intent, requests).await
+            let requests = match intent.options.bases.is_empty() {
+                true => self.stage_requests(machine, intent, requests, staging).await?,
+                false => self.stage_on_bases(machine, intent, requests).await?,
+            };
+            self.send_change(machine, intent, requests).await
         };
         let requests = create_requests(false);
         let can_resend = requests.iter().any(can_resend);
@@ -238,13 +248,16 @@ impl World {
             }
         }
         // A version that was never acknowledged may vanish with a disk.
-        let mut expected = vec![ErrorCode::InsufficientStorage];
-        for entry in &intent.entries {
-            expected.extend(history.list_purge_errors(entry));
+        // `send_change` has checked a refusal by a lock.
+        let mut expected = vec![ErrorCode::InsufficientStorage, ErrorCode::Locked];
+        for (index, entry) in intent.entries.iter().enumerate() {
+            expected.extend(history.list_purge_errors(intent, index));
             if entry.parents.iter().any(|&id| !history.was_acknowledged(id, moment)) {
                 expected.push(ErrorCode::UnknownParent);
             }
-            if entry.copied_from.iter().any(|source| !history.was_acknowledged(source.id, moment)) {
+            let base_id = intent.options.bases.get(index).and(intent.find_base_id(index));
+            let mut source_ids = entry.copied_from.iter().map(|source| source.id).chain(base_id);
+            if source_ids.any(|id| !history.was_acknowledged(id, moment)) {
                 expected.push(ErrorCode::NotFound);
             }
         }
@@ -269,7 +282,9 @@ impl World {
             };
             let mut source = Ok(request.source.clone());
             for machine in machines {
-                source = stage_upload(&machine, request.clone(), count_content_bytes(intent)).await;
+                source = stage_upload(&machine, intent, request.clone(), None)
+                    .await
+                    .map(EntrySource::Staged);
                 if !source.as_ref().is_err_and(|error| error.code.is_transient()) {
                     break;
                 }
@@ -277,6 +292,85 @@ impl World {
             request.source = source?;
         }
         Ok(requests)
+    }
+
+    /// Stages each entry against its named base, or takes the base's content if that is equal.
+    async fn stage_on_bases(
+        &self,
+        machine: &Machine,
+        intent: &Intent,
+        mut requests: Vec<EntryRequest>,
+    ) -> Result<Vec<EntryRequest>> {
+        for index in 0..requests.len() {
+            let previous = index.checked_sub(1).map(|index| &requests[index].source);
+            let (base, duplicate) = match (intent.find_base_id(index), previous) {
+                (Some(id), _) => {
+                    let path = self.history.lock().get_entry(id).path.clone();
+                    let lookup = async |node: Arc<Node>| node.get_version(&path, id).await;
+                    let entry = machine.send_request(("lookup", 0), lookup).await?.entry;
+                    let content = entry.content.expect("a base has content");
+                    let base = StorageBase { key: entry.storage_key, content };
+                    (base, EntrySource::Base(base))
+                }
+                (None, Some(EntrySource::Staged(staged))) => {
+                    (staged.to_storage_base(), EntrySource::Staged(staged.clone().into_duplicate()))
+                }
+                (None, Some(EntrySource::Base(base))) => (*base, EntrySource::Base(*base)),
+                (None, _) => unreachable!("the previous entry has a base too"),
+            };
+            let content = self.history.lock().find_base_content(intent, index);
+            requests[index].source = if content == intent.entries[index].content {
+                duplicate
+            } else {
+                let request = requests[index].clone();
+                EntrySource::Staged(stage_upload(machine, intent, request, Some(base)).await?)
+            };
+        }
+        count_event("saves with named bases");
+        Ok(requests)
+    }
+
+    async fn send_change(
+        &self,
+        machine: &Machine,
+        intent: &Intent,
+        mut requests: Vec<EntryRequest>,
+    ) -> Result<Vec<Version>> {
+        let header = ChangeHeader {
+            idempotency_key: IdempotencyKey::compute(&intent.index.to_le_bytes()),
+            author: "simulation".into(),
+            message: intent.index.to_string().into(),
+            authored_time_us: intent.options.authored_time_us,
+        };
+        let saver = intent.options.saver.as_ref();
+        let check =
+            saver.filter(|_| !intent.is_forced.load(Ordering::Relaxed)).map(|saver| LockCheck {
+                user: saver.owner.user.to_string(),
+                workspace: Some(saver.owner.workspace.to_string()),
+                files: intent
+                    .entries
+                    .iter()
+                    .map(|entry| (entry.path.clone(), saver.grant))
+                    .collect(),
+            });
+        let known_grants = self.history.lock().log.locks.list_known_grants(&machine.site);
+        let save = async |node: Arc<Node>| {
+            join_all(requests.iter_mut().map(|request| stream_upload(&node, request))).await;
+            let predecessors = intent.options.predecessors.clone();
+            let result =
+                node.save_unless_locked(header, predecessors, requests, check.clone()).await;
+            if result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown) {
+                intent.is_forced.store(true, Ordering::Relaxed);
+            }
+            result
+        };
+        let outcome = machine.send_request(("save", count_content_bytes(intent)), save).await?;
+        if let Some(check) = &check {
+            self.history.lock().check_locked_save(intent, check, &known_grants, &outcome);
+        }
+        let saved =
+            outcome.map_err(|locks| ErrorCode::Locked.with_message(format!("{locks:?}")))?;
+        Ok(saved.into_iter().map(|saved| saved.version).collect())
     }
 
     /// Reads version `id` and its content, and returns the depth of its stored form.
@@ -416,36 +510,17 @@ fn count_content_bytes(intent: &Intent) -> usize {
 
 async fn stage_upload(
     machine: &Machine,
+    intent: &Intent,
     mut request: EntryRequest,
-    byte_count: usize,
-) -> Result<EntrySource> {
+    base: Option<StorageBase>,
+) -> Result<StagedContent> {
     let stage = async |node: Arc<Node>| {
-        stream_upload(&node, &mut request).await;
+        if base.is_none() {
+            stream_upload(&node, &mut request).await;
+        }
         let EntrySource::Upload(upload) = request.source else { unreachable!() };
         let (path, first_parent) = (request.path, request.parents.first().copied());
-        node.stage_contents(vec![StageRequest { path, first_parent, base: None, upload }])
-            .await
-            .remove(0)
+        node.stage_contents(vec![StageRequest { path, first_parent, base, upload }]).await.remove(0)
     };
-    machine.send_request(("stage", byte_count), stage).await.map(EntrySource::Staged)
-}
-
-async fn send_change(
-    machine: &Machine,
-    intent: &Intent,
-    mut requests: Vec<EntryRequest>,
-) -> Result<Vec<Version>> {
-    let byte_count = count_content_bytes(intent);
-    let header = ChangeHeader {
-        idempotency_key: IdempotencyKey::compute(&intent.index.to_le_bytes()),
-        author: "simulation".into(),
-        message: intent.index.to_string().into(),
-        authored_time_us: intent.options.authored_time_us,
-    };
-    let save = async |node: Arc<Node>| {
-        join_all(requests.iter_mut().map(|request| stream_upload(&node, request))).await;
-        node.save_change_after(header, intent.options.predecessors.clone(), requests).await
-    };
-    let saved = machine.send_request(("save", byte_count), save).await?;
-    Ok(saved.into_iter().map(|saved| saved.version).collect())
+    machine.send_request(("stage", count_content_bytes(intent)), stage).await
 }

@@ -18,6 +18,8 @@ pub(crate) use workload::LogClient;
 enum Claim {
     /// The changes `ids` have numbers up to `number`.
     Inclusion { number: ChangeNumber, ids: Vec<ChangeId>, checker: Checker },
+    /// The heads of a sync, with these changes among their ancestors, include the tree at `number`.
+    Sync { number: ChangeNumber, ids: BTreeSet<ChangeId> },
     /// `number` is the last one whose time is at most `time_us`.
     Time { number: ChangeNumber, time_us: i64 },
     /// The heads of each file at `number`, the newest last.
@@ -40,7 +42,7 @@ struct DepotHistory {
 pub(crate) struct LogHistory {
     depots: BTreeMap<String, DepotHistory>,
     tag_owners: BTreeMap<String, VersionId>,
-    locks: locks::LockHistory,
+    pub locks: locks::LockHistory,
     /// The sites that have ever had a wrong clock.
     pub wrong_clock_sites: BTreeSet<Name>,
 }

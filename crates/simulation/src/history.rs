@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 use bytes::Bytes;
-use deltastore_model::{ChangeId, ContentHash, CopySource, FilePath, Name, Version, VersionId};
+use deltastore_model::{
+    ChangeId, ContentHash, CopySource, FilePath, LockOwner, LockRequestId, Name, StorageKey,
+    Version, VersionId,
+};
 
 use crate::depot_log::LogHistory;
 use crate::purges::PurgeHistory;
@@ -22,8 +25,28 @@ pub struct IntentEntry {
     pub copied_from: Option<CopySource>,
 }
 
+/// The content whose storage key an entry takes instead of its parent's, as in a Save As.
+#[derive(Clone, Copy)]
+pub enum NamedBase {
+    Version(VersionId),
+    /// The entry before it in the change.
+    PreviousEntry,
+}
+
+/// The user for whom nodes check the locks of a save.
+#[derive(Clone)]
+pub struct Saver {
+    pub owner: LockOwner,
+    /// The grant under which the user holds the files.
+    pub grant: Option<LockRequestId>,
+}
+
 #[derive(Default)]
 pub struct IntentOptions {
+    /// Without one, the save is forced.
+    pub saver: Option<Saver>,
+    /// Empty, or one for each entry. The entries must then be in order, and be uploads.
+    pub bases: Vec<NamedBase>,
     /// Changes that an answer has shown.
     pub predecessors: Vec<ChangeId>,
     pub authored_time_us: Option<i64>,
@@ -40,6 +63,19 @@ pub struct Intent {
     start_time_us: i64,
     /// The true time at which the latest attempt ended.
     end_time_us: AtomicI64,
+    /// Set by a 504, after which clients force their attempts.
+    pub(crate) is_forced: AtomicBool,
+}
+
+impl Intent {
+    /// Returns the version that the entry at `index` is stored against, if it is not in this change.
+    pub(crate) fn find_base_id(&self, index: usize) -> Option<VersionId> {
+        match self.options.bases.get(index) {
+            Some(NamedBase::Version(id)) => Some(*id),
+            Some(NamedBase::PreviousEntry) => None,
+            None => self.entries[index].parents.first().copied(),
+        }
+    }
 }
 
 /// Records the end of an attempt when it is dropped, so also that of an abandoned one.
@@ -77,6 +113,7 @@ pub(crate) struct History {
     versions: BTreeMap<VersionId, (usize, usize)>,
     acknowledgements: Vec<Acknowledgement>,
     wan_reply_counts: BTreeMap<Name, u64>,
+    storage_keys: BTreeMap<VersionId, StorageKey>,
     /// While no written record can have been lost, a site must keep showing a change that it has shown.
     pub are_records_stable: bool,
     pub log: LogHistory,
@@ -97,6 +134,7 @@ impl History {
             moment: self.get_moment(),
             start_time_us: crate::get_true_time_us(),
             end_time_us: AtomicI64::new(0),
+            is_forced: AtomicBool::new(false),
         });
         let state = IntentState { intent: intent.clone(), live_attempt_count: 0, change_id: None };
         self.intents.push(state);
@@ -119,6 +157,19 @@ impl History {
         self.intents[intent.index].live_attempt_count += 1;
     }
 
+    /// Returns whether only one attempt of `intent` may have stored it.
+    pub fn has_one_live_attempt(&self, intent: &Intent) -> bool {
+        self.intents[intent.index].live_attempt_count == 1
+    }
+
+    /// Returns the content that the entry of `intent` at `index` is stored against.
+    pub fn find_base_content(&self, intent: &Intent, index: usize) -> Option<Bytes> {
+        match intent.options.bases.get(index) {
+            Some(NamedBase::PreviousEntry) => intent.entries[index - 1].content.clone(),
+            _ => self.get_entry(intent.find_base_id(index)?).content.clone(),
+        }
+    }
+
     pub fn record_refusal(&mut self, intent: &Intent) {
         self.intents[intent.index].live_attempt_count -= 1;
         self.check_refusal(intent.index);
@@ -128,6 +179,14 @@ impl History {
         versions.iter().for_each(|version| self.observe_version(version));
         if !versions.iter().map(|version| version.id).eq(self.list_ids(intent.index)) {
             report_violation(Checker::Heads, format!("intent={} got {versions:?}", intent.index));
+        }
+        for (index, version) in versions.iter().enumerate().take(intent.options.bases.len()) {
+            let base_id = intent.find_base_id(index).unwrap_or_else(|| versions[index - 1].id);
+            if self.storage_keys.get(&base_id).is_some_and(|key| *key != version.entry.storage_key)
+            {
+                let message = format!("version={} lacks the storage key of its base", version.id);
+                report_violation(Checker::Durability, message);
+            }
         }
         self.log.record_save(intent.entries[0].path.get_depot(), versions[0].change_id, site);
         self.acknowledgements.push(Acknowledgement {
@@ -168,6 +227,7 @@ impl History {
             }
         }
         self.check_refusal(index);
+        self.storage_keys.insert(version.id, version.entry.storage_key);
         let is_intact = self.versions.contains_key(&version.id) && {
             let (sent, stored) = (self.get_entry(version.id), &version.entry);
             (&sent.path, &sent.parents, &sent.copied_from)
@@ -191,6 +251,10 @@ impl History {
     pub fn get_entry(&self, id: VersionId) -> &IntentEntry {
         let (intent_index, entry_index) = self.versions[&id];
         &self.intents[intent_index].intent.entries[entry_index]
+    }
+
+    pub fn get_change_id(&self, id: VersionId) -> ChangeId {
+        self.intents[self.versions[&id].0].change_id.expect("an answer has shown the change")
     }
 
     fn list_ids(&self, intent_index: usize) -> impl Iterator<Item = VersionId> {

@@ -24,7 +24,7 @@ mod workload;
 mod world;
 
 pub use content_disks::Volume;
-pub use history::{Intent, IntentEntry, IntentOptions};
+pub use history::{Intent, IntentEntry, IntentOptions, NamedBase, Saver};
 pub use network::{Block, Envelope, NetworkFaults, request_kind};
 pub use process::get_true_time_us;
 pub use run::{Report, run_scenario, run_seed, run_seeds};

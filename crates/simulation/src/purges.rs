@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use deltastore_cluster::Node;
 use deltastore_model::api::{PurgePreview, create_purge_path, parse_purge_path};
 use deltastore_model::{ContentHash, ErrorCode, Result, StorageKey, Version, VersionId};
 use tokio::time::{Instant, sleep};
 
 use crate::client::check_error;
-use crate::history::{AttemptGuard, History, IntentEntry};
+use crate::history::{AttemptGuard, History, Intent, IntentEntry};
 use crate::random::{draw_item, draw_ms, try_draw_item};
 use crate::verdict::{Checker, count_event, report_violation};
 use crate::world::{Machine, World};
@@ -47,17 +48,16 @@ impl PurgeHistory {
 }
 
 impl History {
-    /// Returns the errors that purges justify for a save of `entry`.
-    pub fn list_purge_errors(&self, entry: &IntentEntry) -> Vec<ErrorCode> {
-        let may_be_purged = |entry: &IntentEntry| {
-            let hash = entry.content.as_ref().map(|content| ContentHash::compute(content));
+    /// Returns the errors that purges justify for the entry of `intent` at `index`.
+    pub fn list_purge_errors(&self, intent: &Intent, index: usize) -> Vec<ErrorCode> {
+        let may_be_purged = |content: &Option<Bytes>| {
+            let hash = content.as_ref().map(|content| ContentHash::compute(content));
             self.purges.attempted_ids.iter().any(|id| Some(id.1) == hash)
         };
-        let has_purged_base =
-            entry.parents.first().is_some_and(|&id| may_be_purged(self.get_entry(id)));
         let errors = [
-            may_be_purged(entry).then_some(ErrorCode::Purged),
-            has_purged_base.then_some(ErrorCode::InvalidRequest),
+            may_be_purged(&intent.entries[index].content).then_some(ErrorCode::Purged),
+            may_be_purged(&self.find_base_content(intent, index))
+                .then_some(ErrorCode::InvalidRequest),
         ];
         errors.into_iter().flatten().collect()
     }
@@ -134,7 +134,7 @@ impl World {
 
 impl Machine {
     /// Returns the first chunk of the representation that a download of `version` gets.
-    pub async fn read_first_chunk(&self, version: &Version) -> Result<bytes::Bytes> {
+    pub async fn read_first_chunk(&self, version: &Version) -> Result<Bytes> {
         let read = async |node: Arc<Node>| node.read_chunk(version, None, None, 0).await;
         Ok(self.send_request(("read", 0), read).await?.bytes)
     }

@@ -43,7 +43,8 @@ pub enum Checker {
     Times,
     /// A tag name has one owner.
     TagNames,
-    /// A file has one lock holder, who gets the saves of the previous one.
+    /// A file has one lock holder, who gets the saves of the previous one, and whose lock refuses
+    /// the saves of others.
     Locks,
     /// A recorded purge erases its content on every node, and no other version is refused.
     Purges,

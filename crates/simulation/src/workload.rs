@@ -1,15 +1,18 @@
 //! Random clients.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_model::{ChangeId, CopySource, FilePath, Name, Version, VersionId};
+use deltastore_model::{ChangeId, CopySource, FilePath, LockOwner, Name, Version, VersionId};
 use miniz_oxide::deflate::compress_to_vec_zlib;
 use miniz_oxide::inflate::decompress_to_vec_zlib;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::history::{Intent, IntentEntry, IntentOptions};
-use crate::random::{draw_bool, draw_bytes, draw_in, draw_item, draw_ms, try_draw_item};
+use crate::history::{Intent, IntentEntry, IntentOptions, NamedBase, Saver};
+use crate::random::{
+    draw_bool, draw_bytes, draw_in, draw_item, draw_ms, draw_number, try_draw_item,
+};
 use crate::world::{Machine, World};
 
 #[derive(Clone, Copy, Debug)]
@@ -60,13 +63,13 @@ impl Client {
             }
             let (world, machine, depot) = (&self.world, self.draw_machine(), self.draw_depot());
             let path = self.draw_path(&depot);
-            match if draw_bool(self.workload.edit_probability) { 0 } else { draw_in(0..12) } {
+            match if draw_bool(self.workload.edit_probability) { 0 } else { draw_in(0..14) } {
                 0 => {
                     let parents = self.draw_parents(&path).await;
-                    self.save_entries(vec![self.create_edit(path, parents)]).await;
+                    self.save_unlocked(vec![self.create_edit(path, parents)], Vec::new()).await;
                 }
-                1 | 2 => drop(self.save_entries(vec![self.draw_entry(path).await]).await),
-                3 | 4 => drop(self.save_entries(self.draw_change(&depot).await).await),
+                1 | 2 => self.save_unlocked(vec![self.draw_entry(path).await], Vec::new()).await,
+                3 | 4 => self.save_unlocked(self.draw_change(&depot).await, Vec::new()).await,
                 5..8 => {
                     let ids = world.history.lock().list_observed_ids();
                     if let Some(id) = try_draw_item(&ids) {
@@ -76,11 +79,12 @@ impl Client {
                 8 => drop(world.read_heads(&machine, &path).await),
                 9 => drop(world.read_log(&machine, &path).await),
                 10 => drop(world.list_files(&machine, "").await),
+                11 => self.save_as(&depot).await,
                 _ => {
-                    checkout = match checkout {
-                        Some(checkout) => world.follow_feed(&machine, checkout).await.ok(),
-                        None => world.list_files(&machine, &depot).await.ok(),
-                    }
+                    let (depot, previous) =
+                        checkout.map_or((depot, None), |(depot, previous)| (depot, Some(previous)));
+                    let synced = world.sync_heads(&machine, &depot, previous).await;
+                    checkout = synced.ok().map(|synced| (depot, synced));
                 }
             }
         }
@@ -163,11 +167,45 @@ impl Client {
         ids.into_iter().rev().take(draw_in(0..4)).collect()
     }
 
+    /// Saves equal or edited contents of any version under other paths, each against that version
+    /// or against the previous file.
+    async fn save_as(&self, depot: &str) {
+        let (mut entries, mut bases) = (Vec::<IntentEntry>::new(), Vec::new());
+        let paths = Vec::from_iter((0..draw_in(1..4)).map(|_| self.draw_path(depot)));
+        for path in
+            BTreeMap::from_iter(paths.iter().map(|path| (path.get_folded(), path))).into_values()
+        {
+            let parents = self.draw_parents(path).await;
+            let history = self.world.history.lock();
+            let (base, content) = match entries.last().filter(|_| draw_bool(0.6)) {
+                Some(previous) => (NamedBase::PreviousEntry, previous.content.clone()),
+                None => {
+                    let Some(id) = try_draw_item(&history.list_observed_ids()) else { return };
+                    (NamedBase::Version(id), history.get_entry(id).content.clone())
+                }
+            };
+            let Some(content) = content else { return };
+            let content = Some(if draw_bool(0.3) { content } else { edit_content(&content) });
+            entries.push(IntentEntry { path: path.clone(), parents, content, copied_from: None });
+            bases.push(base);
+        }
+        self.save_unlocked(entries, bases).await;
+    }
+
+    /// Saves as a user who holds no lock, and sometimes forces the save.
+    async fn save_unlocked(&self, entries: Vec<IntentEntry>, bases: Vec<NamedBase>) {
+        let saver = draw_bool(0.6).then(|| Saver { owner: draw_owner(), grant: None });
+        self.save_entries(entries, IntentOptions { saver, bases, ..Default::default() }).await;
+    }
+
     /// Saves with retries through any node, sometimes overlapping or abandoned, and then reads
     /// its own save. Returns the first version if the save was acknowledged.
-    pub async fn save_entries(&self, entries: Vec<IntentEntry>) -> Option<Version> {
-        let options =
-            IntentOptions { predecessors: self.draw_predecessors(), ..Default::default() };
+    pub async fn save_entries(
+        &self,
+        entries: Vec<IntentEntry>,
+        options: IntentOptions,
+    ) -> Option<Version> {
+        let options = IntentOptions { predecessors: self.draw_predecessors(), ..options };
         let intent = self.world.create_intent_with(entries, options);
         let mut machine = self.draw_machine();
         for _ in 0..draw_in(1..4) {
@@ -204,6 +242,13 @@ impl Client {
         let result =
             if draw_bool(0.03) { timeout(draw_ms(0..100), save).await.ok()? } else { save.await };
         result.ok()?.into_iter().next()
+    }
+}
+
+pub(crate) fn draw_owner() -> LockOwner {
+    LockOwner {
+        user: draw_item(&["ann", "bob"]).into(),
+        workspace: draw_number().to_string().into(),
     }
 }
 

@@ -41,6 +41,10 @@ impl FinalLog<'_> {
             Claim::Inclusion { number, ids, checker } => {
                 (number, *checker, ids.iter().all(|id| self.includes_change(*number, id)))
             }
+            Claim::Sync { number, ids } => {
+                let mut changes = self.changes.iter().take(*number as usize);
+                (number, Checker::Trees, changes.all(|change| ids.contains(&change.id)))
+            }
             Claim::Time { number, time_us } => {
                 let count = self.changes.iter().filter(|change| change.time_us <= *time_us).count();
                 (number, Checker::Times, count as u64 == *number)

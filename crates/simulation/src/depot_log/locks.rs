@@ -1,16 +1,18 @@
 //! Lock requests. An owner *holds* a lock from the grant's reply until it sends the release.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltastore_cluster::{LockQuery, Node};
+use deltastore_cluster::{LockQuery, Node, SaveOutcome};
 use deltastore_model::{
-    ChangeId, ChangeNumber, Lock, LockAction, LockOutcome, LockRequest, LockRequestId, PathPrefix,
-    Result,
+    ChangeId, ChangeNumber, FilePath, Lock, LockAction, LockOutcome, LockRequest, LockRequestId,
+    Name, PathPrefix, Result,
 };
+use deltastore_store::LockCheck;
 
 use super::Claim;
 use crate::client::check_error;
+use crate::history::{History, Intent};
 use crate::verdict::{Checker, count_event, report_violation};
 use crate::world::{Machine, World};
 
@@ -22,6 +24,8 @@ struct RequestState {
     is_released: bool,
     /// The change that its release named.
     saved_change: Option<ChangeId>,
+    /// The sites that have granted or listed it.
+    informed_sites: BTreeSet<Name>,
 }
 
 impl RequestState {
@@ -35,11 +39,15 @@ impl RequestState {
     fn is_exclusive(&self) -> bool {
         matches!(self.outcome, Some(LockOutcome::Granted { .. })) && !self.may_be_broken
     }
+
+    fn is_held(&self) -> bool {
+        self.is_exclusive() && !self.is_released
+    }
 }
 
 /// Each grant must have an owner of its own, and a release must name all paths of one grant.
 #[derive(Default)]
-pub(super) struct LockHistory(BTreeMap<LockRequestId, RequestState>);
+pub(crate) struct LockHistory(BTreeMap<LockRequestId, RequestState>);
 
 impl LockHistory {
     fn record_request(&mut self, request: &LockRequest) {
@@ -58,20 +66,35 @@ impl LockHistory {
                 _ => {}
             }
         }
-        let (request, outcome, saved_change) = (request.clone(), None, None);
-        let state =
-            RequestState { request, outcome, may_be_broken, is_released: false, saved_change };
-        self.0.insert(state.request.id, state);
+        let state = RequestState {
+            request: request.clone(),
+            outcome: None,
+            may_be_broken,
+            is_released: false,
+            saved_change: None,
+            informed_sites: BTreeSet::new(),
+        };
+        self.0.insert(request.id, state);
+    }
+
+    fn record_informed_site(&mut self, grant: LockRequestId, site: &Name) {
+        self.0.entry(grant).and_modify(|state| _ = state.informed_sites.insert(site.clone()));
+    }
+
+    /// Returns the held locks that `site` has granted or listed.
+    pub fn list_known_grants(&self, site: &Name) -> Vec<LockRequestId> {
+        let states = self.0.values().filter(|state| state.informed_sites.contains(site));
+        states.filter(|state| state.is_held()).map(|state| state.request.id).collect()
     }
 
     /// Returns what is wrong with the first `outcome` of `request`.
     fn find_problem(&self, request: &LockRequest, outcome: &LockOutcome) -> Option<&'static str> {
         let mut others = self.0.values().filter(|other| other.overlaps(request));
         match (&request.action, outcome) {
-            (LockAction::Acquire(_), LockOutcome::Granted { .. }) => (!self.0[&request.id]
-                .may_be_broken
-                && others.any(|other| other.is_exclusive() && !other.is_released))
-            .then_some("another owner holds one of the paths"),
+            (LockAction::Acquire(_), LockOutcome::Granted { .. }) => {
+                (!self.0[&request.id].may_be_broken && others.any(RequestState::is_held))
+                    .then_some("another owner holds one of the paths")
+            }
             (LockAction::Acquire(paths), LockOutcome::Refused { conflicts }) => {
                 let is_conflict = |lock: &Lock| {
                     self.was_requested(lock)
@@ -133,6 +156,47 @@ impl LockHistory {
     }
 }
 
+impl History {
+    /// Checks the `outcome` of an attempt with `check`, at a site that knew `known_grants` before.
+    pub fn check_locked_save(
+        &self,
+        intent: &Intent,
+        check: &LockCheck,
+        known_grants: &[LockRequestId],
+        outcome: &SaveOutcome,
+    ) {
+        let (history, own_grant) = (&self.log.locks, check.files[0].1);
+        let is_saved = |path: &FilePath| check.files.iter().any(|(saved, _)| saved == path);
+        let is_foreign = |grant: &LockRequestId| Some(*grant) != own_grant;
+        let problem = match outcome {
+            Ok(_) => {
+                let mut states =
+                    known_grants.iter().filter(|id| is_foreign(id)).map(|id| &history.0[id]);
+                let is_violated = states.any(|state| {
+                    state.is_held() && state.request.list_paths().into_iter().any(is_saved)
+                });
+                // An earlier attempt may have stored it, and a power cut may take a log's end.
+                (is_violated && self.has_one_live_attempt(intent) && self.are_records_stable)
+                    .then_some("was saved over a lock that its site knew")
+            }
+            Err(_) if own_grant.is_some_and(|grant| history.0[&grant].is_held()) => {
+                Some("was refused to the holder of the lock")
+            }
+            Err(locks) => {
+                count_event("saves refused by locks");
+                let is_conflict = |lock: &Lock| {
+                    history.was_requested(lock) && is_saved(&lock.path) && is_foreign(&lock.grant)
+                };
+                (locks.is_empty() || !locks.iter().all(is_conflict))
+                    .then_some("was refused without a conflict")
+            }
+        };
+        if let Some(problem) = problem {
+            report_violation(Checker::Locks, format!("intent={} {problem}", intent.index));
+        }
+    }
+}
+
 impl World {
     /// Makes one attempt of `request`.
     pub async fn send_lock_request(
@@ -148,6 +212,7 @@ impl World {
         let (outcome, log) = (result?, &mut self.history.lock().log);
         count_event("lock requests decided");
         let claim = log.locks.record_outcome(request, &outcome);
+        log.locks.record_informed_site(request.id, &machine.site);
         log.get_depot(request.validate()?).claims.extend(claim);
         Ok(outcome)
     }
@@ -167,7 +232,10 @@ impl World {
         let request = async |node: Arc<Node>| node.list_locks(query).await;
         let result = machine.send_request(("locks", 0), request).await;
         check_error(&result, &[]);
-        let (locks, history) = (result?, self.history.lock());
+        let (locks, history) = (result?, &mut self.history.lock());
+        locks
+            .iter()
+            .for_each(|lock| history.log.locks.record_informed_site(lock.grant, &machine.site));
         if let Some(lock) = locks.iter().find(|lock| !history.log.locks.was_requested(lock)) {
             report_violation(Checker::Locks, format!("{lock:?} was never granted"));
         }

@@ -8,7 +8,7 @@ use deltastore_model::{ChangeNumber, NumberQuery, PathPrefix, Result, Version, V
 use deltastore_store::{ComparisonQuery, FileSelection};
 
 use super::Claim;
-use crate::client::check_error;
+use crate::client::{Checkout, check_error};
 use crate::random::draw_item;
 use crate::verdict::{Checker, count_event, report_violation};
 use crate::world::{Machine, World};
@@ -46,6 +46,28 @@ impl World {
         let claim = Claim::Tree { number, heads: heads.clone() };
         self.history.lock().log.get_depot(depot).claims.push(claim);
         Ok(heads)
+    }
+
+    /// Reads a number and then the heads of the depot `prefix`, like the poll of a sync.
+    pub async fn sync_heads(
+        &self,
+        machine: &Machine,
+        prefix: &str,
+        checkout: Option<Checkout>,
+    ) -> Result<Checkout> {
+        let depot = prefix.trim_end_matches('/');
+        let number = self.find_quorum_number(machine, depot).await?.number;
+        let checkout = match checkout {
+            Some(checkout) => self.follow_feed(machine, checkout).await?,
+            None => self.list_files(machine, prefix).await?,
+        };
+        count_event("syncs");
+        let mut history = self.history.lock();
+        let head_ids = Vec::from_iter(checkout.list_heads().iter().map(|head| head.id));
+        let ancestors = history.collect_ancestors(&head_ids);
+        let ids = ancestors.iter().chain(&head_ids).map(|&id| history.get_change_id(id)).collect();
+        history.log.get_depot(depot).claims.push(Claim::Sync { number, ids });
+        Ok(checkout)
     }
 
     /// Returns the owner of the name of the saved tag `candidate`, as the server decides it: the

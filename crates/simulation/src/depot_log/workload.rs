@@ -6,9 +6,10 @@ use deltastore_model::{
 };
 use tokio::time::{Instant, sleep};
 
+use crate::history::{IntentOptions, Saver};
 use crate::process::get_true_time_us;
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms, draw_number, try_draw_item};
-use crate::workload::Client;
+use crate::workload::{Client, draw_owner};
 
 pub(crate) struct LogClient {
     client: Client,
@@ -19,13 +20,6 @@ pub(crate) struct LogClient {
 fn create_request(owner: &LockOwner, action: LockAction) -> LockRequest {
     let id = LockRequestId(u128::from(draw_number()).to_le_bytes());
     LockRequest { id, owner: owner.clone(), action }
-}
-
-fn draw_owner() -> LockOwner {
-    LockOwner {
-        user: draw_item(&["ann", "bob"]).into(),
-        workspace: draw_number().to_string().into(),
-    }
 }
 
 impl LogClient {
@@ -94,7 +88,8 @@ impl LogClient {
     async fn create_tag(&self) -> Result<()> {
         let path = FilePath::create_system_path(&format!("tags/{}", get_true_time_us() >> 20))?;
         let entry = self.client.create_edit(path, Vec::new());
-        if let Some(version) = self.client.save_entries(vec![entry]).await {
+        if let Some(version) = self.client.save_entries(vec![entry], IntentOptions::default()).await
+        {
             self.client.world.find_tag_owner(&self.client.draw_machine(), &version).await?;
         }
         Ok(())
@@ -109,11 +104,18 @@ impl LogClient {
             return;
         };
         sleep(draw_ms(0..draw_item(&[10, 2000]))).await;
+        if draw_bool(0.2) {
+            // The holder moves to a site that may not know the grant yet.
+            self.client.site = draw_item(&self.client.world.list_sites(|_| true));
+        }
         let mut saved_change = None;
         if draw_bool(0.7) {
             let parents = self.client.draw_parents(&paths[0]).await;
             let entry = self.client.create_edit(paths[0].clone(), parents);
-            saved_change = self.client.save_entries(vec![entry]).await.map(|saved| saved.change_id);
+            let saver = Some(Saver { owner: request.owner.clone(), grant: Some(request.id) });
+            let options = IntentOptions { saver, ..Default::default() };
+            let saved = self.client.save_entries(vec![entry], options).await;
+            saved_change = saved.map(|saved| saved.change_id);
         }
         let grants = paths.into_iter().map(|path| (path, request.id)).collect();
         let action = LockAction::Release { grants, saved_change };

@@ -446,7 +446,11 @@ fn imported_history_keeps_its_times_except_one_in_the_future() {
     check_scenario(&[1, 1], async |world| {
         let mut predecessors = Vec::new();
         for time_us in [DAY_US, 2 * DAY_US, 47_200 * DAY_US] {
-            let options = IntentOptions { predecessors, authored_time_us: Some(time_us) };
+            let options = IntentOptions {
+                predecessors,
+                authored_time_us: Some(time_us),
+                ..Default::default()
+            };
             predecessors = vec![save_root(world, "a1", get_path(), options).await.change_id];
         }
         let version = save_version(world, "b1", None).await;
