@@ -39,5 +39,9 @@ def test_save_is_forced_after_a_504_but_not_after_a_lost_reply(monkeypatch):
     failures.append(OutcomeUnknownError("504", "k"))
     assert save_file() == {}
     failures.append(TransportError("timeout"))
+    # The attempt without a reply may have passed the check before the lock was taken.
+    with pytest.raises(OutcomeUnknownError) as unknown:
+        save_file()
+    assert isinstance(unknown.value.__cause__, LockedError)
     with pytest.raises(LockedError):
         save_file()

@@ -21,6 +21,10 @@ pub enum Error {
     MultipleHeads { message: String, heads: Vec<Version> },
     #[error("{message}")]
     Locked { message: String, locks: Vec<Lock> },
+    /// A lock refused a save after an attempt that got no reply, and that may yet commit. Its code
+    /// is `ErrorCode::OutcomeUnknown`.
+    #[error("an attempt without a reply may have stored the save, but the next was refused: {0}")]
+    LockedAfterLostReply(Box<Error>),
     #[error("cannot access file={path:?}")]
     Io { path: PathBuf, source: io::Error },
     #[error("file={path:?} changed while it was read, so nothing was saved; save it again")]
@@ -65,8 +69,15 @@ impl Error {
             Self::Api(error) => Some(error.code),
             Self::MultipleHeads { .. } => Some(ErrorCode::MultipleHeads),
             Self::Locked { .. } => Some(ErrorCode::Locked),
+            Self::LockedAfterLostReply(_) => Some(ErrorCode::OutcomeUnknown),
             _ => None,
         }
+    }
+
+    /// Returns whether the repetition of a save that failed with this error should set
+    /// `CommitOptions::is_forced`: its outcome is unknown, and it has met no lock.
+    pub fn needs_forced_retry(&self) -> bool {
+        matches!(self, Self::Api(error) if error.code == ErrorCode::OutcomeUnknown)
     }
 
     /// Returns whether the same request may succeed later or at another node.
@@ -108,6 +119,7 @@ impl Clone for Error {
             Self::Locked { message, locks } => {
                 Self::Locked { message: message.clone(), locks: locks.clone() }
             }
+            Self::LockedAfterLostReply(cause) => Self::LockedAfterLostReply(cause.clone()),
             Self::FileChanged { path } => Self::FileChanged { path: path.clone() },
             Self::Unreachable(message) => Self::Unreachable(message.clone()),
             Self::Connection(message) => Self::Connection(message.clone()),

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltastore_model::ErrorCode;
-use futures::future::{AbortHandle, Either, abortable};
+use futures::future::{AbortHandle, Aborted, Either, abortable};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
+use tokio::time::timeout_at;
 
 use crate::activity::SILENT_WAIT_MAX;
 use crate::endpoint::Endpoint;
@@ -27,6 +28,7 @@ const IMMEDIATE_RETRY_COUNT: u32 = 2;
 /// A node with a full disk cannot spool an upload, which another node may store. The error is final
 /// when this many have reported it.
 const FULL_DISK_COUNT_MAX: usize = 3;
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(2);
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// An overloaded node is working through its queue, so the retry timeout is multiplied by this.
@@ -123,7 +125,9 @@ impl<'a> Failover<'a> {
                     Some((index, result)) = attempts.next() => match result {
                         Ok(Ok(value)) => return Ok(value),
                         Ok(Err(error)) => {
-                            self.record_error(index, error)?;
+                            if let Err(error) = self.record_error(index, error) {
+                                return self.settle_attempts(attempts, error).await;
+                            }
                             if newest == Some(index) {
                                 delay = self.get_backoff();
                                 break;
@@ -144,6 +148,26 @@ impl<'a> Failover<'a> {
             }
             self.check_timeout()?;
         }
+    }
+
+    /// Ends the request after the permanent `error`. The other `attempts` to commit get
+    /// `SETTLE_TIMEOUT` to succeed or to be refused too, since the outcome is unknown until then.
+    async fn settle_attempts<T>(
+        mut self,
+        mut attempts: impl Stream<Item = (usize, std::result::Result<Result<T>, Aborted>)> + Unpin,
+        error: Error,
+    ) -> Result<T> {
+        let deadline = tokio::time::Instant::now() + SETTLE_TIMEOUT;
+        while self.policy.commits
+            && let Ok(Some((index, result))) = timeout_at(deadline, attempts.next()).await
+        {
+            match result {
+                Ok(Ok(value)) => return Ok(value),
+                Ok(Err(other)) => drop(self.record_error(index, other)),
+                Err(Aborted) => {}
+            }
+        }
+        Err(self.create_final_error(error))
     }
 
     /// Returns what the request waits for, unless it is a large transfer that has met no fault.
@@ -252,7 +276,7 @@ impl<'a> Failover<'a> {
         let has_other_disk =
             is_full && self.full_disk_count < self.endpoints.len().min(FULL_DISK_COUNT_MAX);
         if !error.is_transient() && !has_other_disk {
-            return Err(self.create_final_error(error));
+            return Err(error);
         }
         if self.failure_count == 0 {
             // A stall long ago, from which the attempt recovered, does not use up the retries.
@@ -298,17 +322,17 @@ impl<'a> Failover<'a> {
 
     /// Returns `error`, or `outcome_unknown` if an attempt to commit may yet succeed.
     fn create_final_error(&self, error: Error) -> Error {
-        // A lock refuses the attempts without a reply too, unless it was taken after them.
-        let is_unknown = (self.has_unknown_outcome || !self.running.is_empty())
-            && error.get_code() != Some(ErrorCode::Locked);
+        let is_unknown = self.has_unknown_outcome || !self.running.is_empty();
         if self.policy.commits && is_unknown { create_unknown_outcome(error) } else { error }
     }
 }
 
 /// Returns the error of a save that failed with `error` after an attempt that may have committed.
-pub(crate) fn create_unknown_outcome(error: Error) -> Error {
-    if error.get_code() == Some(ErrorCode::OutcomeUnknown) {
-        return error;
+fn create_unknown_outcome(error: Error) -> Error {
+    match error.get_code() {
+        Some(ErrorCode::OutcomeUnknown) => return error,
+        Some(ErrorCode::Locked) => return Error::LockedAfterLostReply(error.into()),
+        _ => {}
     }
     let message = format!("the save may have been stored; repeat it to find out ({error})");
     ErrorCode::OutcomeUnknown.with_message(message).into()
@@ -320,6 +344,30 @@ mod tests {
 
     use super::*;
     use crate::ClientOptions;
+
+    /// The first node hangs, and replies after `delay` unless that is too long.
+    #[tokio::test(start_paused = true)]
+    async fn refusal_of_a_save_is_final_only_if_every_attempt_was_refused() {
+        let refusal = Error::Locked { message: "locked".into(), locks: Vec::new() };
+        let unknown = Some(ErrorCode::OutcomeUnknown);
+        for (delay, reply, expected) in [
+            (SETTLE_TIMEOUT / 2, Ok(()), None),
+            (SETTLE_TIMEOUT / 2, Err(refusal.clone()), Some(ErrorCode::Locked)),
+            (SETTLE_TIMEOUT / 2, Err(Error::Connection("reset".into())), unknown),
+            (SETTLE_TIMEOUT * 2, Ok(()), unknown),
+        ] {
+            let options = ClientOptions::new(vec!["https://a1.test".into()], String::new());
+            let transport = Arc::new(Transport::new(&options).unwrap());
+            let mut failover =
+                Failover::new(&transport, Vec::new(), Policy::for_commit(0), options.retry_timeout);
+            let (attempt, handle) = abortable(tokio::time::sleep(delay).map(|()| reply));
+            failover.add_running(0, handle);
+            let attempts = FuturesUnordered::from_iter([attempt.map(|result| (0, result))]);
+            let error = failover.settle_attempts(attempts, refusal.clone()).await.err();
+            assert_eq!(error.as_ref().and_then(Error::get_code), expected);
+            assert!(!error.is_some_and(|error| error.needs_forced_retry()));
+        }
+    }
 
     #[tokio::test]
     async fn full_disk_is_final_only_at_the_third_or_last_node() {

@@ -162,7 +162,7 @@ class Transport:
                 full_disk_count += 1
                 is_transient = full_disk_count < len(self._urls)
             if not is_transient or time.monotonic() > deadline_s:
-                if key is None or not is_unknown or isinstance(error, errors.LockedError):
+                if key is None or not is_unknown:
                     raise error
                 message = f"the save may have been stored; repeat it with idempotency_key={key!r}"
                 raise errors.OutcomeUnknownError(f"{message} ({error})", key) from error

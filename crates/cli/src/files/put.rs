@@ -162,21 +162,14 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
     };
     match saving.await {
         // An unknown outcome stays unknown when a repetition fails too.
-        Err(error)
-            if has_code(&error, ErrorCode::OutcomeUnknown)
-                || is_repeated && !has_code(&error, ErrorCode::Locked) =>
-        {
-            if let Some(pending) = &pending
-                && has_code(&error, ErrorCode::OutcomeUnknown)
-            {
-                pending.mark_unknown();
-            }
-            let remedy = match (pending, arguments.requires_new_file()) {
-                (Some(_), _) => "run the same command again".into(),
-                (None, true) => {
-                    format!("run it again with --force --new-root --idempotency-key {key}")
-                }
-                (None, false) => format!("run it again with --force --idempotency-key {key}"),
+        Err(error) if is_repeated || has_code(&error, ErrorCode::OutcomeUnknown) => {
+            let needs_force = error.downcast_ref().is_some_and(Error::needs_forced_retry);
+            pending.iter().filter(|_| needs_force).for_each(PendingKey::mark_unknown);
+            let force = if needs_force { " --force" } else { "" };
+            let new_root = if arguments.requires_new_file() { " --new-root" } else { "" };
+            let remedy = match pending {
+                Some(_) => "run the same command again".into(),
+                None => format!("run it again with{force}{new_root} --idempotency-key {key}"),
             };
             let message = format!("the outcome of the save is unknown; {remedy}\ncause: {error:#}");
             Err(ErrorCode::OutcomeUnknown.with_message(message).into())
