@@ -13,8 +13,8 @@ use deltastore_delta::{
     EncodeOptions, Signature, encode_delta, encode_from_signature, write_signature,
 };
 use deltastore_model::{
-    ChangeHeader, ContentHash, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result,
-    Version, VersionId,
+    ChangeHeader, ContentHash, ErrorCode, FileHeads, FilePath, IdempotencyKey, LogDirectives,
+    PathPrefix, Result, Version, VersionId,
 };
 use deltastore_store::{ContentInput, Encoded, LockCheck};
 use futures::TryStreamExt;
@@ -336,29 +336,33 @@ impl World {
         intent: &Intent,
         mut requests: Vec<EntryRequest>,
     ) -> Result<Vec<Version>> {
+        let saver = intent.options.saver.as_ref();
         let header = ChangeHeader {
             idempotency_key: IdempotencyKey::compute(&intent.index.to_le_bytes()),
-            author: "simulation".into(),
+            author: saver.map_or("simulation".into(), |saver| saver.owner.user.clone()),
             message: intent.index.to_string().into(),
             authored_time_us: intent.options.authored_time_us,
         };
-        let saver = intent.options.saver.as_ref();
+        let paths = || intent.entries.iter().map(|entry| entry.path.clone());
         let check =
             saver.filter(|_| !intent.is_forced.load(Ordering::Relaxed)).map(|saver| LockCheck {
                 user: saver.owner.user.to_string(),
                 workspace: Some(saver.owner.workspace.to_string()),
-                files: intent
-                    .entries
-                    .iter()
-                    .map(|entry| (entry.path.clone(), saver.grant))
-                    .collect(),
+                files: paths().map(|path| (path, saver.grant)).collect(),
             });
-        let known_grants = self.history.lock().log.locks.list_known_grants(&machine.site);
+        let released_grant = saver.filter(|saver| saver.releases).and_then(|saver| saver.grant);
+        let directives = LogDirectives {
+            predecessors: intent.options.predecessors.clone(),
+            releases: paths().filter_map(|path| Some((path, released_grant?))).collect(),
+        };
+        let knowledge = {
+            let locks = &mut self.history.lock().log.locks;
+            locks.record_releases(&directives.releases);
+            locks.get_knowledge(&machine.site)
+        };
         let save = async |node: Arc<Node>| {
             join_all(requests.iter_mut().map(|request| stream_upload(&node, request))).await;
-            let predecessors = intent.options.predecessors.clone();
-            let result =
-                node.save_unless_locked(header, predecessors, requests, check.clone()).await;
+            let result = node.save_unless_locked(header, directives, requests, check.clone()).await;
             if result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown) {
                 intent.is_forced.store(true, Ordering::Relaxed);
             }
@@ -366,10 +370,14 @@ impl World {
         };
         let outcome = machine.send_request(("save", count_content_bytes(intent)), save).await?;
         if let Some(check) = &check {
-            self.history.lock().check_locked_save(intent, check, &known_grants, &outcome);
+            self.history.lock().check_locked_save(intent, check, &knowledge, &outcome);
         }
         let saved =
             outcome.map_err(|locks| ErrorCode::Locked.with_message(format!("{locks:?}")))?;
+        if let Some(grant) = released_grant {
+            let locks = &mut self.history.lock().log.locks;
+            locks.record_saved_release(grant, saved[0].version.change_id, &machine.site);
+        }
         Ok(saved.into_iter().map(|saved| saved.version).collect())
     }
 

@@ -39,6 +39,8 @@ pub struct Saver {
     pub owner: LockOwner,
     /// The grant under which the user holds the files.
     pub grant: Option<LockRequestId>,
+    /// Whether the save ends the locks of `grant` on its files.
+    pub releases: bool,
 }
 
 #[derive(Default)]

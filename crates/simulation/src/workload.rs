@@ -194,7 +194,8 @@ impl Client {
 
     /// Saves as a user who holds no lock, and sometimes forces the save.
     async fn save_unlocked(&self, entries: Vec<IntentEntry>, bases: Vec<NamedBase>) {
-        let saver = draw_bool(0.6).then(|| Saver { owner: draw_owner(), grant: None });
+        let saver =
+            draw_bool(0.6).then(|| Saver { owner: draw_owner(), grant: None, releases: false });
         self.save_entries(entries, IntentOptions { saver, bases, ..Default::default() }).await;
     }
 

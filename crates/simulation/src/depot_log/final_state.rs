@@ -153,6 +153,9 @@ impl History {
                 );
                 return Err((Checker::Numbers, message));
             }
+            if has_majority {
+                self.log.locks.check_saved_releases(list_replicas(depot)[0]);
+            }
             log.check_order(self);
             log.check_times(self, depot);
             self.log.depots[depot].claims.iter().for_each(|claim| log.check_claim(claim));

@@ -8,7 +8,7 @@ use deltastore_model::{
     ChangeId, ChangeNumber, FilePath, Lock, LockAction, LockOutcome, LockRequest, LockRequestId,
     Name, PathPrefix, Result,
 };
-use deltastore_store::LockCheck;
+use deltastore_store::{Catalog, LockCheck};
 
 use super::Claim;
 use crate::client::check_error;
@@ -26,6 +26,9 @@ struct RequestState {
     saved_change: Option<ChangeId>,
     /// The sites that have granted or listed it.
     informed_sites: BTreeSet<Name>,
+    /// The paths whose locks a save may have ended, and the sites that have acknowledged that save.
+    saved_paths: Vec<FilePath>,
+    saving_sites: BTreeSet<Name>,
 }
 
 impl RequestState {
@@ -41,7 +44,20 @@ impl RequestState {
     }
 
     fn is_held(&self) -> bool {
-        self.is_exclusive() && !self.is_released
+        self.is_exclusive() && !self.is_released && self.saved_paths.is_empty()
+    }
+}
+
+/// What a site has told clients before a request, as paths with their grants.
+pub(crate) struct LockKnowledge {
+    held: Vec<(FilePath, LockRequestId)>,
+    /// Those that an acknowledged save has released.
+    ended: Vec<(FilePath, LockRequestId)>,
+}
+
+impl LockKnowledge {
+    fn has_ended(&self, lock: &Lock) -> bool {
+        self.ended.contains(&(lock.path.clone(), lock.grant))
     }
 }
 
@@ -73,6 +89,8 @@ impl LockHistory {
             is_released: false,
             saved_change: None,
             informed_sites: BTreeSet::new(),
+            saved_paths: Vec::new(),
+            saving_sites: BTreeSet::new(),
         };
         self.0.insert(request.id, state);
     }
@@ -81,10 +99,47 @@ impl LockHistory {
         self.0.entry(grant).and_modify(|state| _ = state.informed_sites.insert(site.clone()));
     }
 
-    /// Returns the held locks that `site` has granted or listed.
-    pub fn list_known_grants(&self, site: &Name) -> Vec<LockRequestId> {
-        let states = self.0.values().filter(|state| state.informed_sites.contains(site));
-        states.filter(|state| state.is_held()).map(|state| state.request.id).collect()
+    /// Records that a save with `releases` is about to be sent.
+    pub fn record_releases(&mut self, releases: &[(FilePath, LockRequestId)]) {
+        for (path, grant) in releases {
+            self.0.entry(*grant).and_modify(|state| state.saved_paths.push(path.clone()));
+        }
+    }
+
+    pub fn record_saved_release(&mut self, grant: LockRequestId, change: ChangeId, site: &Name) {
+        count_event("locks released by saves");
+        self.0.entry(grant).and_modify(|state| {
+            state.saved_change = Some(change);
+            state.saving_sites.insert(site.clone());
+        });
+    }
+
+    pub fn get_knowledge(&self, site: &Name) -> LockKnowledge {
+        let mut knowledge = LockKnowledge { held: Vec::new(), ended: Vec::new() };
+        for (&grant, state) in &self.0 {
+            let add_grant = |path: &FilePath| (path.clone(), grant);
+            if state.informed_sites.contains(site) && state.is_held() {
+                knowledge.held.extend(state.request.list_paths().into_iter().map(add_grant));
+            } else if state.saving_sites.contains(site) {
+                knowledge.ended.extend(state.saved_paths.iter().map(add_grant));
+            }
+        }
+        knowledge
+    }
+
+    /// Checks that the log on `catalog` has ended the locks that acknowledged saves release.
+    pub(super) fn check_saved_releases(&self, catalog: &Catalog) {
+        for (grant, state) in self.0.iter().filter(|(_, state)| !state.saving_sites.is_empty()) {
+            let locks = catalog.find_locks(&state.saved_paths).unwrap_or_default();
+            if let Some((lock, _)) =
+                locks.iter().find(|(lock, id)| lock.grant == *grant && id.is_none())
+            {
+                report_violation(
+                    Checker::Locks,
+                    format!("{lock:?} outlives the save that releases it"),
+                );
+            }
+        }
     }
 
     /// Returns what is wrong with the first `outcome` of `request`.
@@ -108,8 +163,11 @@ impl LockHistory {
                 LockAction::Release { grants, .. },
                 LockOutcome::Released { released_count, broken },
             ) => {
-                let is_explained = broken.is_empty() || self.0[&grants[0].1].may_be_broken;
-                (!is_explained || released_count + broken.len() != grants.len())
+                let state = &self.0[&grants[0].1];
+                let is_explained = broken.is_empty() || state.may_be_broken;
+                let unsaved = grants.iter().filter(|(path, _)| !state.saved_paths.contains(path));
+                let expected_counts = unsaved.count()..=grants.len();
+                (!is_explained || !expected_counts.contains(&(released_count + broken.len())))
                     .then_some("a lock ended without its release or a break")
             }
             (LockAction::Break(_), LockOutcome::Broken { .. }) => None,
@@ -157,37 +215,40 @@ impl LockHistory {
 }
 
 impl History {
-    /// Checks the `outcome` of an attempt with `check`, at a site that knew `known_grants` before.
+    /// Checks the `outcome` of an attempt with `check`, at a site that had `knowledge` before.
     pub fn check_locked_save(
         &self,
         intent: &Intent,
         check: &LockCheck,
-        known_grants: &[LockRequestId],
+        knowledge: &LockKnowledge,
         outcome: &SaveOutcome,
     ) {
         let (history, own_grant) = (&self.log.locks, check.files[0].1);
-        let is_saved = |path: &FilePath| check.files.iter().any(|(saved, _)| saved == path);
-        let is_foreign = |grant: &LockRequestId| Some(*grant) != own_grant;
+        let is_conflict = |path: &FilePath, grant| {
+            Some(grant) != own_grant && check.files.iter().any(|(saved, _)| saved == path)
+        };
+        // Another attempt may have stored the change, and so ended its locks.
+        let is_only_attempt = self.has_one_live_attempt(intent);
+        let is_holder = own_grant.map(|grant| &history.0[&grant]).is_some_and(|state| {
+            state.is_held() || state.is_exclusive() && !state.is_released && is_only_attempt
+        });
         let problem = match outcome {
             Ok(_) => {
-                let mut states =
-                    known_grants.iter().filter(|id| is_foreign(id)).map(|id| &history.0[id]);
-                let is_violated = states.any(|state| {
-                    state.is_held() && state.request.list_paths().into_iter().any(is_saved)
-                });
-                // An earlier attempt may have stored it, and a power cut may take a log's end.
-                (is_violated && self.has_one_live_attempt(intent) && self.are_records_stable)
+                let is_violated = (knowledge.held.iter())
+                    .any(|(path, grant)| history.0[grant].is_held() && is_conflict(path, *grant));
+                // A power cut may take the end of a site's log.
+                (is_violated && is_only_attempt && self.are_records_stable)
                     .then_some("was saved over a lock that its site knew")
             }
-            Err(_) if own_grant.is_some_and(|grant| history.0[&grant].is_held()) => {
-                Some("was refused to the holder of the lock")
-            }
+            Err(_) if is_holder => Some("was refused to the holder of the lock"),
             Err(locks) => {
                 count_event("saves refused by locks");
-                let is_conflict = |lock: &Lock| {
-                    history.was_requested(lock) && is_saved(&lock.path) && is_foreign(&lock.grant)
+                let is_valid = |lock: &Lock| {
+                    history.was_requested(lock)
+                        && is_conflict(&lock.path, lock.grant)
+                        && !knowledge.has_ended(lock)
                 };
-                (locks.is_empty() || !locks.iter().all(is_conflict))
+                (locks.is_empty() || !locks.iter().all(is_valid))
                     .then_some("was refused without a conflict")
             }
         };
@@ -229,6 +290,7 @@ impl World {
             limit: 1000,
             lists_broken,
         };
+        let knowledge = self.history.lock().log.locks.get_knowledge(&machine.site);
         let request = async |node: Arc<Node>| node.list_locks(query).await;
         let result = machine.send_request(("locks", 0), request).await;
         check_error(&result, &[]);
@@ -238,6 +300,9 @@ impl World {
             .for_each(|lock| history.log.locks.record_informed_site(lock.grant, &machine.site));
         if let Some(lock) = locks.iter().find(|lock| !history.log.locks.was_requested(lock)) {
             report_violation(Checker::Locks, format!("{lock:?} was never granted"));
+        }
+        if let Some(lock) = locks.iter().find(|lock| !lists_broken && knowledge.has_ended(lock)) {
+            report_violation(Checker::Locks, format!("{lock:?} is listed after its release"));
         }
         Ok(locks)
     }

@@ -112,10 +112,14 @@ impl LogClient {
         if draw_bool(0.7) {
             let parents = self.client.draw_parents(&paths[0]).await;
             let entry = self.client.create_edit(paths[0].clone(), parents);
-            let saver = Some(Saver { owner: request.owner.clone(), grant: Some(request.id) });
+            let (owner, releases) = (request.owner.clone(), draw_bool(0.6));
+            let saver = Some(Saver { owner, grant: Some(request.id), releases });
             let options = IntentOptions { saver, ..Default::default() };
             let saved = self.client.save_entries(vec![entry], options).await;
             saved_change = saved.map(|saved| saved.change_id);
+            if releases && saved_change.is_some() && paths.len() == 1 {
+                return;
+            }
         }
         let grants = paths.into_iter().map(|path| (path, request.id)).collect();
         let action = LockAction::Release { grants, saved_change };

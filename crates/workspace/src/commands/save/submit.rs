@@ -90,7 +90,7 @@ async fn send_change(
             locks.sort_by(|left, right| left.path.get_folded().cmp(right.path.get_folded()));
             Err(create_lock_refusal(&locks[0], &locks))
         }
-        Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {
+        Err(error) if error.needs_forced_retry() => {
             let mut update = Update::default();
             update.put_setting(setting::PENDING_FORCE, &true);
             // Without the record, a lock that is taken meanwhile refuses the repetition.
