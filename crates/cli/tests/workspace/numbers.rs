@@ -145,6 +145,21 @@ fn a_site_without_a_majority_gives_a_sync_the_last_number_that_it_has() {
 }
 
 #[test]
+fn a_sync_of_heads_that_may_predate_the_number_forgets_it() {
+    let faults = FaultyCluster::start();
+    let ann = User::create_clone(&faults.cluster, "c");
+    ann.save_file("art/a", "1", 0);
+    wait_for_numbers(&ann);
+    faults.run_without_site_c(|| {
+        let ann = ann.use_site(&faults.cluster, "a");
+        ann.save_file("art/b", "1", 0);
+        wait_for_numbers(&ann);
+        assert_eq!(get_number(&ann.run_json(&["sync", "--change", "2"], 0)), (2, false));
+    });
+    assert_eq!(ann.run_json(&["sync", "art"], 0)["number"], Value::Null);
+}
+
+#[test]
 fn changes_warns_of_a_save_that_has_no_number() {
     let cluster = DevCluster::start(4, 1);
     let ann = User::create_clone(&cluster, "a");

@@ -154,7 +154,7 @@ impl History {
                 return Err((Checker::Numbers, message));
             }
             if has_majority {
-                self.log.locks.check_saved_releases(list_replicas(depot)[0]);
+                self.log.locks.check_saved_releases(depot, list_replicas(depot)[0]);
             }
             log.check_order(self);
             log.check_times(self, depot);

@@ -127,9 +127,12 @@ impl LockHistory {
         knowledge
     }
 
-    /// Checks that the log on `catalog` has ended the locks that acknowledged saves release.
-    pub(super) fn check_saved_releases(&self, catalog: &Catalog) {
-        for (grant, state) in self.0.iter().filter(|(_, state)| !state.saving_sites.is_empty()) {
+    /// Checks that the log of `depot` on `catalog` has ended the locks that acknowledged saves release.
+    pub(super) fn check_saved_releases(&self, depot: &str, catalog: &Catalog) {
+        let is_saved = |state: &RequestState| {
+            !state.saving_sites.is_empty() && state.saved_paths[0].get_depot() == depot
+        };
+        for (grant, state) in self.0.iter().filter(|(_, state)| is_saved(state)) {
             let locks = catalog.find_locks(&state.saved_paths).unwrap_or_default();
             if let Some((lock, _)) =
                 locks.iter().find(|(lock, id)| lock.grant == *grant && id.is_none())

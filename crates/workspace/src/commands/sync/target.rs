@@ -307,6 +307,7 @@ async fn fetch_heads(
     polled: DepotState,
 ) -> Result<Target> {
     let position = polled.position.clone().filter(|_| scope.selection.is_all());
+    let included_number = polled.position.as_ref().map(|position| position.number);
     let numbered_ids = polled.numbered.iter().copied().collect();
     let mut reader = HeadReader {
         depot,
@@ -330,6 +331,10 @@ async fn fetch_heads(
     };
     let HeadReader { position, heads, numbered_ids, .. } = reader;
     let (fetched, has_number) = (collect_changes(&heads), position.is_some());
+    // A listing may predate the number of a tag, of `--change`, or of a sync at another site.
+    if checkpoint.is_none() && included_number < known.number.number {
+        known.number = Default::default();
+    }
     // A change that has no head left precedes one that has.
     known.unnumbered.retain(|id| !has_number || checkpoint.is_some() || fetched.contains_key(id));
     let numbering =
