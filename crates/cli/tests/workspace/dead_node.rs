@@ -1,16 +1,14 @@
-//! Saves and syncs while a node is down or does not reply.
+//! Saves and syncs while the owner of their files is down.
 
 use std::fs;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_client::{Client, ClientOptions, Method};
 use deltastore_model::FilePath;
 use deltastore_model::api::StatusReply;
 use rustix::process::Signal;
 
-use crate::common::proxy::{Proxy, Verdict};
 use crate::common::{DevCluster, create_content};
-use crate::user::{User, start_pair};
+use crate::user::User;
 
 const SIZE: usize = 6_000_000;
 
@@ -73,24 +71,4 @@ fn a_save_finishes_by_itself_while_the_holder_of_its_base_hangs() {
         cluster.signal_node(node, Signal::CONT);
     }
     assert_eq!((author.get_heads("asset").len(), author.get_log("asset").len()), (1, 4));
-}
-
-#[test]
-fn a_lock_after_a_lost_reply_leaves_the_outcome_unknown_and_is_not_overridden() {
-    let (cluster, ann, _) = start_pair(&[("notes", "1")]);
-    let ada = User::create_clone(&cluster, "a").use_token(&ann.create_token(&["--write=game/"]));
-    ada.write_file("notes", "ada");
-    ann.run_json(&["lock", "notes"], 0);
-    for arguments in [&["put", "notes", "game/notes", "--new-root"][..], &["save", "-m", "edit"]] {
-        let is_first = AtomicBool::new(true);
-        let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
-            let is_save = line.starts_with("PUT") || line.starts_with("POST /v1/changes");
-            let fails = is_save && is_first.swap(false, Ordering::SeqCst);
-            if fails { Verdict::DropReply } else { Verdict::Forward }
-        });
-        assert!(ada.use_proxy(&proxy).run_text(arguments, 4).contains("locked by admin"));
-        ada.run_text(arguments, if arguments[0] == "put" { 4 } else { 3 });
-    }
-    assert_eq!(ann.run_json(&["log", "notes"], 0)["versions"].as_array().unwrap().len(), 1);
-    ada.run_json(&["save", "-m", "edit", "--force"], 0);
 }

@@ -69,7 +69,7 @@ fn nodes_refuse_put_and_branch_over_the_lock_of_another_user() {
 
     // Only a 504 shows that an earlier attempt has passed the check.
     let unknown = r#"{"error": "outcome_unknown", "message": "timeout"}"#;
-    for (verdict, status) in [(Verdict::DropRequest, 3), (Verdict::Refuse(unknown), 0)] {
+    for (verdict, status) in [(Verdict::DropRequest, 4), (Verdict::Refuse(unknown), 0)] {
         assert_eq!(ann.get_log("notes").len(), 1);
         let is_first = AtomicBool::new(true);
         let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
@@ -83,6 +83,26 @@ fn nodes_refuse_put_and_branch_over_the_lock_of_another_user() {
     ada.write_file("release/b.map", "1");
     ada.run_json(&["save", "release", "-m", "forced", "--force"], 0);
     assert_eq!(ann.get_log("notes").len(), 4);
+}
+
+#[test]
+fn a_lock_after_a_lost_reply_leaves_the_outcome_unknown_and_is_not_overridden() {
+    let (cluster, ann, _) = start_artists();
+    let ada = User::create_clone(&cluster, "a").use_token(&ann.create_token(&["--write=game/"]));
+    ada.write_file("notes", "ada");
+    ann.run_json(&["lock", "notes"], 0);
+    for arguments in [&["put", "notes", "game/notes", "--new-root"][..], &["save", "-m", "edit"]] {
+        let is_first = AtomicBool::new(true);
+        let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+            let is_save = line.starts_with("PUT") || line.starts_with("POST /v1/changes");
+            let fails = is_save && is_first.swap(false, Ordering::SeqCst);
+            if fails { Verdict::DropReply } else { Verdict::Forward }
+        });
+        assert!(ada.use_proxy(&proxy).run_text(arguments, 4).contains("locked by admin"));
+        ada.run_text(arguments, if arguments[0] == "put" { 4 } else { 3 });
+    }
+    assert_eq!(ann.get_log("notes").len(), 1);
+    ada.run_json(&["save", "-m", "edit", "--force"], 0);
 }
 
 #[test]

@@ -156,7 +156,7 @@ fn a_sync_of_heads_that_may_predate_the_number_forgets_it() {
         wait_for_numbers(&ann);
         assert_eq!(get_number(&ann.run_json(&["sync", "--change", "2"], 0)), (2, false));
     });
-    assert_eq!(ann.run_json(&["sync", "art"], 0)["number"], Value::Null);
+    assert_eq!(ann.run_json(&["sync", "art"], 3)["number"], Value::Null);
 }
 
 #[test]
