@@ -145,18 +145,25 @@ fn a_site_without_a_majority_gives_a_sync_the_last_number_that_it_has() {
 }
 
 #[test]
-fn a_sync_of_heads_that_may_predate_the_number_forgets_it() {
-    let faults = FaultyCluster::start();
-    let ann = User::create_clone(&faults.cluster, "c");
-    ann.save_file("art/a", "1", 0);
+fn a_sync_whose_poll_has_no_number_does_not_show_that_of_an_earlier_tree() {
+    let (cluster, ann, _) = start_pair(&[("a", "1")]);
+    ann.save_file("a", "2", 0);
+    assert_eq!(get_number(&ann.run_json(&["sync", "--change", "1"], 0)), (1, false));
+    let remove_position = |_, chunk: &mut [u8]| {
+        let pattern = br#""intact","position":{"#;
+        if let Some(index) = chunk.windows(pattern.len()).position(|window| window == pattern) {
+            let value = &mut chunk[index + pattern.len() - 1..];
+            let length = value.iter().position(|&byte| byte == b'}').unwrap() + 1;
+            value[..length].copy_from_slice(format!("{:length$}", "null").as_bytes());
+        }
+        true
+    };
+    let proxy =
+        Proxy::start_with_filter(&cluster.get_urls("a"), |_| Verdict::Forward, remove_position);
+    assert_eq!(ann.use_proxy(&proxy).run_json(&["sync"], 0)["number"], Value::Null);
+    assert_eq!(ann.read_text("a"), "2");
     wait_for_numbers(&ann);
-    faults.run_without_site_c(|| {
-        let ann = ann.use_site(&faults.cluster, "a");
-        ann.save_file("art/b", "1", 0);
-        wait_for_numbers(&ann);
-        assert_eq!(get_number(&ann.run_json(&["sync", "--change", "2"], 0)), (2, false));
-    });
-    assert_eq!(ann.run_json(&["sync", "art"], 3)["number"], Value::Null);
+    assert_eq!(get_number(&ann.run_json(&["sync"], 0)), (2, false));
 }
 
 #[test]
