@@ -44,10 +44,15 @@ def collect_tenures(history: History, is_certain: bool) -> dict[str, list[Tenure
     """Returns, for each path, when a workspace certainly or else possibly had its lock."""
     tenures: dict[str, list[Tenure]] = defaultdict(list)
     current: dict[tuple[str, str], Tenure] = {}
+    # A save that was first attempted before a lock was requested need not release that lock.
+    attempted_keys: dict[str, str] = {}
+    earlier_keys: set[str] = set()
     for event in history.commands:
         client, is_complete = event["client"], event["exit_status"] == 0
+        attempted_keys[client] = event.get("key", attempted_keys.get(client, ""))
         if event["kind"] == "workspace_lock":
             path = get_named_path(event)
+            earlier_keys.add(attempted_keys[client])
             is_taken = is_complete if is_certain else event.get("error") != "locked"
             if is_taken and (client, path) not in current:
                 current[client, path] = Tenure(client, event["end" if is_certain else "start"])
@@ -55,6 +60,7 @@ def collect_tenures(history: History, is_certain: bool) -> dict[str, list[Tenure
         elif event["kind"] in ("workspace_save", "workspace_unlock"):
             paths = event["bases"] if event["kind"] == "workspace_save" else [get_named_path(event)]
             is_released = is_complete and not get_lock_warnings(event)
+            is_released &= event.get("key") not in earlier_keys
             for path in paths if is_certain or is_released else ():
                 if tenure := current.pop((client, path), None):
                     tenure.end = event["start" if is_certain else "end"]

@@ -6,6 +6,7 @@ import random
 import signal
 import time
 import uuid
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -105,12 +106,14 @@ class Workspace:
         self.update_state(running=None)
         return event
 
-    def store_files(self, *arguments: str) -> bool:
+    def store_files(self, *arguments: str, after_unknown: Callable[[], None] | None = None) -> bool:
         """Runs `save` or `resolve` with a new message. Returns whether it completed."""
         self.update_state(pending=[*arguments, "-m", uuid.uuid4().hex])
-        return self.repeat_pending(is_unknown=False)
+        return self.repeat_pending(is_unknown=False, after_unknown=after_unknown)
 
-    def repeat_pending(self, is_unknown: bool) -> bool:
+    def repeat_pending(
+        self, is_unknown: bool, after_unknown: Callable[[], None] | None = None
+    ) -> bool:
         """After an unknown outcome, repeats the command until it completes or the load ends."""
         arguments = self.state["pending"]
         while time.time() < self.commands.load.deadline:
@@ -122,6 +125,8 @@ class Workspace:
             if not is_unknown or needs_chosen_head(event):
                 self.update_state(pending=None)
                 break
+            if after_unknown:
+                after_unknown()
             time.sleep(0.2)
         return False
 

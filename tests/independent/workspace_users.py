@@ -116,12 +116,20 @@ def edit_locked_file(workspace: Workspace, name: str = "", rival: Workspace | No
         return
     name = name or f"file{random.randrange(5)}.bin"
     lock = ("lock", name, "--accept-update")
+
+    def lock_again() -> None:
+        """The interrupted save must not end this later lock."""
+        if rival and random.random() < 0.5 and workspace.run_command(*lock)["exit_status"] == 0:
+            rival.run_command(*lock)
+
     if not workspace.state["bases"] and workspace.run_command(*lock)["exit_status"] == 0:
         if rival and random.random() < 0.5:
             rival.run_command(*random.choice([("sync",), ("unlock", name)]))
             rival.run_command(*lock)
         edit_file(workspace, workspace.root / name)
-    if not workspace.state["bases"] or (workspace.store_files("save") and random.random() < 0.2):
+    if not workspace.state["bases"] or (
+        workspace.store_files("save", after_unknown=lock_again) and random.random() < 0.2
+    ):
         workspace.run_command("unlock", name)
 
 
