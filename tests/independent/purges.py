@@ -54,7 +54,9 @@ class PurgeLoad:
         body = {"path": path, "versions": [version_id], "reason": "independent check"}
         while time.time() < self.load.deadline:
             reply = self.recorder.send_request(self.load.choose_node(), "POST", "/v1/purges", body)
-            self.recorder.record_reply(reply, "purge", id=version_id, marker=marker)
+            sites = reply.parse_json().get("unconfirmed_nodes", {}) if reply.status == 201 else {}
+            fields = {"marker": marker, "unconfirmed": [n for site in sites for n in sites[site]]}
+            self.recorder.record_reply(reply, "purge", id=version_id, **fields)
             if reply.status == 201:
                 for _ in range(3):
                     node = self.load.choose_node(is_local=False)
@@ -74,7 +76,8 @@ def scan_directories(recorder: Recorder, directories: list[Path]) -> None:
 
 
 def was_disconnected(history: History, purge: Json, read: Json) -> bool:
-    return any(
+    """Only a node that the purge's reply names may still serve the content."""
+    return read["node"] in purge["unconfirmed"] and any(
         read["node"] in fault["nodes"]
         and fault["start"] < purge["end"]
         and read["start"] < fault["end"] + RECONNECTION_S

@@ -228,7 +228,7 @@ def create_feature_record() -> dict[str, Json]:
         "branch changes": create_reply(
             "changes", "a", 101, 200, depot="release", changes=changes, incomplete_numbers=[1]
         ),
-        "purge": create_reply("purge", "a", 110, 201, id="y1", marker="m"),
+        "purge": create_reply("purge", "a", 110, 201, id="y1", marker="m", unconfirmed=["b1"]),
         "purged read": create_reply("read", "a", 112, 410, id="y1", error="purged"),
         "disconnected": {"kind": "disconnected", "nodes": ["b1"], "start": 105, "end": 115},
         "disconnected read": create_reply("read", "b", 112, 200, hashes=HASHES),
@@ -265,6 +265,7 @@ FEATURE_CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
     (check_purges, "batch a", {"start": 112}),
     (check_purges, "disconnected read", {"start": 126}),
     (check_purges, "purge", {"status": 404}),
+    (check_purges, "purge", {"unconfirmed": []}),
     (check_purges, "scan", {"markers": ["m"]}),
     (check_restores, "restored x1", {"message": "other"}),
     (check_restores, "restored log x a", {"ids": ["x2", "x1"]}),
