@@ -25,6 +25,11 @@ def cluster() -> Iterator[Cluster]:
             runner.run(stack.aclose())
 
 
+def start_process(command: list[str]) -> subprocess.Popen[bytes]:
+    # In pytest's process group, the kernel would resume a paused node if that group were orphaned.
+    return subprocess.Popen(command, start_new_session=True)
+
+
 class HttpsCluster:
     """Two sites of one node each, which serve HTTPS. url is that of node 0."""
 
@@ -37,7 +42,7 @@ class HttpsCluster:
         self.url, self.ca_file = created["nodes"][0]["url"], Path(created["ca_file"])
         self.token = (directory / "admin.token").read_text().strip()
         self.commands = [[find_binary(), "node", "--config", n["config"]] for n in created["nodes"]]
-        self.processes = [subprocess.Popen(command) for command in self.commands]
+        self.processes = [start_process(command) for command in self.commands]
         self.client = Client(self.url, self.token, ca_file=self.ca_file)
 
     def kill_node(self, index: int) -> None:
@@ -45,7 +50,7 @@ class HttpsCluster:
         self.processes[index].wait()
 
     def start_node(self, index: int) -> None:
-        self.processes[index] = subprocess.Popen(self.commands[index])
+        self.processes[index] = start_process(self.commands[index])
         self.wait_until_ready()
 
     def wait_until_ready(self) -> None:
