@@ -1,15 +1,26 @@
-//! The `deltastore-bench` command.
+//! `deltastore-bench`: workloads, benchmarks and the fault harness. They use only the public
+//! interface, so that they can drive the binary of any commit.
+
+mod cluster;
+mod faults;
+mod history;
+mod load;
+mod observation;
+mod results;
+mod scenarios;
+mod workload;
 
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use clap::{Parser, Subcommand};
-use deltastore_testkit::cluster::ClusterOptions;
-use deltastore_testkit::faults::FaultCommand;
-use deltastore_testkit::results::Results;
-use deltastore_testkit::scenarios::{Bench, Scenario};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::cluster::ClusterOptions;
+use crate::faults::FaultCommand;
+use crate::results::Results;
+use crate::scenarios::{Bench, Scenario};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;

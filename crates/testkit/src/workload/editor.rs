@@ -146,7 +146,7 @@ impl Editor {
 /// Returns `base` with `changed_bytes` (at least one) changed in `span_count` equal spans at
 /// uniform offsets: 50% overwrites, 10% moves, and 40% inserts or deletes, whichever brings the
 /// size closer to `nominal_size`.
-pub fn edit_content(
+fn edit_content(
     rng: &mut Rng,
     kind: ContentKind,
     base: &[u8],

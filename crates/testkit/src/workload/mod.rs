@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
 pub use content::ContentKind;
-pub use editor::{Editor, Revision, RevisionKind, edit_content};
+pub use editor::{Editor, Revision, RevisionKind};
 
 pub const STUDIO_VERSION_COUNT: usize = 292_000;
 const VERSIONS_PER_FILE: f64 = 14.6;
