@@ -99,6 +99,11 @@ impl Client {
         self.request_json(Route::Any, request).await
     }
 
+    /// Like `call_json`, for a `GET`.
+    pub async fn get_json<T: DeserializeOwned>(&self, path_and_query: &str) -> Result<T> {
+        self.request_json(Route::Any, Request::new(Method::GET, path_and_query)).await
+    }
+
     /// Returns the layout as a node of this site has it now.
     pub async fn get_layout(&self) -> Result<LayoutReply> {
         // `run_attempts` would wait for a layout.

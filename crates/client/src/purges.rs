@@ -59,7 +59,7 @@ impl Client {
 
     /// Returns every purge with its author and reason, oldest first.
     pub async fn list_purges(&self) -> Result<Vec<Purge>> {
-        let reply: PurgeListReply = self.call_json(Method::GET, "/v1/purges", None::<&()>).await?;
+        let reply: PurgeListReply = self.get_json("/v1/purges").await?;
         Ok(reply.purges)
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use deltastore_backup::{Backup, CreateReport, RestoreOptions};
-use deltastore_client::{Client, Method};
+use deltastore_client::Client;
 use deltastore_model::ChangeId;
 use deltastore_model::api::{ClusterReply, NodeReport, VersionDocument, VersionReference};
 use serde_json::json;
@@ -145,7 +145,7 @@ async fn wait_until_ready(client: &Client) {
     let is_ready = |node: &NodeReport| node.status.as_ref().is_none_or(|status| status.is_ready());
     let start_time = Instant::now();
     while start_time.elapsed() < READY_TIMEOUT {
-        let reply = client.call_json::<ClusterReply>(Method::GET, "/v1/cluster", None::<&()>).await;
+        let reply = client.get_json::<ClusterReply>("/v1/cluster").await;
         if reply.is_ok_and(|reply| reply.nodes.iter().all(is_ready)) {
             return;
         }

@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
-use deltastore_client::Method;
-use deltastore_model::api::{ClusterReply, LayoutReply};
+use deltastore_model::api::ClusterReply;
 use deltastore_server::provision::ClusterDirectory;
 use deltastore_server::read_text_file;
 use serde_json::json;
@@ -87,10 +86,8 @@ fn renew_certificates(directory: &Path, context: &Context) -> anyhow::Result<()>
 
 fn refresh_layouts(directory: &Path, context: &Context) -> anyhow::Result<()> {
     let (cluster, client) = (ClusterDirectory::open(directory)?, context.create_client()?);
-    let LayoutReply { site, .. } =
-        context.block_on(client.call_json(Method::GET, "/v1/layout", None::<&()>))?;
-    let reply: ClusterReply =
-        context.block_on(client.call_json(Method::GET, "/v1/cluster", None::<&()>))?;
+    let site = context.block_on(client.get_layout())?.site;
+    let reply: ClusterReply = context.block_on(client.get_json("/v1/cluster"))?;
     ensure!(
         reply.is_confirmed_by(&site),
         "site={site} is not active or most of its nodes are down, so it may have missed a change; \
@@ -106,7 +103,7 @@ fn show_status(wait_s: Option<u64>, context: &Context) -> anyhow::Result<()> {
     let (client, start_time) = (context.create_client()?, Instant::now());
     let mut report_time = start_time;
     loop {
-        let request = client.call_json(Method::GET, "/v1/cluster", None::<&()>);
+        let request = client.get_json("/v1/cluster");
         let reply: ClusterReply = context.block_on(request)?;
         let problems = list_problems(&reply);
         if !problems.is_empty() && start_time.elapsed().as_secs() < wait_s.unwrap_or(0) {

@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
-use deltastore_client::{Client, ClientOptions, Method};
+use deltastore_client::{Client, ClientOptions};
 use deltastore_model::Name;
 use deltastore_model::api::{Readiness, StatusReply};
 use deltastore_server::provision::{
@@ -212,7 +212,7 @@ async fn wait_until_ready(cluster: &ClusterDirectory, manifest: &Manifest) -> an
             ..ClientOptions::new(vec![node.url.clone()], manifest.token.clone())
         })?;
         loop {
-            match client.call_json::<StatusReply>(Method::GET, "/v1/status", None::<&()>).await {
+            match client.get_json::<StatusReply>("/v1/status").await {
                 Ok(status) if status.state == Readiness::Ready => break,
                 Err(error) if !error.is_transient() => return Err(error.into()),
                 _ => sleep(POLL_INTERVAL).await,

@@ -101,7 +101,7 @@ fn list_unready_survivors<'a>(reply: &'a ClusterReply, site: &str) -> Vec<&'a st
 /// Says what marking `site` lost can lose, and fails unless the operator accepts that.
 fn confirm_loss(site: &str, is_accepted: bool, context: &Context) -> anyhow::Result<()> {
     let client = context.create_client()?;
-    let reply = context.block_on(client.call_json(Method::GET, "/v1/cluster", None::<&()>))?;
+    let reply = context.block_on(client.get_json("/v1/cluster"))?;
     let names = list_unready_survivors(&reply, site);
     if names.is_empty() {
         return Ok(());
@@ -129,8 +129,7 @@ fn confirm_loss(site: &str, is_accepted: bool, context: &Context) -> anyhow::Res
 /// forced the loss of the survivor, a new site would make it a second cluster that accepts saves.
 fn check_site_is_current(cluster: &ClusterDirectory, context: &Context) -> anyhow::Result<()> {
     let client = context.create_client()?;
-    let LayoutReply { site, layout, .. } =
-        context.block_on(client.call_json(Method::GET, "/v1/layout", None::<&()>))?;
+    let LayoutReply { site, layout, .. } = context.block_on(client.get_layout())?;
     let Some(missing) = cluster.find_missing_site(&layout) else { return Ok(()) };
     bail!(
         "site={site} has not heard that site={missing} was added, and may have been marked lost; \

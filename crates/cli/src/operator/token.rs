@@ -99,8 +99,7 @@ fn create_token(arguments: CreateArguments, context: &Context) -> anyhow::Result
 
 fn fetch_tokens(user: Option<&str>, context: &Context) -> anyhow::Result<Vec<TokenDocument>> {
     let client = context.create_client()?;
-    let TokenListReply { mut tokens } =
-        context.block_on(client.call_json(Method::GET, "/v1/tokens", None::<&()>))?;
+    let TokenListReply { mut tokens } = context.block_on(client.get_json("/v1/tokens"))?;
     tokens.retain(|token| user.is_none_or(|user| token.identity.grant.user == user));
     Ok(tokens)
 }

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use deltastore_client::{Client, Method, encode_url_text, ignore_error};
+use deltastore_client::{Client, encode_url_text, ignore_error};
 use deltastore_model::api::ListReply;
 use deltastore_model::{ErrorCode, FilePath, fold_path};
 use deltastore_workspace::{Workspace, find_root};
@@ -19,7 +19,7 @@ pub fn find_workspace_directory() -> Option<PathBuf> {
 
 async fn has_prefix(client: &Client, prefix: &str) -> anyhow::Result<bool> {
     let target = format!("/v1/list?deleted=true&limit=1&prefix={}", encode_url_text(prefix));
-    let page = client.call_json::<ListReply>(Method::GET, &target, None::<&()>).await;
+    let page = client.get_json::<ListReply>(&target).await;
     let page = ignore_error(page, ErrorCode::Forbidden)?;
     Ok(page.is_some_and(|page| !page.files.is_empty() || page.next_cursor.is_some()))
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use deltastore_client::{Client, ClientOptions, Method};
+use deltastore_client::{Client, ClientOptions};
 use deltastore_model::FilePath;
 use deltastore_model::api::StatusReply;
 use rustix::process::Signal;
@@ -22,8 +22,7 @@ async fn count_wan_bytes(cluster: &DevCluster, dead_node: &str) -> u64 {
     let mut byte_count = 0;
     for node in ["a1", "a2", "a3", "b1", "b2", "b3"].into_iter().filter(|&node| node != dead_node) {
         let client = create_client(cluster, node);
-        let status: StatusReply =
-            client.call_json(Method::GET, "/v1/status", None::<&()>).await.unwrap();
+        let status: StatusReply = client.get_json("/v1/status").await.unwrap();
         byte_count += status.wan_bytes_sent;
     }
     byte_count
