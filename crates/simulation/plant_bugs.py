@@ -37,6 +37,30 @@ RARE_BUGS: dict[str, tuple[int, list[Edit]]] = {
 
 # Each bug has the checker that must catch it, and its edits.
 BUGS: dict[str, tuple[str, list[Edit]]] = {
+    "check-locks-at-the-shortest-log": (
+        "Locks",
+        [("cluster/src/depot_log/save_check.rs", "replies.max_by_key(", "replies.min_by_key(")],
+    ),
+    "ignore-a-newer-grant": (
+        "Locks",
+        [
+            (
+                "store/src/catalog/locks.rs",
+                "(&outcome_key)?.and(lock))",
+                "(&outcome_key).map(|_| lock)?)",
+            )
+        ],
+    ),
+    "poll-the-highest-number": (
+        "Trees",
+        [
+            (
+                "cluster/src/depot_log/numbers.rs",
+                "if get_number(&lowest) ==",
+                "if true || get_number(&lowest) ==",
+            )
+        ],
+    ),
     "purge-without-rebasing": (
         "Convergence",
         [("store/src/content/purge.rs", "if dependants.is_empty() {", "if !ids.is_empty() {")],
@@ -441,6 +465,24 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     "compare-no-log-prefix": (
         ["site_that_rejoins_with_a_diverged_log_answers_nothing_and_hands_over_its_versions"],
         [("cluster/src/replication/log_transfer.rs", "if prefix == head {", "if true {")],
+    ),
+    "deny-without-joining-sites": (
+        ["site_that_missed_the_end_of_a_join_denies_no_acknowledged_version"],
+        [
+            (
+                "cluster/src/catalog/lookup.rs",
+                "get_active_sites().count() > 1",
+                "get_active_sites().count() > 0",
+            )
+        ],
+    ),
+    "rejoin-without-an-epoch": (
+        ["rejoin_cancels_an_unconfirmed_mark_lost"],
+        [("cluster/src/membership/plan.rs", "=> return Ok(Some(finish_epoch(next))),", "=> {}")],
+    ),
+    "pin-no-other-site": (
+        ["full_replicas_that_each_lack_a_change_block_no_read"],
+        [("cluster/src/catalog/snapshot.rs", "other.name != site.name", "other.name.is_empty()")],
     ),
     "keep-blocked-on": (
         ["blocked_on_is_empty_during_the_transfer"],
