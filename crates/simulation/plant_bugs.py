@@ -175,8 +175,8 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
         [
             (
                 "cluster/src/catalog/lookup.rs",
-                "let sites: Vec<_> = view.get_source_sites().collect();",
-                "let sites = vec![view.get_site()];",
+                "let required_sites = list_required_sites(view);",
+                "let required_sites = vec![view.get_site()];",
             )
         ],
     ),
@@ -215,8 +215,8 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
         [
             (
                 "store/src/catalog/numbering_order.rs",
-                "record.change.get_predecessors().iter()",
-                "record.change.get_predecessors().iter().take(0)",
+                "record.change.get_directives().predecessors.iter()",
+                "record.change.get_directives().predecessors.iter().take(0)",
             )
         ],
     ),
