@@ -69,5 +69,25 @@ draws almost never undid that. The layout file also hides the first hole, unless
 Two more came from reading the code for this operator: a move whose next set kept a dead node never ended, and `--dead` could remove
 the only replica at a joining site.
 
-**Still open by nature.** `--force` at a site that was itself marked lost, and has heard nothing since, splits the cluster; the error and
-the manual say so. A `mark-lost` that ended with status 4 can take effect at any later time; the simulated operator always repeats it.
+## `--force` at a site that was marked lost
+
+A site that has heard nothing since it was marked lost cannot tell that from the loss of the other, so no node can refuse the command. But
+one site alone accepts no save and decides no lock. The harm comes with the next steps, and those can be refused.
+
+| step | guard |
+|---|---|
+| The lost site gets a second site | `site add` needs the cluster directory, whose node directories name every site that was added. It refuses a site whose layout lacks one. So only the half that asks first can grow. |
+| Its epochs overtake the cluster's, whose nodes then adopt a layout in which they are lost | No epoch removes a site, so a node refuses a layout that lacks one of its own. |
+
+Recording the forced decision in the cluster directory would refuse the command itself, but would make `mark-lost` need that directory, which may have
+been at the destroyed site. Not covered: a copy of the directory from before the addition, `POST /v1/membership` without the CLI, and `rejoin` of a third
+site that was lost earlier. The simulated operator still never forces at a lost site, because the two halves do give one epoch two layouts.
+
+## An abandoned `mark-lost`
+
+A proposal that one acceptor holds can be completed at any later time, even during the next disk fault, and without the question about unready
+survivors. `site rejoin` seemed to undo it: of an active site it only polled a majority, which missed that acceptor, and reported success. The site was then
+lost all the same. It now always takes an epoch, which ends every proposal of the one before. The simulated operator abandons three in ten of
+its `mark-lost` commands for sites that may be running, and then cancels them.
+
+Completing such a proposal only with ready voters was rejected: a confirmed `mark-lost` whose proposer crashed would then wait for the lost site.

@@ -9,7 +9,12 @@ Merging the heads of the two works for one file, but not for a listing or a log,
 repair: each notes the third in memory, and answers no read until it has copied from it. Every majority then includes a replica that has
 the state or refuses. If the third is down, the note is dropped, and what only it had is missing at that site as after a crash.
 
-Three full replicas of which none includes a majority still give 503.
+## Three full replicas of which none includes a majority
+
+Three saves, each acknowledged by another pair, leave no replica with all of them. The same mechanism covers that, with a replica at another site
+in the part of the third: it copies from a local majority and is pinned, and the local replicas defer to it. They change to another remote
+replica only when that one is down, because the second has not copied the first. Reads then take several WAN round trips, until there is space.
+A site that is both full in this way and cut off still gives 503.
 
 ## Many heads
 

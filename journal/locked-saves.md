@@ -14,8 +14,17 @@ a tiny save at its owner, the site's round trip can outlast the storing. A lease
 newer than every lock that it knows.
 
 **Retries.** A 504 proves that an attempt passed the check, so clients force the next ones. A lost reply proves nothing. Forcing then would
-write over a lock whenever a node hangs, and reporting an unknown outcome would fail the command. So a 423 is final after a lost reply. It is
-wrong only if the lock was taken between the two attempts and the first then commits, which gives one more head.
+write over a lock whenever a node hangs. At first a 423 was final after a lost reply. That is wrong if the lock was taken between
+the two attempts, or if a paused node handles the first after the release; the independent check saw the latter.
+
+| option | why not |
+|---|---|
+| The node looks for the record at every site before it refuses | It cannot find an attempt that still waits in a paused node. |
+| The node accepts a retry if the lock is younger than the first attempt | The same, and it needs clocks. |
+| The node stores the refusal, so that the first attempt cannot commit | It must reach every site, and so fails when it is needed. |
+
+So the client reports an unknown outcome, with the lock as its cause, and the repetition is not forced. Hedges would make that common, so
+attempts that are still running get 2 s to be refused too, or to succeed. That holds for every permanent error of a save.
 
 The content of a refused save is already stored, like one that was staged and never committed: the change's id, which finds an earlier
 attempt, needs its hash.

@@ -114,7 +114,16 @@ On `1d53aac`, which also simulates unreadable sectors, 100,000 seeds from 70,000
 
 ## 100,000 seeds at 3279bc3
 
-Seeds 1,000,000 to 1,099,999 gave two violations. Neither has been replayed or explained.
+Seeds 1,000,000 to 1,099,999 gave two violations. Both were faults of the product, and each has a scenario that fails without its fix.
 
-- 1005877, `Convergence`: node c1 is ready, but still lacks 8 contents after 180 s.
-- 1028366, `FalseError`: a 404 for a version of `depot0/file2` that was acknowledged.
+**1028366: a 404 for an acknowledged version.** Site b was the only active site, and a and c were joining. The epoch that made both active was
+chosen just as b was cut off. They acknowledged a save, and b, which asked no joining site, denied it. A fence protects the intermediate epoch, not the
+one after it, so a node must expect that its joining sites are active already. One joining site is harmless beside two active ones: it cannot acknowledge a save
+without one of them, and cannot replace both. Otherwise a denial now needs the joining sites too. Always asking them would be simpler, but would turn every
+404 into 503 from `site add` until the new machines run. The depot log's quorums already counted joining sites.
+
+**1005877: eight contents missing for 180 s.** It looked like a lost wake-up in repair, and was a queue. Node c1 had fallen behind on one file while a disk failed, and
+deliveries of a chain are inserted in turn. A purge then dropped the idle pushes that they were about to use. Each delivery waited 3 s for its push when its turn
+came, and asked for the released payload for another 1.1 s. A handler outlives its caller, so dozens of them kept repair, and any new save of
+that file, from this site for minutes. Now the waits for pushes overlap with those for parents, and a released payload is asked for once. A timeout
+on the turn was rejected: the child would then cross the WAN without its base.

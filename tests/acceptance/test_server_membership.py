@@ -196,6 +196,15 @@ async def test_lost_site_that_forces_the_loss_of_the_survivor_gets_no_second_sit
         )
         assert "site=b has not heard that site=c was added" in refusal["message"]
 
+        # Each of these takes an epoch, until site b has a later one than the cluster.
+        for _ in range(4):
+            await run_cli(second.client, "site", "rejoin", "b")
+        cluster.restart_nodes([first, added])
+        layout = await wait_until_settled(first.client)
+        assert (await run_cli(second.client, "site", "rejoin", "b"))["epoch"] > layout["epoch"]
+        await save_files(first.client, "assets")
+        assert await wait_until_settled(first.client) == layout
+
 
 async def test_node_that_cannot_write_its_layout_is_named_and_does_not_vote() -> None:
     async with open_dev(sites=3) as cluster:

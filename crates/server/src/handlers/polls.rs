@@ -45,6 +45,20 @@ async fn check_continuity(
     }
 }
 
+/// Returns the position that the reply describes. `last` is on a quorum of this site.
+fn select_position(
+    request: &PollRequest,
+    continuity: Continuity,
+    last: Option<DepotPosition>,
+) -> Option<DepotPosition> {
+    let known = request.position.clone().filter(|_| continuity == Continuity::Intact);
+    if request.keeps_position {
+        return known;
+    }
+    // The feeds may lack the changes of an intact position above `last`, so neither is reported.
+    last.filter(|last| known.is_none_or(|known| known.number <= last.number))
+}
+
 /// Returns `None` if the cursor has expired, or is not one of this token's part of the prefix.
 async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Option<FeedReply>> {
     let read_page = async {
@@ -106,14 +120,7 @@ async fn read_depot(call: &Call, request: &PollRequest, limit: usize) -> Result<
     let feeds = try_join_all(request.feeds.iter().map(|feed| read_feed(call, feed, limit)));
     let (continuity, feeds) = tokio::join!(OptionFuture::from(continuity), feeds);
     let (continuity, feeds) = (continuity.unwrap_or(Continuity::Unknown), feeds?);
-    let position = match request.keeps_position {
-        true => request.position.clone().filter(|_| continuity == Continuity::Intact),
-        // The feeds may lack the changes of an intact position above `last`, so neither is reported.
-        false => last.filter(|last| {
-            continuity != Continuity::Intact
-                || request.position.as_ref().is_none_or(|known| known.number <= last.number)
-        }),
-    };
+    let position = select_position(request, continuity, last);
     let heads = feeds.iter().flatten().flat_map(|feed| &feed.files).flat_map(|file| &file.heads);
     let ids = BTreeSet::from_iter(heads.map(|head| head.change).chain(request.unnumbered.clone()));
     let mut numbered = Vec::new();
@@ -124,4 +131,29 @@ async fn read_depot(call: &Call, request: &PollRequest, limit: usize) -> Result<
     }
     let identity = call.principal.identity.clone();
     Ok(PollReply { identity, continuity, position, numbered, feeds, heads: Vec::new() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn position_is_the_last_of_a_quorum_unless_the_client_is_ahead_of_it() {
+        let create_position = |number| DepotPosition { number, digest: String::new() };
+        for (keeps_position, continuity, last, expected) in [
+            (false, Continuity::Intact, Some(6), Some(6)),
+            (false, Continuity::Intact, Some(5), Some(5)),
+            (false, Continuity::Intact, Some(4), None),
+            (false, Continuity::Intact, None, None),
+            (false, Continuity::Broken, Some(4), Some(4)),
+            (false, Continuity::Unknown, Some(4), Some(4)),
+            (true, Continuity::Intact, None, Some(5)),
+            (true, Continuity::Unknown, None, None),
+        ] {
+            let position = Some(create_position(5));
+            let request = PollRequest { position, keeps_position, ..Default::default() };
+            let actual = select_position(&request, continuity, last.map(create_position));
+            assert_eq!(actual, expected.map(create_position), "{continuity:?} {last:?}");
+        }
+    }
 }
