@@ -110,6 +110,7 @@ fn create_save_options(arguments: &SaveArguments, context: &Context) -> SaveOpti
         message: arguments.message.clone(),
         keeps_open: arguments.keep_open,
         allows_mass_deletion: arguments.allow_mass_deletion,
+        allows_busy_files: arguments.allow_busy,
         on_stale: match (arguments.trust_parents, arguments.save_stale) {
             (true, _) => StalePolicy::Trust,
             (_, true) => StalePolicy::Conflict,
@@ -211,23 +212,23 @@ fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<Exit
                 None => commands::restore_tree(workspace, depot, &selection, &target, force).await,
             })
         }
-        InnerCommand::Mv { source, destination } => {
+        InnerCommand::Mv { source, destination, locking } => {
             let [source, destination] =
                 [session.convert_path(&source)?, session.convert_path(&destination)?];
-            session.run_anywhere(async |workspace, depot| {
+            session.run_anywhere(locking.no_lock, async |workspace, depot| {
                 commands::move_path(workspace, depot, &source, &destination).await
             })
         }
-        InnerCommand::Cp { source, destination } => {
+        InnerCommand::Cp { source, destination, locking } => {
             let [source, destination] =
                 [session.convert_path(&source)?, session.convert_path(&destination)?];
-            session.run_anywhere(async |workspace, depot| {
+            session.run_anywhere(locking.no_lock, async |workspace, depot| {
                 commands::copy_path(workspace, depot, &source, &destination).await
             })
         }
-        InnerCommand::Rm { paths, force } => {
+        InnerCommand::Rm { paths, force, locking } => {
             let paths = session.convert_paths(&paths)?;
-            session.run_anywhere(async |workspace, depot| {
+            session.run_anywhere(locking.no_lock, async |workspace, depot| {
                 commands::remove_paths(workspace, depot, &paths, force).await
             })
         }

@@ -26,9 +26,10 @@ impl Client {
         &self,
         target: &str,
         body: &impl Serialize,
+        idempotency_key: String,
     ) -> Result<T> {
         let request = Request::new(Method::POST, target)
-            .with_header(api::header::IDEMPOTENCY_KEY, create_idempotency_key())
+            .with_header(api::header::IDEMPOTENCY_KEY, idempotency_key)
             .with_json(body)?;
         let retry_count = AtomicU32::new(0);
         let is_final = |code| match code {
@@ -51,15 +52,24 @@ impl Client {
     /// Locks all paths, or fails with `Error::Locked`. After any other failure the locks may be
     /// held; the same request then succeeds with a new grant.
     pub async fn acquire_locks(&self, request: &AcquireRequest) -> Result<GrantReply> {
-        self.send_lock_request("/v1/locks", request).await
+        self.acquire_locks_once(request, &create_idempotency_key()).await
+    }
+
+    /// Like `acquire_locks`. All calls with equal arguments have one outcome and take effect once.
+    pub async fn acquire_locks_once(
+        &self,
+        request: &AcquireRequest,
+        idempotency_key: &str,
+    ) -> Result<GrantReply> {
+        self.send_lock_request("/v1/locks", request, idempotency_key.into()).await
     }
 
     pub async fn release_locks(&self, request: &ReleaseRequest) -> Result<EndedLocksReply> {
-        self.send_lock_request("/v1/locks/release", request).await
+        self.send_lock_request("/v1/locks/release", request, create_idempotency_key()).await
     }
 
     pub async fn break_locks(&self, request: &BreakRequest) -> Result<EndedLocksReply> {
-        self.send_lock_request("/v1/locks/break", request).await
+        self.send_lock_request("/v1/locks/break", request, create_idempotency_key()).await
     }
 
     /// Fails with `Error::Locked` if this site knows another user's exclusive lock on one of `paths`,

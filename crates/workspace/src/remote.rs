@@ -90,7 +90,11 @@ pub trait Cluster {
         upload_bytes: u64,
     ) -> Result<Vec<SavedVersion>>;
 
-    async fn acquire_locks(&self, request: &AcquireRequest) -> Result<GrantReply>;
+    async fn acquire_locks_once(
+        &self,
+        request: &AcquireRequest,
+        idempotency_key: &str,
+    ) -> Result<GrantReply>;
     async fn release_locks(&self, request: &ReleaseRequest) -> Result<EndedLocksReply>;
     async fn break_locks(&self, request: &BreakRequest) -> Result<EndedLocksReply>;
     async fn list_locks(&self, prefix: &str, broken: bool) -> Result<Vec<Lock>>;

@@ -56,6 +56,9 @@ pub struct Conflict {
     /// Where the file is now, if a head deleted it in a rename.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub moved_to: Option<String>,
+    /// The paths that the file has now, if its heads renamed it to several.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub new_paths: Vec<String>,
     /// Whether the file is pinned, so that it cannot be saved or resolved here.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_pinned: bool,
@@ -78,6 +81,7 @@ impl Conflict {
             heads,
             nested_paths: Vec::new(),
             moved_to: None,
+            new_paths: Vec::new(),
             is_pinned: false,
         }
     }
@@ -254,7 +258,7 @@ pub struct SaveReport {
     pub files: Vec<FileChange>,
     /// The files that have several heads now. `heads` is empty if they could not be read.
     pub conflicts: Vec<Conflict>,
-    /// The new files that were left out because another program denies reading them.
+    /// The new files that were left out because another program is writing them, or denies reading them.
     pub skipped: Vec<String>,
     /// The files that were saved as edits of an earlier version, because their bytes show that.
     pub stale: Vec<String>,
@@ -305,7 +309,7 @@ pub struct SyncReport {
     pub is_cluster_restored: bool,
     /// Whether a release without change numbers stored other manifests under the tag's name too.
     pub is_tag_ambiguous: bool,
-    /// Whether the tag was made in a workspace that includes only some directories.
+    /// Whether the tag has only some directories, which do not cover the synced ones.
     pub is_tag_partial: bool,
     /// Whether the target was listed in full and has no files.
     pub is_empty: bool,
@@ -323,6 +327,7 @@ impl SyncReport {
         (policy == ConflictPolicy::Fail && !self.conflicts.is_empty())
             || !(self.unsaved.is_empty() && self.differences.is_empty())
             || self.incomplete_change.is_some()
+            || self.is_tag_partial
             || (self.pin.is_some() && (self.is_partial || !self.open.is_empty()))
     }
 

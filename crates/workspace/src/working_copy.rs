@@ -118,6 +118,9 @@ pub trait WorkingCopy: Send + Sync {
     fn may_hide_write(&self, directory: &str, name: &str) -> bool;
     /// Returns whether another program is known to have the file open or mapped for writing.
     fn is_open_for_writing(&self, location: &str) -> bool;
+    /// Like `is_open_for_writing`, without the files that are known to be mapped. A program keeps a
+    /// mapping for as long as it runs, but closes a file once it has written it.
+    fn has_unfinished_write(&self, location: &str) -> bool;
     /// Returns the value of the file at `location`, hashing it unless `file` knows its metadata.
     /// A `DIRECTORY_MARKER` that is no file is `LocalFile::create_marker`.
     fn inspect_file(

@@ -126,9 +126,19 @@ pub enum InnerCommand {
         force: bool,
     },
     /// Rename a file or a directory, for the next save
-    Mv { source: PathBuf, destination: PathBuf },
+    Mv {
+        source: PathBuf,
+        destination: PathBuf,
+        #[command(flatten)]
+        locking: LockingArguments,
+    },
     /// Copy a file or a directory, for the next save
-    Cp { source: PathBuf, destination: PathBuf },
+    Cp {
+        source: PathBuf,
+        destination: PathBuf,
+        #[command(flatten)]
+        locking: LockingArguments,
+    },
     /// Delete files or directories, for the next save; their history stays
     Rm {
         #[arg(required = true)]
@@ -136,6 +146,8 @@ pub enum InnerCommand {
         /// Delete files with unsaved changes too
         #[arg(long, short)]
         force: bool,
+        #[command(flatten)]
+        locking: LockingArguments,
     },
 }
 
@@ -151,6 +163,9 @@ pub struct SaveArguments {
     /// Save the deletions of missing files even if they are much of the tree
     #[arg(long)]
     pub allow_mass_deletion: bool,
+    /// Save files that a program has open for writing, although they may be incomplete
+    #[arg(long)]
+    pub allow_busy: bool,
     /// Do not check whether an edit was made from a version that `sync` has replaced
     #[arg(long)]
     pub trust_parents: bool,
@@ -163,6 +178,13 @@ pub struct SaveArguments {
     /// Save files that someone else has locked, and files with conflict markers
     #[arg(long)]
     pub force: bool,
+}
+
+#[derive(Args)]
+pub struct LockingArguments {
+    /// Change lockable files without a lock, and without using the network
+    #[arg(long)]
+    pub no_lock: bool,
 }
 
 #[derive(Args)]

@@ -167,7 +167,7 @@ pub fn run_edit(
     is_local: bool,
 ) -> anyhow::Result<LockReport> {
     if closes {
-        return session.run_anywhere(async |workspace, depot| {
+        return session.run_anywhere(false, async |workspace, depot| {
             commands::close_paths(workspace, depot, paths).await
         });
     }

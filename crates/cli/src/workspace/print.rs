@@ -69,7 +69,10 @@ fn print_sync_warnings(report: &SyncReport) {
             report.is_empty,
             "there are no files under this prefix; `deltastore ls` lists what exists",
         ),
-        (report.is_tag_partial, "the tag is partial: it has only some directories of its prefix"),
+        (
+            report.is_tag_partial,
+            "the tag is partial: it lacks some of these directories; name its own with --include",
+        ),
         (report.is_tag_ambiguous, "an earlier release stored other trees under this tag name too"),
     ];
     warnings.iter().filter(|(applies, _)| *applies).for_each(|(_, message)| print_warning(message));
@@ -147,8 +150,15 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
                 "It was moved. Run `deltastore resolve {argument} --into {}` to save the edit there.",
                 quote_path(&self.format_path(new_path))
             ),
+            ([], None) if file.heads.iter().all(|head| head.deleted) && !file.new_paths.is_empty() => {
+                format!("Delete all but one of them with `deltastore rm` and save, or run `deltastore resolve {argument}` to keep them all.")
+            }
             ([], None) => remedy.replace("PATH", &argument),
         };
+        if !file.new_paths.is_empty() {
+            let paths = Vec::from_iter(file.new_paths.iter().map(|path| self.format_path(path)));
+            write_line(text, &format!("  It was renamed to several files: {}", paths.join(", ")));
+        }
         write_line(text, &format!("  {remedy}"));
     }
 
@@ -274,7 +284,7 @@ format!("Saved {files} as change {change:.SHORT_ID_DIGITS$}{}.", number.unwrap_o
             let explanation = "It is an old version, so it was not saved. Run `deltastore sync`; \
                                `deltastore restore` brings an old version back.";
             self.write_paths(text, "outdated", &report.outdated, explanation);
-            let explanation = "Another program denies reading it, so it was not saved.";
+            let explanation = "Another program is writing it or denies reading it, so it was not saved. Close that, ignore the file, or add --allow-busy.";
             self.write_paths(text, "skipped", &report.skipped, explanation);
 self.write_excluded(text, &report.excluded);
 self.write_labeled(text, "merged", &report.merged);

@@ -67,16 +67,18 @@ impl<'a> Session<'a> {
         run_online(self.context, &mut self.workspace, label, operation)
     }
 
-    /// Like `run_online`, for an operation that also works where no cluster is configured.
+    /// Like `run_online`, for an operation that also works where no cluster is configured,
+    /// or if it `is_offline`.
     pub fn run_anywhere<T>(
         &mut self,
+        is_offline: bool,
         operation: impl AsyncFnOnce(&mut Workspace, Option<&Depot<'_>>) -> deltastore_client::Result<T>,
     ) -> anyhow::Result<T> {
         match self.context.create_client() {
-            Ok(_) => self.run_online("write", async |workspace, depot| {
+            Ok(_) if !is_offline => self.run_online("write", async |workspace, depot| {
                 operation(workspace, Some(depot)).await
             }),
-            Err(_) => Ok(self.context.block_on(operation(&mut self.workspace, None))?),
+            _ => Ok(self.context.block_on(operation(&mut self.workspace, None))?),
         }
     }
 

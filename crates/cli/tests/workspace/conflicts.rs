@@ -110,6 +110,7 @@ fn unsaved_work_can_be_resolved_on_top_of_the_version_that_sync_showed() {
     let ann_id = ann.save_file("a", "ann", 0);
     bob.write_file("a", "bob");
     bob.run_json(&["sync"], 3);
+    bob.write_file("a", "ann and bob");
     bob.run_json(&["resolve", "a"], 0);
     let [head] = &bob.get_heads("a")[..] else { panic!("expected one head") };
     assert_eq!(head["parents"][0], ann_id);
@@ -137,10 +138,15 @@ fn random_commands_of_two_users_lose_no_work_and_converge() {
         assert!(matches!(output.status.code(), Some(0 | 1 | 3)), "{command}: {output:?}");
         let after = user.take_snapshot();
         for (path, file) in before.iter().filter(|(path, file)| after.get(*path) != Some(file)) {
-            let hash = ContentHash::compute(&file.0).to_string();
-            let is_saved = file.0.starts_with(b"<<<<<<<")
-                || user.get_log(path).iter().any(|version| version["hash"] == hash);
-            assert!(is_saved, "step={step}: `{command}` lost {path}");
+            let (log, text) = (user.get_log(path), String::from_utf8_lossy(&file.0));
+            let kept = after.get(path).map(|file| String::from_utf8_lossy(&file.0));
+            // A text with conflict markers has one written content on each line.
+            for line in text.lines().filter(|line| !line.starts_with(['<', '|', '=', '>'])) {
+                let hash = ContentHash::compute(line.as_bytes()).to_string();
+                let is_kept = kept.iter().flat_map(|kept| kept.lines()).any(|kept| kept == line)
+                    || log.iter().any(|version| version["hash"] == hash);
+                assert!(is_kept, "step={step}: `{command}` lost {path}");
+            }
         }
     }
     for user in [&ann, &bob] {

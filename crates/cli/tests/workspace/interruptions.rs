@@ -81,9 +81,12 @@ fn a_file_that_is_overwritten_during_saves_is_never_stored_torn() {
                 std::thread::sleep(Duration::from_millis(u64::from(round) % 8 * 4));
             }
         });
-        (0..20).for_each(|_| drop(spawn_command(&ann, &["save", "-m", "racing"]).wait()));
+        (0..20).for_each(|_| {
+            drop(spawn_command(&ann, &["save", "-m", "racing", "--allow-busy"]).wait())
+        });
         is_done.store(true, Ordering::SeqCst);
     });
+    drop(file);
     ann.run_json(&["save", "-m", "stable"], 0);
     for version in bob.get_log("a") {
         bob.run_json(&["restore", "a", "--version", version["id"].as_str().unwrap()], 0);

@@ -23,6 +23,7 @@ mod merges;
 mod model;
 mod names;
 mod numbers;
+mod refusals;
 mod renames;
 mod resolutions;
 mod saves;

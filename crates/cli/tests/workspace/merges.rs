@@ -149,3 +149,35 @@ fn a_suspected_edit_under_the_users_own_lock_stores_nothing_and_has_two_ways_on(
         assert_eq!(ann.get_heads(path).len(), head_count);
     }
 }
+
+#[test]
+fn resolve_merges_an_edit_that_cannot_have_been_a_merge() {
+    let (_cluster, ann, bob, _) = start_conflict(25);
+    edit_line(&bob, "a", 15, "later");
+    assert_eq!(bob.run_json(&["resolve", "a"], 0)["merged"], json!(["a"]));
+    ann.run_json(&["sync"], 0);
+    assert_eq!(ann.read_text("a"), merge_both().replace("line 15\n", "later\n"));
+}
+
+#[test]
+fn an_edit_from_before_the_other_head_is_no_merge_and_is_never_replaced() {
+    let (_cluster, ann, bob) = start_pair(&[("a", &number_lines())]);
+    let id = ann.save_file("a", number_lines().replace("line 5\n", "ann\n"), 0);
+    edit_line(&bob, "a", 5, "bob");
+    bob.run_json(&["sync"], 3);
+    assert_eq!(bob.run_json(&["resolve", "a"], 3)["overlapping"], json!(["a"]));
+    assert!(bob.run_text(&["resolve", "a", "--take", &id], 1).contains("unsaved changes"));
+    assert!(["bob\n", "ann\n"].iter().all(|line| bob.read_text("a").contains(line)));
+    assert_eq!(ann.get_log("a").len(), 2);
+}
+
+#[test]
+fn resolve_keeps_a_manual_merge_that_rewrites_the_overlap() {
+    let (_cluster, ann, bob, _) = start_conflict(5);
+    let text = number_lines().replace("line 5\n", "both\n");
+    bob.write_file("a", &text);
+    bob.run_json(&["sync"], 3);
+    bob.run_json(&["resolve", "a"], 0);
+    ann.run_json(&["sync"], 0);
+    assert_eq!(ann.read_text("a"), text);
+}

@@ -287,7 +287,14 @@ impl<'a> Model<'a> {
     /// Resolves each conflict that `status` shows, with the working file or with one of its heads.
     fn resolve_conflicts(&mut self, index: usize) {
         let Some(status) = self.run_command(index, &["status"]) else { return };
-        for conflict in status.report["conflicts"].as_array().unwrap() {
+        // A killed `resolve` may have left conflict markers, and someone else has merged the heads since.
+        let root = self.actors[index].user.root.clone();
+        let has_markers = |file: &&Value| {
+            let path = locate_key(&root, file["path"].as_str().unwrap());
+            fs::read(path).is_ok_and(|text| text.starts_with(b"<<<<<<<"))
+        };
+        let marked = status.report["outdated"].as_array().unwrap().iter().filter(has_markers);
+        for conflict in status.report["conflicts"].as_array().unwrap().iter().chain(marked) {
             let path = conflict["path"].as_str().unwrap();
             let id = list_fields(&conflict["heads"], "id").choose(&mut self.random).copied();
             let take = id.filter(|_| self.random.random()).map(|id| format!("--take={id}"));

@@ -176,3 +176,52 @@ fn a_unity_asset_takes_its_meta_file_along() {
     }
     assert_eq!(list_paths(&ann), ["Assets.meta", "b.meta", "c", "c.meta"]);
 }
+
+#[test]
+fn a_copy_gets_new_guids_only_within_one_unity_project() {
+    let meta = "fileFormatVersion: 2\r\nguid: 1\r\nlabels: []\r\n";
+    let paths = ["one/Assets/art/a", "one/Assets/art/a.meta", "one/Assets/art.meta"];
+    let (_cluster, ann, _) = start_pair(&paths.map(|path| (path, meta)));
+    ann.run_json(&["cp", "one/Assets/art", "one/Assets/copy"], 0);
+    ann.run_json(&["cp", "one/Assets/art", "two/Assets/art"], 0);
+    ann.run_json(&["save", "-m", "copies"], 0);
+    let texts = ["one/Assets/copy.meta", "one/Assets/copy/a.meta"].map(|path| ann.read_text(path));
+    assert_ne!(texts[0], texts[1]);
+    for text in texts {
+        assert_eq!(text.replace(&text[28..60], "1"), meta);
+    }
+    let kept = ["one/Assets/copy/a", "two/Assets/art.meta", "two/Assets/art/a.meta"];
+    assert_eq!(kept.map(|path| ann.read_text(path)), [meta; 3]);
+}
+
+#[test]
+fn two_renames_of_one_file_are_a_conflict_until_one_is_removed_or_both_are_kept() {
+    for keeps_both in [false, true] {
+        let (cluster, ann, bob) = start_pair(&[("old", "1")]);
+        ann.run_json(&["mv", "old", "x"], 0);
+        ann.run_json(&["save", "-m", "x"], 0);
+        bob.run_json(&["mv", "old", "y"], 0);
+        assert!(bob.run_text(&["sync"], 3).contains("deltastore save old"));
+        assert!(bob.run_text(&["save", "old", "-m", "y"], 3).contains("several files: x, y"));
+        let cy = User::new(&cluster, "a");
+        let reports = [
+            cy.run_json(&["clone", "game", "."], 3),
+            ann.run_json(&["sync"], 3),
+            ann.run_json(&["sync"], 3),
+            ann.run_json(&["status"], 0),
+        ];
+        for report in reports {
+            assert_eq!(report["conflicts"][0]["new_paths"], serde_json::json!(["x", "y"]));
+        }
+        if keeps_both {
+            ann.run_json(&["resolve", "old"], 0);
+        } else {
+            ann.run_json(&["rm", "x"], 0);
+            ann.run_json(&["save", "-m", "one name"], 0);
+        }
+        for user in [ann, bob, cy] {
+            user.run_json(&["sync"], 0);
+            assert_eq!(list_paths(&user), ["x", "y"][usize::from(!keeps_both)..]);
+        }
+    }
+}

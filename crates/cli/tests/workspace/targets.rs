@@ -143,5 +143,7 @@ fn a_tag_of_a_partial_workspace_says_that_it_is_partial() {
     assert_eq!(ann.run_json(&["tag", "create", "game/all"], 0)["is_partial"], false);
     ann.run_json(&["sync", "--include", "art"], 0);
     assert!(ann.run_text(&["tag", "create", "game/part"], 0).contains("(partial"));
-    assert!(bob.run_text(&["sync", "--tag", "game/part"], 0).contains("the tag is partial"));
+    assert!(bob.run_text(&["sync", "--tag", "game/part"], 3).contains("the tag is partial"));
+    ann.run_json(&["sync", "--tag", "game/part"], 0);
+    bob.run_json(&["sync", "--tag", "game/part", "--include", "art", "--include", "code"], 3);
 }

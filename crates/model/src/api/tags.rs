@@ -97,6 +97,9 @@ pub struct TagReply {
     /// The selected entries that the token's rights hide.
     #[serde(default)]
     pub hidden_count: u64,
+    /// The prefixes that a partial tag has, without those of which the token may read nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub includes: Vec<String>,
     /// The other manifests that a release without change numbers stored under this name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_manifests: Vec<ContentHash>,

@@ -114,15 +114,19 @@ pub async fn get_tag(call: &mut Call) -> HandlerResult {
     let (node, tag) = (&call.service.node, viewer.describe_tag(&stored));
     let line_count = (tag.entry_count + tag.difference_count) as usize;
     call.permit.reserve_memory((line_count * ENTRY_MEMORY_BYTES).min(TAG_MEMORY_BYTES))?;
-    let entries =
-        Manifest::open(node, &stored).await?.expand(node, prefix, ConflictPolicy::TakeNewest);
+    let manifest = Manifest::open(node, &stored).await?;
+    let is_visible = |included: &&PathPrefix| call.principal.narrow_prefix(included).is_ok();
+    let includes = manifest.base.includes.iter().filter(is_visible);
+    let includes = includes.map(|included| included.as_str().into()).collect();
+    let entries = manifest.expand(node, prefix, ConflictPolicy::TakeNewest);
     let mark_entry = move |entry: TagEntry| {
         let (storage_key, purged) =
             viewer.describe_storage([&entry.path], entry.storage_key, Some(entry.hash));
         TagEntry { storage_key, purged, ..entry }
     };
     let entries = entries.map_ok(mark_entry).boxed();
-    let envelope = TagReply { entries: Vec::new(), tag, hidden_count: 0, other_manifests };
+    let envelope =
+        TagReply { entries: Vec::new(), tag, hidden_count: 0, includes, other_manifests };
     ReplyWriter { entries, principal: call.principal.clone(), envelope, has_output: false }
         .into_response()
         .await

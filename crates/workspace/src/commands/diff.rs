@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use deltastore_client::Result;
-use deltastore_model::fold_path;
+use deltastore_client::{Result, ignore_error};
+use deltastore_model::{ErrorCode, fold_path};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::commands::observe::{find_unsaved_renames, observe_each, read_local_text};
@@ -18,7 +18,7 @@ const CONCURRENT_FILE_COUNT: usize = 8;
 
 pub struct UnsavedDifference {
     pub change: FileChange,
-    /// The saved and the working content, if both are text. An absent file is empty.
+    /// The saved and the working content, if both are text and neither is purged. An absent file is empty.
     pub texts: Option<[Vec<u8>; 2]>,
 }
 
@@ -45,7 +45,9 @@ pub async fn list_unsaved_differences(
         let Some(after) = after else { return Ok(None) };
         let before = match workspace.prefix.create_reference(&file.path, file.base)?.or(file.source)
         {
-            Some(version) => depot.read_text(&version).await?.map(Vec::from),
+            Some(version) => ignore_error(depot.read_text(&version).await, ErrorCode::Purged)?
+                .flatten()
+                .map(Vec::from),
             None => Some(Vec::new()),
         };
         Result::Ok(before.map(|before| [before, after]))

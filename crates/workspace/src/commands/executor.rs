@@ -12,10 +12,10 @@ pub(crate) mod prune;
 pub(crate) mod recovery;
 pub(crate) mod writer;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use deltastore_client::Result;
-use deltastore_model::fold_path;
+use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::aliases::{record_aliases, rename_aliases};
 use crate::commands::executor::permissions::update_moved_permissions;
@@ -39,6 +39,8 @@ use crate::workspace::Workspace;
 pub struct Applied {
     pub files: Vec<FileChange>,
     pub failures: Vec<Failure>,
+    /// The files that failed because the version to write is purged.
+    pub purged_keys: BTreeSet<String>,
 }
 
 /// Adds the state after `result` to `update`, and the outcome to `applied`.
@@ -61,6 +63,9 @@ fn record_result(write: &Write, result: &WriteResult, update: &mut Update, appli
             // The failure may have shown that the metadata hides an edit.
             update.put_file(key, &FileState { stat: None, ..file.clone() });
             applied.failures.push(Failure::new(&target.path, error));
+            applied
+                .purged_keys
+                .extend((error.get_code() == Some(ErrorCode::Purged)).then(|| key.clone()));
         }
     }
 }
@@ -69,16 +74,17 @@ fn record_result(write: &Write, result: &WriteResult, update: &mut Update, appli
 fn list_marked_merges(state: &State, plan: &Plan) -> Result<HashMap<String, MarkedMerge>> {
     let marked = state.get_or_default(setting::CONFLICT_MARKERS)?;
     let describe_write = |write: &Write| {
-        let heads = match (&write.source, write.renamed_from) {
+        let (heads, replaceable_hash) = match (&write.source, write.renamed_from) {
             (WriteSource::Text(text), _) if text.has_conflicts || !text.heads.is_empty() => {
-                text.heads.clone()
+                let value = write.value.filter(|_| !text.has_edits);
+                (text.heads.clone(), value.map(|value| value.content.hash))
             }
-            (WriteSource::Move, Some(old)) if marked.contains_key(&plan.writes[old].key) => {
-                Vec::new()
+            (WriteSource::Move, Some(old)) => {
+                (Vec::new(), marked.get(&plan.writes[old].key)?.replaceable_hash)
             }
             _ => return None,
         };
-        Some((write.key.clone(), MarkedMerge { is_written: false, heads }))
+        Some((write.key.clone(), MarkedMerge { is_written: false, heads, replaceable_hash }))
     };
     Ok(plan.writes.iter().filter_map(describe_write).collect())
 }
@@ -157,7 +163,7 @@ pub async fn execute_plan(
 }
 
 /// Applies a plan that makes unsaved work, under the locks that it needs. A lock that another holder
-/// has refuses the plan. If the cluster does not answer, the plan is applied with a warning.
+/// has refuses the plan, and so does a cluster that grants none. Without `depot` it only warns.
 pub async fn execute_edit(
     workspace: &mut Workspace,
     depot: Option<&Depot<'_>>,
@@ -186,7 +192,7 @@ pub async fn execute_edit(
     obsolete.extend(needed.into_keys().filter(has_failed));
     locks.acquired.retain(|path| !has_failed(&fold_path(path)));
     release_keys(workspace, depot, &obsolete, &mut locks).await?;
-    result.map(|Applied { files, failures }| EditReport { files, failures, updated, locks })
+    result.map(|Applied { files, failures, .. }| EditReport { files, failures, updated, locks })
 }
 
 /// Brings the directories and the spellings to the committed state, and ends the pending writes

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltastore_client::{Error, Lock, Result, describe_causes};
+use deltastore_client::{Error, Lock, Result, create_idempotency_key, describe_causes};
 use deltastore_model::api::{AcquireRequest, EndedLocksReply, LockReference, ReleaseRequest};
 use deltastore_model::limits::LOCK_PATH_COUNT_MAX;
 use deltastore_model::{ErrorCode, LockRequestId};
@@ -14,9 +14,10 @@ use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
 use crate::report::{LockNotices, SaveReport};
 use crate::selection::Selection;
-use crate::state::State;
 use crate::state::file::{Head, HeadsByKey, has_content, is_conflict};
 use crate::state::locks::{Grant, HeldLocks};
+use crate::state::pending::PendingLock;
+use crate::state::{State, Update, setting};
 use crate::workspace::Workspace;
 
 pub fn describe_kept_lock(lock: &Lock) -> String {
@@ -27,6 +28,50 @@ pub fn describe_kept_lock(lock: &Lock) -> String {
     )
 }
 
+/// Sends `pending`, and records its outcome if that is known. Returns the number of the grant. Unless it
+/// `is_awaited`, the locks that it adds are to be released.
+async fn send_pending_lock(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    PendingLock { idempotency_key, paths, is_shared }: PendingLock,
+    is_awaited: bool,
+) -> Result<u64> {
+    let request = AcquireRequest {
+        paths: paths.values().map(|path| [workspace.prefix.as_str(), path].concat()).collect(),
+        workspace: workspace.get_holder_name(),
+        shared: is_shared,
+    };
+    let result = match depot.cluster.acquire_locks_once(&request, &idempotency_key).await {
+        Err(error) if error.is_transient() => return Err(error),
+        result => result,
+    };
+    let mut update = Update::default();
+    update.remove_setting(setting::PENDING_LOCK);
+    if let Ok(reply) = &result {
+        let grant = Grant { id: reply.grant, is_shared };
+        workspace.state.change_setting(&mut update, setting::LOCKS, |locks| {
+            for key in paths.into_keys() {
+                // The grant replaces an earlier one of a lock that is held.
+                match is_awaited || (!is_shared && locks.holds_exclusive(&key)) {
+                    true => locks.add_grant(&key, grant),
+                    false => locks.releasing.push((key, grant)),
+                }
+            }
+        })?;
+    }
+    workspace.state.commit_update(update)?;
+    result.map(|reply| reply.number)
+}
+
+/// Repeats the request of a command that ended without its reply, so that it cannot take effect later.
+pub async fn settle_pending_lock(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
+    let Some(pending) = workspace.state.get_setting(setting::PENDING_LOCK)? else { return Ok(()) };
+    match send_pending_lock(workspace, depot, pending, false).await {
+        Err(error) if workspace.state.has_setting(setting::PENDING_LOCK) => Err(error),
+        _ => Ok(()),
+    }
+}
+
 /// Takes the locks of `files`, at most `LOCK_PATH_COUNT_MAX`, and returns the number of the grant.
 pub async fn acquire_locks(
     workspace: &mut Workspace,
@@ -34,16 +79,12 @@ pub async fn acquire_locks(
     files: &PathsByKey,
     is_shared: bool,
 ) -> Result<u64> {
-    let paths =
-        files.values().map(|path| [workspace.prefix.as_str(), path.as_str()].concat()).collect();
-    let request =
-        AcquireRequest { paths, workspace: workspace.get_holder_name(), shared: is_shared };
-    let reply = depot.cluster.acquire_locks(&request).await?;
-    let grant = Grant { id: reply.grant, is_shared };
-    workspace
-        .state
-        .commit_locks(|locks| files.keys().for_each(|key| locks.add_grant(key, grant)))?;
-    Ok(reply.number)
+    settle_pending_lock(workspace, depot).await?;
+    let (idempotency_key, mut update) = (create_idempotency_key(), Update::default());
+    let pending = PendingLock { idempotency_key, paths: files.clone(), is_shared };
+    update.put_setting(setting::PENDING_LOCK, &pending);
+    workspace.state.commit_update(update)?;
+    send_pending_lock(workspace, depot, pending, true).await
 }
 
 /// Returns the heads of `files` in the tree at `number`. That makes a lagging site fetch its changes.
@@ -139,33 +180,36 @@ async fn check_current(
     Err(Error::Locked { message, locks: Vec::new() })
 }
 
-/// Takes the locks that a command needs to write `files`. It fails, holding none of them, if one is
-/// locked or outdated; any other failure is a warning.
+/// Takes the locks that a command needs to write `files`, or fails and holds none of them. Without
+/// `depot`, it warns that they are missing.
 pub async fn lock_for_edit(
     workspace: &mut Workspace,
     depot: Option<&Depot<'_>>,
     files: &PathsByKey,
     notices: &mut LockNotices,
 ) -> Result<()> {
-    let result = match depot {
-        _ if files.is_empty() => return Ok(()),
-        Some(depot) => lock_current_files(workspace, depot, files).await,
-        None => Err(Error::Workspace("no cluster is configured".into())),
+    let Some(depot) = depot.filter(|_| !files.is_empty()) else {
+        let warning =
+            "the lockable files were changed without a lock; run `deltastore lock` for them";
+        notices.warnings.extend((!files.is_empty()).then(|| warning.into()));
+        return Ok(());
     };
-    let Err(error) = result else {
+    let Err(error) = lock_current_files(workspace, depot, files).await else {
         notices.acquired.extend(files.values().cloned());
         return Ok(());
     };
-    if error.get_code() == Some(ErrorCode::Locked) {
-        return release_keys(workspace, depot, &Vec::from_iter(files.keys().cloned()), notices)
-            .await
-            .and(Err(error));
+    let keys = Vec::from_iter(files.keys().cloned());
+    release_keys(workspace, Some(depot), &keys, notices).await?;
+    if !error.is_transient() {
+        return Err(error);
     }
-    let cause = describe_causes(&error);
-    notices.warnings.push(format!(
-        "the lockable files were changed without a lock ({cause}); run `deltastore lock` for them"
-    ));
-    Ok(())
+    let message = format!(
+        "nothing was changed, because path={:?} needs a lock ({}); `mv`, `cp` and `rm` go on without \
+         one if you add --no-lock",
+        files[&keys[0]],
+        describe_causes(&error)
+    );
+    Err(ErrorCode::Unavailable.with_message(message).into())
 }
 
 /// Ends those of `keys` that are locked. Without `depot`, a later command sends the release.
@@ -391,6 +435,8 @@ pub async fn settle_listed_locks(
         return;
     }
     let settle = async {
+        let listing = listing.filter(|_| !workspace.state.has_setting(setting::PENDING_LOCK));
+        settle_pending_lock(workspace, depot).await?;
         forget_ended_locks(workspace, depot, listing, notices).await?;
         send_releases(workspace, depot, notices).await
     };

@@ -9,7 +9,7 @@ use crate::commands::edit::set_marks;
 use crate::commands::executor::permissions::update_permissions;
 use crate::commands::held_locks::{
     acquire_locks, adopt_locks, describe_kept_lock, fetch_locks, list_outdated_paths,
-    read_granted_heads, send_releases, settle_locks,
+    read_granted_heads, send_releases, settle_locks, settle_pending_lock,
 };
 use crate::commands::observe::{expand_selection, find_unmatched_paths, observe_keys};
 use crate::commands::save::submit::record_stored_save;
@@ -23,6 +23,7 @@ use crate::remote::map_concurrently;
 use crate::report::{ChangeKind, Failure, LockReport, Rename};
 use crate::selection::Selection;
 use crate::state::file::has_content;
+use crate::state::setting;
 use crate::working_copy::locator::Locator;
 use crate::working_copy::scan::scan_files;
 use crate::workspace::Workspace;
@@ -165,12 +166,15 @@ pub async fn unlock_paths(
     let (selection, user) =
         (expand_selection(workspace, &Selection::new(paths))?, depot.fetch_rights().await?.user);
     record_stored_save(workspace, Some(depot)).await?;
+    let pending = workspace.state.get_setting(setting::PENDING_LOCK)?;
+    let requested = pending.map(|pending| pending.paths).unwrap_or_default();
+    settle_pending_lock(workspace, depot).await?;
     let (own, mut others) = fetch_locks(workspace, depot, &selection, &user).await?;
     adopt_locks(workspace, &own)?;
     let locks = workspace.state.get_locks()?;
     let keys = Vec::from_iter(locks.held.keys().filter(|key| selection.contains(key)).cloned());
     let listed = Vec::from_iter(others.iter().map(|lock| workspace.prefix.get_key(&lock.path)));
-    check_matched(workspace, &selection, keys.iter().chain(&listed))?;
+    check_matched(workspace, &selection, keys.iter().chain(&listed).chain(requested.keys()))?;
     others.retain(|lock| is_forced || !lock.shared);
     if !is_forced {
         if let Some(key) =

@@ -2,6 +2,7 @@
 
 pub(crate) mod conflicts;
 pub(crate) mod merge;
+pub(crate) mod renames;
 
 use std::collections::BTreeSet;
 
@@ -12,10 +13,11 @@ pub use self::merge::{MergeInputs, MergeTool};
 use crate::commands::executor::execute_plan;
 use crate::commands::held_locks::check_unlocked;
 use crate::commands::observe::{
-    find_unsaved_renames, list_undecided_paths, load_constraints, observe_keys, observe_path,
+    find_unsaved_renames, load_constraints, observe_keys, observe_path,
 };
 use crate::commands::resolve::conflicts::show_conflicts;
 use crate::commands::resolve::merge::merge_files;
+use crate::commands::resolve::renames::plan_kept_renames;
 use crate::commands::save::finish_save;
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::status::collect_status;
@@ -23,7 +25,8 @@ use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::history::collect_edited_contents;
 use crate::plan::resolve::{
-    find_decided_heads, find_head, find_only_edit, find_uncarried_head, is_superseded, plan_merges,
+    find_decided_heads, find_head, find_only_edit, find_uncarried_head, is_replaceable_merge,
+    is_superseded, plan_merges,
 };
 use crate::plan::save::{check_message, plan_entry};
 use crate::plan::{Plan, WorkingFile, WriteSource};
@@ -52,7 +55,8 @@ pub struct ResolveOptions<'a> {
 /// Saves one change with a version of each conflicting file at or below `path`, whose parents are the
 /// heads that `save`, `sync` or `status` last showed. Text that the user has not merged by hand is
 /// merged line by line; any other content is that of the working file, or of `options.take`. Of a
-/// file and a directory with one path, the one that the working tree lacks is deleted.
+/// file and a directory with one path, the one that the working tree lacks is deleted. A file that
+/// was renamed to several paths keeps them all.
 ///
 /// Nothing is saved if edits overlap, or if no heads were shown: the current ones are reported.
 pub async fn resolve_file(
@@ -98,7 +102,10 @@ async fn resolve_path(
         &constraints.pins,
         keys.iter().map(String::as_str).chain([key]),
     )?;
-    if shown.is_empty() {
+    let mut entries = plan_kept_renames(&workspace.state, &selection)?;
+    let is_choice = options.take.is_some() || destination.is_some();
+    entries.retain(|entry| !is_choice && !shown.contains_key(&fold_path(&entry.path)));
+    if shown.is_empty() && entries.is_empty() {
         report.conflicts = show_conflicts(workspace, depot, key).await?;
         if report.conflicts.is_empty() && !is_resolved(workspace, depot, key, options).await? {
             return Err(Error::Workspace(format!(
@@ -133,7 +140,6 @@ async fn resolve_path(
     if !(report.failures.is_empty() && report.overlapping.is_empty()) {
         return Ok(());
     }
-    let mut entries = Vec::new();
     if let Some(destination) = &options.destination {
         entries.push(move_edit(workspace, depot, key, destination, options.is_forced).await?);
     }
@@ -263,6 +269,7 @@ async fn take_head(
     is_forced: bool,
 ) -> Result<Vec<Failure>> {
     let (mut plan, locks) = (Plan::default(), workspace.state.get_locks()?);
+    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     for working in observe_keys(workspace, opposing.iter().map(String::as_str).chain([key]))? {
         let file = &working.file;
         let (target, value) = match working.key == key {
@@ -274,9 +281,7 @@ async fn take_head(
             plan.update.put_file(&working.key, &target);
             continue;
         }
-        // Conflict markers that are still there hold no decision of the user.
-        if !is_forced && list_undecided_paths(workspace, std::slice::from_ref(&working))?.is_empty()
-        {
+        if !is_forced && !is_replaceable_merge(&marked, &working) {
             working.check_replaceable(&locks)?;
             depot.check_stored(&working.key, file).await?;
         }
@@ -317,7 +322,14 @@ async fn move_edit(
     let parent =
         new_log.iter().find(|version| version.hash.is_some_and(|hash| hashes.contains(&hash)));
     let path = if new.file.is_tracked() { &new.file.path } else { &heads[0].path };
+    // A rename from `destination` to `key` is undone, or each of them would send the edit to the other.
+    let mut undone_ids = Vec::new();
+    for head in heads.iter().filter(|head| head.base.value.is_none()) {
+        let new_path = depot.follow_deletion(&new.key, head).await?;
+        undone_ids.extend(new_path.filter(|path| fold_path(path) == key).map(|_| head.base.id));
+    }
     let target = FileState {
+        equal_heads: undone_ids,
         base: parent.map(Base::from_version),
         shown_heads: heads.clone(),
         // It links the edit to its history, in which a later merge finds the common ancestor.

@@ -7,22 +7,24 @@ use deltastore_model::fold_path;
 
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::permissions::update_permissions;
-use crate::commands::executor::{execute_edit, execute_plan};
+use crate::commands::executor::{Applied, execute_edit, execute_plan};
 use crate::commands::held_locks::settle_locks;
 use crate::commands::observe::{
     find_unsaved_renames, observe_each, observe_files, observe_keys, observe_path,
 };
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
+use crate::commands::sync::update_files;
 use crate::plan::pick::get_saved_value;
 use crate::plan::renames::select_renames;
-use crate::plan::restore::{SavedValue, create_restore_write, plan_revert};
+use crate::plan::restore::{SavedValue, create_restore_write, create_reverted_state, plan_revert};
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
-use crate::report::{EditReport, Failure, SyncReport};
+use crate::report::{EditReport, Failure, LockNotices, SyncReport};
 use crate::selection::Selection;
-use crate::state::file::Head;
+use crate::state::file::{FileState, Head};
+use crate::state::setting;
 use crate::workspace::Workspace;
 
 /// Gives the selected files the value of their parents again, and ends their marks and locks. A
@@ -57,15 +59,64 @@ pub async fn revert_files(
         }
     }
     let plan = plan_revert(&workspace.prefix, observed, &renames, named)?;
-    let applied = execute_plan(workspace, Some(depot), plan).await?;
+    let mut applied = execute_plan(workspace, Some(depot), plan).await?;
+    let mut report = SyncReport::default();
+    if !applied.purged_keys.is_empty() {
+        replace_purged_files(workspace, depot, &renames, &mut applied, &mut report.locks).await?;
+    }
     failures.extend(applied.failures);
     let failed: Selection = failures.iter().map(|failure| fold_path(&failure.path)).collect();
     keys.retain(|key| selection.contains(key) && !failed.contains(key));
     workspace.state.commit_locks(|locks| keys.iter().for_each(|key| locks.start_release(key)))?;
     update_permissions(workspace, keys.iter().map(String::as_str))?;
-    let mut report = SyncReport { files: applied.files, failures, ..SyncReport::default() };
+    (report.files, report.failures) = (applied.files, failures);
     settle_locks(workspace, depot, &mut report.locks).await;
     Ok(report)
+}
+
+/// Drops the unsaved work of the files whose parents are purged, and gives them what a new clone would
+/// have: their heads, or no file if one of those is purged too.
+async fn replace_purged_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    renames: &[(String, String)],
+    applied: &mut Applied,
+    notices: &mut LockNotices,
+) -> Result<()> {
+    let (purged_keys, pins) =
+        (std::mem::take(&mut applied.purged_keys), workspace.state.get_pins()?);
+    let (mut plan, mut fetched_keys) = (Plan::default(), Vec::new());
+    for working in observe_keys(workspace, purged_keys.iter().map(String::as_str))? {
+        let path = &working.file.path;
+        let heads = depot.cluster.get_heads(&workspace.prefix.get_server_path(path)?).await?;
+        let is_fetched = pins.find_pin(&working.key).is_none() && !heads.iter().any(|h| h.purged);
+        fetched_keys.extend(is_fetched.then(|| working.key.clone()));
+        let result = if is_fetched { "it is synced instead" } else { "the file is removed" };
+        notices.warnings.push(format!("the saved version of path={path:?} is purged, so {result}"));
+        let target = FileState::create_untracked(path);
+        plan.writes.push(working.create_write(target));
+    }
+    let moved = renames.iter().filter(|(old, _)| purged_keys.contains(old));
+    for working in observe_keys(workspace, moved.map(|(_, new)| &**new))? {
+        if working.is_new() && !purged_keys.contains(&working.key) {
+            let target = create_reverted_state(&workspace.prefix, &working.file);
+            plan.writes.push(working.create_write(target));
+        }
+    }
+    let keys: Selection = plan.writes.iter().map(|write| write.key.clone()).collect();
+    applied.failures.retain(|failure| !keys.names_path(&fold_path(&failure.path)));
+    // The change feed would not list these files again.
+    plan.update.remove_setting(setting::CHECKPOINT);
+    let removed = execute_plan(workspace, Some(depot), plan).await?;
+    applied.files.extend(removed.files);
+    applied.failures.extend(removed.failures);
+    if !fetched_keys.is_empty() {
+        let selection = fetched_keys.into_iter().collect();
+        let synced = update_files(workspace, depot, &selection, &Default::default()).await?;
+        applied.files.extend(synced.files);
+        applied.failures.extend(synced.failures);
+    }
+    Ok(())
 }
 
 /// Gives the working file the content of the version whose id starts with `id_prefix`. The file

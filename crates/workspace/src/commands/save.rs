@@ -8,6 +8,7 @@ pub(crate) mod moves;
 pub(crate) mod parents;
 pub(crate) mod stale;
 pub(crate) mod submit;
+mod writers;
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -30,11 +31,13 @@ use crate::commands::held_locks::{
 use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
 };
-use crate::commands::resolve::conflicts::{find_moves, show_conflicts};
+use crate::commands::resolve::conflicts::{find_moves, record_shown_texts, show_conflicts};
+use crate::commands::resolve::renames::report_saved_renames;
 use crate::commands::save::bases::submit_with_bases;
 use crate::commands::save::moves::{ConfirmRenames, detect_edited_renames};
 use crate::commands::save::parents::{choose_parents, fetch_neighbors};
 use crate::commands::save::submit::{settle_pending_save, submit_change};
+use crate::commands::save::writers::exclude_open_files;
 use crate::commands::sync::verify::forget_lost_versions;
 use crate::names::LOCKABLE_FILE;
 use crate::paths::split_path;
@@ -87,6 +90,8 @@ pub struct SaveOptions {
     pub keeps_open: bool,
     /// Saves the deletions of missing files even if they are much of the tree.
     pub allows_mass_deletion: bool,
+    /// Saves files that a program has open for writing.
+    pub allows_busy_files: bool,
     pub on_stale: StalePolicy,
     /// Saves files that another holder has locked, and files with conflict markers.
     pub is_forced: bool,
@@ -172,9 +177,13 @@ pub async fn finish_save(
         result => report.interruption = result.err().map(|error| describe_causes(&error)),
     }
     let keys = Vec::from_iter(report.files.iter().map(|file| fold_path(&file.path)));
-    if let Err(error) = update_permissions(workspace, keys.iter().map(String::as_str)) {
-        report.locks.warnings.push(describe_causes(&error));
-    }
+    let results = [
+        update_permissions(workspace, keys.iter().map(String::as_str)),
+        record_shown_texts(workspace, report.conflicts.iter()),
+        report_saved_renames(workspace, depot, &mut report).await,
+    ];
+    let errors = results.into_iter().filter_map(Result::err);
+    report.locks.warnings.extend(errors.map(|error| describe_causes(&error)));
     settle_listed_locks(workspace, depot, listing, &mut report.locks).await;
     workspace.cache.evict_files();
     report.number = workspace.state.get_number().unwrap_or_default();
@@ -381,6 +390,9 @@ async fn select_unsaved_files(
         return Ok(Vec::new());
     }
     let mut unsaved = hash_candidates(workspace, depot, candidates, report)?;
+    if !options.allows_busy_files {
+        exclude_open_files(&*workspace.files, &mut unsaved, report).await;
+    }
     check_unpinned(
         &workspace.prefix,
         &workspace.state.get_pins()?,

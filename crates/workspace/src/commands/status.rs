@@ -8,6 +8,7 @@ use rayon::prelude::*;
 
 use crate::commands::held_locks::{fetch_locks, settle_locks};
 use crate::commands::observe::{expand_selection, find_unmatched_paths, refresh_file};
+use crate::commands::resolve::renames::report_renames;
 use crate::plan::collision::{find_collisions, report_collisions};
 use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, Conflict, Failure, FileChange, StatusReport};
@@ -85,6 +86,7 @@ pub fn collect_status(workspace: &mut Workspace, selection: &Selection) -> Resul
     }
     workspace.state.commit_update(update)?;
     describe_last_sync(&workspace.state, &mut report)?;
+    report_renames(&workspace.state, selection, &mut report.conflicts)?;
     Ok(report)
 }
 

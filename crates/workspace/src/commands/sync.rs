@@ -11,7 +11,8 @@ use deltastore_client::{Error, Result};
 use crate::commands::executor::execute_plan;
 use crate::commands::held_locks::{prefetch_locks, settle_listed_locks};
 use crate::commands::observe::{find_unmatched_paths, find_unsaved_renames};
-use crate::commands::resolve::conflicts::find_moves;
+use crate::commands::resolve::conflicts::{find_moves, record_shown_texts};
+use crate::commands::resolve::renames::{check_deletions, record_deletions, report_renames};
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::leftovers::{
     discard_changes, report_blocked_files, report_local_changes,
@@ -23,7 +24,7 @@ use crate::plan::sync::{ConflictPolicy, SyncPlanner};
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
-use crate::report::{Difference, DifferenceKind, SyncReport};
+use crate::report::{Conflict, Difference, DifferenceKind, SyncReport};
 use crate::selection::Selection;
 use crate::state::file::{FileState, HeadsByKey, has_content};
 use crate::state::numbering::{Checkpoint, Numbering, collect_changes};
@@ -114,11 +115,18 @@ pub async fn update_files(
         .iter_mut()
         .chain(&mut report.unsaved)
         .for_each(|file| file.is_pinned = is_pinned);
-    find_moves(
-        depot,
-        report.conflicts.iter_mut().chain(&mut report.unsaved).filter(|_| !is_pinned),
-    )
-    .await;
+    let shown = report.conflicts.iter().chain(&report.unsaved).chain(&report.open);
+    record_shown_texts(workspace, shown)?;
+    if !is_pinned {
+        // A file that is gone here has no edit to carry to its new path.
+        let has_edit = |file: &&mut Conflict| {
+            !workspace.state.find_file(&file.get_key(), "").is_ok_and(|file| file.is_removed)
+        };
+        let edited = report.unsaved.iter_mut().filter(has_edit);
+        find_moves(depot, report.conflicts.iter_mut().chain(edited)).await;
+        check_deletions(workspace, depot, selection).await?;
+        report_renames(&workspace.state, selection, &mut report.conflicts)?;
+    }
     Ok(report)
 }
 
@@ -163,10 +171,17 @@ fn plan_files(
     let mut planner = SyncPlanner {
         policy: options.on_conflict,
         is_exact: options.is_exact,
+        renamed_keys: Default::default(),
         plan: Plan { update, writes: Vec::new() },
         report,
     };
     let advances = planner.list_advances(state, heads, collisions, colliding)?;
+    if !options.is_exact && advances.iter().any(|advance| advance.file.is_removed) {
+        let is_saved = |key: &String| heads.get(key).is_some_and(|heads| has_content(heads));
+        let renames = find_unsaved_renames(workspace)?.into_iter();
+        planner.renamed_keys =
+            renames.filter(|(_, new)| !is_saved(new)).map(|(old, _)| old).collect();
+    }
     let locals =
         inspect_files(&**files, advances.iter().map(|advance| (advance.key, &advance.file)));
     for (advance, local) in advances.into_iter().zip(locals) {
@@ -228,6 +243,7 @@ fn record_start(
             pins.set_pin(&pinned, target.pin.as_ref())
         })?;
     }
+    record_deletions(&workspace.state, update, &target.heads)?;
     if !target.heads.is_empty() {
         // Until the last write, the files are at no number.
         let numbering = Numbering { number: Default::default(), ..target.numbering.clone() };

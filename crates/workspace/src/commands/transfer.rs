@@ -10,12 +10,13 @@ use crate::commands::observe::{list_working_files, observe_files, observe_path, 
 use crate::commands::save::submit::record_stored_save;
 use crate::names::{check_portable_path, is_marker};
 use crate::paths::{join_path, split_path};
+use crate::plan::text::MergedText;
 use crate::plan::transfer::{Transfer, plan_transfer};
-use crate::plan::{Plan, WorkingFile};
+use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, EditReport, FileChange};
 use crate::selection::Selection;
-use crate::state::file::FileState;
+use crate::state::file::{FileMode, FileState, FileValue};
 use crate::working_copy::locator::Locator;
 use crate::working_copy::{Kind, LocalFile, sync_ancestors};
 use crate::workspace::Workspace;
@@ -33,7 +34,7 @@ pub(crate) fn find_guid(text: &[u8]) -> Option<Vec<u8>> {
 fn has_meta_file(workspace: &Workspace, path: &str) -> bool {
     let meta =
         observe_path(workspace, &format!("{path}{META_SUFFIX}")).ok().and_then(|file| file.local);
-    let is_asset = fold_path(&[workspace.get_prefix(), path].concat()).contains("/assets/") && {
+    let is_asset = find_project(workspace, path).is_some() && {
         let mut locator = Locator::new(&*workspace.files);
         locator.is_directory("projectsettings").unwrap_or_default()
     };
@@ -41,6 +42,36 @@ fn has_meta_file(workspace: &Workspace, path: &str) -> bool {
     meta.is_some_and(|meta| {
         is_asset || read_local_text(workspace, &meta).ok().flatten().is_some_and(has_guid)
     })
+}
+
+/// Returns the directory of the Unity project that has `path` among its assets.
+fn find_project(workspace: &Workspace, path: &str) -> Option<String> {
+    let path = fold_path(&[workspace.get_prefix(), path].concat());
+    path.split_once("/assets/").map(|(project, _)| project.into())
+}
+
+/// Gives each `.meta` file that `plan` copies a GUID of its own. Of two files with one GUID, Unity
+/// changes either, which breaks the references to the original in some workspaces.
+fn replace_guids(workspace: &Workspace, plan: &mut Plan) -> Result<()> {
+    for write in plan.writes.iter_mut().filter(|write| write.key.ends_with(META_SUFFIX)) {
+        let WriteSource::Copy(source) = &write.source else { continue };
+        let Some(text) = read_local_text(workspace, source)? else { continue };
+        if find_guid(&text).is_none() || source.value.mode == FileMode::SymbolicLink {
+            continue;
+        }
+        let convert_line = |line: &[u8]| match line.starts_with(b"guid:") {
+            true => {
+                let guid = format!("guid: {:032x}", rand::random::<u128>());
+                [guid.as_bytes(), &line[line.trim_ascii_end().len()..]].concat()
+            }
+            false => line.into(),
+        };
+        let lines = text.split_inclusive(|&byte| byte == b'\n');
+        let bytes = Vec::from_iter(lines.flat_map(convert_line));
+        write.value = Some(FileValue::from_bytes(&bytes, source.value.mode));
+        write.source = WriteSource::Text(MergedText { bytes, ..MergedText::default() });
+    }
+    Ok(())
 }
 
 /// Deletes the working files at or below `paths`. Unless `is_forced`, it deletes none if one holds
@@ -136,6 +167,10 @@ async fn transfer_files(
     if has_meta_file(workspace, source) {
         let paths = [source, &destination].map(|path| format!("{path}{META_SUFFIX}"));
         add_transfers(workspace, &mut plan, [&paths[0], &paths[1]], transfer)?;
+        // In another project the GUIDs are free, and the copies need them to refer to each other.
+        if find_project(workspace, source) == find_project(workspace, &destination) {
+            replace_guids(workspace, &mut plan)?;
+        }
     }
     let mut report = execute_edit(workspace, depot, plan).await?;
     report.files.retain(|file| file.kind != ChangeKind::Deleted);

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltastore_client::{Error, Result};
+use deltastore_client::{Error, Result, VersionReference};
+use deltastore_model::{VersionId, fold_path};
 
 use crate::plan::save::plan_entry;
 use crate::plan::text::MergedText;
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
-use crate::state::file::{FileMode, FileState, FileValue, Head, HeadsByKey, is_conflict};
+use crate::state::file::{Base, FileMode, FileState, FileValue, Head, HeadsByKey, is_conflict};
 use crate::state::pending::{MarkedMerge, PendingEntry};
 use crate::working_copy::LocalFile;
 
@@ -27,7 +28,7 @@ pub fn find_head<'a>(shown: &'a HeadsByKey, id_prefix: &str) -> Result<(&'a str,
 }
 
 /// Returns the shown heads of `working` that have content, the user's own first, if they differ and the
-/// working file holds nothing that the user has merged by hand.
+/// working file has no edit of its own.
 pub fn list_mergeable_heads(working: &WorkingFile) -> Option<Vec<&Head>> {
     let (file, value) = (&working.file, working.get_value());
     let mut heads =
@@ -39,6 +40,37 @@ pub fn list_mergeable_heads(working: &WorkingFile) -> Option<Vec<&Head>> {
     heads.sort_by_key(|head| head.base.value != value);
     let has_differences = heads.iter().any(|head| head.base.value != heads[0].base.value);
     (has_differences && heads.iter().all(is_regular) && is_untouched).then_some(heads)
+}
+
+/// Returns the version that the content of `file` derives from: the source of a rename, or its parent.
+pub fn find_origin(prefix: &Prefix, file: &FileState) -> Option<Head> {
+    let is_other_file = |source: &&VersionReference| {
+        prefix.find_key(&source.path).is_some_and(|key| key != fold_path(&file.path))
+    };
+    let (path, base) = match file.source.as_ref().filter(is_other_file) {
+        Some(VersionReference { path, id, storage_key, content }) => {
+            let value = Some(FileValue { content: *content, mode: file.get_recorded_mode() });
+            (prefix.get_relative_path(path), Base { id: *id, storage_key: *storage_key, value })
+        }
+        None => (&*file.path, file.base.filter(|base| base.value.is_some())?),
+    };
+    Some(Head { base, path: path.into(), ..Head::default() })
+}
+
+/// Returns `origin`, and then those of `heads` that have another content.
+pub fn list_sides<'a>(origin: &'a Option<Head>, heads: &[&'a Head]) -> Vec<&'a Head> {
+    let value = origin.as_ref().and_then(|origin| origin.base.value);
+    origin.iter().chain(heads.iter().copied().filter(|head| head.base.value != value)).collect()
+}
+
+pub fn collect_head_ids(heads: &[Head]) -> BTreeSet<VersionId> {
+    heads.iter().map(|head| head.base.id).collect()
+}
+
+/// Returns whether `working` is a merge as it was written, all of whose lines are saved.
+pub fn is_replaceable_merge(marked: &BTreeMap<String, MarkedMerge>, working: &WorkingFile) -> bool {
+    let hash = marked.get(&working.key).and_then(|merge| merge.replaceable_hash);
+    hash.is_some() && hash == working.get_value().map(|value| value.content.hash)
 }
 
 /// Returns the write that gives `working` the result of a merge, as unsaved work.

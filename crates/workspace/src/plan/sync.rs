@@ -115,6 +115,8 @@ pub struct SyncPlanner<'a> {
     pub policy: ConflictPolicy,
     /// Discards unsaved work.
     pub is_exact: bool,
+    /// The old paths of unsaved renames. Taking someone else's deletion would make those copies.
+    pub renamed_keys: HashSet<String>,
     pub plan: Plan,
     pub report: &'a mut SyncReport,
 }
@@ -185,6 +187,11 @@ impl SyncPlanner<'_> {
 
     fn choose_action(&self, advance: &Advance, value: Option<FileValue>, is_busy: bool) -> Action {
         let action = match choose_action(&advance.file, value, &advance.target) {
+            Action::Adopt
+                if self.renamed_keys.contains(advance.key) && !advance.heads.is_empty() =>
+            {
+                Action::KeepUnsaved
+            }
             action @ (Action::Write | Action::Adopt) => action,
             _ if self.is_exact && value == advance.target.get_base_value() => Action::Adopt,
             _ if self.is_exact => Action::Write,

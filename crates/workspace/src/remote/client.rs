@@ -188,8 +188,12 @@ impl Cluster for Connection<'_> {
         self.client.save_change_with(request, options, &(self.start_progress)(upload_bytes)).await
     }
 
-    async fn acquire_locks(&self, request: &AcquireRequest) -> Result<GrantReply> {
-        self.client.acquire_locks(request).await
+    async fn acquire_locks_once(
+        &self,
+        request: &AcquireRequest,
+        idempotency_key: &str,
+    ) -> Result<GrantReply> {
+        self.client.acquire_locks_once(request, idempotency_key).await
     }
 
     async fn release_locks(&self, request: &ReleaseRequest) -> Result<EndedLocksReply> {

@@ -3,10 +3,11 @@
 //! A rename is one change with a deletion, and with a version whose copy source is a parent of
 //! that deletion.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use deltastore_client::{Error, Result, Version, ignore_error};
-use deltastore_model::{ErrorCode, FilePath, VersionId};
+use deltastore_model::{ChangeId, ErrorCode, FilePath, VersionId, fold_path};
 
 use crate::plan::history::{collect_ancestors, has_live_head, list_later_deletions};
 use crate::remote::depot::{Copies, Depot};
@@ -130,9 +131,9 @@ impl Depot<'_> {
         }
     }
 
-    /// Returns the log of `key`, and those of the files of this prefix that it was renamed or copied from.
-    pub(crate) async fn fetch_history(&self, key: &str) -> Result<Vec<Version>> {
-        let (mut history, mut keys, mut index) = (Vec::new(), vec![key.to_owned()], 0);
+    /// Returns the logs of `keys`, and of the files of this prefix that they were renamed or copied from.
+    pub(crate) async fn fetch_history(&self, keys: BTreeSet<String>) -> Result<Vec<Version>> {
+        let (mut history, mut keys, mut index) = (Vec::new(), Vec::from_iter(keys), 0);
         while index < keys.len().min(RENAME_COUNT_MAX) {
             let log = ignore_error(self.fetch_log(&keys[index], None).await, ErrorCode::Forbidden)?
                 .unwrap_or_default();
@@ -146,25 +147,41 @@ impl Depot<'_> {
         Ok(history)
     }
 
-    /// Returns the version that continues `deletion` at another path, if it is part of a rename.
-    async fn find_successor(&self, deletion: &Version) -> Result<Option<(FilePath, VersionId)>> {
-        let cached = self.copies_by_change.borrow().get(&deletion.change).cloned();
+    /// Returns the version of `change` that continues one of `parents` at another path.
+    async fn find_successor(
+        &self,
+        change: ChangeId,
+        parents: &[VersionId],
+    ) -> Result<Option<(FilePath, VersionId)>> {
+        let cached = self.copies_by_change.borrow().get(&change).cloned();
         let copies = match cached {
             Some(copies) => copies,
             None => {
-                let change =
-                    self.cluster.get_change(self.prefix.as_str(), deletion.change.into()).await?;
+                let details = self.cluster.get_change(self.prefix.as_str(), change.into()).await?;
                 let mut copies = Copies::new();
-                for version in change.versions {
+                for version in details.versions {
                     if let Some(source) = version.copied_from {
                         copies.entry(source.id).or_insert((version.path, version.id));
                     }
                 }
                 let mut copies_by_change = self.copies_by_change.borrow_mut();
-                copies_by_change.entry(deletion.change).or_insert(copies.into()).clone()
+                copies_by_change.entry(change).or_insert(copies.into()).clone()
             }
         };
-        Ok(deletion.parents.iter().find_map(|id| copies.get(id)).cloned())
+        Ok(parents.iter().find_map(|id| copies.get(id)).cloned())
+    }
+
+    /// Returns the present path of the file that `deletion` of `key` renamed, if it still exists.
+    pub(crate) async fn follow_deletion(
+        &self,
+        key: &str,
+        deletion: &Head,
+    ) -> Result<Option<String>> {
+        let Some(change) = deletion.change else { return Ok(None) };
+        let Some((path, id)) = self.find_successor(change, &deletion.parents).await? else {
+            return Ok(None);
+        };
+        self.follow_version(key, Some(self.prefix.get_relative_path(&path).into()), Some(id)).await
     }
 
     /// Returns the path to which the version `start` of `key` was renamed since, if that is another
@@ -172,13 +189,25 @@ impl Depot<'_> {
     pub(crate) async fn follow_renames(
         &self,
         key: &str,
+        start: Option<VersionId>,
+    ) -> Result<Option<String>> {
+        self.follow_version(key, None, start).await
+    }
+
+    /// Like `follow_renames`, where `start` is a version of `current_path` if that is set.
+    async fn follow_version(
+        &self,
+        key: &str,
+        mut current_path: Option<String>,
         mut start: Option<VersionId>,
     ) -> Result<Option<String>> {
-        let (mut current_key, mut current_path) = (key.to_owned(), None);
+        let mut current_key = current_path.as_deref().map_or(key.into(), fold_path);
         'renames: for _ in 0..RENAME_COUNT_MAX {
             let log = self.fetch_log(&current_key, None).await?;
             for deletion in list_later_deletions(&log, start) {
-                if let Some((path, id)) = self.find_successor(deletion).await? {
+                if let Some((path, id)) =
+                    self.find_successor(deletion.change, &deletion.parents).await?
+                {
                     (current_key, start) = (self.prefix.get_key(&path), Some(id));
                     current_path = Some(self.prefix.get_relative_path(&path).into());
                     continue 'renames;

@@ -1,8 +1,10 @@
 //! The intentions that are durable before a command acts on them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use deltastore_client::{SaveEntry, SaveRequest, Version, VersionReference};
-use deltastore_model::VersionId;
 use deltastore_model::limits::PARENT_COUNT_MAX;
+use deltastore_model::{ContentHash, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::state::file::{Base, FileState, FileValue, Head};
@@ -18,6 +20,33 @@ pub struct MarkedMerge {
     pub is_written: bool,
     /// The heads that the text merges. A head that arrives later is not among them.
     pub heads: Vec<Head>,
+    /// The hash of the text, if it has only lines of saved versions and so may be replaced.
+    pub replaceable_hash: Option<ContentHash>,
+}
+
+/// A working file as it was when its heads were first shown. Only a later edit can have merged them.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ShownText {
+    pub head_ids: BTreeSet<VersionId>,
+    /// The result of `hash_lines`, which is empty for a file that is absent or not text.
+    pub line_hashes: Vec<u8>,
+}
+
+/// A file with several deletions among its heads, which may be renames to different paths.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ConcurrentDeletions {
+    pub heads: Vec<Head>,
+    /// The paths that the file has now. It is empty until the cluster has confirmed several.
+    pub new_paths: Vec<String>,
+}
+
+/// A request for locks that may still arrive, or whose reply did not.
+#[derive(Serialize, Deserialize)]
+pub struct PendingLock {
+    pub idempotency_key: String,
+    /// By key.
+    pub paths: BTreeMap<String, String>,
+    pub is_shared: bool,
 }
 
 /// A file that is removed once its successor is in place.

@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::selection::Selection;
 use crate::state::locks::HeldLocks;
 use crate::state::numbering::{Checkpoint, Numbering};
-use crate::state::pending::{MarkedMerge, PendingRename, PendingSave, PendingWrite};
+use crate::state::pending::{
+    ConcurrentDeletions, MarkedMerge, PendingLock, PendingRename, PendingSave, PendingWrite,
+    ShownText,
+};
 use crate::state::pins::Pins;
 use crate::state::{State, Update};
 
@@ -42,6 +45,12 @@ pub const NUMBERING: Setting<Numbering> = Setting::new("\0numbering");
 /// By key.
 pub const CONFLICT_MARKERS: Setting<BTreeMap<String, MarkedMerge>> =
     Setting::new("\0conflict_markers");
+/// By key.
+pub const SHOWN_TEXTS: Setting<BTreeMap<String, ShownText>> = Setting::new("\0shown_texts");
+/// By key.
+pub const CONCURRENT_DELETIONS: Setting<BTreeMap<String, ConcurrentDeletions>> =
+    Setting::new("\0concurrent_deletions");
+pub const PENDING_LOCK: Setting<PendingLock> = Setting::new("\0pending_lock");
 pub const PENDING_PREDECESSORS: Setting<Vec<ChangeId>> = Setting::new("\0pending_predecessors");
 pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
 /// Whether the pending save is repeated over the locks of others: it was forced, or it has passed

@@ -172,6 +172,13 @@ impl WorkingCopy for Disk {
             )
     }
 
+    fn has_unfinished_write(&self, location: &str) -> bool {
+        let path = self.get_path(location);
+        self.is_open_for_writing(location)
+            && !File::open(&path)
+                .is_ok_and(|file| platform::has_mapping(&path, &file) == Some(true))
+    }
+
     fn create_upload_input(&self, location: &str) -> Result<UploadInput> {
         let path = self.get_path(location);
         if path.is_symlink() {

@@ -10,6 +10,7 @@ use deltastore_workspace::{
 
 use crate::faults::Fault;
 use crate::files::Contents;
+use crate::steps::MARKER_STARTS;
 use crate::user::User;
 use crate::{IDENTITIES, Model, PREFIXES};
 
@@ -20,7 +21,7 @@ pub enum Effect {
     KeepsFiles,
     /// It replaces only saved contents, and makes no unsaved work.
     Syncs,
-    /// It replaces only saved contents.
+    /// It replaces only contents whose lines are saved, or stay in the working files.
     Merges,
     /// It drops unsaved work, and makes none.
     Reverts,
@@ -57,6 +58,14 @@ impl Model {
         self.store.borrow().contents.contains_key(&ContentHash::compute(text.as_bytes()))
     }
 
+    fn is_line_kept(&self, contents: &Contents, line: &str) -> bool {
+        let has_line =
+            |text: &[u8]| text.split(|&byte| byte == b'\n').any(|l| l == line.as_bytes());
+        MARKER_STARTS.iter().any(|start| line.starts_with(start))
+            || contents.values().any(|text| has_line(text.as_bytes()))
+            || self.store.borrow().contents.values().any(|text| has_line(text))
+    }
+
     pub fn check_effect(&self, user: &User, before: &Snapshot, effect: Effect, fault: Fault) {
         let after = self.take_snapshot(user);
         if effect == Effect::KeepsFiles {
@@ -73,7 +82,9 @@ impl Model {
             before.contents.iter().filter(|_| !matches!(effect, Effect::Reverts | Effect::Discards))
         {
             let is_kept = after.contents.values().any(|kept| kept == text) || self.is_stored(text);
-            assert!(is_kept || text.contains("<<<<<<<"), "{path} lost its content under {fault:?}");
+            let is_merged = effect == Effect::Merges
+                && text.lines().all(|line| self.is_line_kept(&after.contents, line));
+            assert!(is_kept || is_merged, "{path} lost its content under {fault:?}");
         }
         let store = self.store.borrow();
         for (path, heads) in

@@ -22,7 +22,8 @@ pub struct Store {
     pub changes: Vec<Vec<Version>>,
     pub contents: HashMap<ContentHash, Bytes>,
     pub locks: Vec<Lock>,
-    grant_count: u64,
+    /// By idempotency key.
+    grants: HashMap<String, GrantReply>,
 }
 
 fn create_not_found<T>() -> Result<T> {
@@ -414,8 +415,15 @@ impl Cluster for MemoryCluster<'_> {
         })
     }
 
-    async fn acquire_locks(&self, request: &AcquireRequest) -> Result<GrantReply> {
+    async fn acquire_locks_once(
+        &self,
+        request: &AcquireRequest,
+        idempotency_key: &str,
+    ) -> Result<GrantReply> {
         self.change_store(|store| {
+            if let Some(reply) = store.grants.get(idempotency_key) {
+                return Ok(*reply);
+            }
             let has_path = |path: &str| request.paths.iter().any(|requested| requested == path);
             store.check_unlocked(self.user, |path| !request.shared && has_path(path))?;
             store.locks.retain(|lock| {
@@ -423,9 +431,9 @@ impl Cluster for MemoryCluster<'_> {
                     && lock.shared == request.shared
                     && has_path(lock.path.as_str()))
             });
-            store.grant_count += 1;
+
             let (grant, number) = (
-                LockRequestId::from(blake3::hash(&store.grant_count.to_le_bytes())),
+                LockRequestId::from(blake3::hash(&store.grants.len().to_le_bytes())),
                 store.get_last_number(),
             );
             store.locks.extend(request.paths.iter().map(|path| Lock {
@@ -439,7 +447,7 @@ impl Cluster for MemoryCluster<'_> {
                 broken_by: None,
                 broken_time: None,
             }));
-            Ok(GrantReply { grant, number })
+            Ok(*store.grants.entry(idempotency_key.into()).or_insert(GrantReply { grant, number }))
         })
     }
 

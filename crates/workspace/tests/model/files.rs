@@ -178,6 +178,10 @@ impl WorkingCopy for MemoryFiles {
         false
     }
 
+    fn has_unfinished_write(&self, _location: &str) -> bool {
+        false
+    }
+
     fn inspect_file(
         &self,
         location: String,

@@ -15,7 +15,7 @@ use crate::faults::Fault;
 use crate::user::User;
 use crate::{IDENTITIES, Model, PREFIXES};
 
-const MARKER_STARTS: [&str; 4] = ["<<<<<<<", "|||||||", "=======", ">>>>>>>"];
+pub const MARKER_STARTS: [&str; 4] = ["<<<<<<<", "|||||||", "=======", ">>>>>>>"];
 
 impl Model {
     fn choose_item<T: Clone>(&mut self, items: &[T]) -> T {
@@ -119,11 +119,7 @@ impl Model {
             }
         }
         let Some(text) = user.files.read_contents().remove(path) else { return };
-        if self.is_lossless
-            && user.get_status().conflicts.iter().any(|conflict| conflict.path == path)
-        {
-            return;
-        }
+
         let (mut lines, line) = (Vec::from_iter(text.lines()), self.create_unique_text());
         lines.insert(self.random.random_range(1..=lines.len()), &line);
         user.files.write_file(path, lines.join("\n") + "\n");
@@ -157,11 +153,7 @@ impl Model {
         {
             return;
         }
-        // `resolve` takes an edited file for one that was merged by hand.
-        if self.is_lossless && user.get_status().files.iter().any(|file| file.path == conflict.path)
-        {
-            return self.save_files(user, Selection::new(&[&conflict.path]), false).await;
-        }
+
         let mut options = ResolveOptions {
             message: self.create_unique_text(),
             destination: conflict.moved_to.clone(),
@@ -198,7 +190,9 @@ impl Model {
                 .await
         };
         let report = self.run_command(user, ("sync".into(), Effect::Syncs), sync).await;
-        for conflict in report.iter().flat_map(|report| &report.conflicts) {
+        let conflicts = report.iter().flat_map(|report| &report.conflicts);
+        let edited = report.iter().flat_map(|report| &report.unsaved);
+        for conflict in conflicts.chain(edited.filter(|file| file.heads.len() == 1)) {
             self.resolve_conflict(user, conflict).await;
         }
     }

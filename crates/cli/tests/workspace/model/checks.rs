@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::Value;
 
-use super::tree::{FileValue, Tree, list_files, read_tree};
+use super::tree::{FileValue, Tree, list_files, locate_key, read_tree};
 use super::{KEYS, Model, Outcome};
 use crate::faults::SITES;
 use crate::user::{User, list_fields};
@@ -54,8 +54,13 @@ impl Model<'_> {
         let actor = &self.actors[index];
         let after = list_files(&read_tree(&actor.user.root));
         for (key, value) in list_files(before) {
+            let text =
+                std::fs::read_to_string(locate_key(&actor.user.root, &key)).unwrap_or_default();
+            let has_hash = |line: &str| blake3::hash(line.as_bytes()).to_hex()[..12] == value.hash;
+            let is_between_markers = text.starts_with("<<<<<<<") && text.lines().any(has_hash);
             // Conflict markers are the work of `resolve`, not of a user.
             if !self.marked_hashes.contains(&value.hash)
+                && !is_between_markers
                 && after.values().all(|kept| kept.hash != value.hash)
             {
                 let sites = if must_advance && actor.includes_key(&key) {

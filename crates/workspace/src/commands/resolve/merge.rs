@@ -1,19 +1,26 @@
 //! Merging the heads of a text file.
 
 use deltastore_client::{Result, TEXT_BYTES_MAX, ignore_error};
-use deltastore_model::{ErrorCode, VersionId};
+use deltastore_model::{ErrorCode, VersionId, fold_path};
 
 use crate::commands::executor::execute_plan;
-use crate::commands::observe::{list_undecided_paths, load_constraints};
+use crate::commands::observe::{list_undecided_paths, load_constraints, read_local_text};
 use crate::commands::resolve::ResolveOptions;
 use crate::plan::history::list_merge_bases;
-use crate::plan::resolve::{create_merge_write, find_decided_heads, list_mergeable_heads};
-use crate::plan::text::{MergedText, has_conflict_markers, merge_modes, merge_texts};
+use crate::plan::resolve::{
+    collect_head_ids, create_merge_write, find_decided_heads, find_origin, is_replaceable_merge,
+    list_mergeable_heads, list_sides,
+};
+use crate::plan::text::{
+    MergedText, has_conflict_markers, hash_lines, is_manual_merge, merge_modes, merge_texts,
+};
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::report::SaveReport;
 use crate::state::file::{Base, FileMode, Head};
+use crate::state::pending::ShownText;
 use crate::state::setting;
+use crate::working_copy::LocalFile;
 use crate::workspace::Workspace;
 
 /// The texts of a merge whose edits overlap.
@@ -36,60 +43,111 @@ pub struct MergedHeads {
     inputs: [Vec<u8>; 3],
 }
 
-/// Merges `heads` of `key`. Returns `None` unless they are text with a common ancestor. With several
-/// such ancestors, a later one for two of the heads, or a purged one, every difference is
-/// an overlap.
-pub async fn merge_heads(
-    depot: &Depot<'_>,
-    key: &str,
-    heads: &[&Head],
-) -> Result<Option<MergedHeads>> {
-    let read_text = async |path: &str, base: Base| match depot
-        .prefix
-        .create_reference(path, Some(base))?
-        .zip(base.value)
-    {
+type Text = (Vec<u8>, FileMode);
+
+/// Returns `None` unless the version `base` of `path` is text.
+async fn read_text(depot: &Depot<'_>, path: &str, base: Base) -> Result<Option<Text>> {
+    match depot.prefix.create_reference(path, Some(base))?.zip(base.value) {
         Some((version, value)) if value.mode != FileMode::SymbolicLink => {
             Ok(depot.read_text(&version).await?.map(|text| (Vec::from(text), value.mode)))
         }
-        _ => Result::Ok(None),
-    };
-    let log = depot.fetch_history(key).await?;
+        _ => Ok(None),
+    }
+}
+
+/// Returns `None` unless all `heads` are text.
+async fn read_texts(depot: &Depot<'_>, heads: &[&Head]) -> Result<Option<Vec<Text>>> {
+    let mut texts = Vec::new();
+    for head in heads {
+        let Some(text) = read_text(depot, &head.path, head.base).await? else { return Ok(None) };
+        texts.push(text);
+    }
+    Ok(Some(texts))
+}
+
+/// Returns the common ancestor of `heads` of `key`, if it is text. With several such ancestors, a later
+/// one for two of the heads, or a purged one, it is empty, so that every difference is an overlap.
+async fn read_merge_base(depot: &Depot<'_>, key: &str, heads: &[&Head]) -> Result<Option<Text>> {
+    let keys = [key.into()].into_iter().chain(heads.iter().map(|head| fold_path(&head.path)));
+    let log = depot.fetch_history(keys.collect()).await?;
     let ids = Vec::from_iter(heads.iter().map(|head| head.base.id));
     let ancestors = list_merge_bases(&log, &ids);
     let Some(ancestor) = ancestors.first() else { return Ok(None) };
-    let ancestor_base = Base::from_version(ancestor);
-    let base_text = read_text(depot.prefix.get_relative_path(&ancestor.path), ancestor_base).await;
-    let (mut base, base_mode) = match ignore_error(base_text, ErrorCode::Purged)? {
-        Some(Some(text)) => text,
-        Some(None) => return Ok(None),
-        None => (Vec::new(), FileMode::from_attributes(&ancestor.attributes)),
-    };
+    let path = depot.prefix.get_relative_path(&ancestor.path);
+    let text = read_text(depot, path, Base::from_version(ancestor)).await;
+    let empty = (Vec::new(), FileMode::from_attributes(&ancestor.attributes));
+    let text = ignore_error(text, ErrorCode::Purged)?.unwrap_or_else(|| Some(empty.clone()));
     // Against an earlier base, a head that undoes an edit shared with another head looks unchanged.
     let has_other_base = |ids: &[VersionId]| {
         list_merge_bases(&log, ids).iter().any(|other| other.hash != ancestor.hash)
     };
     let mut pairs = (0..ids.len()).flat_map(|right| (0..right).map(move |left| (left, right)));
-    if has_other_base(&ids) || pairs.any(|(left, right)| has_other_base(&[ids[left], ids[right]])) {
-        base.clear();
-    }
-    let Some((bytes, mode)) = read_text(&heads[0].path, heads[0].base).await? else {
-        return Ok(None);
-    };
-    let mut merged = MergedHeads {
-        text: MergedText { bytes, ..MergedText::default() },
-        mode,
-        inputs: Default::default(),
-    };
-    for head in &heads[1..] {
-        let Some((theirs, mode)) = read_text(&head.path, head.base).await? else { return Ok(None) };
+    let is_ambiguous =
+        has_other_base(&ids) || pairs.any(|(left, right)| has_other_base(&[ids[left], ids[right]]));
+    Ok(text.map(|text| if is_ambiguous { empty } else { text }))
+}
+
+/// Merges each of `others` into `ours`.
+fn merge_all((base, base_mode): Text, (bytes, mode): Text, others: Vec<Text>) -> MergedHeads {
+    let text = MergedText { bytes, ..MergedText::default() };
+    let mut merged = MergedHeads { text, mode, inputs: Default::default() };
+    for (theirs, mode) in others {
         let mut text = merge_texts(&base, &merged.text.bytes, &theirs);
         text.has_conflicts |= merged.text.has_conflicts;
         let inputs = [base.clone(), merged.text.bytes, theirs];
-        text.heads = heads.iter().copied().cloned().collect();
         merged = MergedHeads { text, mode: merge_modes(base_mode, merged.mode, mode), inputs };
     }
-    Ok(Some(merged))
+    merged
+}
+
+/// Merges `heads` of `key`. Returns `None` unless they are text with a common ancestor.
+pub async fn merge_heads(
+    depot: &Depot<'_>,
+    key: &str,
+    heads: &[&Head],
+) -> Result<Option<MergedHeads>> {
+    let Some(base) = read_merge_base(depot, key, heads).await? else { return Ok(None) };
+    let Some(mut texts) = read_texts(depot, heads).await? else { return Ok(None) };
+    Ok(Some(merge_all(base, texts.remove(0), texts)))
+}
+
+/// Merges into the edited file `working` those of `heads` that the user cannot have merged by hand.
+/// Returns `None` if there are none, or if they are not text.
+async fn merge_into_edit(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    working: &WorkingFile,
+    heads: &[&Head],
+    shown: Option<&ShownText>,
+) -> Result<Option<MergedHeads>> {
+    let origin = find_origin(&workspace.prefix, &working.file);
+    let sides = list_sides(&origin, heads);
+    let heads = &sides[usize::from(origin.is_some())..];
+    let is_regular = |local: &&LocalFile| local.value.mode != FileMode::SymbolicLink;
+    let Some(local) = working.local.as_ref().filter(is_regular).filter(|_| !heads.is_empty())
+    else {
+        return Ok(None);
+    };
+    let Some(ours) = read_local_text(workspace, local)? else { return Ok(None) };
+    let base = match origin {
+        Some(_) => read_merge_base(depot, &working.key, &sides).await?.unwrap_or_default(),
+        None => Text::default(),
+    };
+    let mut others = Vec::new();
+    for head in heads {
+        // A purged head has no lines left to lose.
+        match ignore_error(read_text(depot, &head.path, head.base).await, ErrorCode::Purged)? {
+            Some(None) => return Ok(None),
+            text => others.extend(text.flatten()),
+        }
+    }
+    let head_ids = collect_head_ids(&working.file.shown_heads);
+    if let Some(shown) = shown.filter(|shown| shown.head_ids == head_ids) {
+        let (base, after) = (hash_lines(&base.0), hash_lines(&ours));
+        let edit = [&*shown.line_hashes, &after];
+        others.retain(|(theirs, _)| !is_manual_merge(&base, &hash_lines(theirs), edit));
+    }
+    Ok((!others.is_empty()).then(|| merge_all(base, (ours, local.value.mode), others)))
 }
 
 /// Writes the merge of each of `files` that is text, is not lockable and was not merged by hand. Adds
@@ -106,26 +164,40 @@ pub async fn merge_files(
         workspace.state.get_or_default(setting::CONFLICT_MARKERS)?,
         list_undecided_paths(workspace, &files)?,
     );
+    let shown_texts = workspace.state.get_or_default(setting::SHOWN_TEXTS)?;
     for working in files.into_iter().filter(|working| !constraints.is_lockable(&working.key)) {
         let (path, is_undecided) =
             (working.file.path.clone(), undecided.contains(&working.file.path));
-        let recorded = marked.get(&working.key);
-        let mut heads = Vec::from_iter(recorded.map_or(&[][..], |merge| &merge.heads));
-        heads.sort_by_key(|head| Some(head.base) != working.file.base);
-        let heads = match is_undecided {
-            true => options.tool.filter(|_| !heads.is_empty()).map(|_| heads),
-            false => list_mergeable_heads(&working)
-                .filter(|_| find_decided_heads(&marked, &working.key).is_none()),
-        };
-        let merged = match heads {
-            Some(heads) => merge_heads(depot, &working.key, &heads).await?,
-            None => None,
+        let (key, shown_heads) = (&working.key, &working.file.shown_heads);
+        let mut heads = Vec::from_iter(shown_heads.iter().filter(|head| head.base.value.is_some()));
+        let mut has_edits = false;
+        let merged = if is_undecided {
+            has_edits = !is_replaceable_merge(&marked, &working);
+            heads = Vec::from_iter(&marked[key].heads);
+            let origin = find_origin(&workspace.prefix, &working.file)
+                .filter(|origin| has_edits || heads.iter().any(|head| head.base == origin.base));
+            let sides = list_sides(&origin, &heads);
+            match options.tool.filter(|_| !heads.is_empty()) {
+                Some(_) => merge_heads(depot, key, &sides).await?,
+                None => None,
+            }
+        } else if find_decided_heads(&marked, key).is_some() {
+            None
+        } else if let Some(sides) = list_mergeable_heads(&working) {
+            merge_heads(depot, key, &sides).await?
+        } else if working.has_unsaved_work() {
+            has_edits = true;
+            merge_into_edit(workspace, depot, &working, &heads, shown_texts.get(key)).await?
+        } else {
+            None
         };
         let Some(MergedHeads { mut text, mode, inputs: [base, ours, theirs] }) = merged else {
             report.overlapping.extend((is_undecided && !options.is_forced).then_some(path));
             continue;
         };
+        (text.heads, text.has_edits) = (heads.into_iter().cloned().collect(), has_edits);
         if let Some(local) = working.local.as_ref().filter(|_| is_undecided) {
+            text.has_conflicts = true;
             text.bytes = workspace.files.read_file(&local.location, TEXT_BYTES_MAX)?;
         }
         if let Some(tool) = options.tool.filter(|_| text.has_conflicts)
@@ -137,7 +209,9 @@ pub async fn merge_files(
                 marked: &text.bytes,
             })?
         {
-            text = MergedText { has_conflicts: has_conflict_markers(&bytes), bytes, ..text };
+            let has_conflicts = has_conflict_markers(&bytes);
+            let has_edits = has_edits || bytes != text.bytes;
+            text = MergedText { bytes, has_conflicts, has_edits, ..text };
         }
         if text.has_conflicts { &mut report.overlapping } else { &mut report.merged }.push(path);
         plan.writes.push(create_merge_write(working, text, mode));

@@ -376,6 +376,15 @@ fn convert_tag(
         heads.keys().cloned().chain([directory.trim_end_matches('/').into()]).collect()
     };
     let directory = tag_prefix.strip_prefix(&prefix).filter(|directory| !directory.is_empty());
+    let convert_include = |included: &str| match prefix.starts_with(included) {
+        true => Some(String::new()),
+        false => Some(included.strip_prefix(&prefix)?.trim_end_matches('/').into()),
+    };
+    let covered: Selection =
+        reply.includes.iter().filter_map(|path| convert_include(path)).collect();
+    let selected = scope.selection.intersect(scope.included);
+    let is_tag_partial =
+        tag.is_partial && !selected.list_roots().all(|root| covered.contains(root));
     let is_whole_tree =
         tag.difference_count == 0 && directory.is_none() && scope.selection.is_all();
     let number = tag.number.filter(|_| is_whole_tree);
@@ -384,7 +393,7 @@ fn convert_tag(
         heads,
         pin: Some(Pin::Tag(name.into())),
         is_partial: reply.hidden_count > 0,
-        is_tag_partial: tag.is_partial,
+        is_tag_partial,
         is_tag_ambiguous: !reply.other_manifests.is_empty(),
         numbering: Numbering {
             number: WorkspaceNumber { number, has_later_changes: false },

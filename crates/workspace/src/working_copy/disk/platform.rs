@@ -1,7 +1,11 @@
 //! Everything in a workspace that differs between Linux, macOS and Windows.
 
+#[cfg(unix)]
+mod descriptors;
 #[cfg(target_os = "linux")]
 mod linux;
+#[cfg(target_os = "macos")]
+mod macos;
 #[cfg(unix)]
 mod unix;
 #[cfg(windows)]
@@ -9,6 +13,8 @@ mod windows;
 
 #[cfg(target_os = "linux")]
 pub use self::linux::*;
+#[cfg(target_os = "macos")]
+pub use self::macos::*;
 #[cfg(unix)]
 pub use self::unix::*;
 #[cfg(windows)]
@@ -23,9 +29,8 @@ pub struct Capabilities {
     pub write_bits: u32,
 }
 
-/// Returns `None`, because this system cannot tell whether a file is open for writing.
-#[cfg(all(unix, not(target_os = "linux")))]
-pub fn has_writer(_path: &std::path::Path, _file: &std::fs::File) -> Option<bool> {
+#[cfg(not(target_os = "linux"))]
+pub fn has_mapping(_path: &std::path::Path, _file: &std::fs::File) -> Option<bool> {
     None
 }
 

@@ -1,16 +1,18 @@
 //! The calls that only Linux has.
 
 use std::collections::HashSet;
-use std::fs::{self, File, FileTimes};
+use std::fs::{self, DirEntry, File, FileTimes};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use deltastore_client::{FileStat, get_unread_time};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
+
+use super::descriptors::has_write_descriptor;
 
 const F_SETSIG: libc::c_int = 10;
 const TMPFS_MAGIC: u32 = 0x0102_1994;
@@ -23,6 +25,29 @@ const NETWORK_MAGICS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
 fn get_file_system_magic(file: &File) -> Option<u32> {
     Some(rustix::fs::fstatfs(file).ok()?.f_type as u32)
+}
+
+fn list_entries(directory: PathBuf) -> impl Iterator<Item = DirEntry> {
+    fs::read_dir(directory).into_iter().flatten().flatten()
+}
+
+fn list_processes() -> impl Iterator<Item = DirEntry> {
+    let is_process = |entry: &DirEntry| entry.file_name().to_string_lossy().parse::<u32>().is_ok();
+    list_entries("/proc".into()).filter(is_process)
+}
+
+/// A path, because reading the metadata of every open file would wait for any hung mount.
+pub type FileId = PathBuf;
+
+pub fn get_file_id(path: &Path, _file: &File) -> Option<FileId> {
+    Some(path.into())
+}
+
+pub fn list_written_files() -> HashSet<FileId> {
+    // The permissions of a descriptor's link are its access mode.
+    let is_written = |link: &DirEntry| link.metadata().is_ok_and(|link| link.mode() & 0o200 != 0);
+    let links = list_processes().flat_map(|process| list_entries(process.path().join("fd")));
+    links.filter(is_written).filter_map(|link| fs::read_link(link.path()).ok()).collect()
 }
 
 /// The files that processes have mapped shared, by inode number and name.
@@ -40,10 +65,7 @@ impl Mappings {
             is_complete: Path::new("/proc/self/maps").exists(),
             time: SystemTime::now(),
         };
-        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        for entry in
-            entries.filter(|entry| entry.file_name().to_string_lossy().parse::<u32>().is_ok())
-        {
+        for entry in list_processes() {
             match fs::read(entry.path().join("maps")) {
                 Ok(text) => mappings
                     .files
@@ -66,7 +88,7 @@ fn parse_mapping(line: &str) -> Option<(u64, String)> {
 
 /// Returns whether a process has `file` mapped for writing, or `None` if that is unknown. Only the name
 /// and the inode number are compared, because kernels differ in the device and the path that they list.
-fn has_mapping(path: &Path, file: &File) -> Option<bool> {
+pub fn has_mapping(path: &Path, file: &File) -> Option<bool> {
     static MAPPINGS: Mutex<Option<Mappings>> = Mutex::new(None);
     let (metadata, mut known) = (file.metadata().ok()?, MAPPINGS.lock());
     let modified = metadata.modified().ok()?;
@@ -84,13 +106,11 @@ fn has_mapping(path: &Path, file: &File) -> Option<bool> {
 /// is unknown. On overlayfs a mapping holds only the file of the upper layer, which a lease does not see.
 pub fn has_writer(path: &Path, file: &File) -> Option<bool> {
     match refuses_lease(file) {
-        Some(true) => Some(true),
-        result if get_file_system_magic(file) == Some(OVERLAYFS_MAGIC) => {
-            match has_mapping(path, file) {
-                Some(true) => Some(true),
-                mapped => mapped.and(result),
-            }
+        Some(false) if get_file_system_magic(file) == Some(OVERLAYFS_MAGIC) => {
+            has_mapping(path, file)
         }
+        // There is no lease on a network file system, or on another user's file.
+        None => (has_write_descriptor(path, file) || has_mapping(path, file)?).then_some(true),
         result => result,
     }
 }

@@ -1,0 +1,79 @@
+//! Commands on files that are still being written, that cannot be locked, or whose parents are purged.
+
+use std::fs::File;
+use std::io::Write;
+
+use crate::common::proxy::{Proxy, Verdict};
+use crate::common::{DevCluster, find_windows_client};
+use crate::locks::list_locks;
+use crate::user::{User, start_pair};
+
+/// Returns `user` behind a proxy that gives each request for locks the `verdict`.
+fn fail_lock_requests(cluster: &DevCluster, user: &User, verdict: Verdict) -> User {
+    let judge = move |line: &str| {
+        if line.starts_with("POST /v1/locks") { verdict } else { Verdict::Forward }
+    };
+    user.use_failing_proxy(&Proxy::start(&cluster.get_urls("a"), judge))
+}
+
+#[test]
+fn save_stores_no_file_whose_write_is_paused() {
+    // Wine does not see the descriptors of Linux processes.
+    if find_windows_client().is_some() {
+        return;
+    }
+    let (_cluster, ann, bob) = start_pair(&[("a", "1")]);
+    let mut writers = ["a", "new"].map(|path| File::create(ann.root.join(path)).unwrap());
+    writers.iter_mut().for_each(|writer| writer.write_all(b"first half").unwrap());
+    assert!(ann.run_text(&["save", "-m", "partial"], 1).contains("open for writing"));
+    let [mut writer, _new_writer] = writers;
+    writer.write_all(b", second half").unwrap();
+    drop(writer);
+    assert!(ann.run_text(&["save", "-m", "whole"], 3).contains("skipped   new"));
+    ann.run_json(&["save", "-m", "busy", "--allow-busy"], 0);
+    bob.run_json(&["sync"], 0);
+    assert_eq!(bob.get_log("a").len(), 2);
+    assert_eq!(
+        ["a", "new"].map(|path| bob.read_text(path)),
+        ["first half, second half", "first half"]
+    );
+}
+
+#[test]
+fn a_lockable_file_is_changed_without_a_lock_only_on_request() {
+    let (cluster, ann, _) =
+        start_pair(&[(".deltastorelockable", "*.map"), ("a.map", "1"), ("b", "1")]);
+    let offline = fail_lock_requests(&cluster, &ann, Verdict::DropRequest);
+    assert!(offline.run_text(&["mv", "a.map", "c.map"], 1).contains("--no-lock"));
+    assert_eq!(ann.list_unsaved(), [""; 0]);
+    offline.run_json(&["rm", "b"], 0);
+    offline.run_json(&["rm", "a.map", "--no-lock"], 0);
+    assert_eq!(ann.list_unsaved(), ["deleted a.map", "deleted b"]);
+}
+
+#[test]
+fn unlock_ends_the_lock_of_a_new_file_whether_or_not_its_request_arrived() {
+    let (cluster, ann, _) = start_pair(&[]);
+    for verdict in [Verdict::DropRequest, Verdict::DropReply] {
+        fail_lock_requests(&cluster, &ann, verdict).run_json(&["lock", "new"], 4);
+        assert_eq!(ann.run_json(&["unlock", "new"], 0)["sync"]["locks"]["released"][0], "new");
+        assert!(list_locks(&ann).is_empty());
+        assert!(ann.run_text(&["unlock", "new"], 1).contains("matches no file"));
+    }
+}
+
+#[test]
+fn diff_and_revert_work_with_a_purged_parent() {
+    let (_cluster, ann, bob) = start_pair(&[]);
+    let ids = ["current", "outdated"].map(|path| (path, ann.save_file(path, path, 0)));
+    bob.run_json(&["sync"], 0);
+    ann.save_file("outdated", "clean", 0);
+    for (path, id) in &ids {
+        ann.run_json(&["purge", &format!("game/{path}"), "--version", id, "--yes"], 0);
+        bob.write_file(path, "edit");
+    }
+    assert_eq!(bob.run_json(&["diff"], 0)["files"].as_array().unwrap().len(), 2);
+    assert!(bob.run_text(&["revert", "."], 0).contains("is purged"));
+    assert_eq!(Vec::from_iter(bob.take_snapshot().into_keys()), ["outdated"]);
+    assert_eq!((bob.read_text("outdated"), bob.list_unsaved()), ("clean".into(), Vec::new()));
+}
