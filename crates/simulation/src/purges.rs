@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_cluster::Node;
-use deltastore_model::api::{PurgePreview, create_purge_path, parse_purge_path};
+use deltastore_cluster::{Node, PurgeTarget};
+use deltastore_model::api::{PurgeDocument, PurgePreview, create_purge_path, parse_purge_path};
 use deltastore_model::{ContentHash, ErrorCode, Result, StorageKey, Version, VersionId};
 use tokio::time::{Instant, sleep};
 
@@ -65,7 +65,11 @@ impl History {
 
 impl World {
     /// Makes one attempt to purge the content of `version`.
-    pub async fn purge_version(&self, machine: &Machine, version: &Version) -> Result<()> {
+    pub async fn purge_version(
+        &self,
+        machine: &Machine,
+        version: &Version,
+    ) -> Result<PurgeDocument> {
         let id = get_content_id(version).expect("the version has content");
         let path = create_purge_path(id);
         let intent = self.create_intent(vec![IntentEntry {
@@ -83,7 +87,7 @@ impl World {
         tracing::info!("intent={} at {} purges {id:?}", intent.index, machine.name);
         let purge = async |node: Arc<Node>| {
             let (versions, reason) = (std::slice::from_ref(version), intent.index.to_string());
-            node.purge_versions(versions, "simulation", &reason).await
+            node.purge_contents(&PurgeTarget::from_versions(versions)?, "simulation", &reason).await
         };
         let result = machine.send_request(("purge", 0), purge).await;
         check_error(&result, &[ErrorCode::InsufficientStorage]);
@@ -95,7 +99,7 @@ impl World {
             Err(error) if error.code == ErrorCode::OutcomeUnknown => count_event("purges unknown"),
             Err(_) => self.history.lock().record_refusal(&intent),
         }
-        result.map(drop)
+        result
     }
 
     pub async fn preview_purge(
@@ -103,8 +107,10 @@ impl World {
         machine: &Machine,
         version: &Version,
     ) -> Result<PurgePreview> {
-        let preview =
-            async |node: Arc<Node>| node.preview_purge(std::slice::from_ref(version), None).await;
+        let preview = async |node: Arc<Node>| {
+            node.preview_purge(&PurgeTarget::from_versions(std::slice::from_ref(version))?, None)
+                .await
+        };
         machine.send_request(("preview", 0), preview).await
     }
 

@@ -419,7 +419,10 @@ class Client:
                 return PurgePreview(tuple(erased), tuple(other_copies))
 
     def purge_versions(self, path: str, versions: Iterable[Version | str], *, reason: str) -> Purge:
-        """Erase the contents of versions at every site, for good. It needs the admin right."""
+        """Erase the contents of versions at every site, for good. It needs the admin right.
+
+        Repeat it until the result has no unconfirmed_nodes.
+        """
         request = {"path": path, "versions": records.get_parent_ids(versions), "reason": reason}
         return records.parse_purge(self._send_json("POST", build_target("purges"), request))
 

@@ -115,6 +115,8 @@ class Purge:
     reason: str
     time: datetime
     hashes: tuple[str, ...]
+    unconfirmed_nodes: dict[str, list[str]] = field(default_factory=dict, compare=False)
+    """By site, the nodes that may still serve the contents. Only purge_versions sets it."""
 
 
 @dataclass(frozen=True)

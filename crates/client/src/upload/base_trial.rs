@@ -7,8 +7,8 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use deltastore_delta::{
-    EncodeOptions, Encoding, ReadAt, Signature, encode_delta, encode_from_signature,
-    encode_snapshot, has_compressed_streams, refine_delta, try_token_delta, write_signature,
+    EncodeOptions, Encoding, ReadAt, Signature, SignatureBuilder, copy_and_hash, encode_delta,
+    encode_from_signature, encode_snapshot, has_compressed_streams, refine_delta, try_token_delta,
 };
 use deltastore_model::ContentHash;
 
@@ -108,8 +108,14 @@ fn estimate_snapshot_bytes(content: &dyn ReadAt) -> io::Result<f64> {
 /// Returns the delta that an edit in place would send, if the holder would store that in clearly fewer
 /// bytes than `delta`. Either can be a quarter longer, since the refinement keeps their long copies.
 fn find_better_delta(base: &dyn ReadAt, target: &dyn ReadAt, delta: &[u8]) -> Option<Vec<u8>> {
-    let (options, mut signature) = (EncodeOptions::default(), Vec::new());
-    write_signature(base, &mut signature).ok()?;
+    let (options, builder) =
+        (EncodeOptions::default(), SignatureBuilder::with_short_blocks(base.get_length()));
+    let add_part = |offset, bytes: &[u8]| {
+        builder.add_part(offset, bytes);
+        Ok(())
+    };
+    copy_and_hash(base, &add_part).ok()?;
+    let signature = builder.finish()?;
     let mut output = BoundedWriter::new(target.get_length() / REFINED_DIVISOR);
     encode_from_signature(&Signature::parse(&signature).ok()?, target, &options, &mut output)
         .ok()?;

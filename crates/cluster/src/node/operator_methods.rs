@@ -4,7 +4,7 @@ use deltastore_model::api::{
     ChangeExportRequest, LogExport, LogExportRequest, PurgeDocument, PurgePreview, RestoreRequest,
     RestoredContent, UnconfirmedNodes,
 };
-use deltastore_model::{ChangeRecord, ContentHash, FilePath, Result, StorageKey, Version};
+use deltastore_model::{ChangeRecord, ContentHash, FilePath, Result, StorageKey};
 use deltastore_store::{Blob, ContentInfo};
 use tokio::time::Instant;
 
@@ -34,25 +34,8 @@ impl Node {
         hash.is_some_and(|hash| self.core.purged.contains((key, hash)))
     }
 
-    pub async fn preview_purge(
-        &self,
-        versions: &[Version],
-        cursor: Option<&str>,
-    ) -> Result<PurgePreview> {
-        self.preview_target(&PurgeTarget::from_versions(versions)?, cursor).await
-    }
-
-    pub async fn purge_versions(
-        &self,
-        versions: &[Version],
-        author: &str,
-        reason: &str,
-    ) -> Result<PurgeDocument> {
-        self.purge_contents(&PurgeTarget::from_versions(versions)?, author, reason).await
-    }
-
     /// Returns a page of the versions that `purge_contents` would erase.
-    pub async fn preview_target(
+    pub async fn preview_purge(
         &self,
         target: &PurgeTarget,
         cursor: Option<&str>,

@@ -63,7 +63,7 @@ pub async fn preview_purge(call: &mut Call) -> HandlerResult {
     let PurgePreviewRequest { path, versions, hashes, cursor } =
         call.read_json(BODY_BYTES_MAX).await?;
     let target = find_target(call, &path, versions, &hashes).await?;
-    reply_json(&call.service.node.preview_target(&target, cursor.as_deref()).await?)
+    reply_json(&call.service.node.preview_purge(&target, cursor.as_deref()).await?)
 }
 
 pub async fn create_purge(call: &mut Call) -> HandlerResult {

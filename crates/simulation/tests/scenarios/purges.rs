@@ -223,3 +223,30 @@ fn download_of_a_later_version_never_includes_a_purged_link_that_is_still_stored
         }
     });
 }
+
+#[test]
+fn node_beyond_a_cut_link_answers_purged_before_it_has_heard_of_the_purge() {
+    check_scenario(&[1, 1, 1], async |world| {
+        world.wait_until_settled().await;
+        let _block = world.block_messages(|message| {
+            matches!((&*message.sender.site, &*message.receiver.site), ("a", "c") | ("c", "a"))
+        });
+        let [a1, b1, c1] = ["a1", "b1", "c1"].map(|name| world.get_machine(name));
+        // Site c misses the save and the purge, and returns when site b has erased the content.
+        let isolation = isolate_site(world, "c");
+        let (versions, _, secret) = save_leak(world, 1).await;
+        let purge = world.purge_version(&a1, &versions[1]).await.unwrap();
+        assert_eq!(purge.unconfirmed_nodes, [("c".into(), vec!["c1".into()])].into());
+        world
+            .wait_until_clear(|| has_bytes(&b1, &secret).then(|| "b1 has the secret".into()))
+            .await;
+        drop(isolation);
+        loop {
+            match world.read_version(&c1, versions[1].id).await.unwrap_err() {
+                error if error.code == ErrorCode::Purged => break,
+                error => assert!(!error.message.contains("no reachable node holds"), "{error}"),
+            }
+            sleep_ms(10).await;
+        }
+    });
+}
