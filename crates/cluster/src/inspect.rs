@@ -90,12 +90,6 @@ impl Inspector {
         chains
     }
 
-    pub async fn list_contents(&self, key: StorageKey) -> Result<Vec<ContentInfo>> {
-        let view = self.rpc.get_view();
-        let list = |peer| self.rpc.call_peer(&view, &peer, ListContents(key));
-        Ok(self.rpc.try_in_order(view.get_holders(view.get_site(), key), list).await?)
-    }
-
     /// Rebuilds `version` from disk at each site that is not marked lost. A deletion has no checks.
     pub async fn verify_version(self: &Arc<Self>, version: &Version) -> Vec<SiteCheck> {
         let Some(name) = ContentName::from_version(version) else { return Vec::new() };

@@ -7,23 +7,26 @@ use deltastore_runtime::{Disk, Host, Network};
 use deltastore_store::cache::ContentCache;
 use deltastore_store::{Catalog, CatalogOptions, ContentStore};
 
-use super::operations::OperationComponents;
+use super::disks::{create_disk_starter, derive_cluster_id};
+use crate::announcement::Announcer;
 use crate::audit::Audit;
 use crate::catalog::CatalogReader;
 use crate::consensus::{Consensus, LayoutFile, Proposer, StoredMembership, WriteLayout};
 use crate::content::{
-    ContentReader, Exporter, Fallback, Fetcher, ForeignSlots, Holder, Payloads, Pushes,
-    UploadRelay, Uploads,
+    ContentReader, ExpiryWorker, Exporter, Fallback, Fetcher, ForeignSlots, Holder, Payloads,
+    Pushes, UploadRelay, Uploads,
 };
 use crate::depot_log::DepotLog;
-use crate::disks::{ContentDirectory, ContentDisk, ContentDisks};
+use crate::disks::{ContentDirectory, ContentDisk, ContentDisks, DiskSupervisor};
 use crate::executor::{Executor, JobQueues};
 use crate::inspect::Inspector;
 use crate::membership::Membership;
+use crate::purge::{Eraser, Purges, UnnamedContents};
 use crate::purged_contents::PurgedContents;
 use crate::repair::{ContentRepair, DamageRepair, Follower, Handoff, Inventory, MissingContents};
 use crate::replica::Replica;
 use crate::replication::{LogReplicas, Replicator, VersionCache};
+use crate::restore::Restorer;
 use crate::rpc::{Rpc, View};
 use crate::save::{SaveCoordinator, SaveParticipant};
 use crate::settings::Settings;
@@ -31,6 +34,7 @@ use crate::status::StatusReporter;
 use crate::storage::Storage;
 use crate::terms::Terms;
 use crate::trees::Trees;
+use crate::worker::Workers;
 
 pub struct NodeOptions {
     pub name: Name,
@@ -44,289 +48,150 @@ pub struct NodeOptions {
     pub content_directories: Vec<ContentDirectory>,
 }
 
-/// Calls `new` with a clone of each dependency and then the arguments, and returns an `Arc`.
-macro_rules! create_component {
-    ($component:ty, [$($dependency:ident),* $(,)?] $(, $argument:expr)*) => {
-        Arc::new(<$component>::new($($dependency.clone()),* $(, $argument)*))
+/// Defines `Node`, with an `Arc` for each row, and its constructor. The rows before the braces have
+/// their default values. In the braces, `a: A = [b], c;` is `A::new(b.clone(), c)`.
+macro_rules! define_components {
+    (
+        fn new($options:ident, $name:ident, $settings:ident, $host:ident,
+            $disk:ident, $network:ident, $stores:ident);
+        $($state:ident: $state_type:ty;)*
+        { $($field:ident: $component:ty = [$($dependency:ident),*] $(, $argument:expr)*;)* }
+    ) => {
+        /// One node of a cluster. Its methods do not check a user's rights.
+        #[allow(dead_code, reason = "some components are used only by others")]
+        pub struct Node {
+            pub(super) disk: Arc<dyn Disk>,
+            $(pub(super) $state: Arc<$state_type>,)*
+            $(pub(super) $field: Arc<$component>,)*
+        }
+
+        impl Node {
+            pub(super) fn new(
+                $options: &NodeOptions,
+                $host: Arc<dyn Host>,
+                $disk: Arc<dyn Disk>,
+                $network: Arc<dyn Network>,
+            ) -> Result<Self> {
+                let NodeOptions { name: $name, settings: $settings, .. } = $options;
+                let $stores = Stores::open($options, &*$host, &$disk)?;
+                $(let $state = Arc::<$state_type>::default();)*
+                $(let $field = Arc::new(<$component>::new($($dependency.clone(),)* $($argument),*));)*
+                Ok(Self { disk: $disk, $($state,)* $($field),* })
+            }
+        }
     };
 }
-pub(super) use create_component;
 
-/// What every other component builds on: calls, stores, readiness and epochs.
-pub(super) struct CoreComponents {
-    pub disk: Arc<dyn Disk>,
-    pub executor: Arc<Executor>,
-    pub catalog: Arc<Storage<Catalog>>,
-    pub store: Arc<ContentDisks>,
-    pub purged: Arc<PurgedContents>,
-    pub rpc: Arc<Rpc>,
-    pub replica: Arc<Replica>,
-    pub proposer: Arc<Proposer>,
-    pub consensus: Arc<Consensus>,
-    pub audit: Arc<Audit>,
-    pub terms: Arc<Terms>,
+define_components! {
+    fn new(options, name, settings, host, disk, network, stores);
+    purged: PurgedContents;
+    foreign_slots: ForeignSlots;
+    missing: MissingContents;
+    {
+        // What every other component builds on: calls, stores, readiness and epochs.
+        executor: Executor = [], host, JobQueues::new(settings.job_memory_bytes as u64);
+        catalog: Storage<Catalog> = [executor, name], stores.catalog;
+        store: ContentDisks = [name], create_data_disk(&executor, options, &disk, stores.content);
+        rpc: Rpc = [executor], network, name.clone(), stores.site_name, stores.view.clone();
+        replica: Replica = [executor, catalog], stores.view;
+        proposer: Proposer = [executor, rpc];
+        file: LayoutFile = [executor], options.write_layout.clone();
+        consensus: Consensus = [executor, rpc, catalog, replica, proposer, file], stores.membership;
+        audit: Audit = [executor, rpc, replica];
+        terms: Terms = [executor, rpc];
+
+        // The writer and the reader of the replicated catalog, and its depot log.
+        version_cache: VersionCache = [], settings.version_cache_bytes;
+        replicator: Replicator = [executor, rpc, catalog, version_cache, replica, consensus, terms],
+            settings.overlapped_change_count,
+            LogReplicas::new(rpc.get_view().layout.get_partition_count());
+        catalog_reader: CatalogReader = [executor, rpc, catalog, version_cache, replica,
+            replicator], blake3::derive_key("deltastore cursor 1", &options.secret);
+        depot_log: DepotLog = [executor, rpc, catalog, replica, proposer, replicator,
+            catalog_reader];
+        trees: Trees = [rpc, catalog, depot_log];
+
+        // Storing, transferring and reading contents.
+        holder: Holder = [executor, rpc, store, foreign_slots, terms];
+        payloads: Payloads = [executor, rpc, store], disk.clone();
+        exporter: Exporter = [executor, rpc, store, holder, payloads];
+        pushes: Pushes = [executor, rpc, store, holder, payloads];
+        fetcher: Fetcher = [executor, rpc, store, holder, payloads, exporter, pushes];
+        fallback: Fallback = [rpc, store, holder, fetcher];
+        uploads: Uploads = [executor, rpc, store, holder, payloads, pushes];
+        content_reader: ContentReader = [executor, rpc, store, purged, payloads, fallback],
+            disk.clone();
+        upload_relay: UploadRelay = [rpc, payloads];
+
+        // Finding and replacing missing, misplaced and damaged contents.
+        repair: ContentRepair = [executor, rpc, store, missing, purged, catalog_reader, holder,
+            fetcher];
+        follower: Follower = [executor, rpc, store, missing, audit, replicator, holder];
+        handoff: Handoff = [executor, rpc, store, foreign_slots, terms, holder, fetcher, follower];
+        inventory: Inventory = [executor, rpc, store, missing, holder],
+            settings.inventory_page_length;
+        damage: DamageRepair = [store, missing, audit, terms, follower];
+
+        // Saves, and the operations of operators.
+        participant: SaveParticipant = [executor, rpc, store, replicator, holder, payloads,
+            exporter, pushes, fetcher, fallback, uploads], settings.inline_bytes_max;
+        coordinator: SaveCoordinator = [executor, rpc, store, version_cache, replicator,
+            catalog_reader, depot_log, purged, holder, payloads, exporter, uploads],
+            settings.inline_bytes_max;
+        membership: Membership = [executor, rpc, catalog, store, consensus, audit];
+        inspector: Inspector = [executor, rpc, store, catalog_reader];
+        announcer: Announcer = [rpc, purged, catalog_reader];
+        purges: Purges = [executor, purged, catalog_reader, depot_log, coordinator, announcer];
+        eraser: Eraser = [executor, store, purged, holder],
+            ExpiryWorker::new(executor.clone(), payloads.clone(), uploads.clone(), pushes.clone());
+        unnamed: UnnamedContents = [executor, rpc, store];
+        restorer: Restorer = [rpc, catalog, purged, replicator, holder, payloads, exporter,
+            fetcher];
+        reporter: StatusReporter = [rpc, catalog, store, missing, replica, audit, replicator,
+            depot_log, follower, handoff, damage, coordinator, purged, eraser, unnamed];
+        workers: Workers = [executor];
+        disk_supervisor: DiskSupervisor = [executor, store, disk, settings],
+            derive_cluster_id(options),
+            create_disk_starter(&workers, &executor, &rpc, &catalog, settings);
+    }
 }
 
-impl CoreComponents {
-    pub fn new(
-        options: &NodeOptions,
-        host: Arc<dyn Host>,
-        disk: Arc<dyn Disk>,
-        network: Arc<dyn Network>,
-    ) -> Result<Self> {
-        let NodeOptions { name, initial_layout, settings, .. } = options;
+/// What the data directory holds.
+struct Stores {
+    catalog: Catalog,
+    content: ContentStore,
+    membership: StoredMembership,
+    site_name: Name,
+    view: Arc<View>,
+}
+
+impl Stores {
+    fn open(options: &NodeOptions, host: &dyn Host, disk: &Arc<dyn Disk>) -> Result<Self> {
+        let NodeOptions { name, initial_layout, .. } = options;
         initial_layout.validate()?;
         let missing_node = || {
             let message = format!("node={name} is not in the layout of its configuration");
             ErrorCode::InvalidRequest.with_message(message)
         };
         let site_name = initial_layout.find_node(name).ok_or_else(missing_node)?.0.name.clone();
-        let (catalog, store) = open_stores(options, &*host, &disk)?;
-        let stored = StoredMembership::load(&catalog, initial_layout.clone());
-        let view = View::new(stored.layout.clone(), name, &site_name, None);
+        let (catalog, content) = open_stores(options, host, disk)?;
+        let membership = StoredMembership::load(&catalog, initial_layout.clone());
+        let view = View::new(membership.layout.clone(), name, &site_name, None);
         let view = Arc::new(view.ok_or_else(missing_node)?);
-        let executor =
-            Arc::new(Executor::new(host, JobQueues::new(settings.job_memory_bytes as u64)));
-        let catalog = create_component!(Storage<_>, [executor], name.clone(), catalog);
-        let store = create_component!(Storage<_>, [executor], name.clone(), store);
-        let (volume, free_bytes_min) = (disk.clone(), settings.get_reserved_free_bytes());
-        let read_free_bytes = Box::new(move || volume.get_free_bytes().unwrap_or(0));
-        let data_disk = Arc::new(ContentDisk::new(None, store, read_free_bytes, free_bytes_min));
-        let store = create_component!(ContentDisks, [name], data_disk);
-        let rpc =
-            create_component!(Rpc, [executor], network, name.clone(), site_name, view.clone());
-        let replica = create_component!(Replica, [executor, catalog], view);
-        let proposer = create_component!(Proposer, [executor, rpc]);
-        let file = create_component!(LayoutFile, [executor], options.write_layout.clone());
-        let consensus =
-            create_component!(Consensus, [executor, rpc, catalog, replica, proposer, file], stored);
-        let audit = create_component!(Audit, [executor, rpc, replica]);
-        let terms = create_component!(Terms, [executor, rpc]);
-        let purged = Arc::default();
-        Ok(Self {
-            disk,
-            executor,
-            catalog,
-            store,
-            purged,
-            rpc,
-            replica,
-            proposer,
-            consensus,
-            audit,
-            terms,
-        })
+        Ok(Self { catalog, content, membership, site_name, view })
     }
 }
 
-/// The writer and the reader of the replicated catalog, and its depot log.
-pub(super) struct CatalogComponents {
-    pub version_cache: Arc<VersionCache>,
-    pub replicator: Arc<Replicator>,
-    pub catalog_reader: Arc<CatalogReader>,
-    pub depot_log: Arc<DepotLog>,
-    pub trees: Arc<Trees>,
-}
-
-impl CatalogComponents {
-    pub fn new(core: &CoreComponents, settings: &Settings, secret: &[u8; 32]) -> Self {
-        let CoreComponents { executor, catalog, rpc, replica, proposer, consensus, terms, .. } =
-            core;
-        let version_cache = Arc::new(VersionCache::new(settings.version_cache_bytes));
-        let replicator = create_component!(
-            Replicator,
-            [executor, rpc, catalog, version_cache, replica, consensus, terms],
-            settings.overlapped_change_count,
-            LogReplicas::new(rpc.get_view().layout.get_partition_count())
-        );
-        let catalog_reader = create_component!(
-            CatalogReader,
-            [executor, rpc, catalog, version_cache, replica, replicator],
-            blake3::derive_key("deltastore cursor 1", secret)
-        );
-        let depot_log = create_component!(
-            DepotLog,
-            [executor, rpc, catalog, replica, proposer, replicator, catalog_reader]
-        );
-        let trees = create_component!(Trees, [rpc, catalog, depot_log]);
-        Self { version_cache, replicator, catalog_reader, depot_log, trees }
-    }
-}
-
-/// The components that store, transfer and read contents.
-pub(super) struct ContentComponents {
-    pub foreign_slots: Arc<ForeignSlots>,
-    pub holder: Arc<Holder>,
-    pub payloads: Arc<Payloads>,
-    pub exporter: Arc<Exporter>,
-    pub pushes: Arc<Pushes>,
-    pub fetcher: Arc<Fetcher>,
-    pub fallback: Arc<Fallback>,
-    pub uploads: Arc<Uploads>,
-    pub upload_relay: Arc<UploadRelay>,
-    pub content_reader: Arc<ContentReader>,
-}
-
-impl ContentComponents {
-    pub fn new(core: &CoreComponents) -> Self {
-        let CoreComponents { executor, store, purged, rpc, terms, .. } = core;
-        let foreign_slots = Arc::new(ForeignSlots::default());
-        let holder = create_component!(Holder, [executor, rpc, store, foreign_slots, terms]);
-        let payloads = create_component!(Payloads, [executor, rpc, store], core.disk.clone());
-        let exporter = create_component!(Exporter, [executor, rpc, store, holder, payloads]);
-        let pushes = create_component!(Pushes, [executor, rpc, store, holder, payloads]);
-        let fetcher =
-            create_component!(Fetcher, [executor, rpc, store, holder, payloads, exporter, pushes]);
-        let fallback = create_component!(Fallback, [rpc, store, holder, fetcher]);
-        let uploads = create_component!(Uploads, [executor, rpc, store, holder, payloads, pushes]);
-        let content_reader = create_component!(
-            ContentReader,
-            [executor, rpc, store, purged, payloads, fallback],
-            core.disk.clone()
-        );
-        Self {
-            upload_relay: create_component!(UploadRelay, [rpc, payloads]),
-            foreign_slots,
-            holder,
-            payloads,
-            exporter,
-            pushes,
-            fetcher,
-            fallback,
-            uploads,
-            content_reader,
-        }
-    }
-}
-
-/// The components that find and replace missing, misplaced and damaged contents.
-pub(super) struct RepairComponents {
-    pub missing: Arc<MissingContents>,
-    pub repair: Arc<ContentRepair>,
-    pub follower: Arc<Follower>,
-    pub handoff: Arc<Handoff>,
-    pub inventory: Arc<Inventory>,
-    pub damage: Arc<DamageRepair>,
-}
-
-impl RepairComponents {
-    pub fn new(
-        core: &CoreComponents,
-        records: &CatalogComponents,
-        content: &ContentComponents,
-        settings: &Settings,
-    ) -> Self {
-        let CoreComponents { executor, store, purged, rpc, audit, terms, .. } = core;
-        let CatalogComponents { replicator, catalog_reader, .. } = records;
-        let ContentComponents { foreign_slots, holder, fetcher, .. } = content;
-        let missing = Arc::new(MissingContents::default());
-        let repair = create_component!(
-            ContentRepair,
-            [executor, rpc, store, missing, purged, catalog_reader, holder, fetcher]
-        );
-        let follower =
-            create_component!(Follower, [executor, rpc, store, missing, audit, replicator, holder]);
-        let handoff = create_component!(
-            Handoff,
-            [executor, rpc, store, foreign_slots, terms, holder, fetcher, follower]
-        );
-        let inventory = create_component!(
-            Inventory,
-            [executor, rpc, store, missing, holder],
-            settings.inventory_page_length
-        );
-        let damage = create_component!(DamageRepair, [store, missing, audit, terms, follower]);
-        Self { missing, repair, follower, handoff, inventory, damage }
-    }
-}
-
-/// The components that no other depends on.
-pub(super) struct ServiceComponents {
-    pub participant: Arc<SaveParticipant>,
-    pub coordinator: Arc<SaveCoordinator>,
-    pub membership: Arc<Membership>,
-    pub inspector: Arc<Inspector>,
-    pub operations: OperationComponents,
-    pub reporter: Arc<StatusReporter>,
-}
-
-impl ServiceComponents {
-    pub fn new(
-        core: &CoreComponents,
-        records: &CatalogComponents,
-        content: &ContentComponents,
-        repairs: &RepairComponents,
-        settings: &Settings,
-    ) -> Self {
-        let CoreComponents {
-            executor, catalog, store, purged, rpc, replica, consensus, audit, ..
-        } = core;
-        let CatalogComponents { version_cache, replicator, catalog_reader, depot_log, .. } =
-            records;
-        let ContentComponents {
-            holder,
-            payloads,
-            exporter,
-            pushes,
-            fetcher,
-            fallback,
-            uploads,
-            ..
-        } = content;
-        let RepairComponents { missing, follower, handoff, damage, .. } = repairs;
-        let participant = create_component!(
-            SaveParticipant,
-            [
-                executor, rpc, store, replicator, holder, payloads, exporter, pushes, fetcher,
-                fallback, uploads,
-            ],
-            settings.inline_bytes_max
-        );
-        let coordinator = create_component!(
-            SaveCoordinator,
-            [
-                executor,
-                rpc,
-                store,
-                version_cache,
-                replicator,
-                catalog_reader,
-                depot_log,
-                purged,
-                holder,
-                payloads,
-                exporter,
-                uploads
-            ],
-            settings.inline_bytes_max
-        );
-        let membership =
-            create_component!(Membership, [executor, rpc, catalog, store, consensus, audit]);
-        let inspector = create_component!(Inspector, [executor, rpc, store, catalog_reader]);
-        let operations = OperationComponents::new(core, records, content, &coordinator);
-        let OperationComponents { eraser, unnamed, .. } = &operations;
-        let reporter = create_component!(
-            StatusReporter,
-            [
-                rpc,
-                catalog,
-                store,
-                missing,
-                replica,
-                audit,
-                replicator,
-                depot_log,
-                follower,
-                handoff,
-                damage,
-                coordinator,
-                purged,
-                eraser,
-                unnamed
-            ]
-        );
-        Self { participant, coordinator, membership, inspector, operations, reporter }
-    }
+fn create_data_disk(
+    executor: &Arc<Executor>,
+    options: &NodeOptions,
+    disk: &Arc<dyn Disk>,
+    store: ContentStore,
+) -> Arc<ContentDisk> {
+    let store = Arc::new(Storage::new(executor.clone(), options.name.clone(), store));
+    let (volume, free_bytes_min) = (disk.clone(), options.settings.get_reserved_free_bytes());
+    let read_free_bytes = Box::new(move || volume.get_free_bytes().unwrap_or(0));
+    Arc::new(ContentDisk::new(None, store, read_free_bytes, free_bytes_min))
 }
 
 fn open_stores(

@@ -6,8 +6,8 @@ use std::time::Duration;
 use deltastore_store::Catalog;
 
 use super::Node;
-use super::components::{CoreComponents, NodeOptions};
-use crate::disks::{ContentDirectory, ContentDisk, DiskSupervisor};
+use super::components::NodeOptions;
+use crate::disks::{ContentDirectory, ContentDisk};
 use crate::executor::Executor;
 use crate::repair::Scrubber;
 use crate::rpc::Rpc;
@@ -26,14 +26,14 @@ impl Node {
 
     /// Returns once every content disk is in service or has failed.
     pub async fn wait_until_disks_open(&self) {
-        while self.core.store.needs_recovery() {
+        while self.store.needs_recovery() {
             tokio::time::sleep(OPEN_POLL_INTERVAL).await;
         }
     }
 
     /// Returns the space for request bodies, which is that of the data directory.
     pub fn get_spool_free_bytes(&self) -> u64 {
-        self.core.store.data_disk.get_free_bytes()
+        self.store.data_disk.get_free_bytes()
     }
 }
 
@@ -54,22 +54,22 @@ pub(super) fn start_disk_workers(
     workers.start_worker_until(scrub, disk.wait_until_closed());
 }
 
-pub(super) fn create_supervisor(
-    core: &CoreComponents,
+/// Returns a function that calls `start_disk_workers` for a disk that enters service.
+pub(super) fn create_disk_starter(
     workers: &Arc<Workers>,
-    options: &NodeOptions,
-) -> Arc<DiskSupervisor> {
-    let (executor, rpc, catalog) = (core.executor.clone(), core.rpc.clone(), core.catalog.clone());
-    let (workers, settings) = (workers.clone(), options.settings.clone());
-    let cluster_key = blake3::derive_key("deltastore disk label 1", &options.secret);
-    Arc::new(DiskSupervisor::new(
-        core.executor.clone(),
-        core.store.clone(),
-        core.disk.clone(),
-        options.settings.clone(),
-        xxhash_rust::xxh3::xxh3_64(&cluster_key),
-        Box::new(move |disk| {
-            start_disk_workers(&workers, &executor, &rpc, &catalog, &settings, disk)
-        }),
-    ))
+    executor: &Arc<Executor>,
+    rpc: &Arc<Rpc>,
+    catalog: &Arc<Storage<Catalog>>,
+    settings: &Settings,
+) -> Box<impl Fn(&Arc<ContentDisk>) + use<>> {
+    let (workers, executor, rpc) = (workers.clone(), executor.clone(), rpc.clone());
+    let (catalog, settings) = (catalog.clone(), settings.clone());
+    Box::new(move |disk: &_| {
+        start_disk_workers(&workers, &executor, &rpc, &catalog, &settings, disk)
+    })
+}
+
+/// Returns the id that the labels of this cluster's content disks carry.
+pub(super) fn derive_cluster_id(options: &NodeOptions) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&blake3::derive_key("deltastore disk label 1", &options.secret))
 }

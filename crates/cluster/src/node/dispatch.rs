@@ -6,7 +6,7 @@ use bytes::Bytes;
 use deltastore_runtime::RequestHandler;
 use futures::future::BoxFuture;
 
-use super::startup::Node;
+use super::Node;
 use crate::announcement::AnnounceRecords;
 use crate::audit::RunPass;
 use crate::catalog::{
@@ -40,20 +40,20 @@ use crate::trees::{
 };
 
 macro_rules! define_request_kinds {
-    ($($kind:literal => $request:ident at $($field:ident).+,)*) => {
+    ($($kind:literal => $request:ident at $field:ident,)*) => {
         $(impl RequestKind for $request {
             const KIND: u8 = $kind;
         })*
 
         impl Node {
             pub(super) fn register_handlers(&self) {
-                $(self.core.rpc.set_handler::<$request>(&self.$($field).+);)*
+                $(self.rpc.set_handler::<$request>(&self.$field);)*
             }
 
             fn dispatch_request(&self, message: &[u8]) -> Outcome<BoxFuture<'static, Bytes>> {
-                let (kind, body, view) = self.core.rpc.accept_request(message)?;
+                let (kind, body, view) = self.rpc.accept_request(message)?;
                 match kind {
-                    $($kind => serve_request::<$request>(body, &self.$($field).+, view),)*
+                    $($kind => serve_request::<$request>(body, &self.$field, view),)*
                     _ => Err(Failure::Malformed(format!("request kind={kind} is unknown"))),
                 }
             }
@@ -62,70 +62,70 @@ macro_rules! define_request_kinds {
 }
 
 define_request_kinds! {
-    0 => Ping at core.rpc,
-    1 => InstallLayout at core.rpc,
-    2 => CastVote at core.consensus,
-    3 => IsDrained at services.membership,
-    4 => RunPass at core.audit,
-    5 => GetStatus at services.reporter,
-    10 => GetGeneration at core.replica,
-    11 => Commit at records.replicator,
-    12 => FindVersions at records.catalog_reader,
-    13 => GetHeads at records.catalog_reader,
-    14 => GetLog at records.catalog_reader,
-    15 => GetSnapshot at records.catalog_reader,
-    16 => RepairFrom at records.catalog_reader,
-    17 => ListFiles at records.catalog_reader,
-    18 => ListChanges at records.catalog_reader,
-    19 => GetRoots at records.replicator,
-    20 => CompareRanges at records.replicator,
-    21 => FetchChanges at records.replicator,
-    22 => CastLogVote at records.replicator,
-    23 => LearnLog at records.replicator,
-    24 => FetchLogEntries at records.replicator,
-    25 => SubmitCommand at records.depot_log,
-    26 => ListUnnumbered at records.depot_log,
-    27 => FindNumber at records.depot_log,
-    28 => ListLocks at records.depot_log,
-    29 => FindBlockingLocks at records.depot_log,
-    30 => StoreContent at services.participant,
-    31 => ConfirmContents at content.holder,
-    32 => ReadPart at content.content_reader,
-    33 => ExportContents at content.exporter,
-    34 => ExportForSignature at content.exporter,
-    35 => GetSignature at content.exporter,
-    36 => ReadPayload at content.payloads,
-    37 => ReleasePayload at content.payloads,
-    38 => ScanContents at records.replicator,
-    39 => AcceptHandoff at repairs.handoff,
-    40 => Replicate at services.participant,
-    41 => CommitAtSite at services.participant,
-    43 => ReadLinks at content.content_reader,
-    44 => AcknowledgeCopies at services.participant,
-    45 => AnnounceTerm at core.terms,
-    46 => GetTerm at core.terms,
-    47 => CompareInventory at repairs.inventory,
-    48 => CompareSlots at repairs.inventory,
-    50 => ListContents at services.inspector,
-    51 => VerifyContent at services.inspector,
-    52 => MeasureLoad at services.membership,
-    60 => StartEncoding at content.uploads,
-    61 => CancelEncoding at content.uploads,
-    62 => PushChunk at content.pushes,
-    63 => CancelPush at content.pushes,
-    64 => RelayUpload at content.upload_relay,
-    65 => PreloadBase at content.holder,
-    80 => CompareTrees at records.trees,
-    81 => SearchChanges at records.trees,
-    82 => ListChangeVersions at records.trees,
-    83 => FindChangesById at records.trees,
-    84 => HasUnnumbered at records.trees,
-    88 => SelectNumbered at records.trees,
-    100 => AnnounceRecords at services.operations.announcer,
-    101 => SearchHashes at records.catalog_reader,
-    102 => ExportLog at records.catalog_reader,
-    103 => RunRestoreAction at services.operations.restorer,
-    104 => RestoreContent at services.operations.restorer,
+    0 => Ping at rpc,
+    1 => InstallLayout at rpc,
+    2 => CastVote at consensus,
+    3 => IsDrained at membership,
+    4 => RunPass at audit,
+    5 => GetStatus at reporter,
+    10 => GetGeneration at replica,
+    11 => Commit at replicator,
+    12 => FindVersions at catalog_reader,
+    13 => GetHeads at catalog_reader,
+    14 => GetLog at catalog_reader,
+    15 => GetSnapshot at catalog_reader,
+    16 => RepairFrom at catalog_reader,
+    17 => ListFiles at catalog_reader,
+    18 => ListChanges at catalog_reader,
+    19 => GetRoots at replicator,
+    20 => CompareRanges at replicator,
+    21 => FetchChanges at replicator,
+    22 => CastLogVote at replicator,
+    23 => LearnLog at replicator,
+    24 => FetchLogEntries at replicator,
+    25 => SubmitCommand at depot_log,
+    26 => ListUnnumbered at depot_log,
+    27 => FindNumber at depot_log,
+    28 => ListLocks at depot_log,
+    29 => FindBlockingLocks at depot_log,
+    30 => StoreContent at participant,
+    31 => ConfirmContents at holder,
+    32 => ReadPart at content_reader,
+    33 => ExportContents at exporter,
+    34 => ExportForSignature at exporter,
+    35 => GetSignature at exporter,
+    36 => ReadPayload at payloads,
+    37 => ReleasePayload at payloads,
+    38 => ScanContents at replicator,
+    39 => AcceptHandoff at handoff,
+    40 => Replicate at participant,
+    41 => CommitAtSite at participant,
+    43 => ReadLinks at content_reader,
+    44 => AcknowledgeCopies at participant,
+    45 => AnnounceTerm at terms,
+    46 => GetTerm at terms,
+    47 => CompareInventory at inventory,
+    48 => CompareSlots at inventory,
+    50 => ListContents at inspector,
+    51 => VerifyContent at inspector,
+    52 => MeasureLoad at membership,
+    60 => StartEncoding at uploads,
+    61 => CancelEncoding at uploads,
+    62 => PushChunk at pushes,
+    63 => CancelPush at pushes,
+    64 => RelayUpload at upload_relay,
+    65 => PreloadBase at holder,
+    80 => CompareTrees at trees,
+    81 => SearchChanges at trees,
+    82 => ListChangeVersions at trees,
+    83 => FindChangesById at trees,
+    84 => HasUnnumbered at trees,
+    88 => SelectNumbered at trees,
+    100 => AnnounceRecords at announcer,
+    101 => SearchHashes at catalog_reader,
+    102 => ExportLog at catalog_reader,
+    103 => RunRestoreAction at restorer,
+    104 => RestoreContent at restorer,
 }
 
 fn serve_request<R: Request>(

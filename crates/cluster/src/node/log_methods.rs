@@ -7,7 +7,7 @@ use deltastore_model::{
 };
 use deltastore_store::LockQuery;
 
-use super::startup::Node;
+use super::Node;
 
 /// Each `depot` is folded, as `FilePath::get_depot` returns it.
 impl Node {
@@ -19,27 +19,18 @@ impl Node {
         depot: &str,
         query: NumberQuery,
     ) -> Result<NumberedChange> {
-        Ok(self.records.depot_log.locate_number(depot, query).await?.1)
+        Ok(self.depot_log.locate_number(depot, query).await?.1)
     }
 
     /// Returns a recent number whose changes every later listing or feed of this site includes.
     pub async fn find_quorum_number(&self, depot: &str) -> Result<NumberedChange> {
-        self.records.depot_log.find_quorum_number(depot).await
-    }
-
-    /// Returns the answer to `query` if this site knows it, without asking another site.
-    pub async fn find_local_number(
-        &self,
-        depot: &str,
-        query: NumberQuery,
-    ) -> Result<Option<NumberedChange>> {
-        self.records.depot_log.find_local_number(depot, query).await
+        self.depot_log.find_quorum_number(depot).await
     }
 
     /// Returns a last number that includes every save that this site has acknowledged. With up to
     /// three sites, it includes those of all sites.
     pub async fn number_saved_changes(&self, depot: &str) -> Result<NumberedChange> {
-        self.records.depot_log.number_saved_changes(depot).await
+        self.depot_log.number_saved_changes(depot).await
     }
 
     /// Returns the last number that this site knows, once it is above `after` or `timeout` is over.
@@ -49,17 +40,17 @@ impl Node {
         after: ChangeNumber,
         timeout: Duration,
     ) -> Result<NumberedChange> {
-        self.records.depot_log.wait_for_number(depot, after, timeout).await
+        self.depot_log.wait_for_number(depot, after, timeout).await
     }
 
     /// Takes, releases or breaks locks. After `insufficient_sites` this attempt has no effect, and
     /// after `outcome_unknown` the caller repeats `request`.
     pub async fn submit_lock_request(&self, request: LockRequest) -> Result<LockOutcome> {
-        self.records.depot_log.submit_lock_request(request).await
+        self.depot_log.submit_lock_request(request).await
     }
 
     /// Returns the locks that this site knows, in order of their folded paths.
     pub async fn list_locks(&self, query: LockQuery) -> Result<Vec<Lock>> {
-        self.records.depot_log.list_locks(query).await
+        self.depot_log.list_locks(query).await
     }
 }

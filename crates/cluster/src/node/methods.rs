@@ -12,7 +12,7 @@ use deltastore_model::{
 use deltastore_store::{Blob, BlobWriter, Catalog, ContentStore, DeltaKinds, Encoded, LockCheck};
 use futures::Stream;
 
-use super::startup::Node;
+use super::Node;
 use crate::api::{
     EntryRequest, FeedPage, HolderChains, ListPage, ListRequest, LogPage, SaveOutcome,
     SavedVersion, SiteCheck, StageRequest, StagedContent, UploadPlan,
@@ -22,11 +22,11 @@ use crate::worker::WorkerStatus;
 
 impl Node {
     pub fn get_layout(&self) -> Arc<Layout> {
-        self.core.rpc.get_view().layout.clone()
+        self.rpc.get_view().layout.clone()
     }
 
     pub fn get_site_name(&self) -> &Name {
-        &self.core.rpc.site_name
+        &self.rpc.site_name
     }
 
     pub fn get_worker_statuses(&self) -> BTreeMap<&'static str, WorkerStatus> {
@@ -35,25 +35,25 @@ impl Node {
 
     /// Returns a buffer for a request body, which spills to this node's disk.
     pub fn create_blob_writer(&self) -> BlobWriter {
-        BlobWriter::new(self.core.disk.clone())
+        BlobWriter::new(self.disk.clone())
     }
 
     pub fn get_upload_relay(&self) -> &UploadRelay {
-        &self.content.upload_relay
+        &self.upload_relay
     }
 
     /// Notes a request of a user, to which background work gives way.
     pub fn record_request(&self) {
-        self.core.executor.record_request();
+        self.executor.record_request();
     }
 
     /// Syncs both stores and their indexes before a graceful shutdown, so the next start replays nothing.
     pub async fn flush_stores(&self) {
-        let set = self.core.store.get_set();
+        let set = self.store.get_set();
         let jobs =
             set.disks.iter().map(|disk| disk.store.run_job(false, ContentStore::write_checkpoint));
         let jobs = Vec::from_iter(jobs);
-        let mut outcomes = vec![self.core.catalog.run_job(false, Catalog::write_checkpoint).await];
+        let mut outcomes = vec![self.catalog.run_job(false, Catalog::write_checkpoint).await];
         outcomes.extend(futures::future::join_all(jobs).await);
         for failure in outcomes.into_iter().filter_map(|outcome| outcome.err()) {
             tracing::warn!(%failure, "cannot write a checkpoint");
@@ -68,17 +68,17 @@ impl Node {
         cursor: &str,
         limit: usize,
     ) -> Result<FeedPage> {
-        self.records.catalog_reader.list_changes(prefix, cursor, limit).await
+        self.catalog_reader.list_changes(prefix, cursor, limit).await
     }
 
     /// Returns every unmerged head of `path`, in order of their ids.
     pub async fn get_heads(&self, path: &FilePath) -> Result<Vec<Version>> {
-        self.records.catalog_reader.get_heads(path).await
+        self.catalog_reader.get_heads(path).await
     }
 
     /// Returns the ids of `get_heads`, and their versions unless there are many.
     pub async fn find_heads(&self, path: &FilePath) -> Result<(Vec<VersionId>, Vec<Version>)> {
-        self.records.catalog_reader.find_heads(path).await
+        self.catalog_reader.find_heads(path).await
     }
 
     /// Returns the versions `ids` of `path`, which `find_heads` has reported.
@@ -88,7 +88,7 @@ impl Node {
         ids: &[VersionId],
     ) -> Result<Vec<Version>> {
         let requests = ids.iter().map(|&id| (path.clone(), id)).collect();
-        self.records.catalog_reader.get_known_versions(requests).await
+        self.catalog_reader.get_known_versions(requests).await
     }
 
     /// Returns up to `limit` versions of `path`, children before parents.
@@ -98,12 +98,12 @@ impl Node {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<LogPage> {
-        self.records.catalog_reader.get_log(path, cursor, limit).await
+        self.catalog_reader.get_log(path, cursor, limit).await
     }
 
     /// Returns one page of the files with `request.prefix`, in byte order of their folded paths.
     pub async fn list_files(&self, request: ListRequest) -> Result<ListPage> {
-        self.records.catalog_reader.list_files(request).await
+        self.catalog_reader.list_files(request).await
     }
 
     /// Yields the files with `prefix` on each replica of its depot, ready or not, at every site that
@@ -112,22 +112,22 @@ impl Node {
         &self,
         prefix: &PathPrefix,
     ) -> impl Stream<Item = Result<Vec<FileHeads>>> {
-        self.records.catalog_reader.list_replica_files(prefix)
+        self.catalog_reader.list_replica_files(prefix)
     }
 
     /// Like `get_current_version`, but the stamp may be one that a retried save has since lowered.
     pub async fn get_version(&self, path: &FilePath, id: VersionId) -> Result<Version> {
-        self.records.catalog_reader.get_version(path, id).await
+        self.catalog_reader.get_version(path, id).await
     }
 
     /// Returns version `id` of `path`. The error is `not_found` only if every site has said so.
     pub async fn get_current_version(&self, path: &FilePath, id: VersionId) -> Result<Version> {
-        self.records.catalog_reader.get_current_version(path, id).await
+        self.catalog_reader.get_current_version(path, id).await
     }
 
     /// Returns the result of `get_version` for each of `requests`.
     pub async fn get_versions(&self, requests: &[(FilePath, VersionId)]) -> Vec<Result<Version>> {
-        self.records.catalog_reader.get_versions(requests).await
+        self.catalog_reader.get_versions(requests).await
     }
 
     /// Streams `range` of the content of `version`. If the range is the whole content, its last
@@ -137,8 +137,8 @@ impl Node {
         version: &Version,
         range: Range<u64>,
     ) -> Result<ContentStream> {
-        self.core.purged.check_read(version).await?;
-        self.content.content_reader.read_content(version, range).await
+        self.purged.check_read(version).await?;
+        self.content_reader.read_content(version, range).await
     }
 
     /// Returns chunk `index` of a representation of `version` for a client that has `base`. That is
@@ -150,8 +150,8 @@ impl Node {
         expected: Option<&Representation>,
         index: u32,
     ) -> Result<Chunk> {
-        self.core.purged.check_read(version).await?;
-        self.content.content_reader.read_chunk(version, base, expected, index).await
+        self.purged.check_read(version).await?;
+        self.content_reader.read_chunk(version, base, expected, index).await
     }
 
     /// Returns `version` as a delta against `base` if they share a lineage, or else as a snapshot.
@@ -161,18 +161,18 @@ impl Node {
         base: Option<&Version>,
         kinds: DeltaKinds,
     ) -> Result<Encoded> {
-        self.core.purged.check_read(version).await?;
-        self.content.content_reader.export_delta(version, base, kinds).await
+        self.purged.check_read(version).await?;
+        self.content_reader.export_delta(version, base, kinds).await
     }
 
     /// Returns the block signature of `version`, against which a client encodes its edit. A
     /// purged base counts as missing, so that a client of any release sends the whole content.
     pub async fn get_signature(&self, version: &Version) -> Result<Blob> {
-        self.core.purged.check_read(version).await.map_err(|error| match error.code {
+        self.purged.check_read(version).await.map_err(|error| match error.code {
             ErrorCode::Purged => ErrorCode::NotFound.with_message(error.message),
             _ => error,
         })?;
-        self.content.content_reader.get_signature(version).await
+        self.content_reader.get_signature(version).await
     }
 
     /// Saves `requests` as one atomic change, and returns when it is durable at two sites. The
@@ -205,68 +205,68 @@ impl Node {
         requests: Vec<EntryRequest>,
         lock_check: Option<LockCheck>,
     ) -> Result<SaveOutcome> {
-        self.services.coordinator.save_change(header, directives, requests, lock_check).await
+        self.coordinator.save_change(header, directives, requests, lock_check).await
     }
 
     /// Starts to encode a large upload, and to send it to the other sites, ahead of its save.
     /// Returns `None` for one that is too small to gain from that.
     pub fn begin_upload(&self, plan: UploadPlan) -> Option<UploadStream> {
-        self.services.coordinator.begin_upload(plan)
+        self.coordinator.begin_upload(plan)
     }
 
     /// Starts to send a delta against the content of `parent` to the other sites while it arrives.
     pub async fn begin_delta(&self, path: &FilePath, parent: VersionId) -> Option<UploadStream> {
         /// A slow lookup of `parent` would add to the time within which the save must answer.
         const LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(50);
-        let begin = self.services.coordinator.begin_delta(path, parent);
+        let begin = self.coordinator.begin_delta(path, parent);
         tokio::time::timeout(LOOKUP_TIMEOUT, begin).await.ok()?
     }
 
     /// Makes every site load the content of `version`, which is about to be edited. It does not wait.
     pub fn preload_version(&self, version: &Version) {
-        self.content.holder.preload_version(version);
+        self.holder.preload_version(version);
     }
 
     /// Stores contents at this site ahead of the change that will name them.
     pub async fn stage_contents(&self, requests: Vec<StageRequest>) -> Vec<Result<StagedContent>> {
-        self.services.coordinator.stage_contents(requests).await
+        self.coordinator.stage_contents(requests).await
     }
 
     /// Fails with `insufficient_sites` if a save of `path` is known to be impossible now.
     pub fn check_writable(&self, path: &FilePath) -> Result<()> {
-        self.services.coordinator.check_writable(path)
+        self.coordinator.check_writable(path)
     }
 
     /// Agrees on the first epoch of `change` and returns it. The rest runs in the background.
     pub async fn change_membership(&self, change: MembershipChange) -> Result<Arc<Layout>> {
-        self.services.membership.change_membership(change).await
+        self.membership.change_membership(change).await
     }
 
     /// Returns what each reachable node stores under the storage keys of the heads of `path`.
     pub async fn inspect_file(&self, path: &FilePath) -> Result<Vec<HolderChains>> {
-        self.services.inspector.inspect_file(path).await
+        self.inspector.inspect_file(path).await
     }
 
     /// Rebuilds `version` from disk at each site that is not marked lost. A deletion and a purged
     /// version have no checks.
     pub async fn verify_version(&self, version: &Version) -> Vec<SiteCheck> {
-        if self.core.purged.contains_version(version) {
+        if self.purged.contains_version(version) {
             return Vec::new();
         }
-        self.services.inspector.verify_version(version).await
+        self.inspector.verify_version(version).await
     }
 
     pub fn get_status(&self) -> StatusReply {
-        self.services.reporter.get_status()
+        self.reporter.get_status()
     }
 
     /// Returns each other active site, and whether any of its nodes answers now.
     pub async fn probe_sites(&self) -> Vec<(Name, bool)> {
-        self.services.reporter.probe_sites().await
+        self.reporter.probe_sites().await
     }
 
     /// Returns the status of every node in the layout, or why it did not answer.
     pub async fn get_cluster_status(&self) -> Vec<(Name, Result<StatusReply>)> {
-        self.services.reporter.get_cluster_status().await
+        self.reporter.get_cluster_status().await
     }
 }

@@ -5,10 +5,8 @@ mod disks;
 mod dispatch;
 mod log_methods;
 mod methods;
-mod operations;
 mod operator_methods;
 mod startup;
 mod tree_methods;
 
-pub use components::NodeOptions;
-pub use startup::Node;
+pub use components::{Node, NodeOptions};

@@ -5,10 +5,10 @@ use deltastore_model::api::{
     RestoredContent, UnconfirmedNodes,
 };
 use deltastore_model::{ChangeRecord, ContentHash, FilePath, Result, StorageKey};
-use deltastore_store::{Blob, ContentInfo};
+use deltastore_store::Blob;
 use tokio::time::Instant;
 
-use super::startup::Node;
+use super::Node;
 use crate::announcement::RecordObserver;
 use crate::api::HolderChains;
 use crate::purge::PurgeTarget;
@@ -16,22 +16,22 @@ use crate::purge::PurgeTarget;
 impl Node {
     /// Fails until this node has read the purges once since its start.
     pub async fn wait_until_purges_loaded(&self) -> Result<()> {
-        self.core.purged.wait_until_loaded().await
+        self.purged.wait_until_loaded().await
     }
 
     /// Fails while a restore is unfinished, because the history is incomplete until then.
     pub fn check_restore(&self) -> Result<()> {
-        self.records.replicator.logs.check_restore()
+        self.replicator.logs.check_restore()
     }
 
     /// Increases with each purge that this node learns.
     pub fn get_purged_count(&self) -> usize {
-        self.core.purged.get_durable_count()
+        self.purged.get_durable_count()
     }
 
     /// `hash` is `None` for a deletion.
     pub fn is_purged(&self, key: StorageKey, hash: Option<ContentHash>) -> bool {
-        hash.is_some_and(|hash| self.core.purged.contains((key, hash)))
+        hash.is_some_and(|hash| self.purged.contains((key, hash)))
     }
 
     /// Returns a page of the versions that `purge_contents` would erase.
@@ -40,7 +40,7 @@ impl Node {
         target: &PurgeTarget,
         cursor: Option<&str>,
     ) -> Result<PurgePreview> {
-        self.services.operations.purges.preview_purge(target, cursor).await
+        self.purges.preview_purge(target, cursor).await
     }
 
     /// Erases contents at every site, for every version that shares one. Returns once that is
@@ -51,22 +51,17 @@ impl Node {
         author: &str,
         reason: &str,
     ) -> Result<PurgeDocument> {
-        self.services.operations.purges.purge_contents(target, author, reason).await
+        self.purges.purge_contents(target, author, reason).await
     }
 
     /// Returns what each reachable node stores under `key`.
     pub async fn inspect_key(&self, key: StorageKey) -> Vec<HolderChains> {
-        self.services.inspector.inspect_keys([key].into()).await
-    }
-
-    /// Returns what the first holder of this site that answers stores under `key`.
-    pub async fn list_contents(&self, key: StorageKey) -> Result<Vec<ContentInfo>> {
-        self.services.inspector.list_contents(key).await
+        self.inspector.inspect_keys([key].into()).await
     }
 
     /// Sets what receives the records of `announce_records` at this node. Only the first call counts.
     pub fn set_record_observer(&self, observer: RecordObserver) {
-        let _ = self.services.operations.announcer.observer.set(observer);
+        let _ = self.announcer.observer.set(observer);
     }
 
     /// Passes the `paths` of acknowledged records to the observer of every node, for a request that
@@ -76,28 +71,28 @@ impl Node {
         paths: Vec<FilePath>,
         start_time: Instant,
     ) -> UnconfirmedNodes {
-        self.services.operations.announcer.announce_records(paths, start_time).await
+        self.announcer.announce_records(paths, start_time).await
     }
 
     pub async fn list_purges(&self) -> Result<Vec<PurgeDocument>> {
-        self.services.operations.purges.list_purges().await
+        self.purges.list_purges().await
     }
 
     pub async fn export_log(&self, request: LogExportRequest) -> Result<LogExport> {
-        self.records.catalog_reader.export_log(request).await
+        self.catalog_reader.export_log(request).await
     }
 
     pub async fn export_changes(&self, request: ChangeExportRequest) -> Result<Vec<ChangeRecord>> {
-        self.records.catalog_reader.export_changes(request).await
+        self.catalog_reader.export_changes(request).await
     }
 
     /// Returns the progress that every node has stored.
     pub async fn run_restore_step(&self, request: RestoreRequest) -> Result<u64> {
-        self.services.operations.restorer.run_restore_step(request).await
+        self.restorer.run_restore_step(request).await
     }
 
     /// Returns once every active site has verified and synced the content of `encoding`.
     pub async fn restore_content(&self, content: RestoredContent, encoding: Blob) -> Result<()> {
-        self.services.operations.restorer.restore_content(content, encoding).await
+        self.restorer.restore_content(content, encoding).await
     }
 }

@@ -5,17 +5,14 @@ use std::sync::Arc;
 use deltastore_model::Result;
 use deltastore_runtime::{Disk, Host, Network};
 
-use super::components::{
-    CatalogComponents, ContentComponents, CoreComponents, NodeOptions, RepairComponents,
-    ServiceComponents,
-};
-use super::disks::{create_supervisor, start_disk_workers};
+use super::components::{Node, NodeOptions};
+use super::disks::start_disk_workers;
 use crate::audit::PassKind;
 use crate::consensus::LayoutFileWorker;
 use crate::content::ExpiryWorker;
 use crate::depot_log::NumberingWorker;
-use crate::disks::DiskSupervisor;
 use crate::membership::MembershipWorker;
+use crate::purge::{ErasureWorker, PurgeLoader, UnnamedWorker};
 use crate::repair::{
     DamageWorker, DuplicateWorker, FETCHER_COUNT, FetchReviewWorker, FollowerWorker, HandoffWorker,
     Inventory, RecompressionWorker, RepairWorker,
@@ -25,18 +22,6 @@ use crate::settings::Settings;
 use crate::storage::MaintenanceWorker;
 use crate::terms::Terms;
 use crate::warm_up::WarmUpWorker;
-use crate::worker::Workers;
-
-/// One node of a cluster. Its methods do not check a user's rights.
-pub struct Node {
-    pub(super) core: CoreComponents,
-    pub(super) records: CatalogComponents,
-    pub(super) content: ContentComponents,
-    pub(super) repairs: RepairComponents,
-    pub(super) services: ServiceComponents,
-    pub(super) workers: Arc<Workers>,
-    pub(super) disk_supervisor: Arc<DiskSupervisor>,
-}
 
 impl Node {
     /// Opens the stores on `disk` and starts the workers. Blocks while it opens the stores.
@@ -46,34 +31,25 @@ impl Node {
         disk: Arc<dyn Disk>,
         network: Arc<dyn Network>,
     ) -> Result<Arc<Self>> {
-        let NodeOptions { settings, secret, .. } = &options;
-        let core = CoreComponents::new(&options, host, disk, network)?;
-        let records = CatalogComponents::new(&core, settings, secret);
-        let content = ContentComponents::new(&core);
-        let repairs = RepairComponents::new(&core, &records, &content, settings);
-        let services = ServiceComponents::new(&core, &records, &content, &repairs, settings);
-        let workers = Arc::new(Workers::new(core.executor.clone()));
-        let disk_supervisor = create_supervisor(&core, &workers, &options);
-        let node = Self { core, records, content, repairs, services, workers, disk_supervisor };
-        node.services.operations.restorer.load_mark();
+        let node = Self::new(&options, host, disk, network)?;
+        node.restorer.load_mark();
         node.register_handlers();
         node.register_observers();
         node.set_content_directories(options.content_directories.clone());
         node.start_catalog_workers();
-        node.start_content_workers(settings);
+        node.start_content_workers(&options.settings);
         node.start_audit_workers();
         node.start_peer_workers();
-        node.services.operations.start_workers(&node.workers);
+        node.start_purge_workers();
         Ok(Arc::new(node))
     }
 
     /// Lets a lower component notify higher ones, which it does not name.
     fn register_observers(&self) {
-        let CoreComponents { rpc, catalog, store, replica, consensus, audit, .. } = &self.core;
+        let Self { rpc, catalog, store, replica, consensus, audit, .. } = self;
         let (replica, consensus, audit) =
             (Arc::downgrade(replica), Arc::downgrade(consensus), Arc::downgrade(audit));
-        let (follower, holder) =
-            (Arc::downgrade(&self.repairs.follower), Arc::downgrade(&self.content.holder));
+        let (follower, holder) = (Arc::downgrade(&self.follower), Arc::downgrade(&self.holder));
         rpc.set_observers(vec![
             audit.clone() as _,
             follower as _,
@@ -85,19 +61,19 @@ impl Node {
     }
 
     fn start_catalog_workers(&self) {
-        let CoreComponents { rpc, catalog, replica, .. } = &self.core;
-        let (workers, replicator) = (&self.workers, &self.records.replicator);
+        let Self { rpc, catalog, replica, .. } = self;
+        let (workers, replicator) = (&self.workers, &self.replicator);
         workers.start_worker(MaintenanceWorker::new(catalog.clone(), rpc.clone()));
         workers
             .start_worker(CatchUpWorker::new(replicator.clone(), replica.subscribe_to_changes()));
         workers.start_worker(AntiEntropyWorker::new(replicator.clone()));
-        workers.start_worker(NumberingWorker::new(self.records.depot_log.clone()));
+        workers.start_worker(NumberingWorker::new(self.depot_log.clone()));
     }
 
     fn start_content_workers(&self, settings: &Settings) {
-        let Self { core: CoreComponents { executor, rpc, catalog, store, .. }, workers, .. } = self;
-        let ContentComponents { holder, payloads, uploads, pushes, .. } = &self.content;
-        let RepairComponents { missing, repair, follower, handoff, damage, .. } = &self.repairs;
+        let Self { executor, rpc, catalog, store, workers, .. } = self;
+        let Self { holder, payloads, uploads, pushes, .. } = self;
+        let Self { missing, repair, follower, handoff, damage, .. } = self;
         workers.start_worker(ExpiryWorker::new(
             executor.clone(),
             payloads.clone(),
@@ -128,8 +104,8 @@ impl Node {
     }
 
     fn start_audit_workers(&self) {
-        let Self { core: CoreComponents { audit, terms, .. }, workers, .. } = self;
-        let (replicator, inventory) = (&self.records.replicator, &self.repairs.inventory);
+        let Self { audit, terms, workers, .. } = self;
+        let (replicator, inventory) = (&self.replicator, &self.inventory);
         audit.request_audit();
         // The follower serves `PassKind::Content`.
         let announce = Terms::announce_term;
@@ -141,8 +117,14 @@ impl Node {
         workers.start_worker(audit.create_worker());
     }
 
+    fn start_purge_workers(&self) {
+        self.workers.start_worker(PurgeLoader::new(self.purges.clone()));
+        self.workers.start_worker(ErasureWorker::new(self.eraser.clone()));
+        self.workers.start_worker(UnnamedWorker::new(self.unnamed.clone()));
+    }
+
     fn start_peer_workers(&self) {
-        let CoreComponents { executor, rpc, replica, consensus, terms, .. } = &self.core;
+        let Self { executor, rpc, replica, consensus, terms, .. } = self;
         let (workers, changes) = (&self.workers, replica.subscribe_to_changes());
         workers.start_worker(WarmUpWorker::new(
             executor.clone(),
@@ -152,6 +134,6 @@ impl Node {
         ));
         let layout_file = consensus.layout_file.clone();
         workers.start_worker(LayoutFileWorker::new(layout_file, rpc.clone(), changes.clone()));
-        workers.start_worker(MembershipWorker::new(self.services.membership.clone(), changes));
+        workers.start_worker(MembershipWorker::new(self.membership.clone(), changes));
     }
 }

@@ -6,28 +6,28 @@ use std::ops::RangeInclusive;
 use deltastore_model::{ChangeId, ChangeNumber, NumberQuery, NumberedChange, PathRange, Result};
 use deltastore_store::{ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery};
 
-use super::startup::Node;
+use super::Node;
 use crate::api::{ListPage, ListRequest};
 use crate::trees::{CompareTrees, ListChangeVersions, SearchChanges, SelectNumbered};
 
 impl Node {
     /// Like `list_files`, with only the first file below each directory of `depth` segments.
     pub async fn list_directories(&self, request: ListRequest, depth: usize) -> Result<ListPage> {
-        self.records.catalog_reader.list_to_depth(request, Some(depth)).await
+        self.catalog_reader.list_to_depth(request, Some(depth)).await
     }
 
     pub async fn compare_trees(&self, query: ComparisonQuery) -> Result<ComparisonPage> {
         let depot = query.prefix.get_depot().unwrap_or_default().to_owned();
         let number = NumberQuery::Number(query.numbers[0].max(query.numbers[1]));
-        let mut page = self.records.trees.call_replica(&depot, number, CompareTrees(query)).await?;
-        self.records.catalog_reader.restore_change_messages(&mut page).await?;
+        let mut page = self.trees.call_replica(&depot, number, CompareTrees(query)).await?;
+        self.catalog_reader.restore_change_messages(&mut page).await?;
         Ok(page)
     }
 
     pub async fn search_changes(&self, filter: ChangeFilter) -> Result<ChangePage> {
         let (depot, number) =
             (filter.depot.clone(), NumberQuery::Number(filter.numbers.end.saturating_sub(1)));
-        self.records.trees.call_replica(&depot, number, SearchChanges(filter)).await
+        self.trees.call_replica(&depot, number, SearchChanges(filter)).await
     }
 
     /// Returns change `number` with up to `limit` versions in `range`, from entry `first_index` on.
@@ -40,7 +40,7 @@ impl Node {
         limit: usize,
     ) -> Result<ChangeVersions> {
         let request = ListChangeVersions { depot: depot.into(), number, range, first_index, limit };
-        self.records.trees.call_replica(depot, NumberQuery::Number(number), request).await
+        self.trees.call_replica(depot, NumberQuery::Number(number), request).await
     }
 
     /// Returns those of `ids` that are numbered up to `number`, which this site must have.
@@ -50,7 +50,7 @@ impl Node {
         number: ChangeNumber,
         ids: Vec<ChangeId>,
     ) -> Result<Vec<ChangeId>> {
-        self.records.trees.select_numbered(SelectNumbered { depot, number, ids }).await
+        self.trees.select_numbered(SelectNumbered { depot, number, ids }).await
     }
 
     /// Returns the only change whose id is in `ids`, and numbers it if necessary.
@@ -59,12 +59,12 @@ impl Node {
         depot: &str,
         ids: RangeInclusive<ChangeId>,
     ) -> Result<NumberedChange> {
-        self.records.trees.find_change_by_id_prefix(depot, ids).await
+        self.trees.find_change_by_id_prefix(depot, ids).await
     }
 
     /// Returns a last number, and whether it may omit saves that this site has acknowledged because
     /// the other sites did not answer soon. It asks them only if a change here has no number.
     pub async fn find_recent_number(&self, depot: &str) -> Result<(NumberedChange, bool)> {
-        self.records.trees.find_recent_number(depot).await
+        self.trees.find_recent_number(depot).await
     }
 }
