@@ -21,7 +21,9 @@ use crate::commands::executor::aliases::{record_aliases, rename_aliases};
 use crate::commands::executor::permissions::update_moved_permissions;
 use crate::commands::executor::prune::prune_directories;
 use crate::commands::executor::writer::{WriteResult, get_download_directory, perform_writes};
-use crate::commands::held_locks::{check_held_files, lock_for_edit, release_keys};
+use crate::commands::held_locks::{
+    check_held_files, lock_for_edit, release_keys, renew_ending_locks,
+};
 use crate::commands::observe::load_constraints;
 use crate::plan::constraints::LockChanges;
 use crate::plan::renames::{pair_renames, record_renames};
@@ -180,6 +182,7 @@ pub async fn execute_edit(
         plan.writes.iter().filter(is_rewritten).map(|write| write.target.path.clone()).collect();
     if let Some(depot) = depot {
         check_held_files(&workspace.state, depot, &held).await?;
+        renew_ending_locks(workspace, depot, |key| held.contains_key(key)).await?;
     }
     lock_for_edit(workspace, depot, &needed, &mut locks).await?;
     let result = execute_plan(workspace, depot, plan).await;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{Error, Lock, Result, create_idempotency_key, describe_causes};
 use deltastore_model::api::{AcquireRequest, EndedLocksReply, LockReference, ReleaseRequest};
-use deltastore_model::limits::LOCK_PATH_COUNT_MAX;
+use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, RELEASE_COUNT_MAX};
 use deltastore_model::{ErrorCode, LockRequestId};
 
 use crate::commands::executor::permissions::update_permissions;
@@ -85,6 +85,26 @@ pub async fn acquire_locks(
     update.put_setting(setting::PENDING_LOCK, &pending);
     workspace.state.commit_update(update)?;
     send_pending_lock(workspace, depot, pending, true).await
+}
+
+/// Takes new grants for the selected locks that an interrupted save would end if it arrived late.
+/// If the cluster gives none, they stay as they are.
+pub async fn renew_ending_locks(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    is_selected: impl Fn(&String) -> bool,
+) -> Result<()> {
+    let (locks, mut files) = (workspace.state.get_locks()?, PathsByKey::new());
+    let keys = workspace.state.list_ending_locks()?.into_iter();
+    for key in
+        keys.filter(|key| is_selected(key) && locks.holds_exclusive(key)).take(RELEASE_COUNT_MAX)
+    {
+        files.insert(key.clone(), workspace.state.find_file(&key, &key)?.path);
+    }
+    if !files.is_empty() {
+        let _ = limit_wait(acquire_locks(workspace, depot, &files, false)).await;
+    }
+    Ok(())
 }
 
 /// Returns the heads of `files` in the tree at `number`. That makes a lagging site fetch its changes.
@@ -238,9 +258,17 @@ pub async fn fetch_locks(
     selection: &Selection,
     user: &str,
 ) -> Result<(Vec<Lock>, Vec<Lock>)> {
-    let listed = depot.list_selected_locks(selection).await?;
+    partition_locks(workspace, depot.list_selected_locks(selection).await?.into_values(), user)
+}
+
+/// Returns those of `listed` that this workspace holds, and the others.
+pub fn partition_locks(
+    workspace: &Workspace,
+    listed: impl Iterator<Item = Lock>,
+    user: &str,
+) -> Result<(Vec<Lock>, Vec<Lock>)> {
     let (locks, name) = (workspace.state.get_locks()?, workspace.get_holder_name());
-    Ok(listed.into_values().partition(|lock| {
+    Ok(listed.partition(|lock| {
         let has_grant = || locks.has_grant(&workspace.prefix.get_key(&lock.path), lock.grant);
         *lock.user == *user && (*lock.workspace == name || has_grant())
     }))
@@ -380,9 +408,11 @@ fn check_held_locks(workspace: &mut Workspace, listing: LockListing) -> Result<V
             .iter()
             .for_each(|lock| locks.end_broken_grant(&prefix.get_key(&lock.path), lock.grant))
     })?;
-    let mut held = state.get_locks()?.held;
+    // A save that arrived late has ended its locks, which the command that records it reports.
+    let (mut held, ending) = (state.get_locks()?.held, state.list_ending_locks()?);
     held.retain(|key, grants| {
-        !grants.iter().any(|grant| listing.held.contains_key(&(key.clone(), grant.id)))
+        !ending.contains(key)
+            && !grants.iter().any(|grant| listing.held.contains_key(&(key.clone(), grant.id)))
     });
     Ok(held.into_keys().collect())
 }

@@ -1,5 +1,6 @@
 //! `resolve`: saving the merges of the heads that the user was shown.
 
+mod ancestors;
 pub(crate) mod conflicts;
 pub(crate) mod merge;
 pub(crate) mod renames;

@@ -6,7 +6,7 @@ use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
 use rayon::prelude::*;
 
-use crate::commands::held_locks::{fetch_locks, settle_locks};
+use crate::commands::held_locks::{partition_locks, settle_locks};
 use crate::commands::observe::{expand_selection, find_unmatched_paths, refresh_file};
 use crate::commands::resolve::renames::report_renames;
 use crate::plan::collision::{find_collisions, report_collisions};
@@ -125,9 +125,11 @@ pub async fn fetch_status(
     depot: &Depot<'_>,
     selection: &Selection,
 ) -> Result<StatusReport> {
-    let (user, mut notices) = (depot.fetch_rights().await?.user, Default::default());
+    let mut notices = Default::default();
+    let (rights, listed) =
+        futures::try_join!(depot.fetch_rights(), depot.list_selected_locks(selection))?;
+    let (_, others) = partition_locks(workspace, listed.into_values(), &rights.user)?;
     settle_locks(workspace, depot, &mut notices).await;
-    let (_, others) = fetch_locks(workspace, depot, selection, &user).await?;
     notices.others = others.into_iter().map(|lock| workspace.prefix.describe_lock(lock)).collect();
     Ok(StatusReport { locks: notices, ..get_status(workspace, selection)? })
 }

@@ -75,9 +75,13 @@ pub fn list_later_deletions(log: &[Version], start: Option<VersionId>) -> Vec<&V
     deletions
 }
 
-/// Returns the common ancestors of `ids` from which no other common ancestor descends. `history` is in
-/// any order, and content descends from parents and copy sources, but never through a deletion.
-pub fn list_merge_bases<'a>(history: &'a [Version], ids: &[VersionId]) -> Vec<&'a Version> {
+/// Returns the latest ancestors that `theirs` shares with any of `ours`. `history` is in any order, and
+/// content descends from parents and copy sources, but never through a deletion.
+pub fn list_merge_bases<'a>(
+    history: &'a [Version],
+    ours: &[VersionId],
+    theirs: VersionId,
+) -> Vec<&'a Version> {
     let ids_in_history: HashSet<_> = history.iter().map(|version| version.id).collect();
     // A copy of another file replaces the content of its parent.
     let list_origins = |version: &Version| match &version.copied_from {
@@ -104,11 +108,7 @@ pub fn list_merge_bases<'a>(history: &'a [Version], ids: &[VersionId]) -> Vec<&'
         }
         visited
     };
-    let common = ids
-        .iter()
-        .map(|id| collect_from(vec![*id]))
-        .reduce(|left, right| &left & &right)
-        .unwrap_or_default();
+    let common = &collect_from(ours.into()) & &collect_from(vec![theirs]);
 
     let versions =
         history.iter().filter(|version| common.contains(&version.id) && !version.deleted);

@@ -26,6 +26,10 @@ impl HeldLocks {
         self.held.get(key).is_some_and(|grants| grants.iter().any(|grant| !grant.is_shared))
     }
 
+    pub fn get_last_grant(&self, key: &str) -> Option<LockRequestId> {
+        Some(self.held.get(key)?.last()?.id)
+    }
+
     pub fn add_grant(&mut self, key: &str, grant: Grant) {
         if !self.has_grant(key, grant.id) {
             self.held.entry(key.into()).or_default().push(grant);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use deltastore_client::Result;
-use deltastore_model::ChangeId;
+use deltastore_model::{ChangeId, LockRequestId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,9 @@ pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
 /// Whether the pending save is repeated over the locks of others: it was forced, or it has passed
 /// the check of a node that could not tell its outcome.
 pub const PENDING_FORCE: Setting<bool> = Setting::new("\0pending_force");
+/// By key, the last grant of each file of the pending save as that was planned. It ends no later one.
+pub const PENDING_GRANTS: Setting<BTreeMap<String, LockRequestId>> =
+    Setting::new("\0pending_grants");
 pub const PENDING_WRITES: Setting<Vec<PendingWrite>> = Setting::new("\0pending_writes");
 pub const PENDING_RENAMES: Setting<Vec<PendingRename>> = Setting::new("\0pending_renames");
 
@@ -115,6 +118,13 @@ impl State {
         let mut update = Update::default();
         self.change_setting(&mut update, LOCKS, change)?;
         self.commit_update(update)
+    }
+
+    /// Returns the keys whose locks the pending save ends if it arrives.
+    pub fn list_ending_locks(&self) -> Result<BTreeSet<String>> {
+        let (grants, locks) = (self.get_or_default(PENDING_GRANTS)?, self.get_locks()?);
+        let is_current = |(key, id): &(String, _)| locks.get_last_grant(key) == Some(*id);
+        Ok(grants.into_iter().filter(is_current).map(|(key, _)| key).collect())
     }
 
     pub fn get_pins(&self) -> Result<Pins> {

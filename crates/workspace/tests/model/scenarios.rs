@@ -95,8 +95,26 @@ async fn resolve_of_three_heads_does_not_drop_the_undoing_of_a_shared_edit() {
     save_edit(&mut model, &ann, "3", "three").await;
     save_edit(&mut model, &dee, "shared", "a.txt").await;
     save_edit(&mut model, &bob, "6", "six").await;
-    assert_eq!(resolve_file(&bob, None).await.overlapping, [PATH]);
-    assert_eq!(read_head_texts(&model).len(), 3);
+    assert_eq!(resolve_file(&bob, None).await.merged, [PATH]);
+    assert_eq!(read_head_texts(&model), ["a.txt\n1\n2\nthree\n4\n5\nsix\n"]);
+}
+
+#[tokio::test]
+async fn resolve_merges_edits_of_two_concurrent_merges() {
+    let texts = ["a.txt\none\n2\n3\n4\n5\n6\n", "a.txt\n1\n2\n3\n4\n5\nsix\n"];
+    let (mut model, observer) = create_conflict(texts.map(Some)).await;
+    let users = [observer, model.users[1].clone()];
+    for (user, (old, new)) in users.iter().zip([("a.txt", "first"), ("3", "three")]) {
+        let options = ResolveOptions { message: new.into(), ..Default::default() };
+        let result = user.run_command(Fault::None, async |workspace, depot| {
+            commands::resolve_file(workspace, depot, PATH, &options).await
+        });
+        result.await.unwrap().unwrap();
+        user.files.write_file(PATH, user.files.read_contents()[PATH].replace(old, new));
+        model.save_files(user, Selection::select_all(), false).await;
+    }
+    assert_eq!(resolve_file(&users[1], None).await.merged, [PATH]);
+    assert_eq!(read_head_texts(&model), ["first\none\n2\nthree\n4\n5\nsix\n"]);
 }
 
 #[tokio::test]

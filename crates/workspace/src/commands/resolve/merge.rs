@@ -1,12 +1,12 @@
 //! Merging the heads of a text file.
 
 use deltastore_client::{Result, TEXT_BYTES_MAX, ignore_error};
-use deltastore_model::{ErrorCode, VersionId, fold_path};
+use deltastore_model::ErrorCode;
 
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::{list_undecided_paths, load_constraints, read_local_text};
 use crate::commands::resolve::ResolveOptions;
-use crate::plan::history::list_merge_bases;
+use crate::commands::resolve::ancestors::{Ancestors, Text, read_text};
 use crate::plan::resolve::{
     collect_head_ids, create_merge_write, find_decided_heads, find_origin, is_replaceable_merge,
     list_mergeable_heads, list_sides,
@@ -17,7 +17,7 @@ use crate::plan::text::{
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::report::SaveReport;
-use crate::state::file::{Base, FileMode, Head};
+use crate::state::file::{FileMode, Head};
 use crate::state::pending::ShownText;
 use crate::state::setting;
 use crate::working_copy::LocalFile;
@@ -43,58 +43,14 @@ pub struct MergedHeads {
     inputs: [Vec<u8>; 3],
 }
 
-type Text = (Vec<u8>, FileMode);
-
-/// Returns `None` unless the version `base` of `path` is text.
-async fn read_text(depot: &Depot<'_>, path: &str, base: Base) -> Result<Option<Text>> {
-    match depot.prefix.create_reference(path, Some(base))?.zip(base.value) {
-        Some((version, value)) if value.mode != FileMode::SymbolicLink => {
-            Ok(depot.read_text(&version).await?.map(|text| (Vec::from(text), value.mode)))
-        }
-        _ => Ok(None),
-    }
-}
-
-/// Returns `None` unless all `heads` are text.
-async fn read_texts(depot: &Depot<'_>, heads: &[&Head]) -> Result<Option<Vec<Text>>> {
-    let mut texts = Vec::new();
-    for head in heads {
-        let Some(text) = read_text(depot, &head.path, head.base).await? else { return Ok(None) };
-        texts.push(text);
-    }
-    Ok(Some(texts))
-}
-
-/// Returns the common ancestor of `heads` of `key`, if it is text. With several such ancestors, a later
-/// one for two of the heads, or a purged one, it is empty, so that every difference is an overlap.
-async fn read_merge_base(depot: &Depot<'_>, key: &str, heads: &[&Head]) -> Result<Option<Text>> {
-    let keys = [key.into()].into_iter().chain(heads.iter().map(|head| fold_path(&head.path)));
-    let log = depot.fetch_history(keys.collect()).await?;
-    let ids = Vec::from_iter(heads.iter().map(|head| head.base.id));
-    let ancestors = list_merge_bases(&log, &ids);
-    let Some(ancestor) = ancestors.first() else { return Ok(None) };
-    let path = depot.prefix.get_relative_path(&ancestor.path);
-    let text = read_text(depot, path, Base::from_version(ancestor)).await;
-    let empty = (Vec::new(), FileMode::from_attributes(&ancestor.attributes));
-    let text = ignore_error(text, ErrorCode::Purged)?.unwrap_or_else(|| Some(empty.clone()));
-    // Against an earlier base, a head that undoes an edit shared with another head looks unchanged.
-    let has_other_base = |ids: &[VersionId]| {
-        list_merge_bases(&log, ids).iter().any(|other| other.hash != ancestor.hash)
-    };
-    let mut pairs = (0..ids.len()).flat_map(|right| (0..right).map(move |left| (left, right)));
-    let is_ambiguous =
-        has_other_base(&ids) || pairs.any(|(left, right)| has_other_base(&[ids[left], ids[right]]));
-    Ok(text.map(|text| if is_ambiguous { empty } else { text }))
-}
-
-/// Merges each of `others` into `ours`.
-fn merge_all((base, base_mode): Text, (bytes, mode): Text, others: Vec<Text>) -> MergedHeads {
+/// Merges each of `others`, which is a base and a text, into `ours`.
+fn merge_all((bytes, mode): Text, others: Vec<[Text; 2]>) -> MergedHeads {
     let text = MergedText { bytes, ..MergedText::default() };
     let mut merged = MergedHeads { text, mode, inputs: Default::default() };
-    for (theirs, mode) in others {
+    for [(base, base_mode), (theirs, mode)] in others {
         let mut text = merge_texts(&base, &merged.text.bytes, &theirs);
         text.has_conflicts |= merged.text.has_conflicts;
-        let inputs = [base.clone(), merged.text.bytes, theirs];
+        let inputs = [base, merged.text.bytes, theirs];
         merged = MergedHeads { text, mode: merge_modes(base_mode, merged.mode, mode), inputs };
     }
     merged
@@ -106,9 +62,23 @@ pub async fn merge_heads(
     key: &str,
     heads: &[&Head],
 ) -> Result<Option<MergedHeads>> {
-    let Some(base) = read_merge_base(depot, key, heads).await? else { return Ok(None) };
-    let Some(mut texts) = read_texts(depot, heads).await? else { return Ok(None) };
-    Ok(Some(merge_all(base, texts.remove(0), texts)))
+    let ancestors = Ancestors::fetch(depot, key, heads).await?;
+    let (ids, mut bases) = (Vec::from_iter(heads.iter().map(|head| head.base.id)), Vec::new());
+    for index in 1..ids.len() {
+        bases.push(ancestors.read_base(&ids[..index], ids[index]).await?);
+    }
+    if bases.iter().all(Option::is_none) {
+        return Ok(None);
+    }
+    let Some(ours) = read_text(depot, &heads[0].path, heads[0].base).await? else {
+        return Ok(None);
+    };
+    let mut others = Vec::new();
+    for (head, base) in heads[1..].iter().zip(bases) {
+        let Some(theirs) = read_text(depot, &head.path, head.base).await? else { return Ok(None) };
+        others.push([base.unwrap_or_default(), theirs]);
+    }
+    Ok(Some(merge_all(ours, others)))
 }
 
 /// Merges into the edited file `working` those of `heads` that the user cannot have merged by hand.
@@ -129,25 +99,29 @@ async fn merge_into_edit(
         return Ok(None);
     };
     let Some(ours) = read_local_text(workspace, local)? else { return Ok(None) };
-    let base = match origin {
-        Some(_) => read_merge_base(depot, &working.key, &sides).await?.unwrap_or_default(),
-        None => Text::default(),
-    };
-    let mut others = Vec::new();
+    let (ancestors, mut others) =
+        (Ancestors::fetch(depot, &working.key, &sides).await?, Vec::new());
+    let mut merged_ids = Vec::from_iter(origin.iter().map(|origin| origin.base.id));
     for head in heads {
         // A purged head has no lines left to lose.
         match ignore_error(read_text(depot, &head.path, head.base).await, ErrorCode::Purged)? {
+            Some(Some(theirs)) => {
+                let base = ancestors.read_base(&merged_ids, head.base.id).await?;
+                others.push([base.unwrap_or_default(), theirs]);
+                merged_ids.push(head.base.id);
+            }
             Some(None) => return Ok(None),
-            text => others.extend(text.flatten()),
+            None => {}
         }
     }
     let head_ids = collect_head_ids(&working.file.shown_heads);
     if let Some(shown) = shown.filter(|shown| shown.head_ids == head_ids) {
-        let (base, after) = (hash_lines(&base.0), hash_lines(&ours));
-        let edit = [&*shown.line_hashes, &after];
-        others.retain(|(theirs, _)| !is_manual_merge(&base, &hash_lines(theirs), edit));
+        let edit = [&*shown.line_hashes, &hash_lines(&ours)];
+        others.retain(|[(base, _), (theirs, _)]| {
+            !is_manual_merge(&hash_lines(base), &hash_lines(theirs), edit)
+        });
     }
-    Ok((!others.is_empty()).then(|| merge_all(base, (ours, local.value.mode), others)))
+    Ok((!others.is_empty()).then(|| merge_all((ours, local.value.mode), others)))
 }
 
 /// Writes the merge of each of `files` that is text, is not lockable and was not merged by hand. Adds

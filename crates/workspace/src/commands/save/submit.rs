@@ -3,6 +3,8 @@
 //! A change and its idempotency key are durable in the workspace before it is sent. Sending it
 //! again therefore gives the same versions, whatever happened to the first attempt.
 
+use std::collections::BTreeSet;
+
 use deltastore_client::{
     CommitOptions, Error, Result, SaveEntry, SaveSource, SavedVersion, Upload, Version,
     ignore_error,
@@ -12,7 +14,7 @@ use deltastore_model::{ChangeId, CopySource, ErrorCode, LockRequestId, fold_path
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::commands::executor::aliases::record_aliases;
-use crate::commands::held_locks::create_lock_refusal;
+use crate::commands::held_locks::{create_lock_refusal, renew_ending_locks};
 use crate::plan::save::{create_copy_source, list_saved_renames};
 use crate::remote::CONCURRENT_REQUEST_COUNT;
 use crate::remote::depot::Depot;
@@ -53,14 +55,12 @@ fn select_releases(
     workspace: &Workspace,
     save: &PendingSave,
 ) -> Result<Vec<(String, LockRequestId)>> {
-    let held = workspace.state.get_locks()?.held;
     let has_later_merge = save.entries.iter().any(|entry| !entry.get_parents(1).is_empty());
-    if held.is_empty() || save.keeps_open || has_later_merge {
+    if save.keeps_open || has_later_merge {
         return Ok(Vec::new());
     }
-    let keys = save.entries.iter().map(|entry| fold_path(&entry.path));
-    let releases = keys.filter_map(|key| held.get(&key)?.last().map(|grant| (key, grant.id)));
-    Ok(releases.take(RELEASE_COUNT_MAX).collect())
+    let grants = workspace.state.get_or_default(setting::PENDING_GRANTS)?;
+    Ok(grants.into_iter().take(RELEASE_COUNT_MAX).collect())
 }
 
 async fn send_change(
@@ -112,6 +112,10 @@ pub async fn submit_change(
     let mut update = Update::default();
     update.put_setting(setting::PENDING_FORCE, &is_forced);
     update.put_setting(setting::PENDING_SAVE, &save);
+    let locks = workspace.state.get_locks()?;
+    let keys = save.entries.iter().filter(|_| !locks.held.is_empty()).map(|e| fold_path(&e.path));
+    let grants = keys.filter_map(|key| locks.get_last_grant(&key).map(|id| (key, id)));
+    update.put_setting(setting::PENDING_GRANTS, &grants.collect());
     update.put_setting(setting::PENDING_PREDECESSORS, &workspace.state.get_numbering()?.unnumbered);
     workspace.state.commit_update(update)?;
     let releases = select_releases(workspace, &save)?;
@@ -129,6 +133,7 @@ pub async fn submit_change(
 fn discard_pending_save(workspace: &mut Workspace) -> Result<()> {
     let mut update = Update::default();
     update.remove_setting(setting::PENDING_SAVE);
+    update.remove_setting(setting::PENDING_GRANTS);
     workspace.state.commit_update(update)
 }
 
@@ -163,7 +168,10 @@ pub async fn settle_pending_save(
     }
     match find_saved_versions(workspace, depot, &save).await {
         Ok(Some(versions)) => complete_save(workspace, depot, save, versions, report).await,
-        Ok(None) => discard_pending_save(workspace),
+        Ok(None) => {
+            renew_ending_locks(workspace, depot, |_| !save.keeps_open).await?;
+            discard_pending_save(workspace)
+        }
         Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {
             discard_pending_save(workspace)
         }
@@ -289,6 +297,14 @@ async fn record_versions(
     workspace
         .state
         .record_moved_keys(&mut update, save.entries.iter().map(|e| fold_path(&e.path)))?;
+    // A lock that was taken after an interruption of the save is for the next edit.
+    let mut renewed = BTreeSet::new();
+    if workspace.state.has_setting(setting::PENDING_GRANTS) {
+        let ending = workspace.state.list_ending_locks()?;
+        renewed.extend(
+            workspace.state.get_locks()?.held.into_keys().filter(|key| !ending.contains(key)),
+        );
+    }
     if let Some(saved) = versions.first() {
         workspace.state.record_saved_change(&mut update, saved.version.change)?;
         workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
@@ -296,12 +312,11 @@ async fn record_versions(
         })?;
         workspace.state.change_setting(&mut update, setting::LOCKS, |locks| {
             // The lock of a renamed file has moved with it.
-            list_saved_renames(&workspace.prefix, &save.entries)
-                .iter()
-                .for_each(|(old_key, _)| locks.start_release(old_key));
+            let moved = list_saved_renames(&workspace.prefix, &save.entries).into_iter();
             locks.saved_change = Some(saved.version.change);
             let closed = save.entries.iter().filter(|_| !save.keeps_open);
-            closed.for_each(|entry| locks.start_release(&fold_path(&entry.path)));
+            let keys = moved.map(|(old_key, _)| old_key).chain(closed.map(|e| fold_path(&e.path)));
+            keys.filter(|key| !renewed.contains(key)).for_each(|key| locks.start_release(&key));
         })?;
         report.changes.push(saved.version.change);
         report.change_number = saved.number;
@@ -324,7 +339,7 @@ async fn record_versions(
         let local = entry.local.filter(|local| Some(local.value) == entry.value);
         // A sync since the interruption may have moved the working file on.
         if previous.get_base_id() == entry.base_id {
-            file.is_open = previous.is_open && save.keeps_open;
+            file.is_open = previous.is_open && (save.keeps_open || renewed.contains(&key));
             file.stat = local.and_then(|local| local.get_reliable_stat());
             update.put_file(&key, &file);
         }
@@ -337,6 +352,7 @@ async fn record_versions(
     }
     record_aliases(workspace, &mut update, &[])?;
     update.remove_setting(setting::PENDING_SAVE);
+    update.remove_setting(setting::PENDING_GRANTS);
     workspace.state.commit_update(update)
 }
 
