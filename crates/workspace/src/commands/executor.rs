@@ -21,9 +21,7 @@ use crate::commands::executor::aliases::{record_aliases, rename_aliases};
 use crate::commands::executor::permissions::update_moved_permissions;
 use crate::commands::executor::prune::prune_directories;
 use crate::commands::executor::writer::{WriteResult, get_download_directory, perform_writes};
-use crate::commands::held_locks::{
-    check_held_files, lock_for_edit, release_keys, renew_ending_locks,
-};
+use crate::commands::held_locks::{lock_for_edit, release_keys};
 use crate::commands::observe::load_constraints;
 use crate::plan::constraints::LockChanges;
 use crate::plan::renames::{pair_renames, record_renames};
@@ -173,18 +171,14 @@ pub async fn execute_edit(
 ) -> Result<EditReport> {
     pair_renames(&mut plan, false);
     record_renames(&workspace.prefix, &mut plan)?;
-    let LockChanges { needed, held, mut obsolete } =
-        load_constraints(workspace)?.admit_plan(&plan)?;
+    let changes = load_constraints(workspace)?.admit_plan(&plan)?;
     let mut locks = LockNotices::default();
     let is_rewritten =
         |write: &&Write| write.file.is_open && write.local.is_some() && write.value.is_some();
     let updated =
         plan.writes.iter().filter(is_rewritten).map(|write| write.target.path.clone()).collect();
-    if let Some(depot) = depot {
-        check_held_files(&workspace.state, depot, &held).await?;
-        renew_ending_locks(workspace, depot, |key| held.contains_key(key)).await?;
-    }
-    lock_for_edit(workspace, depot, &needed, &mut locks).await?;
+    lock_for_edit(workspace, depot, &changes, &mut locks).await?;
+    let LockChanges { needed, mut obsolete, .. } = changes;
     let result = execute_plan(workspace, depot, plan).await;
     let failed: Option<HashSet<_>> = result
         .as_ref()

@@ -8,7 +8,7 @@ use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, RELEASE_COUNT_MAX};
 use deltastore_model::{ErrorCode, LockRequestId};
 
 use crate::commands::executor::permissions::update_permissions;
-use crate::plan::constraints::PathsByKey;
+use crate::plan::constraints::{LockChanges, PathsByKey};
 use crate::plan::history::collect_ancestors;
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
@@ -177,7 +177,7 @@ async fn lock_current_files(
 }
 
 /// Fails if one of the locked `files` is known to be outdated, as after an `edit` that was killed.
-pub async fn check_held_files(state: &State, depot: &Depot<'_>, files: &PathsByKey) -> Result<()> {
+async fn check_held_files(state: &State, depot: &Depot<'_>, files: &PathsByKey) -> Result<()> {
     let fetch_heads = async |key: &String| Ok((key.clone(), depot.fetch_heads(key).await?));
     match limit_wait(map_concurrently(files.keys(), fetch_heads)).await {
         Ok(heads) => check_current(state, depot, files, &heads.into_iter().collect()).await,
@@ -205,9 +205,13 @@ async fn check_current(
 pub async fn lock_for_edit(
     workspace: &mut Workspace,
     depot: Option<&Depot<'_>>,
-    files: &PathsByKey,
+    LockChanges { needed: files, held, .. }: &LockChanges,
     notices: &mut LockNotices,
 ) -> Result<()> {
+    if let Some(depot) = depot {
+        check_held_files(&workspace.state, depot, held).await?;
+        renew_ending_locks(workspace, depot, |key| held.contains_key(key)).await?;
+    }
     let Some(depot) = depot.filter(|_| !files.is_empty()) else {
         let warning =
             "the lockable files were changed without a lock; run `deltastore lock` for them";

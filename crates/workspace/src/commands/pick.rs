@@ -290,7 +290,7 @@ async fn apply_subjects(
         plan.writes.iter().filter(has_conflicts).map(|write| write.target.path.clone()).collect();
     report.edit = execute_edit(workspace, Some(depot), plan).await?;
     for path in respelled_paths {
-        match respell_path(workspace, &path) {
+        match respell_path(workspace, Some(depot), &path, &mut report.edit.locks).await {
             Ok(files) => {
                 let keys = BTreeSet::from_iter(files.iter().map(|file| fold_path(&file.path)));
                 report.edit.files.retain(|file| !keys.contains(&fold_path(&file.path)));

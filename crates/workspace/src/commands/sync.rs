@@ -177,10 +177,17 @@ fn plan_files(
     };
     let advances = planner.list_advances(state, heads, collisions, colliding)?;
     if !options.is_exact && advances.iter().any(|advance| advance.file.is_removed) {
-        let is_saved = |key: &String| heads.get(key).is_some_and(|heads| has_content(heads));
-        let renames = find_unsaved_renames(workspace)?.into_iter();
-        planner.renamed_keys =
-            renames.filter(|(_, new)| !is_saved(new)).map(|(old, _)| old).collect();
+        for (old, new) in find_unsaved_renames(workspace)? {
+            // Someone may have saved the same rename.
+            let is_saved = match heads.get(&new) {
+                Some(heads) if has_content(heads) => {
+                    let value = observe_file(&new)?.get_value();
+                    heads.iter().all(|head| head.base.value == value)
+                }
+                _ => false,
+            };
+            planner.renamed_keys.extend((!is_saved).then_some(old));
+        }
     }
     let locals =
         inspect_files(&**files, advances.iter().map(|advance| (advance.key, &advance.file)));

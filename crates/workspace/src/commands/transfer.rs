@@ -6,15 +6,19 @@ use deltastore_model::fold_path;
 
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::execute_edit;
-use crate::commands::observe::{list_working_files, observe_files, observe_path, read_local_text};
+use crate::commands::held_locks::lock_for_edit;
+use crate::commands::observe::{
+    list_working_files, load_constraints, observe_files, observe_path, read_local_text,
+};
 use crate::commands::save::submit::record_stored_save;
 use crate::names::{check_portable_path, is_marker};
 use crate::paths::{join_path, split_path};
+use crate::plan::constraints::LockChanges;
 use crate::plan::text::MergedText;
 use crate::plan::transfer::{Transfer, plan_transfer};
 use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::remote::depot::Depot;
-use crate::report::{ChangeKind, EditReport, FileChange};
+use crate::report::{ChangeKind, EditReport, FileChange, LockNotices};
 use crate::selection::Selection;
 use crate::state::file::{FileMode, FileState, FileValue};
 use crate::working_copy::locator::Locator;
@@ -95,10 +99,26 @@ pub async fn remove_paths(
     execute_edit(workspace, depot, plan).await
 }
 
-/// Gives a working file or a directory the spelling of the last segment of `path`.
-pub fn respell_path(workspace: &mut Workspace, path: &str) -> Result<Vec<FileChange>> {
+/// Gives a working file or a directory the spelling of the last segment of `path`, under the locks of
+/// its lockable files.
+pub async fn respell_path(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    path: &str,
+    notices: &mut LockNotices,
+) -> Result<Vec<FileChange>> {
     let (key, selection) = (fold_path(path), Selection::new(&[path]));
-    list_working_files(workspace, &selection)?;
+    let (constraints, mut changes) = (load_constraints(workspace)?, LockChanges::default());
+    let (depth, name) = (path.matches('/').count(), split_path(path).1);
+    for (key, file) in list_working_files(workspace, &selection)? {
+        if file.is_tracked()
+            && constraints.is_lockable(&key)
+            && file.path.split('/').nth(depth) != Some(name)
+        {
+            constraints.add_lock(&mut changes, &key, &file.path);
+        }
+    }
+    lock_for_edit(workspace, depot, &changes, notices).await?;
     let mut locator = Locator::new(&*workspace.files);
     for kind in [Kind::File, Kind::Directory] {
         workspace
@@ -188,11 +208,13 @@ pub async fn move_path(
     if fold_path(source) != fold_path(destination) {
         return transfer_files(workspace, depot, [source, destination], Transfer::Move).await;
     }
-    let mut files = respell_path(workspace, destination)?;
+    let mut locks = LockNotices::default();
+    let mut files = respell_path(workspace, depot, destination, &mut locks).await?;
     if has_meta_file(workspace, destination) {
-        files.extend(respell_path(workspace, &format!("{destination}{META_SUFFIX}"))?);
+        let path = format!("{destination}{META_SUFFIX}");
+        files.extend(respell_path(workspace, depot, &path, &mut locks).await?);
     }
-    Ok(EditReport { files, ..EditReport::default() })
+    Ok(EditReport { files, locks, ..EditReport::default() })
 }
 
 /// Copies a working file or a directory. The next save stores no content for it.

@@ -70,6 +70,13 @@ impl Constraints {
         self.rules.is_lockable(&self.prefix, key)
     }
 
+    /// Adds the lock of a file that is about to change, unless it is pinned and so is never saved.
+    pub fn add_lock(&self, changes: &mut LockChanges, key: &str, path: &str) {
+        let paths =
+            if self.locks.holds_exclusive(key) { &mut changes.held } else { &mut changes.needed };
+        paths.extend(self.pins.find_pin(key).is_none().then(|| (key.into(), path.into())));
+    }
+
     /// Checks a plan that makes unsaved work, and returns the locks that go with it.
     pub fn admit_plan(&self, plan: &Plan) -> Result<LockChanges> {
         let (mut changes, mut keys) = (LockChanges::default(), HashSet::new());
@@ -86,16 +93,10 @@ impl Constraints {
                 renamed_from.is_some_and(|old| self.locks.holds_exclusive(&plan.writes[old].key));
             if value.is_none() && file.get_base_value().is_none() {
                 changes.obsolete.push(key.clone());
-            } else if (has_moved_lock
-                || (self.is_lockable(key) && (file.is_tracked() || target.is_tracked())))
-                && self.pins.find_pin(key).is_none()
+            } else if has_moved_lock
+                || (self.is_lockable(key) && (file.is_tracked() || target.is_tracked()))
             {
-                let paths = if self.locks.holds_exclusive(key) {
-                    &mut changes.held
-                } else {
-                    &mut changes.needed
-                };
-                paths.insert(key.clone(), target.path.clone());
+                self.add_lock(&mut changes, key, &target.path);
             }
         }
         Ok(changes)

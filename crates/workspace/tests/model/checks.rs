@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use deltastore_client::{Lock, Version};
 use deltastore_model::ContentHash;
+use deltastore_model::api::TagEntry;
 use deltastore_workspace::commands::{self, SyncOptions, SyncTarget};
 use deltastore_workspace::{
-    DIRECTORY_MARKER, Depot, LockReport, SaveReport, Selection, SyncReport, Workspace,
+    Conflict, DIRECTORY_MARKER, Depot, LockReport, SaveReport, Selection, StatusReport, SyncReport,
+    Workspace,
 };
 
 use crate::faults::Fault;
@@ -31,6 +34,8 @@ pub enum Effect {
 pub struct Snapshot {
     pub contents: Contents,
     unsaved_paths: BTreeSet<String>,
+    /// Whether a save may arrive after later edits, which are then changes to its versions.
+    awaits_late_save: bool,
 }
 
 pub fn get_identity(path: &str) -> &'static str {
@@ -49,9 +54,11 @@ fn sort_texts(contents: &Contents) -> Vec<&String> {
 
 impl Model {
     pub fn take_snapshot(&self, user: &User) -> Snapshot {
-        let paths = user.get_status().files.into_iter().map(|file| file.path);
+        let status = user.get_status();
+        let awaits_late_save = status.pending_save.is_some() && self.store.borrow().delays_saves;
+        let paths = status.files.into_iter().map(|file| file.path.to_lowercase());
         let unsaved_paths = paths.filter(|path| !path.ends_with(DIRECTORY_MARKER)).collect();
-        Snapshot { contents: user.files.read_contents(), unsaved_paths }
+        Snapshot { contents: user.files.read_folded_contents(), unsaved_paths, awaits_late_save }
     }
 
     fn is_stored(&self, text: &str) -> bool {
@@ -71,7 +78,7 @@ impl Model {
         if effect == Effect::KeepsFiles {
             assert_eq!(sort_texts(&after.contents), sort_texts(&before.contents));
         }
-        if matches!(effect, Effect::Syncs | Effect::Reverts) {
+        if matches!(effect, Effect::Syncs | Effect::Reverts) && !before.awaits_late_save {
             assert!(
                 after.unsaved_paths.is_subset(&before.unsaved_paths),
                 "{:?} are unsaved",
@@ -86,7 +93,10 @@ impl Model {
                 && text.lines().all(|line| self.is_line_kept(&after.contents, line));
             assert!(is_kept || is_merged, "{path} lost its content under {fault:?}");
         }
-        let store = self.store.borrow();
+        let (store, status) = (self.store.borrow(), user.get_status());
+        for path in status.locked.iter().filter(|_| status.pending_save.is_none()) {
+            assert!(self.holds_lock(user, path), "the lock of {path} has ended");
+        }
         for (path, heads) in
             store.read_tree("", store.get_last_number()).iter().filter(|_| self.is_lossless)
         {
@@ -97,8 +107,62 @@ impl Model {
         }
     }
 
+    fn holds_lock(&self, user: &User, path: &str) -> bool {
+        let path = format!("{}{path}", user.prefix).to_lowercase();
+        let is_own = |lock: &Lock| {
+            !lock.shared && *lock.user == *user.name && lock.path.get_folded() == path
+        };
+        self.store.borrow().locks.iter().any(is_own)
+    }
+
+    fn read_text(&self, hash: ContentHash) -> String {
+        String::from_utf8(self.store.borrow().contents[&hash].to_vec()).unwrap()
+    }
+
+    fn read_tag(&self, user: &User, index: usize) -> Contents {
+        let convert = |entry: &TagEntry| {
+            Some((
+                entry.path.get_folded().strip_prefix(user.prefix)?.into(),
+                self.read_text(entry.hash),
+            ))
+        };
+        self.store.borrow().tags[index].entries.iter().filter_map(convert).collect()
+    }
+
+    /// The last tag has each working file without unsaved work.
+    pub fn check_tag(&self, user: &User) {
+        let Snapshot { mut contents, unsaved_paths, .. } = self.take_snapshot(user);
+        let mut tagged = self.read_tag(user, self.store.borrow().tags.len() - 1);
+        for files in [&mut contents, &mut tagged] {
+            files.retain(|path, _| {
+                !unsaved_paths.contains(path) && !path.ends_with(DIRECTORY_MARKER)
+            });
+        }
+        assert_eq!(tagged, contents);
+    }
+
+    pub fn record_conflicts(&mut self, conflicts: &[Conflict]) {
+        let has_deletion = |conflict: &&Conflict| conflict.heads.iter().any(|head| head.deleted);
+        let paths = conflicts.iter().filter(has_deletion).map(|conflict| &conflict.path);
+        self.shown_renames
+            .extend(paths.filter(|path| path.contains(".txt")).map(|p| get_identity(p)));
+    }
+
+    /// A suspicion under the user's own lock stores nothing, and so never makes a second head.
+    pub fn check_stale_edits(&mut self, before: &StatusReport, report: &SaveReport) {
+        if before.pending_save.is_none() {
+            assert!(report.suspected.is_empty() || report.changes.is_empty());
+            assert!(report.stale.iter().all(|path| !before.locked.contains(path)));
+        }
+        for (name, count) in [("stale", report.stale.len()), ("suspected", report.suspected.len())]
+        {
+            *self.success_counts.entry(name.into()).or_default() += count;
+        }
+    }
+
     pub fn check_save(&self, user: &User, report: &SaveReport) {
         if report.failures.is_empty()
+            && report.suspected.is_empty()
             && report.overlapping.is_empty()
             && report.interruption.is_none()
         {
@@ -108,7 +172,9 @@ impl Model {
                 "{:?} are unsaved",
                 status.files
             );
-            let is_excluded = |path: &String| status.excluded.contains(path);
+            let is_excluded = |path: &String| {
+                status.excluded.iter().any(|other| other.eq_ignore_ascii_case(path))
+            };
             assert!(
                 user.files
                     .read_contents()
@@ -119,17 +185,13 @@ impl Model {
     }
 
     pub fn check_edit(&self, user: &User, path: &str, before: &Snapshot, report: &LockReport) {
-        let is_replaced = user.files.read_contents().get(path) != before.contents.get(path);
-        assert_eq!(is_replaced, report.updated.iter().any(|updated| updated == path));
-        let is_own_lock = |lock: &deltastore_client::Lock| {
-            !lock.shared
-                && *lock.user == *user.name
-                && lock.path.as_str() == format!("{}{path}", user.prefix)
-        };
+        let key = path.to_lowercase();
+        let is_replaced = user.files.read_folded_contents().get(&key) != before.contents.get(&key);
+        let is_respelled = !user.files.read_contents().contains_key(path);
+        let is_reported = report.updated.iter().any(|updated| updated.to_lowercase() == key);
+        assert!(is_reported == is_replaced || (is_reported && is_respelled));
         if is_lockable(path) && !report.open.is_empty() {
-            assert!(
-                self.store.borrow().locks.iter().any(is_own_lock) && !user.files.is_read_only(path)
-            );
+            assert!(self.holds_lock(user, path) && !user.files.is_read_only(path));
         }
     }
 
@@ -139,28 +201,31 @@ impl Model {
             return;
         }
         let (store, status) = (self.store.borrow(), user.get_status());
-        let number = if options.target == SyncTarget::Heads {
-            store.get_last_number()
-        } else {
-            report.number.number.unwrap()
+        let read_tree = |number| {
+            let convert = |(path, heads): (String, Vec<Version>)| {
+                Some((path[user.prefix.len()..].to_owned(), self.read_text(heads[0].hash?)))
+            };
+            store.read_tree(user.prefix, number).into_iter().filter_map(convert).collect()
         };
-        let mut expected = Contents::new();
-        for (path, heads) in store.read_tree(user.prefix, number) {
-            let text = heads[0]
-                .hash
-                .map(|hash| String::from_utf8(store.contents[&hash].to_vec()).unwrap());
-            expected.extend(text.map(|text| (path[user.prefix.len()..].to_owned(), text)));
-        }
+        let mut expected: Contents = match &options.target {
+            SyncTarget::Heads => read_tree(store.get_last_number()),
+            SyncTarget::Tag(name) => {
+                let index = name.parse::<usize>().unwrap();
+                assert!(!store.tags[index].tag.is_partial || !status.included.is_empty());
+                self.read_tag(user, index)
+            }
+            _ => read_tree(report.number.number.unwrap()),
+        };
         let is_included = |path: &String| status.included.is_empty() || path.starts_with("art/");
         expected.retain(|path, _| is_included(path) && !path.ends_with(DIRECTORY_MARKER));
-        let mut actual = user.files.read_contents();
+        let mut actual = user.files.read_folded_contents();
         for path in status.files.iter().map(|file| &file.path).chain(&status.open) {
             assert!(
                 !options.is_exact || status.open.contains(path) || path == DIRECTORY_MARKER,
                 "{path} survived --exact"
             );
-            actual.remove(path);
-            expected.remove(path);
+            actual.remove(&path.to_lowercase());
+            expected.remove(&path.to_lowercase());
         }
         assert_eq!(actual, expected);
     }
@@ -168,6 +233,7 @@ impl Model {
     /// Without further faults, the commands that the hints name lead to one tree.
     pub async fn check_convergence(&mut self) {
         self.has_faults = false;
+        self.store.borrow_mut().late_save = None;
         let users = self.users[..2].to_vec();
         let mut stable_count = 0;
         for user in users.iter().cycle().take(20) {
@@ -227,7 +293,7 @@ impl Model {
             for identity in IDENTITIES {
                 let name_count = contents.keys().filter(|path| path.ends_with(identity)).count();
                 assert!(
-                    name_count == 1 || (name_count > 1 && !is_lockable(identity)),
+                    name_count == 1 || (name_count > 1 && self.shown_renames.contains(identity)),
                     "{identity} has {name_count} names"
                 );
             }

@@ -8,13 +8,18 @@ use bytes::Bytes;
 use deltastore_client::*;
 use deltastore_model::api::{
     self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, ReleaseRequest,
-    TreeVersion,
+    TagRequest, TreeVersion,
 };
-use deltastore_model::{ChangeId, ContentHash, ErrorCode, FilePath, LockRequestId, VersionId};
+use deltastore_model::{
+    ChangeId, ContentHash, ErrorCode, FilePath, LockRequestId, VersionId, fold_path,
+};
 use deltastore_workspace::{Cluster, UploadHasher, WorkingCopy};
 use jiff::Timestamp;
 
 use crate::files::MemoryFiles;
+
+type Releases = HashMap<String, LockRequestId>;
+type LateSave = Box<dyn FnOnce(&mut Store)>;
 
 #[derive(Default)]
 pub struct Store {
@@ -22,6 +27,11 @@ pub struct Store {
     pub changes: Vec<Vec<Version>>,
     pub contents: HashMap<ContentHash, Bytes>,
     pub locks: Vec<Lock>,
+    /// The name of each is its index.
+    pub tags: Vec<Tag>,
+    /// Whether the request of a killed save still arrives, just after the next one.
+    pub delays_saves: bool,
+    pub late_save: Option<LateSave>,
     /// By idempotency key.
     grants: HashMap<String, GrantReply>,
 }
@@ -49,9 +59,9 @@ impl Store {
         for version in self.changes[..number as usize]
             .iter()
             .flatten()
-            .filter(|version| version.path.as_str().starts_with(prefix))
+            .filter(|version| version.path.get_folded().starts_with(prefix))
         {
-            let heads = tree.entry(version.path.to_string()).or_default();
+            let heads = tree.entry(version.path.get_folded().into()).or_default();
             heads.retain(|head| !version.parents.contains(&head.id));
             heads.push(version.clone());
         }
@@ -66,8 +76,11 @@ impl Store {
     }
 
     fn find_version(&self, path: &FilePath, id: VersionId) -> Result<Version> {
-        let found =
-            self.changes.iter().flatten().find(|version| (&version.path, version.id) == (path, id));
+        let found = self
+            .changes
+            .iter()
+            .flatten()
+            .find(|version| (version.path.get_folded(), version.id) == (path.get_folded(), id));
         found.cloned().map_or_else(create_not_found, Ok)
     }
 
@@ -141,9 +154,66 @@ impl Store {
         })
     }
 
+    fn apply_save(
+        &mut self,
+        user: &str,
+        mut request: SaveRequest,
+        releases: &Releases,
+    ) -> Result<Vec<SavedVersion>> {
+        // Messages are unique, and unlike idempotency keys they depend only on the seed.
+        let ids = Vec::from_iter(request.entries.iter().map(|entry| (&entry.path, &entry.parents)));
+        let change =
+            ChangeId::from(blake3::hash(format!("{} {ids:?}", request.message).as_bytes()));
+        let mut paths =
+            Vec::from_iter(request.entries.iter().map(|entry| entry.path.get_folded().to_owned()));
+        paths.sort();
+        if self.find_number(&change.into()).is_err() {
+            self.check_unlocked(user, |path| paths.iter().any(|saved| saved == path))?;
+            let create_version = |entry: SaveEntry| {
+                let index = paths.binary_search(&entry.path.get_folded().to_owned()).unwrap();
+                self.create_version(entry, (change, index), (user, &request.message))
+            };
+            let versions = request.entries.drain(..).map(create_version).collect::<Result<_>>()?;
+            self.changes.push(versions);
+            self.locks.retain(|lock| releases.get(lock.path.get_folded()) != Some(&lock.grant));
+        }
+        let (number, tree) =
+            (self.find_number(&change.into())?, self.read_tree("", self.get_last_number()));
+        let describe_version = |version: &Version| {
+            let other_heads = tree[version.path.get_folded()]
+                .iter()
+                .map(|head| head.id)
+                .filter(|id| *id != version.id);
+            SavedVersion {
+                version: version.clone(),
+                other_heads: other_heads.collect(),
+                number: Some(number),
+            }
+        };
+        Ok(self.changes[number as usize - 1].iter().map(describe_version).collect())
+    }
+
+    pub fn add_tag(&mut self, request: TagRequest, files: Vec<(FilePath, VersionId)>) {
+        let convert = |(path, id): (FilePath, VersionId)| {
+            let Version { path, id, hash, size, storage_key, purged, attributes, .. } =
+                self.find_version(&path, id).unwrap();
+            api::TagEntry { path, id, hash: hash.unwrap(), size, storage_key, purged, attributes }
+        };
+        let entries = Vec::from_iter(files.into_iter().map(convert));
+        let tag = serde_json::json!({
+            "name": self.tags.len().to_string(), "prefix": request.prefix,
+            "manifest": ContentHash::default(), "entry_count": entries.len(),
+            "is_partial": !request.includes.is_empty(), "author": "", "message": "", "site": "a",
+            "time": create_time(0),
+        });
+        let reply =
+            serde_json::json!({"entries": entries, "tag": tag, "includes": request.includes});
+        self.tags.push(serde_json::from_value(reply).unwrap());
+    }
+
     fn check_unlocked(&self, user: &str, has_path: impl Fn(&str) -> bool) -> Result<()> {
         let is_blocking =
-            |lock: &&Lock| !lock.shared && *lock.user != *user && has_path(lock.path.as_str());
+            |lock: &&Lock| !lock.shared && *lock.user != *user && has_path(lock.path.get_folded());
         let locks = Vec::from_iter(self.locks.iter().filter(is_blocking).cloned());
         if locks.is_empty() {
             Ok(())
@@ -164,7 +234,9 @@ impl MemoryCluster<'_> {
     /// A kill may come before the request, or before its reply.
     fn change_store<T>(&self, change: impl FnOnce(&mut Store) -> Result<T>) -> Result<T> {
         self.files.injector.start_action()?;
-        let result = change(&mut self.store.borrow_mut());
+        let store = &mut *self.store.borrow_mut();
+        let result = change(store);
+        store.late_save.take().into_iter().for_each(|save| save(store));
         self.files.injector.start_action().and(result)
     }
 
@@ -208,7 +280,12 @@ impl Cluster for MemoryCluster<'_> {
 
     async fn get_log(&self, path: &FilePath, limit: Option<usize>) -> Result<Vec<Version>> {
         let store = self.store.borrow();
-        let versions = store.changes.iter().flatten().rev().filter(|version| version.path == *path);
+        let versions = store
+            .changes
+            .iter()
+            .flatten()
+            .rev()
+            .filter(|version| version.path.get_folded() == path.get_folded());
         Ok(versions.take(limit.unwrap_or(usize::MAX)).cloned().collect())
     }
 
@@ -242,7 +319,7 @@ impl Cluster for MemoryCluster<'_> {
         let versions = Vec::from_iter(
             store.changes[number as usize - 1]
                 .iter()
-                .filter(|version| version.path.as_str().starts_with(prefix)),
+                .filter(|version| version.path.get_folded().starts_with(prefix)),
         );
         let Some(&&Version { change: id, time, ref author, ref message, ref site, .. }) =
             versions.first()
@@ -300,8 +377,8 @@ impl Cluster for MemoryCluster<'_> {
         Ok(self
             .store
             .borrow()
-            .read_tree(path.as_str(), number)
-            .remove(path.as_str())
+            .read_tree(path.get_folded(), number)
+            .remove(path.get_folded())
             .unwrap_or_default())
     }
 
@@ -314,8 +391,9 @@ impl Cluster for MemoryCluster<'_> {
         let store = self.store.borrow();
         let trees = [from, to].map(|number| store.read_tree(prefix, number));
         let compare_file = |ListedFile { path, .. }| {
-            let [from, to] =
-                trees.each_ref().map(|tree| tree.get(path.as_str()).cloned().unwrap_or_default());
+            let [from, to] = trees
+                .each_ref()
+                .map(|tree| tree.get(path.get_folded()).cloned().unwrap_or_default());
             (from != to).then_some(FileDifference { path, from, to })
         };
         Ok(store.list_files(prefix, from.max(to)).into_iter().filter_map(compare_file).collect())
@@ -329,8 +407,10 @@ impl Cluster for MemoryCluster<'_> {
         Ok(None)
     }
 
-    async fn get_tag_under(&self, _name: &str, _prefix: &str) -> Result<Tag> {
-        create_not_found()
+    async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag> {
+        let mut tag = self.store.borrow().tags[name.parse::<usize>().unwrap()].clone();
+        tag.entries.retain(|entry| entry.path.get_folded().starts_with(prefix));
+        Ok(tag)
     }
 
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes> {
@@ -373,46 +453,19 @@ impl Cluster for MemoryCluster<'_> {
 
     async fn save_change(
         &self,
-        mut request: SaveRequest,
+        request: SaveRequest,
         options: &CommitOptions,
         _upload_bytes: u64,
     ) -> Result<Vec<SavedVersion>> {
         assert!(!options.is_forced, "no user forces a save, and no outcome is unknown");
-        // Messages are unique, and unlike idempotency keys they depend only on the seed.
-        let ids = Vec::from_iter(request.entries.iter().map(|entry| (&entry.path, &entry.parents)));
-        let change =
-            ChangeId::from(blake3::hash(format!("{} {ids:?}", request.message).as_bytes()));
-        let mut paths = Vec::from_iter(request.entries.iter().map(|entry| entry.path.to_string()));
-        paths.sort();
-        self.change_store(|store| {
-            if store.find_number(&change.into()).is_err() {
-                store.check_unlocked(self.user, |path| paths.iter().any(|saved| saved == path))?;
-                let create_version = |entry: SaveEntry| {
-                    let index = paths.binary_search(&entry.path.to_string()).unwrap();
-                    store.create_version(entry, (change, index), (self.user, &request.message))
-                };
-                let versions =
-                    request.entries.drain(..).map(create_version).collect::<Result<_>>()?;
-                store.changes.push(versions);
-                store.locks.retain(|lock| {
-                    options.releases.get(lock.path.get_folded()) != Some(&lock.grant)
-                });
-            }
-            let (number, tree) =
-                (store.find_number(&change.into())?, store.read_tree("", store.get_last_number()));
-            let describe_version = |version: &Version| {
-                let other_heads = tree[version.path.as_str()]
-                    .iter()
-                    .map(|head| head.id)
-                    .filter(|id| *id != version.id);
-                SavedVersion {
-                    version: version.clone(),
-                    other_heads: other_heads.collect(),
-                    number: Some(number),
-                }
-            };
-            Ok(store.changes[number as usize - 1].iter().map(describe_version).collect())
-        })
+        let (user, releases) = (self.user.to_owned(), options.releases.clone());
+        let mut save = Some(move |store: &mut Store| store.apply_save(&user, request, &releases));
+        let result = self.change_store(|store| save.take().unwrap()(store));
+        let mut store = self.store.borrow_mut();
+        if let Some(save) = save.filter(|_| store.delays_saves) {
+            store.late_save = Some(Box::new(|store| drop(save(store))));
+        }
+        result
     }
 
     async fn acquire_locks_once(
@@ -424,12 +477,13 @@ impl Cluster for MemoryCluster<'_> {
             if let Some(reply) = store.grants.get(idempotency_key) {
                 return Ok(*reply);
             }
-            let has_path = |path: &str| request.paths.iter().any(|requested| requested == path);
+            let has_path =
+                |path: &str| request.paths.iter().any(|requested| fold_path(requested) == path);
             store.check_unlocked(self.user, |path| !request.shared && has_path(path))?;
             store.locks.retain(|lock| {
                 !(*lock.user == *self.user
                     && lock.shared == request.shared
-                    && has_path(lock.path.as_str()))
+                    && has_path(lock.path.get_folded()))
             });
 
             let (grant, number) = (
@@ -454,10 +508,9 @@ impl Cluster for MemoryCluster<'_> {
     async fn release_locks(&self, request: &ReleaseRequest) -> Result<EndedLocksReply> {
         self.change_store(|store| {
             let is_named = |lock: &mut Lock| {
-                request
-                    .locks
-                    .iter()
-                    .any(|named| (&*named.path, named.grant) == (lock.path.as_str(), lock.grant))
+                request.locks.iter().any(|named| {
+                    (&*fold_path(&named.path), named.grant) == (lock.path.get_folded(), lock.grant)
+                })
             };
             Ok(EndedLocksReply {
                 ended_count: store.locks.extract_if(.., is_named).count(),
@@ -483,7 +536,7 @@ impl Cluster for MemoryCluster<'_> {
             .borrow()
             .locks
             .iter()
-            .filter(|lock| !broken && lock.path.as_str().starts_with(prefix))
+            .filter(|lock| !broken && lock.path.get_folded().starts_with(prefix))
             .cloned()
             .collect())
     }

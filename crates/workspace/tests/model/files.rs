@@ -1,7 +1,8 @@
-//! Working files and a state in memory. Names are in lower case.
+//! Working files, whose names are case-sensitive, and a state in memory.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
+use std::mem::take;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use deltastore_workspace::{
     StateFile, WorkingCopy,
 };
 use parking_lot::Mutex;
+use tempfile::TempDir;
 
 use crate::faults::{Injector, create_error};
 
@@ -68,15 +70,24 @@ impl Tree {
 
 pub struct MemoryFiles {
     root: PathBuf,
+    /// The detector of stale edits reads real files, so it gets copies there.
+    directory: Option<TempDir>,
     pub injector: Arc<Injector>,
     tree: Mutex<Tree>,
     state: Mutex<Vec<u8>>,
 }
 
 impl MemoryFiles {
-    pub fn new(name: &str) -> Self {
-        let root = Path::new("/nonexistent").join(name);
-        Self { root, injector: Arc::default(), tree: Mutex::default(), state: Mutex::default() }
+    pub fn new(name: &str, detects_stale_edits: bool) -> Self {
+        let directory = detects_stale_edits.then(|| TempDir::new().unwrap());
+        let root = directory.as_ref().map_or(Path::new("/nonexistent"), TempDir::path).join(name);
+        Self {
+            root,
+            directory,
+            injector: Arc::default(),
+            tree: Mutex::default(),
+            state: Mutex::default(),
+        }
     }
 
     pub fn read_contents(&self) -> Contents {
@@ -88,8 +99,12 @@ impl MemoryFiles {
             .collect()
     }
 
+    pub fn read_folded_contents(&self) -> Contents {
+        self.read_contents().into_iter().map(|(path, text)| (path.to_lowercase(), text)).collect()
+    }
+
     pub fn is_read_only(&self, path: &str) -> bool {
-        self.tree.lock().read_only_paths.contains(path)
+        self.tree.lock().read_only_paths.iter().any(|other| other.eq_ignore_ascii_case(path))
     }
 
     /// Writes a file as an editor does.
@@ -133,6 +148,14 @@ impl StateFile for MemoryFiles {
 impl WorkingCopy for MemoryFiles {
     fn get_root(&self) -> &Path {
         &self.root
+    }
+
+    fn get_path(&self, location: &str) -> PathBuf {
+        let (Some(directory), Ok(text)) = (&self.directory, self.read_text(location)) else {
+            return self.root.join(location);
+        };
+        let path = directory.path().join(location.replace('/', "_"));
+        std::fs::write(&path, text).map(|()| path).unwrap()
     }
 
     fn list_directory(&self, location: &str) -> Result<Vec<Entry>> {
@@ -227,10 +250,19 @@ impl WorkingCopy for MemoryFiles {
     }
 
     fn respell_entries(&self, locations: &[String], name: &str) -> Result<()> {
-        assert!(
-            locations.iter().all(|location| location.ends_with(name)),
-            "no name has another case"
-        );
+        for old in locations.iter().filter(|location| location.rsplit('/').next() != Some(name)) {
+            self.injector.start_write()?;
+            let new = [&old[..old.len() - name.len()], name].concat();
+            let respell = |path: String| match path.strip_prefix(old) {
+                Some(rest) if rest.is_empty() || rest.starts_with('/') => new.clone() + rest,
+                _ => path,
+            };
+            let Tree { files, directories, read_only_paths, .. } = &mut *self.tree.lock();
+            *files = take(files).into_iter().map(|(path, file)| (respell(path), file)).collect();
+            for paths in [directories, read_only_paths] {
+                *paths = take(paths).into_iter().map(respell).collect();
+            }
+        }
         Ok(())
     }
 
@@ -276,6 +308,9 @@ impl WorkingCopy for MemoryFiles {
 
     fn write_temporary_file(&self, path: &Path, bytes: &[u8]) -> Result<()> {
         self.injector.start_write()?;
+        if path.iter().any(|segment| segment == "compared") {
+            std::fs::write(path, bytes).unwrap();
+        }
         self.tree
             .lock()
             .temporary_files

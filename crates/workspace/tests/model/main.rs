@@ -2,7 +2,8 @@
 //!
 //! Every seed checks that no content is lost, that a complete `sync` gives the tree of the heads, that
 //! no save is forced over a lock, and that lockable files never conflict. Even seeds only edit, rename
-//! and merge: there each file and each edit must survive, whatever the order of the renames.
+//! and merge: there each file and each edit must survive, whatever the order of the renames, and
+//! no file gets a second name without a conflict.
 //! `DELTASTORE_MODEL_SEEDS=100..200` runs other seeds, and prints the steps of one that fails.
 
 mod checks;
@@ -37,25 +38,36 @@ struct Model {
     users: Vec<User>,
     /// Whether users only edit, rename and merge.
     is_lossless: bool,
+    detects_stale_edits: bool,
     has_faults: bool,
+    /// The files for which a conflict was shown that involves a rename.
+    shown_renames: BTreeSet<&'static str>,
     /// The lines that the users of the main line have written.
     written_lines: BTreeSet<String>,
+    /// By user and key, the last text that a command replaced.
+    replaced_texts: BTreeMap<(&'static str, String), String>,
     steps: Vec<String>,
     /// How often each command has succeeded.
     success_counts: BTreeMap<String, usize>,
 }
 
 fn create_model(seed: u64) -> Model {
-    let store = Rc::default();
+    let (store, is_lossless) = (Rc::<RefCell<Store>>::default(), seed.is_multiple_of(2));
+    let detects_stale_edits = seed % 10 < 2;
+    // A save that arrives after its successor is a second head, even under a lock.
+    store.borrow_mut().delays_saves = seed % 4 == 1;
     let users = [("ann", 0), ("bob", 0), ("cy", 1)]
-        .map(|(name, index)| User::new(name, PREFIXES[index], &store));
+        .map(|(name, index)| User::new(name, PREFIXES[index], &store, detects_stale_edits));
     Model {
         random: StdRng::seed_from_u64(seed),
         store,
         users: users.into(),
-        is_lossless: seed.is_multiple_of(2),
+        is_lossless,
+        detects_stale_edits,
+        shown_renames: BTreeSet::new(),
         has_faults: false,
         written_lines: BTreeSet::new(),
+        replaced_texts: BTreeMap::new(),
         steps: Vec::new(),
         success_counts: BTreeMap::new(),
     }

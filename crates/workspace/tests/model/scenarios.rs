@@ -13,10 +13,10 @@ const PATH: &str = "a.txt";
 /// Saves each of `texts` concurrently, `None` as a deletion. Returns a user who was shown these heads
 /// and still has their parent.
 async fn create_conflict(texts: [Option<&str>; 2]) -> (Model, User) {
-    let mut model = create_model(1);
+    let mut model = create_model(3);
     model.create_project().await;
     model.has_faults = false;
-    let observer = User::new("dee", PREFIXES[0], &model.store);
+    let observer = User::new("dee", PREFIXES[0], &model.store, false);
     model.sync_files(&observer, SyncOptions::default()).await;
     for (user, text) in model.users.clone().iter().zip(texts) {
         if let Some(text) = text {
@@ -81,11 +81,11 @@ async fn resolve_with_a_purged_ancestor_writes_conflict_markers() {
 
 #[tokio::test]
 async fn resolve_of_three_heads_does_not_drop_the_undoing_of_a_shared_edit() {
-    let mut model = create_model(1);
+    let mut model = create_model(3);
     model.create_project().await;
     model.has_faults = false;
     let [ann, bob] = [0, 1].map(|index| model.users[index].clone());
-    let dee = User::new("dee", PREFIXES[0], &model.store);
+    let dee = User::new("dee", PREFIXES[0], &model.store, false);
     let save_edit = async |model: &mut Model, user: &User, old: &str, new: &str| {
         user.files.write_file(PATH, user.files.read_contents()[PATH].replace(old, new));
         model.save_files(user, Selection::select_all(), false).await;
@@ -119,7 +119,7 @@ async fn resolve_merges_edits_of_two_concurrent_merges() {
 
 #[tokio::test]
 async fn an_edited_file_that_replaces_another_keeps_its_copy_source() {
-    let mut model = create_model(1);
+    let mut model = create_model(3);
     model.create_project().await;
     model.has_faults = false;
     let user = model.users[0].clone();

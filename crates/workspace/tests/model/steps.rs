@@ -27,7 +27,8 @@ impl Model {
     }
 
     fn choose_name(&mut self, identity: &str) -> String {
-        self.choose_item(&["", "x", "art/", "art/x"]).to_owned() + identity
+        self.choose_item(&["", "x", "art/", "art/x", "", "x", "art/", "X", "Art/"]).to_owned()
+            + identity
     }
 
     /// Runs a command under a random fault and checks its `effect`. Returns its result if it has one.
@@ -54,6 +55,10 @@ impl Model {
         user.run_command(Fault::KillAfter(self.random.random_range(0..8)), async |_, _| Ok(()))
             .await;
         self.check_effect(user, &before, effect, fault);
+        let after = user.files.read_folded_contents();
+        let replaced =
+            before.contents.into_iter().filter(|(key, text)| after.get(key) != Some(text));
+        self.replaced_texts.extend(replaced.map(|(key, text)| ((user.name, key), text)));
         let result = result?.ok()?;
         *self.success_counts.entry(description.split(' ').next()?.into()).or_default() += 1;
         Some(result)
@@ -64,7 +69,11 @@ impl Model {
         for user in [&ann, &cy] {
             user.files.write_file(LOCKABLE_FILE, "*.map".into());
             for identity in IDENTITIES {
-                user.files.write_file(identity, format!("{identity}\n1\n2\n3\n4\n5\n6\n"));
+                let text = format!("{identity}\n1\n2\n3\n4\n5\n6\n");
+                // The detector takes an edit of most of a file for a rewrite.
+                let numbers = (1000..1300).filter(|_| self.detects_stale_edits);
+                let padding = String::from_iter(numbers.map(|number| format!("{number} ")));
+                user.files.write_file(identity, text.replace('6', &(padding + "6")));
             }
             self.save_files(user, Selection::select_all(), false).await;
         }
@@ -76,17 +85,24 @@ impl Model {
         let options = SaveOptions {
             message: self.create_unique_text(),
             keeps_open,
-            on_stale: StalePolicy::Trust,
+            on_stale: match self.detects_stale_edits && self.has_faults {
+                true => StalePolicy::Ask,
+                false => StalePolicy::Trust,
+            },
             ..Default::default()
         };
         let description =
             (format!("save {selection:?} keeps_open={keeps_open}"), Effect::KeepsFiles);
+        let before = user.get_status();
         let report = self
             .run_command(user, description, async |workspace, depot| {
                 commands::save_files(workspace, depot, &selection, &options).await
             })
             .await;
-        if let Some(report) = report.filter(|_| selection == Selection::select_all()) {
+        let Some(report) = report else { return };
+        self.check_stale_edits(&before, &report);
+        self.record_conflicts(&report.conflicts);
+        if selection.is_all() {
             self.check_save(user, &report);
         }
     }
@@ -98,6 +114,7 @@ impl Model {
             commands::sync_files(workspace, depot, &Selection::select_all(), &options).await
         };
         if let Some(report) = self.run_command(user, description, sync).await {
+            self.record_conflicts(&report.conflicts);
             self.check_sync(user, &options, &report);
         }
     }
@@ -118,9 +135,24 @@ impl Model {
                 return;
             }
         }
-        let Some(text) = user.files.read_contents().remove(path) else { return };
-
+        let mut files = user.files.read_contents().into_iter();
+        let Some((path, mut text)) = files.find(|(other, _)| other.eq_ignore_ascii_case(path))
+        else {
+            return;
+        };
+        let path = &path;
+        let loaded = self.replaced_texts.remove(&(user.name, path.to_lowercase()));
+        if self.detects_stale_edits && !self.is_lossless {
+            // The editor still has the text that a command replaced.
+            text = loaded.unwrap_or(text);
+        }
         let (mut lines, line) = (Vec::from_iter(text.lines()), self.create_unique_text());
+        // A short edit gives the detector no evidence.
+        let line = if self.detects_stale_edits {
+            (0..20).fold(line, |line, _| line + &self.create_unique_text())
+        } else {
+            line
+        };
         lines.insert(self.random.random_range(1..=lines.len()), &line);
         user.files.write_file(path, lines.join("\n") + "\n");
         self.steps.push(format!("{}: write {line} to {path}", user.name));
@@ -144,12 +176,15 @@ impl Model {
 
     /// Does what the hint of `conflict` says, and never chooses a deletion.
     pub async fn resolve_conflict(&mut self, user: &User, conflict: &Conflict) {
+        self.record_conflicts(std::slice::from_ref(conflict));
         // Saving a rename adds a deletion to the heads of its old path, which outdates the hint.
         let has_deletion = |conflict: &Conflict| conflict.heads.iter().any(|head| head.deleted);
         let shown = user.get_status().conflicts;
         if self.is_lossless
             && !has_deletion(conflict)
-            && shown.iter().any(|shown| shown.path == conflict.path && has_deletion(shown))
+            && shown
+                .iter()
+                .any(|shown| shown.get_key() == conflict.get_key() && has_deletion(shown))
         {
             return;
         }
@@ -162,7 +197,7 @@ impl Model {
         let content_ids = Vec::from_iter(
             conflict.heads.iter().filter(|head| !head.deleted).map(|head| head.id.to_string()),
         );
-        let is_absent = !user.files.read_contents().contains_key(&conflict.path)
+        let is_absent = !user.files.read_folded_contents().contains_key(&conflict.get_key())
             && content_ids.len() < conflict.heads.len();
         if !content_ids.is_empty()
             && ((is_absent
@@ -223,7 +258,7 @@ impl Model {
             .store
             .borrow()
             .read_tree(user.prefix, number.min(last_number))
-            .get(&format!("{}{name}", user.prefix))
+            .get(&format!("{}{name}", user.prefix).to_lowercase())
             .map(|heads| heads[0].id.to_string());
         let command = self.choose_item(&[
             "rm",
@@ -272,12 +307,32 @@ impl Model {
         self.run_command(user, (description, effect), run).await;
     }
 
+    async fn create_tag(&mut self, user: &User) {
+        let read_tag = async |workspace: &mut Workspace, _: &Depot<'_>| {
+            Ok((commands::create_tag_request(workspace)?, commands::list_versions(workspace)?))
+        };
+        let tag = self.run_command(user, ("tag".into(), Effect::KeepsFiles), read_tag).await;
+        if let Some((request, files)) = tag {
+            self.store.borrow_mut().add_tag(request, files);
+            self.check_tag(user);
+        }
+    }
+
     async fn sync_randomly(&mut self, user: &User) {
         let number = self.random.random_range(2..=self.store.borrow().get_last_number());
         let mut options = SyncOptions::default();
         match self.random.random_range(0..12) {
             0 if !self.is_lossless => options.target = SyncTarget::Change(number.into()),
             1 if !self.is_lossless => options.is_exact = true,
+            3 | 4 if !self.is_lossless => {
+                let tag_count = self.store.borrow().tags.len();
+                let index = self.random.random_range(0..=tag_count);
+                if index == tag_count {
+                    return self.create_tag(user).await;
+                }
+                options.target = SyncTarget::Tag(index.to_string());
+                options.is_exact = self.random.random_bool(0.3);
+            }
             2 => {
                 options.included = Some(Selection::new(self.choose_item(&[&["art"][..], &[], &[]])))
             }
@@ -329,6 +384,7 @@ impl Model {
             71..76 => self.run_lock_command(user, path).await,
             76..78 => {
                 let diff = async |workspace: &mut Workspace, depot: &Depot<'_>| {
+                    commands::fetch_status(workspace, depot, &Selection::select_all()).await?;
                     commands::list_unsaved_differences(workspace, depot, &Selection::select_all())
                         .await
                         .map(drop)

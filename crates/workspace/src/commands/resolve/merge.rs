@@ -62,6 +62,9 @@ pub async fn merge_heads(
     key: &str,
     heads: &[&Head],
 ) -> Result<Option<MergedHeads>> {
+    let Some(ours) = read_text(depot, &heads[0].path, heads[0].base).await? else {
+        return Ok(None);
+    };
     let ancestors = Ancestors::fetch(depot, key, heads).await?;
     let (ids, mut bases) = (Vec::from_iter(heads.iter().map(|head| head.base.id)), Vec::new());
     for index in 1..ids.len() {
@@ -70,9 +73,6 @@ pub async fn merge_heads(
     if bases.iter().all(Option::is_none) {
         return Ok(None);
     }
-    let Some(ours) = read_text(depot, &heads[0].path, heads[0].base).await? else {
-        return Ok(None);
-    };
     let mut others = Vec::new();
     for (head, base) in heads[1..].iter().zip(bases) {
         let Some(theirs) = read_text(depot, &head.path, head.base).await? else { return Ok(None) };

@@ -119,18 +119,17 @@ pub async fn report_saved_renames(
 pub fn plan_kept_renames(state: &State, selection: &Selection) -> Result<Vec<PendingEntry>> {
     let mut entries = Vec::new();
     for (key, file) in state.get_or_default(setting::CONCURRENT_DELETIONS)? {
-        if selection.contains(&key) && !file.new_paths.is_empty() && !has_content(&file.heads) {
+        // The save of another file at that path merges the deletions too.
+        let recorded = state.find_file(&key, "")?;
+        let is_deleted = !has_content(&file.heads) && !recorded.is_tracked();
+        if selection.contains(&key) && !file.new_paths.is_empty() && is_deleted {
             entries.push(PendingEntry {
                 path: file.heads[0].path.clone(),
                 parents: file.heads.iter().map(|head| head.base.id).collect(),
                 value: None,
                 origin: None,
                 is_copy: false,
-                base_id: state
-                    .find_file(&key, "")?
-                    .base
-                    .filter(|b| b.value.is_none())
-                    .map(|b| b.id),
+                base_id: recorded.get_base_id(),
                 local: None,
             });
         }
