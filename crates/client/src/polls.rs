@@ -13,7 +13,7 @@ use hyper::Method;
 use crate::catalog::get_prefix_route;
 use crate::client::check_result_count;
 use crate::transport::Request;
-use crate::{Changes, Client, DepotPosition, Result, ignore_error};
+use crate::{Changes, Client, DepotPosition, Result, Version, ignore_error};
 
 /// A `PollReply` with every page of its feeds.
 #[derive(Clone, Debug)]
@@ -26,6 +26,8 @@ pub struct DepotState {
     pub numbered: Vec<ChangeId>,
     /// `None` means that the prefix of that feed must be listed again.
     pub feeds: Vec<Option<Changes>>,
+    /// The heads of the first of `paths`. For the others, and for `None`, use `Client::get_heads`.
+    pub heads: Vec<Option<Vec<Version>>>,
 }
 
 fn list_change_ids(files: &[api::FileDocument]) -> impl Iterator<Item = ChangeId> {
@@ -38,7 +40,8 @@ impl Client {
         let mut first = request.clone();
         first.unnumbered.truncate(BATCH_ENTRY_COUNT_MAX);
         first.feeds.truncate(POLL_FEED_COUNT_MAX);
-        let PollReply { identity, continuity, position, mut numbered, feeds, .. } =
+        first.paths.truncate(POLL_FEED_COUNT_MAX);
+        let PollReply { identity, continuity, position, mut numbered, feeds, heads } =
             self.send_poll(&first).await?;
         check_result_count(feeds.len(), first.feeds.len())?;
         let first_ids = feeds.iter().flatten().flat_map(|page| list_change_ids(&page.files));
@@ -67,7 +70,7 @@ impl Client {
         for ids in Vec::from_iter(ids).chunks(BATCH_ENTRY_COUNT_MAX) {
             numbered.extend(self.send_poll(&create_request(ids)).await?.numbered);
         }
-        Ok(DepotState { identity, continuity, position, numbered, feeds })
+        Ok(DepotState { identity, continuity, position, numbered, feeds, heads })
     }
 
     async fn send_poll(&self, body: &PollRequest) -> Result<PollReply> {

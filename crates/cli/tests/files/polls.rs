@@ -23,9 +23,11 @@ async fn poll_returns_the_changed_files_their_numbers_and_the_continuity_of_the_
     let mut feeds = vec![feed; 70];
     feeds[0].cursor = "invalid".into();
     let (prefix, position) = ("art/".into(), Some(first.clone()));
-    let mut request = PollRequest { prefix, position, feeds, ..Default::default() };
+    let paths = vec!["art/a".into(), "art/absent".into()];
+    let mut request = PollRequest { prefix, position, feeds, paths, ..Default::default() };
     let state = client.poll_depot(&request).await.unwrap();
     assert_eq!((state.continuity, state.position), (Continuity::Intact, Some(second)));
+    assert_eq!(state.heads, [Some(listing.files[0].heads.clone()), Some(Vec::new())]);
     assert!(state.feeds[0].is_none());
     for changes in &state.feeds[1..] {
         let [file] = &changes.as_ref().unwrap().files[..] else { panic!("{changes:?}") };

@@ -84,12 +84,11 @@ pub async fn update_files(
     let included = &options.included.clone().map_or_else(|| workspace.state.get_included(), Ok)?;
     let request =
         TargetRequest { selection, included, target: &options.target, needs_all_files: false };
-    let (target, inherited) = futures::try_join!(
-        fetch_target(&workspace.state, depot, &request),
-        depot.fetch_inherited_files(included)
-    )?;
+    let target = fetch_target(&workspace.state, depot, &request).await?;
+    let known = workspace.state.get_or_default(setting::INHERITED_PATTERNS)?;
+    let inherited = depot.fetch_inherited_files(included, &target.inherited_heads, &known).await?;
     let mut update = Update::default();
-    if inherited != workspace.state.get_or_default(setting::INHERITED_PATTERNS)? {
+    if inherited != known {
         update.put_setting(setting::INHERITED_PATTERNS, &inherited);
     }
     let is_restored = target.is_restored;

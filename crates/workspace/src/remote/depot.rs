@@ -5,11 +5,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use deltastore_client::{Result, TEXT_BYTES_MAX, VersionReference, ignore_error, is_text};
-use deltastore_model::{ChangeId, ErrorCode, FilePath, VersionId, fold_path};
+use deltastore_client::{Result, TEXT_BYTES_MAX, Version, VersionReference, ignore_error, is_text};
+use deltastore_model::{ChangeId, ContentHash, ErrorCode, FilePath, VersionId, fold_path};
 
 use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
-use crate::paths::{list_directories, spell_key};
+use crate::paths::{list_directories, spell_key, split_path};
 use crate::prefix::Prefix;
 use crate::remote::rights::Rights;
 use crate::remote::{Cluster, map_concurrently};
@@ -83,46 +83,62 @@ impl<'a> Depot<'a> {
         Ok(Some(self.cluster.read_bytes(version).await?).filter(|bytes| is_text(bytes)))
     }
 
-    /// Returns the ignore and lockable files above the prefix and above the `included` directories.
+    /// Returns the paths of the ignore and lockable files above the prefix and above the `included`
+    /// directories, each directory before those below it.
+    pub(crate) fn list_inherited_paths(&self, included: &Selection) -> Vec<String> {
+        let prefix = fold_path(self.prefix.as_str());
+        let roots = Vec::from_iter(included.list_roots().map(|root| format!("{prefix}{root}")));
+        let directories: BTreeSet<_> =
+            roots.iter().flat_map(|root| list_directories(root.trim_end_matches('/'))).collect();
+        let list_paths = |directory| {
+            [LOCKABLE_FILE, IGNORE_FILE].map(|name| spell_key(&format!("{directory}/{name}")))
+        };
+        directories.into_iter().flat_map(list_paths).collect()
+    }
+
+    /// Returns the newest head of each readable file of `list_inherited_paths`. `polled_heads` is the
+    /// reply to a poll of those paths, and a content that `known` has is not read again.
     pub(crate) async fn fetch_inherited_files(
         &self,
         included: &Selection,
+        polled_heads: &[Option<Vec<Version>>],
+        known: &InheritedFiles,
     ) -> Result<InheritedFiles> {
-        let prefix = fold_path(self.prefix.as_str());
-        let roots = Vec::from_iter(included.list_roots().map(|root| format!("{prefix}{root}")));
-        let directories =
-            roots.iter().flat_map(|root| list_directories(root.trim_end_matches('/'))).collect();
-        let (lockable_files, ignore_files) = futures::try_join!(
-            fetch_pattern_files(self, &directories, LOCKABLE_FILE),
-            fetch_pattern_files(self, &directories, IGNORE_FILE),
-        )?;
-        Ok(InheritedFiles { lockable_files, ignore_files })
-    }
-}
-
-/// Returns the newest head of each readable file `name` in `directories`.
-async fn fetch_pattern_files(
-    depot: &Depot<'_>,
-    directories: &BTreeSet<&str>,
-    name: &str,
-) -> Result<Vec<PatternFile>> {
-    let fetch_file = async |directory: &&str| {
-        let prefix = format!("{directory}/");
-        let heads = depot
-            .cluster
-            .get_heads(&FilePath::parse(&spell_key(&format!("{prefix}{name}")))?)
-            .await;
-        let heads = ignore_error(heads, ErrorCode::Forbidden)?.unwrap_or_default();
-        let newest = heads.iter().max_by_key(|head| (!head.deleted, head.time));
-        match newest.and_then(VersionReference::from_version) {
-            Some(version) if version.content.size <= PATTERN_FILE_BYTES_MAX => {
-                Ok(Some(PatternFile {
-                    prefix,
-                    content: depot.cluster.read_bytes(&version).await?.into(),
-                }))
+        let fetch_file = async |(index, path): (usize, &String)| {
+            let heads = match polled_heads.get(index) {
+                Some(Some(heads)) => heads.clone(),
+                _ => {
+                    let heads = self.cluster.get_heads(&FilePath::parse(path)?).await;
+                    ignore_error(heads, ErrorCode::Forbidden)?.unwrap_or_default()
+                }
+            };
+            let newest = heads.iter().max_by_key(|head| (!head.deleted, head.time));
+            let version = newest.and_then(VersionReference::from_version);
+            let Some(version) =
+                version.filter(|version| version.content.size <= PATTERN_FILE_BYTES_MAX)
+            else {
+                return Ok(None);
+            };
+            let mut files = known.lockable_files.iter().chain(&known.ignore_files);
+            let content = match files
+                .find(|file| ContentHash::compute(&file.content) == version.content.hash)
+            {
+                Some(file) => file.content.clone(),
+                None => self.cluster.read_bytes(&version).await?.into(),
+            };
+            let (directory, name) = split_path(path);
+            let file = PatternFile { prefix: format!("{}/", fold_path(directory)), content };
+            Ok(Some((name == LOCKABLE_FILE, file)))
+        };
+        let (paths, mut inherited) =
+            (self.list_inherited_paths(included), InheritedFiles::default());
+        let files = map_concurrently(paths.iter().enumerate(), fetch_file).await?;
+        for (is_lockable, file) in files.into_iter().flatten() {
+            match is_lockable {
+                true => inherited.lockable_files.push(file),
+                false => inherited.ignore_files.push(file),
             }
-            _ => Ok(None),
         }
-    };
-    Ok(map_concurrently(directories, fetch_file).await?.into_iter().flatten().collect())
+        Ok(inherited)
+    }
 }

@@ -262,6 +262,7 @@ impl Cluster for MemoryCluster<'_> {
             position: Some(create_position(store.get_last_number())),
             numbered: store.changes.iter().map(|versions| versions[0].change).collect(),
             feeds: request.feeds.iter().map(read_feed).collect(),
+            heads: Vec::new(),
         })
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use deltastore_client::{ChangeSelector, DepotPosition, DepotState, Error, Result, Tag};
+use deltastore_client::{ChangeSelector, DepotPosition, DepotState, Error, Result, Tag, Version};
 use deltastore_model::api::{Continuity, FeedPosition, PollRequest};
 use deltastore_model::{ChangeId, ErrorCode, fold_path};
 use futures::future::try_join_all;
@@ -86,6 +86,8 @@ pub struct Target {
     pub incomplete_change: Option<u64>,
     /// Whether the log no longer has the position that the last sync saw.
     pub is_restored: bool,
+    /// The `heads` of a poll of `Depot::list_inherited_paths`.
+    pub inherited_heads: Vec<Option<Vec<Version>>>,
 }
 
 fn create_poll(
@@ -152,8 +154,10 @@ pub async fn fetch_target(
         None => create_poll(depot, known.position.clone(), &[], &[]),
     };
     poll.unnumbered = known.unnumbered.clone();
-    let (polled, resolved) =
+    poll.paths = depot.list_inherited_paths(included);
+    let (mut polled, resolved) =
         futures::try_join!(depot.cluster.poll_depot(&poll), resolve_target(depot, request))?;
+    let inherited_heads = std::mem::take(&mut polled.heads);
     let (readable, is_restored) = (
         Rights::new(&depot.prefix, polled.identity.clone()).readable,
         polled.continuity == Continuity::Broken,
@@ -183,7 +187,7 @@ pub async fn fetch_target(
     let selected = selection.intersect(included);
     let is_partial = selected.intersect(&readable) != selected
         && (fetched.is_partial || !matches!(target, SyncTarget::Tag(_)));
-    Ok(Target { is_partial, readable, is_restored, ..fetched })
+    Ok(Target { is_partial, readable, is_restored, inherited_heads, ..fetched })
 }
 
 /// Returns the tree at `position`, or its difference from the checkpoint.
