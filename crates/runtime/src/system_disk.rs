@@ -177,6 +177,14 @@ impl DiskFile for SystemFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn start_read(&self, range: std::ops::Range<u64>) {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.0);
+        let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
+        // SAFETY: the descriptor is open.
+        unsafe { libc::posix_fadvise(descriptor, offset, length, libc::POSIX_FADV_WILLNEED) };
+    }
+
+    #[cfg(target_os = "linux")]
     fn start_writeback(&self, range: std::ops::Range<u64>) {
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.0);
         let (offset, length) = (range.start as i64, (range.end - range.start) as i64);

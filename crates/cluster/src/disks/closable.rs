@@ -131,6 +131,13 @@ impl DiskFile for ClosableFile {
         self.run_call(|file| file.sync())
     }
 
+    fn start_read(&self, range: Range<u64>) {
+        let _ = self.run_call(move |file| {
+            file.start_read(range);
+            Ok(())
+        });
+    }
+
     fn start_writeback(&self, range: Range<u64>) {
         let _ = self.run_call(move |file| {
             file.start_writeback(range);

@@ -20,9 +20,11 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const STALLED_JOB_COUNT_MAX: usize = 32;
 
 const YIELD_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A background read waits at most as long as it would take at this rate. With the scrubber's
-/// pauses, a disk that is never idle is still read at about 20 MB/s.
-const YIELD_BYTES_PER_MS: usize = 40_000;
+/// A disk is in use for this long after the start of a job.
+const IDLE_DELAY: Duration = Duration::from_secs(30);
+/// A background read of a disk in use first waits as long as it would take at this rate, and up to
+/// twice that while jobs run. With the scrubber's pauses, that leaves it 17 to 26 MB/s.
+const YIELD_BYTES_PER_MS: usize = 50_000;
 
 type Call = Box<dyn FnOnce() + Send>;
 
@@ -55,6 +57,8 @@ pub(crate) struct Watchdog {
     /// One element for each job that uses the disk, with its permit.
     #[new(default)]
     jobs: Mutex<Vec<Weak<Option<Arc<JobPermit>>>>>,
+    #[new(default)]
+    last_job_time: Mutex<Option<Instant>>,
 }
 
 impl Watchdog {
@@ -82,6 +86,7 @@ impl Watchdog {
             return Ok(None);
         }
         stop_yielding();
+        *self.last_job_time.lock() = Some(Instant::now());
         let (job, mut jobs) = (Arc::new(get_job_permit()), self.jobs.lock());
         jobs.retain(|job| job.strong_count() > 0);
         if self.is_stalled() {
@@ -95,12 +100,16 @@ impl Watchdog {
         Ok(Some(job))
     }
 
-    /// Delays a background read of `byte_count` until requests leave the disk idle.
+    /// Delays a background read of `byte_count`, so that a request seldom finds the disk busy.
     pub fn yield_to_requests(&self, byte_count: usize) {
-        let is_busy = || self.jobs.lock().iter().any(|job| job.strong_count() > 0);
-        let deadline =
-            Instant::now() + Duration::from_millis((byte_count / YIELD_BYTES_PER_MS) as u64);
         yield_if_background(|| {
+            let delay = Duration::from_millis((byte_count / YIELD_BYTES_PER_MS) as u64);
+            let deadline = Instant::now() + 2 * delay;
+            let last_job_time = *self.last_job_time.lock();
+            if last_job_time.is_some_and(|time| time.elapsed() < IDLE_DELAY) {
+                std::thread::sleep(delay);
+            }
+            let is_busy = || self.jobs.lock().iter().any(|job| job.strong_count() > 0);
             while is_busy() && Instant::now() < deadline {
                 std::thread::sleep(YIELD_POLL_INTERVAL.min(deadline - Instant::now()));
             }

@@ -211,6 +211,7 @@ impl ContentStore {
             let depth = chain.get_depth();
             return Err(StoreError::Corrupt(format!("the chain has no snapshot at depth={depth}")));
         }
+        self.storage.start_link_reads(&chain.entries);
         let size = chain.entries[0].header.size;
         let is_head = size > LOADED_CONTENT_BYTES_MAX || !self.caches.is_whole(size);
         chain.head = is_head.then(|| self.caches.get_whole(&chain.entries[0])).flatten();

@@ -117,6 +117,7 @@ impl ContentStore {
         if entries.iter().any(|entry| self.damage.contains(entry.id)) {
             return Ok(None);
         }
+        self.storage.start_link_reads(entries);
         let ancestors = entries[1..].iter().map(|entry| entry.get_content().hash).collect();
         match entries.iter().map(|entry| self.storage.open_body(entry)).collect() {
             // A compaction, a repair or a recovery may have moved a link. A rebuild finds out.

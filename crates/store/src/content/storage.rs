@@ -1,5 +1,6 @@
 //! The content log and its index: lookups, and appends that keep both consistent.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -13,7 +14,7 @@ use super::ContentOptions;
 use super::record::*;
 use super::replay::Update;
 use crate::index::{Index, IndexBatch, IndexOptions};
-use crate::log::{Appended, Log, SyncedAttachment};
+use crate::log::{Appended, Log, SegmentRange, SyncedAttachment};
 use crate::{Blob, Result, StoreError};
 
 pub const FILE_PREFIX: &str = "content";
@@ -34,6 +35,10 @@ pub struct Storage {
     /// Set when a record or an attachment becomes garbage.
     pub has_new_garbage: AtomicBool,
     pub read_bytes: Arc<AtomicU64>,
+    /// The links of the scrubber's current key whose attachments it has read for its rebuilds.
+    pub scrubbed_ids: Mutex<BTreeSet<ContentId>>,
+    /// Whether the log is on another disk than the index, which is then expected to rotate.
+    is_log_separate: bool,
 }
 
 impl Storage {
@@ -48,6 +53,7 @@ impl Storage {
             memtable_bytes: options.memtable_bytes,
             needs_filter: |_| true,
         };
+        let is_log_separate = !Arc::ptr_eq(&disk, &index_disk);
         let index = Index::open(index_disk, index_prefix, index_options)?;
         let log = Log::open(disk, FILE_PREFIX, options.segment_bytes, index.get_log_end())?
             .with_padding_limit(options.padding_bytes_max);
@@ -60,6 +66,8 @@ impl Storage {
             totals: Mutex::default(),
             has_new_garbage: AtomicBool::new(true),
             read_bytes: Arc::default(),
+            scrubbed_ids: Mutex::default(),
+            is_log_separate,
         };
         storage.update_index()?;
         Ok(storage)
@@ -137,6 +145,19 @@ impl Storage {
         let rows = self.index.scan(&encode_state_key(start), Some(&[CONTENT_TAG + 1]), 1)?;
         let number = rows.first().and_then(|(index_key, _)| decode_number_key(index_key));
         Ok(number.map(|number| StorageKey(number.to_be_bytes())))
+    }
+
+    /// Asks a rotating disk for the inline links of a chain at once. Read in series, each would wait
+    /// for the long reads of all other jobs.
+    pub fn start_link_reads(&self, entries: &[Entry]) {
+        let is_inline = |entry: &&Entry| entry.header.attachment.is_none();
+        if self.is_log_separate && entries.len() > 1 {
+            for entry in entries.iter().filter(is_inline) {
+                if let Ok(SegmentRange { file, offset }) = self.log.locate(entry.address) {
+                    file.start_read(offset..offset + entry.get_record_bytes());
+                }
+            }
+        }
     }
 
     /// Reads the record of `entry` whole, checks it, and returns its body.
