@@ -39,6 +39,10 @@ pub trait DiskFile: Send + Sync + 'static {
     /// After a failure, unsynced writes may be lost although they are still readable and a later
     /// call succeeds.
     fn sync(&self) -> io::Result<()>;
+    /// Returns false if a read of `range` is known to wait for the medium.
+    fn is_cached(&self, _range: std::ops::Range<u64>) -> bool {
+        true
+    }
     /// Hints that `range` will be read soon, without waiting for the medium.
     fn start_read(&self, _range: std::ops::Range<u64>) {}
     /// Hints that `range` will be synced. Promises nothing, and leaves any error to `sync`.

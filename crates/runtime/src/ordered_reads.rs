@@ -71,7 +71,7 @@ fn use_mapping(file: &File, range: Range<u64>, advise: impl FnOnce(*mut c_void, 
 }
 
 /// Returns false only if the kernel reports a page of `range` as absent.
-fn is_cached(file: &File, range: &Range<u64>) -> bool {
+pub fn is_cached(file: &File, range: &Range<u64>) -> bool {
     // SAFETY: the call has no precondition.
     let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
     let range = range.start - range.start % page_bytes..range.end;

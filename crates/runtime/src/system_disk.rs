@@ -177,6 +177,11 @@ impl DiskFile for SystemFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn is_cached(&self, range: std::ops::Range<u64>) -> bool {
+        crate::ordered_reads::is_cached(&self.0, &range)
+    }
+
+    #[cfg(target_os = "linux")]
     fn start_read(&self, range: std::ops::Range<u64>) {
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.0);
         let (offset, length) = (range.start as i64, (range.end - range.start) as i64);

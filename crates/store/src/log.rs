@@ -432,6 +432,11 @@ impl Log {
         Ok(is_in_damage || scan.get_position() == address)
     }
 
+    pub fn get_active_segment(&self) -> Result<Range<u64>> {
+        let end = self.get_end();
+        Ok(end - self.locate(end)?.offset..end)
+    }
+
     pub fn list_sealed_segments(&self) -> Vec<Range<u64>> {
         let mut ranges = self.segments.list_ranges();
         ranges.retain(|range| range.end != u64::MAX);

@@ -131,6 +131,10 @@ impl DiskFile for ClosableFile {
         self.run_call(|file| file.sync())
     }
 
+    fn is_cached(&self, range: Range<u64>) -> bool {
+        self.run_call(move |file| Ok(file.is_cached(range))).unwrap_or(true)
+    }
+
     fn start_read(&self, range: Range<u64>) {
         let _ = self.run_call(move |file| {
             file.start_read(range);

@@ -19,6 +19,10 @@ use crate::{Blob, Result, StoreError};
 const LOADED_LINK_BYTES_MAX: u64 = 32 << 10;
 /// The links of a larger content are not loaded while it is cached.
 const LOADED_CONTENT_BYTES_MAX: u64 = 4 << 20;
+/// The disk delivers a shorter link of a base so soon that an insert computes meanwhile.
+const OVERLAPPED_LINK_BYTES_MAX: u64 = 32 << 20;
+/// A longer link may not stay in the page cache until a pass needs it.
+const CACHED_LINK_BYTES_MAX: u64 = 2 << 30;
 /// What a snapshot of a whole content can exceed its size by.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 10;
 /// A read of a content may decode this multiple of its size plus `WORK_ALLOWANCE_BYTES`.
@@ -164,10 +168,32 @@ impl ContentStore {
         key: StorageKey,
         hash: ContentHash,
     ) -> Result<Option<StoredChain>> {
-        match self.use_chain(key, hash, |chain| Ok(chain.clone())) {
+        let load_chain = |chain: &StoredChain| {
+            if chain.head.is_none() {
+                self.load_cold_attachments(chain, OVERLAPPED_LINK_BYTES_MAX);
+            }
+            Ok(chain.clone())
+        };
+        match self.use_chain(key, hash, load_chain) {
             Ok(chain) => Ok((!self.has_damaged_link(&chain)).then_some(chain)),
             Err(StoreError::NotFound | StoreError::Corrupt(_)) => Ok(None),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Brings the attachments of at least `bytes_min` into the page cache, on this thread. A pass over
+    /// the chain would otherwise keep all threads of the pool waiting for the disk. Errors are left
+    /// to that pass.
+    pub(super) fn load_cold_attachments(&self, chain: &StoredChain, bytes_min: u64) {
+        for entry in &chain.entries {
+            let length = entry.header.stored_bytes;
+            if let Some(attachment) = entry.header.attachment
+                && (bytes_min..=CACHED_LINK_BYTES_MAX).contains(&length)
+                && let Ok(file) = self.storage.log.open_attachment(attachment.id)
+                && !file.is_cached(0..length)
+            {
+                let _ = self.read_checked_encoding(entry);
+            }
         }
     }
 

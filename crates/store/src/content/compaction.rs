@@ -91,8 +91,7 @@ impl ContentStore {
         if rows.is_empty() {
             return Ok(None);
         }
-        let end = log.get_end();
-        let active = end - log.locate(end)?.offset..end;
+        let active = log.get_active_segment()?;
         let sealed = log.list_sealed_segments();
         let mut candidates = Vec::new();
         for (index_key, value) in rows {
@@ -124,7 +123,7 @@ impl ContentStore {
     /// Returns the address to continue from, or `None` if the segment has no live record left.
     fn move_live_records(&self, segment: &Range<u64>, start: u64) -> Result<Option<u64>> {
         let checkpoint = self.storage.index.get_checkpoint();
-        for item in self.storage.log.scan(start..segment.end) {
+        for item in self.storage.log.scan(start..segment.end).with_long_reads() {
             match item? {
                 ScanItem::Record(record) => {
                     self.move_record(&record, segment, checkpoint)?;

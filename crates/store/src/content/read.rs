@@ -167,6 +167,7 @@ impl ContentStore {
     pub(super) fn verify_stored(&self, key: StorageKey, hash: ContentHash) -> Result<ContentInfo> {
         self.use_chain(key, hash, |chain| {
             let entry = &chain.entries[0];
+            self.load_cold_attachments(chain, 0);
             // A rebuild does not read the record's header, without which a replay loses it.
             let was_damaged = self.damage.contains(entry.id);
             if was_damaged {

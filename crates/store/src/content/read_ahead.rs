@@ -1,4 +1,4 @@
-//! Reads the links of large contents in blocks, so that a rotating disk seeks once for each block.
+//! Reads the links of large contents in blocks, which saves a read thousands of system calls.
 //!
 //! The codec reads each window head and each frame separately, from several threads. Blocks belong
 //! to one opened link, so a verification never sees bytes that an earlier operation has read.

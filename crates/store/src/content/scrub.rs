@@ -224,7 +224,6 @@ impl ContentStore {
             if !reads_contents || !(schedule.is_due(entry) || self.lacks_link(entry)?) {
                 return Ok(0);
             }
-            ignore_damage(self.load_attachments(entry))?;
             ignore_damage(self.verify_stored(entry.id.key, entry.get_content().hash))?;
             Ok(entry.header.size)
         };
@@ -236,18 +235,6 @@ impl ContentStore {
             })?;
         }
         Ok((Some(after.map_or(Position::Index(0), Position::AfterContent)), byte_count))
-    }
-
-    /// Brings the attachments of a chain into the page cache, once for all contents of its key. The
-    /// rebuild would read them on the threads that saves need, where no read can be delayed.
-    fn load_attachments(&self, entry: &Entry) -> Result<()> {
-        let mut links = Vec::new();
-        self.find_entries(entry.id.key, entry.get_content().hash, &mut links)?;
-        let mut loaded_ids = self.storage.scrubbed_ids.lock();
-        loaded_ids.retain(|id| id.key == entry.id.key);
-        links.retain(|link| link.header.attachment.is_some() && loaded_ids.insert(link.id));
-        drop(loaded_ids);
-        links.iter().try_for_each(|link| self.check_stored_bytes(link).map(drop))
     }
 
     /// Returns whether the record of `entry` is gone, or any link of its chain is lost or damaged.

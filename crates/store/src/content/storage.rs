@@ -1,6 +1,5 @@
 //! The content log and its index: lookups, and appends that keep both consistent.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -35,8 +34,6 @@ pub struct Storage {
     /// Set when a record or an attachment becomes garbage.
     pub has_new_garbage: AtomicBool,
     pub read_bytes: Arc<AtomicU64>,
-    /// The links of the scrubber's current key whose attachments it has read for its rebuilds.
-    pub scrubbed_ids: Mutex<BTreeSet<ContentId>>,
     /// Whether the log is on another disk than the index, which is then expected to rotate.
     is_log_separate: bool,
 }
@@ -66,7 +63,6 @@ impl Storage {
             totals: Mutex::default(),
             has_new_garbage: AtomicBool::new(true),
             read_bytes: Arc::default(),
-            scrubbed_ids: Mutex::default(),
             is_log_separate,
         };
         storage.update_index()?;

@@ -51,9 +51,8 @@ impl ContentStore {
 
     fn find_unsearched_segment(&self, cursor: &ErasureCursor) -> Result<Option<Range<u64>>> {
         let log = &self.storage.log;
-        let end = log.get_end();
-        let active = end - log.locate(end)?.offset..end;
-        let mut segments = log.list_sealed_segments().into_iter().chain([active]);
+        let mut segments =
+            log.list_sealed_segments().into_iter().chain([log.get_active_segment()?]);
         let next = segments.find(|segment| cursor.address < segment.end);
         Ok(next.filter(|segment| segment.start.max(cursor.address) < cursor.tombstone_address))
     }
@@ -61,7 +60,7 @@ impl ContentStore {
     /// Advances the cursor in `segment`, or starts its compaction. Damaged bytes may be any content's.
     fn search_segment(&self, compaction: &mut Compaction, segment: Range<u64>) -> Result<()> {
         let (log, start) = (&self.storage.log, compaction.erasure.address.max(segment.start));
-        for item in log.scan(start..segment.end) {
+        for item in log.scan(start..segment.end).with_long_reads() {
             let record = match item? {
                 ScanItem::Record(record) => Some(record),
                 ScanItem::Damage(_) => None,
