@@ -10,6 +10,7 @@ from cluster import build_target, compute_hash, wait_until
 from operations import (
     MIB,
     create_user,
+    get_reference,
     open_dev,
     read_batch,
     run_cli,
@@ -108,6 +109,11 @@ async def test_purge_erases_shared_contents_from_every_file_and_harms_no_other(t
         assert (first["author"], second["hashes"]) == (leaks[0]["author"], [copy["hash"]])
         assert (await run_cli(admin, "verify"))["failures"] == []
         (await admin.send_save("PUT", "other/large", **source)).check_error(410, "purged")
+        purged_frame = (
+            {"path": "game/small", "hash": leaks[0]["hash"]},
+            b"refused before it is read",
+        )
+        assert (await stage_contents(admin, [purged_frame]))[0]["failure"]["error"] == "purged"
         again = ("put", tmp_path / "cached", "archive/large", "--parent", copy["id"])
         assert (await run_cli(admin, *again, expected_status=1))["error"] == "purged"
         await wait_until_erased(cluster, 2)
@@ -189,3 +195,23 @@ async def test_status_counts_the_bytes_of_an_abandoned_save():
             return None if 20_000 <= unnamed_bytes < 21_000 else f"{unnamed_bytes=}"
 
         await wait_until(find_problem)
+
+
+async def test_node_refuses_a_new_file_under_a_full_storage_key(tmp_path):
+    async with open_dev("--set", f"limits.storage_key_bytes_max={MIB}") as cluster:
+        admin, content = cluster.nodes[0].client, Random(4).randbytes(MIB - 20_000)
+        first = await admin.save_file("game/shot_v1.bin", content)
+        header = {"path": "game/other", "base": {"version": get_reference(first)}}
+        frame = (header | {"hash": compute_hash(filler := Random(5).randbytes(30_000))}, filler)
+        for _ in range(2):
+            assert "receipt" in (await stage_contents(admin, [frame]))[0]
+        (result,) = await stage_contents(admin, [(header, b"other")])
+        assert result["failure"]["error"] == "too_large"
+
+        await run_cli(admin, "clone", "game", tmp_path / "workspace")
+        (tmp_path / "workspace/copy.bin").write_bytes(content)
+        (tmp_path / "workspace/shot_v2.bin").write_bytes(content + b"edit")
+        await run_cli(admin, "save", "-m", "Save as", cwd=tmp_path / "workspace")
+        copy, edit = [(await admin.get_heads(f"game/{n}.bin"))[0] for n in ("copy", "shot_v2")]
+        assert copy["storage_key"] == first["storage_key"] != edit["storage_key"]
+        await admin.check_version(edit)

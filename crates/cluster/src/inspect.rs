@@ -70,6 +70,12 @@ impl Inspector {
         Ok(self.inspect_keys(heads.iter().map(|head| head.entry.storage_key).collect()).await)
     }
 
+    pub async fn list_contents(&self, key: StorageKey) -> Result<Vec<ContentInfo>> {
+        let view = self.rpc.get_view();
+        let list = |peer| self.rpc.call_peer(&view, &peer, ListContents(key));
+        Ok(self.rpc.try_in_order(view.get_holders(view.get_site(), key), list).await?)
+    }
+
     pub async fn inspect_keys(&self, keys: BTreeSet<StorageKey>) -> Vec<HolderChains> {
         let view = self.rpc.get_view();
         let mut calls = Vec::new();

@@ -126,6 +126,15 @@ impl IdempotencyKey {
         key
     }
 
+    /// Returns a key that is computed from this one and `secret`, and keeps its mark.
+    pub fn conceal(self, secret: &[u8; 32]) -> Self {
+        let mut key = Self::from(blake3::keyed_hash(secret, &self.0));
+        if self.marks_incomplete_change() {
+            key.0[..Self::INCOMPLETE_MARK.len()].copy_from_slice(&Self::INCOMPLETE_MARK);
+        }
+        key
+    }
+
     pub fn marks_incomplete_change(self) -> bool {
         self.0.starts_with(&Self::INCOMPLETE_MARK)
     }

@@ -68,6 +68,9 @@ pub struct Limits {
     pub upload_idle_timeout_s: u64,
     /// The pause between two reads of the revocation list.
     pub revocation_interval_ms: u64,
+    /// One node of each site holds all of a storage key. Once a key has this many stored bytes, no
+    /// new file is stored against its contents.
+    pub storage_key_bytes_max: u64,
 }
 
 impl Limits {
@@ -90,6 +93,7 @@ impl Default for Limits {
             upload_count_max: 128,
             upload_idle_timeout_s: 3600,
             revocation_interval_ms: 5000,
+            storage_key_bytes_max: 16 << 30,
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use deltastore_model::FilePath;
+use deltastore_model::{
+    Change, ChangeHeader, Content, ContentHash, Entry, FilePath, IdempotencyKey,
+};
 use serde_json::Value;
 
 use crate::common::proxy::{Proxy, Verdict};
@@ -194,6 +196,37 @@ fn a_restricted_token_gets_only_the_slots_of_paths_that_it_is_shown() {
     assert!(has_slot("public/a") && has_slot("public/copy"));
     // One substitute in 65,536 has the real slot.
     assert!(!(has_slot("public/equal_a") && has_slot("public/equal_b")));
+}
+
+#[test]
+fn the_id_of_an_own_save_confirms_no_guess_at_an_inherited_storage_key() {
+    let (_cluster, ann, _bob) = start_pair(&[("secret/a", "a"), ("public/own", "b")]);
+    ann.save_file("public/equal", "a", 0);
+    ann.write_file("edit", "edit");
+    let is_computable = |path: &str, origin: &str| {
+        let parent = get_head(&ann, path)["id"].as_str().unwrap().to_owned();
+        let path = format!("game/{path}");
+        let options = ["--parent", &parent, "--idempotency-key", "known", "-m", "edit"];
+        let saved = ann.run_json(&[&["put", "edit", &path], &options[..]].concat(), 0);
+        let header = ChangeHeader {
+            idempotency_key: IdempotencyKey::compute(b"known"),
+            author: saved["author"].as_str().unwrap().into(),
+            message: "edit".into(),
+            authored_time_us: None,
+        };
+        let entry = Entry {
+            path: FilePath::parse(&path).unwrap(),
+            parents: vec![parent.parse().unwrap()],
+            content: Some(Content { hash: ContentHash::compute(b"edit"), size: 4 }),
+            storage_key: FilePath::parse(origin).unwrap().compute_storage_key(),
+            copied_from: None,
+            attributes: Default::default(),
+        };
+        assert_eq!(saved["storage_key"], entry.storage_key.to_string());
+        saved["change"] == Change::new(header, vec![entry]).unwrap().get_id().to_string()
+    };
+    assert!(is_computable("public/own", "game/public/own"));
+    assert!(!is_computable("public/equal", "game/secret/a"));
 }
 
 #[test]

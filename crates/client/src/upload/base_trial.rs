@@ -7,8 +7,8 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use deltastore_delta::{
-    EncodeOptions, Encoding, ReadAt, Signature, SignatureBuilder, copy_and_hash, encode_delta,
-    encode_from_signature, encode_snapshot, has_compressed_streams, refine_delta, try_token_delta,
+    EncodeOptions, ReadAt, Signature, SignatureBuilder, copy_and_hash, encode_delta,
+    encode_from_signature, encode_snapshot, has_compressed_streams, try_token_delta,
 };
 use deltastore_model::ContentHash;
 
@@ -32,9 +32,8 @@ const TINY_BYTES_MAX: u64 = 2 << 10;
 const KEPT_BYTES_MAX: u64 = 64 << 20;
 /// A holder refines the delta of a larger target, and encodes a smaller one again.
 const REFINED_BYTES_MIN: u64 = 4 << 20;
-/// A delta is compared with another only if both are shorter than the size divided by this.
-const REFINED_DIVISOR: u64 = 8;
-const REFINED_RATIO_MAX: f64 = 1.05;
+/// The bytes are compared if a delta of blocks is longer than the size divided by this.
+const SMALL_EDIT_DIVISOR: u64 = 8;
 /// A base that is not local is downloaded up to the first size, or for a compressed target, with
 /// which a signature shares few blocks, up to the second.
 const DOWNLOADED_BYTES_MAX: u64 = 256 << 10;
@@ -105,29 +104,23 @@ fn estimate_snapshot_bytes(content: &dyn ReadAt) -> io::Result<f64> {
     Ok(summary.encoded_bytes as f64 * size as f64 / samples.len() as f64)
 }
 
-/// Returns the delta that an edit in place would send, if the holder would store that in clearly fewer
-/// bytes than `delta`. Either can be a quarter longer, since the refinement keeps their long copies.
-fn find_better_delta(base: &dyn ReadAt, target: &dyn ReadAt, delta: &[u8]) -> Option<Vec<u8>> {
-    let (options, builder) =
-        (EncodeOptions::default(), SignatureBuilder::with_short_blocks(base.get_length()));
+/// Returns the delta that an edit in place would send, if it is short. A holder's refinement keeps the
+/// long copies of a delta, so one of `encode_delta` can be stored in a quarter more bytes.
+fn encode_like_edit(
+    base: &dyn ReadAt,
+    target: &dyn ReadAt,
+    length_max: u64,
+) -> Option<BoundedWriter> {
+    let builder = SignatureBuilder::with_short_blocks(base.get_length());
     let add_part = |offset, bytes: &[u8]| {
         builder.add_part(offset, bytes);
         Ok(())
     };
     copy_and_hash(base, &add_part).ok()?;
-    let signature = builder.finish()?;
-    let mut output = BoundedWriter::new(target.get_length() / REFINED_DIVISOR);
-    encode_from_signature(&Signature::parse(&signature).ok()?, target, &options, &mut output)
-        .ok()?;
-    let measure_refined = |delta: &[u8]| {
-        let delta = Encoding::open(Arc::new(delta.to_vec())).ok()?;
-        Some(
-            refine_delta(&delta, base, target, &options, &mut io::sink()).ok()?.encoded_bytes
-                as f64,
-        )
-    };
-    let other = output.bytes?;
-    (measure_refined(delta)? > REFINED_RATIO_MAX * measure_refined(&other)?).then_some(other)
+    let signature = Signature::parse(&builder.finish()?).ok()?;
+    let mut output = BoundedWriter::new(length_max.min(target.get_length() / SMALL_EDIT_DIVISOR));
+    encode_from_signature(&signature, target, &EncodeOptions::default(), &mut output).ok()?;
+    Some(output)
 }
 
 /// Returns a delta that is at most `ratio_max` of the compressed `target`, if it finds one.
@@ -150,12 +143,13 @@ fn encode_short_delta(
             if try_token_delta(base, target, None, &options, &mut output).ok()? {
                 return Some(output);
             }
+            let delta =
+                (size > REFINED_BYTES_MIN).then(|| encode_like_edit(base, target, length_max));
+            if let Some(delta) = delta.flatten() {
+                return Some(delta);
+            }
             output = BoundedWriter::new(length_max);
-            let summary = encode_delta(base, target, &options, &mut output).ok()?;
-            let is_small_edit = size > REFINED_BYTES_MIN && output.length < size / REFINED_DIVISOR;
-            let delta = output.bytes.as_deref().filter(|_| is_small_edit);
-            output.bytes = delta.and_then(|d| find_better_delta(base, target, d)).or(output.bytes);
-            summary
+            encode_delta(base, target, &options, &mut output).ok()?
         }
     };
     let new_bytes = size - summary.copied_bytes;

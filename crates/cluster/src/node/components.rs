@@ -137,7 +137,7 @@ define_components! {
             exporter, pushes, fetcher, fallback, uploads], settings.inline_bytes_max;
         coordinator: SaveCoordinator = [executor, rpc, store, version_cache, replicator,
             catalog_reader, depot_log, purged, holder, payloads, exporter, uploads],
-            settings.inline_bytes_max;
+            settings.inline_bytes_max, blake3::derive_key("deltastore change id 1", &options.secret);
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];
         announcer: Announcer = [rpc, purged, catalog_reader];

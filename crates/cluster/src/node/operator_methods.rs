@@ -5,7 +5,7 @@ use deltastore_model::api::{
     RestoredContent, UnconfirmedNodes,
 };
 use deltastore_model::{ChangeRecord, ContentHash, FilePath, Result, StorageKey};
-use deltastore_store::Blob;
+use deltastore_store::{Blob, ContentInfo};
 use tokio::time::Instant;
 
 use super::Node;
@@ -57,6 +57,11 @@ impl Node {
     /// Returns what each reachable node stores under `key`.
     pub async fn inspect_key(&self, key: StorageKey) -> Vec<HolderChains> {
         self.inspector.inspect_keys([key].into()).await
+    }
+
+    /// Returns what the first holder of this site that answers stores under `key`.
+    pub async fn list_contents(&self, key: StorageKey) -> Result<Vec<ContentInfo>> {
+        self.inspector.list_contents(key).await
     }
 
     /// Sets what receives the records of `announce_records` at this node. Only the first call counts.

@@ -140,11 +140,12 @@ impl SaveCoordinator {
             self.find_lineages((0..requests.len()).map(create_references).collect()).await;
         let lineages = lineages.into_iter().collect::<Result<Vec<_>>>()?;
         for (request, Lineage { key, base, .. }) in requests.iter().zip(&lineages) {
-            if let (EntrySource::Copy(_) | EntrySource::Base(_), Some(content)) =
-                (&request.source, base)
-            {
-                self.purged.check_save(&request.path, (*key, content.hash))?;
-            }
+            let hash = match &request.source {
+                EntrySource::Copy(_) | EntrySource::Base(_) => base.map(|content| content.hash),
+                EntrySource::Upload(upload) => upload.expected_hash,
+                EntrySource::Staged(_) | EntrySource::Deletion => None,
+            };
+            hash.map(|hash| self.purged.check_save(&request.path, (*key, hash))).transpose()?;
         }
         let sources =
             requests.into_iter().map(|request| request.source).zip(lineages.iter().copied());
@@ -172,6 +173,7 @@ impl SaveCoordinator {
             time_us: self.executor.get_time_us().min(i64::MAX as u64),
             site: self.rpc.site_name.clone(),
         };
+        let header = self.conceal_storage_keys(header, &entries);
         let change = Change::new(header, entries)?.with_directives(directives)?;
         if let Some(check) = violated_check {
             let confirm =
@@ -238,6 +240,9 @@ impl SaveCoordinator {
             let (coordinator, start_time) = (self.clone(), select_start_time(start_time, index));
             self.executor.run_parallel(async move {
                 let lineage = lineage?;
+                if let Some(hash) = request.upload.expected_hash {
+                    coordinator.purged.check_save(&request.path, (lineage.key, hash))?;
+                }
                 // The client tries another node at once, instead of waiting for retries here.
                 check_local_quorum(&coordinator.rpc.get_view(), lineage.partition)?;
                 let (copied_from, has_base) =

@@ -1,9 +1,12 @@
 //! The bases that new files are stored against. A hash is no capability, so a user names a base by a
 //! version that the token may read, or by the receipt of a content that the user has staged.
 
+use std::collections::{BTreeSet, HashMap, HashSet};
+
 use deltastore_cluster::{StagedContent, StorageBase};
-use deltastore_model::api::BaseReference;
-use deltastore_model::{FilePath, Result, VersionId};
+use deltastore_model::api::{BaseReference, StageHeader};
+use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
+use futures::future::join_all;
 
 use super::batches::look_up_versions;
 use super::downloads::get_content;
@@ -62,4 +65,40 @@ pub async fn resolve_bases(
         }
     };
     references.iter().map(resolve_base).collect()
+}
+
+/// Returns the base of each of `headers`. One under a full storage key is refused, unless the key
+/// already has the content: the retry of a save must give the same version.
+pub async fn resolve_staging_bases(
+    call: &Call,
+    headers: &[&StageHeader],
+) -> Vec<Option<Result<StorageBase>>> {
+    let references = Vec::from_iter(headers.iter().filter_map(|header| header.base.as_ref()));
+    let bases = resolve_bases(call, &references).await.into_iter();
+    let bases = Vec::from_iter(bases.map(|base| base.map(|base| base.to_storage_base())));
+    let limit = call.service.limits.storage_key_bytes_max;
+    let find_full_key = async |key| {
+        // Without a holder, staging fails by itself.
+        let infos = call.service.node.list_contents(key).await.ok()?;
+        let is_full = infos.iter().map(|info| info.stored_bytes).sum::<u64>() >= limit;
+        is_full.then(|| (key, HashSet::<_>::from_iter(infos.iter().map(|info| info.content.hash))))
+    };
+    let keys = BTreeSet::from_iter(bases.iter().flatten().map(|base| base.key));
+    let full_keys = join_all(keys.into_iter().map(find_full_key)).await;
+    let full_keys = HashMap::<_, _>::from_iter(full_keys.into_iter().flatten());
+    let mut bases = bases.into_iter();
+    let check_base = |header: &&StageHeader| {
+        let base = header.base.as_ref().and_then(|_| bases.next())?;
+        Some(base.and_then(|base| match full_keys.get(&base.key) {
+            Some(hashes) if !header.hash.is_some_and(|hash| hashes.contains(&hash)) => {
+                Err(ErrorCode::TooLarge.with_message(format!(
+                    "the storage key of the base of path={:?} has reached \
+                     storage_key_bytes_max={limit}; stage it without a base",
+                    header.path
+                )))
+            }
+            _ => Ok(base),
+        }))
+    };
+    headers.iter().map(check_base).collect()
 }

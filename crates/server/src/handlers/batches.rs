@@ -5,7 +5,7 @@ use deltastore_cluster::{StageRequest, StorageBase, Upload};
 use deltastore_model::api::*;
 use deltastore_model::{FilePath, Result, Version, VersionId};
 
-use super::bases::resolve_bases;
+use super::bases::resolve_staging_bases;
 use super::saves::{CONTENT_MEMORY_FACTOR, create_input, parse_copy_source};
 use crate::auth::ReceiptScope;
 use crate::http::*;
@@ -105,11 +105,8 @@ pub async fn stage_contents(call: &mut Call) -> HandlerResult {
     let body = call.body.read_all(STAGE_BODY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
     let frames = split_frames(body.await?)?;
     let (call, mut requests) = (&*call, Vec::with_capacity(frames.len()));
-    let references = Vec::from_iter(frames.iter().filter_map(|(header, _)| header.base.as_ref()));
-    let mut bases = resolve_bases(call, &references).await.into_iter();
-    for (header, payload) in frames {
-        let base = header.base.as_ref().and_then(|_| bases.next());
-        let base = base.map(|base| base.map(|base| base.to_storage_base()));
+    let bases = resolve_staging_bases(call, &Vec::from_iter(frames.iter().map(|f| &f.0))).await;
+    for ((header, payload), base) in frames.into_iter().zip(bases) {
         requests.push(parse_frame(call, header, payload, base).await);
     }
     let (node, user) = (&call.service.node, call.principal.get_user());
