@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use deltastore_model::api::{
     self, BaseReference, BodyFormat, ChangeEntry, ChangeReply, ChangeRequest, ChangeSource,
     CommitQuery, SaveQuery, StageHeader, StageReply, StageResult, header,
@@ -26,8 +27,8 @@ use crate::failover::Policy;
 use crate::receipts::{ReceiptFile, compute_receipt_key};
 use crate::routing::Route;
 use crate::source::{Source, UploadInput};
-use crate::transport::Request;
-use crate::upload::{BODY_BYTES_MAX, CompleteUpload, Transfer};
+use crate::transport::{Request, RequestBody};
+use crate::upload::{BODY_BYTES_MAX, Transfer, UploadBody};
 use crate::{Client, Error, Progress, Result, SavedVersion, VersionReference};
 
 /// Up to this size an input is sent whole: a delta costs three more round trips to the node.
@@ -188,14 +189,12 @@ impl PlannedUpload {
             copied_from: upload.copied_from.as_ref().map(convert_copy_source),
             ..StageHeader::default()
         };
-        let (first_parent, copied_from) = (header.parent, upload.copied_from.clone());
         let transfer = Transfer {
             path,
             storage_key,
             source,
             base,
-            first_parent,
-            copied_from,
+            has_parent: header.parent.is_some() || upload.copied_from.is_some(),
             names_base: entry.get_named_base().is_some(),
             is_only_entry: false,
         };
@@ -282,6 +281,12 @@ fn add_save_headers(request: Request, commit: &Commit) -> Request {
     }
     let ids: Vec<String> = predecessors.iter().map(ChangeId::to_string).collect();
     request.with_header(header::PREDECESSORS, ids.join(","))
+}
+
+fn create_stage_request() -> Request {
+    Request::new(Method::POST, "/v1/stage")
+        .with_header(header::CAN_RESEND, 1)
+        .with_header("content-type", api::FRAMES_CONTENT_TYPE)
 }
 
 /// Returns the request that commits the change with `receipts`.
@@ -448,9 +453,12 @@ impl Client {
             progress.add_bytes(upload.get_size());
             return Ok(version);
         }
-        let attempt = |endpoint, upload: CompleteUpload| {
-            let put_request =
-                create_request(upload.format, upload.id, upload.hash).with_body(upload.body);
+        let attempt = |endpoint, body: UploadBody| {
+            let request = create_request(body.get_format(), body.get_upload_id(), body.get_hash());
+            let put_request = match body.get_short_body() {
+                Some(short) => request.with_body(short.clone()),
+                None => body.append_upload(request, Bytes::new()),
+            };
             async move { self.send_commit(commit, endpoint, &put_request).await }
         };
         let transfer = Transfer { is_only_entry: true, ..upload.transfer.clone() };
@@ -531,9 +539,11 @@ impl Client {
         let frames: Vec<Vec<u8>> = run_blocking::<Result<_>>(read_frames).await?;
         let stage = |endpoint, indexes: Vec<usize>| {
             let pending: Vec<&[u8]> = indexes.iter().map(|&index| &frames[index][..]).collect();
-            self.stage_frames(endpoint, pending.concat()).map_ok(|receipts| {
-                receipts.into_iter().map(|receipt| receipt.map_err(retry_if_damaged)).collect()
-            })
+            self.send_frames(endpoint, create_stage_request().with_body(pending.concat())).map_ok(
+                |receipts| {
+                    receipts.into_iter().map(|receipt| receipt.map_err(retry_if_damaged)).collect()
+                },
+            )
         };
         let (route, policy) =
             (Route::Content(batch.storage_key), Policy::for_transfer(batch.total_bytes));
@@ -559,13 +569,16 @@ impl Client {
         let weight =
             upload.get_size().div_ceil(BYTES_PER_PERMIT).clamp(1, UPLOAD_PERMIT_COUNT.into());
         let _permit = permits.acquire_many(weight as u32).await;
-        let stage = |endpoint, complete: CompleteUpload| async move {
-            let (hash, format) = (Some(complete.hash), complete.format);
-            let header = StageHeader { hash, format, upload: complete.id, ..upload.header.clone() };
-            let mut frame = Vec::new();
-            let body = complete.body.get_bytes().expect("only a save sends a growing delta");
-            api::write_frame(&mut frame, &header, &body);
-            let mut receipts = self.stage_frames(endpoint, frame).await?;
+        let stage = |endpoint, body: UploadBody| async move {
+            let (hash, format, id) =
+                (Some(body.get_hash()), body.get_format(), body.get_upload_id());
+            let header = StageHeader { hash, format, upload: id, ..upload.header.clone() };
+            let get_bytes =
+                |short: &RequestBody| short.get_bytes().expect("only a save sends a growing delta");
+            let (payload, mut frame) = (body.get_short_body().map(get_bytes), Vec::new());
+            api::write_frame(&mut frame, &header, &payload.unwrap_or_default());
+            let request = body.append_upload(create_stage_request(), frame.into());
+            let mut receipts = self.send_frames(endpoint, request).await?;
             check_result_count(receipts.len(), 1)?;
             receipts.remove(0)
         };
@@ -576,15 +589,11 @@ impl Client {
         Ok((upload.entry_index, receipt))
     }
 
-    async fn stage_frames(
+    async fn send_frames(
         &self,
         endpoint: Arc<Endpoint>,
-        frames: Vec<u8>,
+        request: Request,
     ) -> Result<Vec<Result<String>>> {
-        let request = Request::new(Method::POST, "/v1/stage")
-            .with_header(header::CAN_RESEND, 1)
-            .with_header("content-type", api::FRAMES_CONTENT_TYPE)
-            .with_body(frames);
         let reply: StageReply = self.send_for_json(endpoint, &request).await?;
         let convert_result = |result| match result {
             StageResult::Receipt(receipt) => Ok(receipt),

@@ -92,6 +92,21 @@ impl Source {
         self.expected_hash
     }
 
+    /// Returns this input with an expected hash. A node checks the bytes that are sent against it,
+    /// so one read is enough to compute it.
+    pub fn with_hash(self) -> Result<(Self, ContentHash)> {
+        let compute = || Ok(compute_hash(&self.open_unguarded()?)?.into());
+        let hash = match self.expected_hash.map_or_else(compute, io::Result::Ok) {
+            Ok(hash) => hash,
+            Err(_) => self.compute_guarded_hash()?,
+        };
+        Ok((Self { expected_hash: Some(hash), ..self }, hash))
+    }
+
+    pub fn compute_guarded_hash(&self) -> Result<ContentHash> {
+        self.read_guarded(|input| Ok(compute_hash(input)?.into()))
+    }
+
     /// Runs `consume`, which returns the hash of what it read, and checks that those bytes are one
     /// state of the input.
     pub fn read_guarded(

@@ -8,22 +8,24 @@ mod resumable;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use deltastore_delta::{
     EncodeOptions, MAX_SIGNATURE_BYTES, ReadAt, Signature, encode_from_signature,
 };
-use deltastore_model::api::{BodyFormat, VersionQuery};
-use deltastore_model::{ContentHash, CopySource, ErrorCode, FilePath, StorageKey, VersionId};
+use deltastore_model::api::VersionQuery;
+use deltastore_model::{ContentHash, ErrorCode, FilePath, StorageKey};
 use hyper::Method;
 
 pub use self::base_trial::BaseTrial;
 pub use self::delta_cache::DeltaCache;
-use self::resumable::{ProgressTracker, UploadStream};
-use crate::client::run_blocking;
+pub(crate) use self::resumable::UploadBody;
+use self::resumable::{Form, ProgressTracker, UploadStream};
+use crate::client::{run_blocking, run_job};
 use crate::endpoint::Endpoint;
 use crate::failover::Policy;
 use crate::routing::Route;
 use crate::source::Source;
-use crate::transport::{Request, RequestBody};
+use crate::transport::Request;
 use crate::{Client, Error, Progress, Result, VersionReference, create_idempotency_key};
 
 /// Up to this size a new input is the body of its request, since an upload only
@@ -34,7 +36,8 @@ const PRELOADED_BYTES_MIN: u64 = 4 << 20;
 /// A base that is this many times smaller than the input cannot repay the search for its blocks.
 const BASE_SIZE_RATIO_MAX: u64 = 64;
 
-/// A node encodes a larger raw input while it arrives, and a delta only after its last byte.
+/// A node encodes a larger raw input while it arrives, and a delta only after its last byte. It
+/// encodes the snapshot of a smaller input again.
 const SAMPLED_BYTES_MIN: u64 = 4 << 20;
 const SAMPLE_COUNT: u64 = 16;
 /// The length of a sample in square roots of the base's size, each about two of its blocks.
@@ -47,51 +50,11 @@ pub(crate) struct Transfer {
     pub storage_key: StorageKey,
     pub source: Source,
     pub base: Option<VersionReference>,
-    pub first_parent: Option<VersionId>,
-    pub copied_from: Option<CopySource>,
+    pub has_parent: bool,
     /// Whether `base` is of another file, and is not `copied_from`.
     pub names_base: bool,
     /// Whether the save has no other entry.
     pub is_only_entry: bool,
-}
-
-/// The content of a save or a staging: an upload that its node has received in full, or else `body`.
-pub(crate) struct CompleteUpload {
-    pub id: Option<String>,
-    pub body: RequestBody,
-    pub format: BodyFormat,
-    pub hash: ContentHash,
-}
-
-struct Delta {
-    base_hash: ContentHash,
-    source: DeltaSource,
-}
-
-enum DeltaSource {
-    /// It is encoded against the signature of the base while it is sent.
-    Signature(Signature),
-    /// It is encoded already, or by another thread.
-    Encoded { target_hash: ContentHash, body: RequestBody },
-}
-
-impl Delta {
-    /// Returns what tells this encoding of an input from the others.
-    fn describe_encoding(&self) -> String {
-        let kind = match &self.source {
-            DeltaSource::Signature(_) => "fetched signature",
-            DeltaSource::Encoded { body: RequestBody::Complete(_), .. } => "kept signature",
-            DeltaSource::Encoded { body: RequestBody::Growing(_), .. } => "tokens",
-        };
-        format!("{} {kind}", self.base_hash)
-    }
-
-    fn get_body(&self) -> Option<RequestBody> {
-        match &self.source {
-            DeltaSource::Signature(_) => None,
-            DeltaSource::Encoded { body, .. } => Some(body.clone()),
-        }
-    }
 }
 
 /// Returns whether a delta of evenly spaced samples of `input` has at most half their length. An
@@ -130,28 +93,34 @@ impl Client {
         });
     }
 
-    /// Uploads `transfer` to one node, then calls `finish` to save or stage it at that node.
+    /// Has `send` save or stage `transfer` at one node.
     pub(crate) async fn upload_input<T, F: Future<Output = Result<T>>>(
         &self,
         transfer: &Transfer,
         policy: Policy,
         progress: &Progress,
-        finish: impl Fn(Arc<Endpoint>, CompleteUpload) -> F,
+        send: impl Fn(Arc<Endpoint>, UploadBody) -> F,
     ) -> Result<T> {
-        let tracker = &ProgressTracker::new(progress);
-        let whole = &UploadStream::new(create_idempotency_key(), transfer, None, tracker);
-        let send = |delta: Option<Delta>| {
-            let (id, body) =
-                (derive_upload_id(transfer, &delta), delta.as_ref().and_then(Delta::get_body));
-            let (first, finish) = (UploadStream::new(id, transfer, delta, tracker), &finish);
+        let (token_delta, copying) = self.start_token_delta(transfer);
+        let (source, tracker) = (transfer.source.clone(), &ProgressTracker::new(progress));
+        let is_hashed = source.get_expected_hash().is_some();
+        let (source, hash) = &run_job(is_hashed, move || source.with_hash()).await?;
+        let create_stream = |id, form| {
+            let (source, tracker) = (source.clone(), tracker.clone());
+            Arc::new(UploadStream { id, form, source, hash: *hash, tracker })
+        };
+        let raw = &create_stream(create_idempotency_key(), Form::Raw);
+        let send_form = |form: Form| {
+            let (first, send) = (create_stream(derive_upload_id(transfer, &form), form), &send);
             // A refusal concerns one attempt. Another may still wait at a hung node that has the base.
             let attempt = move |endpoint: Arc<Endpoint>| {
-                let (first, body) = (first.clone(), body.clone());
+                let (first, source) = (first.clone(), source.clone());
                 async move {
-                    match self.send_stream(endpoint.clone(), &first, finish).await {
+                    match self.send_stream(endpoint.clone(), &first, send).await {
                         // Nothing may be committed while the delta can still be discarded.
-                        Err(error) if refuses_encoding(&error) && is_kept(body.as_ref()).await => {
-                            self.send_stream(endpoint, whole, finish).await
+                        Err(error) if refuses_encoding(&error) && is_kept(&first.form).await => {
+                            run_blocking(move || source.compute_guarded_hash()).await?;
+                            self.send_stream(endpoint, raw, send).await
                         }
                         result => result,
                     }
@@ -159,30 +128,37 @@ impl Client {
             };
             self.run_attempts(Route::Content(transfer.storage_key), policy, attempt)
         };
-        let (token_delta, copying) = self.start_token_delta(transfer);
         let upload = async {
-            if let Some(body) = token_delta.as_ref().and_then(Delta::get_body)
+            if let Some(form @ Form::Encoded(base, body)) = &token_delta
                 && body.wait_for_bytes(transfer.is_only_entry).await
             {
                 tokio::select! {
                     biased;
-                    false = is_kept(Some(&body)) => {}
-                    result = send(token_delta) => if is_kept(Some(&body)).await { return result },
+                    false = is_kept(form) => {}
+                    result = send_form(Form::Encoded(*base, body.clone())) => {
+                        if is_kept(form).await {
+                            return result;
+                        }
+                    }
                 }
             }
-            send(self.select_plain_delta(transfer).await?).await
+            send_form(self.select_form(transfer).await?).await
         };
         tokio::join!(upload, copying).0
     }
 
-    /// Returns `None` to send the raw input.
-    async fn select_plain_delta(&self, transfer: &Transfer) -> Result<Option<Delta>> {
-        if let Some(delta) = self.find_cached_delta(transfer) {
-            return Ok(Some(delta));
+    /// Returns any form but a token delta.
+    async fn select_form(&self, transfer: &Transfer) -> Result<Form> {
+        if let Some((base, delta)) = self.find_cached_delta(transfer) {
+            return Ok(Form::Encoded(base, delta.into()));
+        }
+        let is_new = transfer.base.is_none() && !transfer.has_parent;
+        if is_new && transfer.source.get_size() > SAMPLED_BYTES_MIN {
+            return Ok(Form::Snapshot);
         }
         let size_min = transfer.source.get_size() / BASE_SIZE_RATIO_MAX;
         let Some(base) = transfer.base.as_ref().filter(|base| base.content.size >= size_min) else {
-            return Ok(None);
+            return Ok(Form::Raw);
         };
         let mut base = self.fetch_signature(base).await?.map(|found| (base.content.hash, found));
         if transfer.source.get_size() > SAMPLED_BYTES_MIN {
@@ -192,16 +168,14 @@ impl Client {
             };
             base = run_blocking(move || base.filter(is_useful)).await;
         }
-        let create_delta =
-            |(base_hash, signature)| Delta { base_hash, source: DeltaSource::Signature(signature) };
-        Ok(base.map(create_delta))
+        Ok(base.map_or(Form::Raw, |(hash, signature)| Form::Signature(hash, signature)))
     }
 
-    fn find_cached_delta(&self, transfer: &Transfer) -> Option<Delta> {
+    /// Returns the hash of the base, and the delta against it.
+    fn find_cached_delta(&self, transfer: &Transfer) -> Option<(ContentHash, Bytes)> {
         let base_hash = transfer.base.as_ref()?.content.hash;
         let target_hash = transfer.source.get_expected_hash()?;
-        let body = self.delta_cache.as_ref()?.find_delta(base_hash, target_hash)?.into();
-        Some(Delta { base_hash, source: DeltaSource::Encoded { target_hash, body } })
+        Some((base_hash, self.delta_cache.as_ref()?.find_delta(base_hash, target_hash)?))
     }
 
     async fn fetch_signature(&self, base: &VersionReference) -> Result<Option<Signature>> {
@@ -232,9 +206,9 @@ impl Client {
     }
 }
 
-/// Waits for the end of `body`, and returns false if it was discarded.
-async fn is_kept(body: Option<&RequestBody>) -> bool {
-    match body {
+/// Waits for the end of a delta that another thread encodes, and returns false if it was discarded.
+async fn is_kept(form: &Form) -> bool {
+    match form.get_body() {
         Some(body) => body.wait_for_bytes(false).await,
         None => true,
     }
@@ -250,9 +224,9 @@ fn refuses_encoding(error: &Error) -> bool {
 }
 
 /// Returns an id that a later process derives too for the same unchanged file, and so resumes.
-fn derive_upload_id(transfer: &Transfer, delta: &Option<Delta>) -> String {
+fn derive_upload_id(transfer: &Transfer, form: &Form) -> String {
     let Some(state) = transfer.source.describe_state() else { return create_idempotency_key() };
-    let encoding = delta.as_ref().map(Delta::describe_encoding);
+    let encoding = form.describe_encoding();
     let text = format!("{} {:?} {encoding:?} {state}", env!("CARGO_PKG_VERSION"), transfer.path);
     blake3::hash(text.as_bytes()).to_hex()[..32].to_owned()
 }

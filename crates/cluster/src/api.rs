@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use deltastore_model::api::BodyFormat;
 use deltastore_model::{
     ChangeNumber, Content, ContentHash, CopySource, FileHeads, FilePath, Lock, Name, PathPrefix,
     Result, StorageKey, Version, VersionId,
@@ -53,13 +54,16 @@ pub struct Upload {
     pub can_resend: bool,
 }
 
-/// What is known of a raw upload before its bytes arrive.
+/// What is known of an upload before its bytes arrive.
 #[derive(Clone)]
 pub struct UploadPlan {
     pub path: FilePath,
     pub first_parent: Option<VersionId>,
     pub copied_from: Option<CopySource>,
-    pub size: u64,
+    pub base: Option<StorageBase>,
+    pub format: BodyFormat,
+    /// The number of bytes, if it is stated.
+    pub length: Option<u64>,
     pub expected_hash: Option<ContentHash>,
 }
 

@@ -212,6 +212,34 @@ impl Encoding {
         Ok(encoding)
     }
 
+    /// Opens the complete windows of a plain encoding whose first bytes are `prefix`, and returns how
+    /// many bytes of the target they describe. Only those may be read. `earlier` is the result for a
+    /// shorter prefix, whose windows are not parsed again.
+    pub fn open_prefix(prefix: Arc<dyn ReadAt>, earlier: Option<&Self>) -> Result<(Self, u64)> {
+        let length = prefix.get_length();
+        let (header, mut window_offsets) = match earlier {
+            Some(earlier) => (earlier.header, earlier.window_offsets.clone()),
+            None => {
+                let bytes = read_range(&prefix, 0..length.min(1 + MAX_VARINT_BYTES as u64))?;
+                let mut parser = Parser::new(&bytes);
+                (Header::parse(&mut parser)?, vec![(bytes.len() - parser.remaining.len()) as u64])
+            }
+        };
+        for index in window_offsets.len() - 1..count_windows(header.target_size) {
+            match Window::read_head(&prefix, window_offsets[index]..length, header, index) {
+                Ok((_, end)) if end <= length => window_offsets.push(end),
+                _ => break,
+            }
+        }
+        let end = header.target_size.min(((window_offsets.len() - 1) * WINDOW_BYTES) as u64);
+        Ok((Self { source: prefix, header, window_offsets, token_link: None }, end))
+    }
+
+    /// Returns whether the window table of this encoding lists the windows that `prefix` has found.
+    pub fn has_windows_of(&self, prefix: &Self) -> bool {
+        self.window_offsets == prefix.window_offsets
+    }
+
     /// Returns whether an encoding that starts with `prefix` is a token delta.
     pub fn starts_token_delta(prefix: &[u8]) -> bool {
         prefix.first() == Some(&TOKEN_DELTA_TAG)

@@ -137,6 +137,22 @@ impl Window {
         header: Header,
         index: usize,
     ) -> Result<Self> {
+        let (window, end) = Self::read_head(source, stored.clone(), header, index)?;
+        ensure_valid!(
+            end == stored.end,
+            "frames of window {index} end at {end}, expected {}",
+            stored.end
+        );
+        Ok(window)
+    }
+
+    /// Like `read`, for a window that only starts `stored`. Also returns where its frames end.
+    pub fn read_head(
+        source: &dyn ReadAt,
+        stored: Range<u64>,
+        header: Header,
+        index: usize,
+    ) -> Result<(Self, u64)> {
         let mut bytes =
             read_range(source, stored.start..stored.end.min(stored.start + PREFETCH_BYTES))?;
         let mut parser = Parser::new(&bytes);
@@ -156,10 +172,10 @@ impl Window {
             actual == expected,
             "head of window {index} has checksum {actual:08x}, expected {expected:08x}"
         );
-        Self::parse_head(head, body, header, index)
+        Self::parse_head(head, body.start, header, index)
     }
 
-    fn parse_head(head: &[u8], body: Range<u64>, header: Header, index: usize) -> Result<Self> {
+    fn parse_head(head: &[u8], mut end: u64, header: Header, index: usize) -> Result<(Self, u64)> {
         let range = get_window_range(header.target_size, index);
         let length = (range.end - range.start) as usize;
         let mut parser = Parser::new(head);
@@ -168,16 +184,10 @@ impl Window {
         } else {
             Instructions::parse(&mut parser, range.start, length)?
         };
-        let mut end = body.start;
         let literals = Stream::parse(&mut parser, instructions.literal_bytes, &mut end)?;
         let differences = Stream::parse(&mut parser, instructions.difference_bytes, &mut end)?;
         parser.expect_end("head")?;
-        ensure_valid!(
-            end == body.end,
-            "frames of window {index} end at {end}, expected {}",
-            body.end
-        );
-        Ok(Self { instructions, literals, differences })
+        Ok((Self { instructions, literals, differences }, end))
     }
 
     pub fn get_units(&self) -> impl Iterator<Item = &Unit> {

@@ -56,9 +56,17 @@ pub mod header {
     pub const CAN_RESEND: &str = "deltastore-can-resend";
     /// The comma-separated ids of the changes that a save's number must follow.
     pub const PREDECESSORS: &str = "deltastore-predecessors";
+    /// Where the body continues the resumable upload that a save or a staging names. 0 creates it.
+    pub const UPLOAD_OFFSET: &str = "deltastore-upload-offset";
+    /// The length of a raw upload whose request has no `Content-Length`.
+    pub const UPLOAD_LENGTH: &str = "deltastore-upload-length";
     pub const PREFER: &str = "prefer";
     pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 }
+
+/// Starts the message of the `invalid_request` for bytes that do not continue an upload. The client
+/// then gets the upload's state.
+pub const UPLOAD_OFFSET_MESSAGE: &str = "the upload does not continue at offset";
 
 /// The `limit` of a page if the request has none. A larger one than `PAGE_ENTRY_COUNT_MAX` is
 /// lowered to it.

@@ -6,7 +6,9 @@ mod response;
 
 pub use deltastore_system::{join_task, run_blocking};
 pub use range::{Selection, select_range};
-pub use request::{RequestBody, SPOOL_MEMORY_BYTES, check_body_headers, convert_io_error};
+pub use request::{
+    CONTENT_MEMORY_FACTOR, RequestBody, SPOOL_MEMORY_BYTES, check_body_headers, convert_io_error,
+};
 pub use response::*;
 
 use deltastore_model::{Error, ErrorCode};

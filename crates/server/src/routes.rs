@@ -156,6 +156,8 @@ fn list_file_routes() -> Vec<Route> {
                 "Deltastore-Predecessors",
                 "Deltastore-Hash",
                 "Deltastore-Can-Resend",
+                "Deltastore-Upload-Offset",
+                "Deltastore-Upload-Length",
             ])
             .with_request(BINARY)
             .with_created::<SavedDocument>(),
@@ -263,7 +265,11 @@ fn list_transfer_routes() -> Vec<Route> {
     vec![
         route!(POST "/v1/stage", Save, batches::stage_contents)
             .with_summary("Store contents ahead of the change that will name them")
-            .with_headers(&["Deltastore-Can-Resend"])
+            .with_headers(&[
+                "Deltastore-Can-Resend",
+                "Deltastore-Upload-Offset",
+                "Deltastore-Upload-Length",
+            ])
             .with_request(describe_frames::<StageHeader>())
             .with_reply(describe_json::<StageReply>()),
         route!(POST "/v1/changes", Save, saves::save_change)

@@ -1,5 +1,6 @@
 //! The resumable uploads of one node. Their bytes are in temporary files, which a restart removes.
 
+mod receive;
 mod site;
 
 use std::collections::HashMap;
@@ -9,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use deltastore_cluster::{SealedUpload, UploadKey, UploadStream};
-use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UploadReply};
+use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UPLOAD_OFFSET_MESSAGE, UploadReply};
 use deltastore_model::{Error, ErrorCode, Result};
 use deltastore_store::{Blob, BlobWriter};
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 use crate::admission::create_overload_error;
 use crate::config::Limits;
 use crate::http::{RequestBody, convert_io_error, create_request_error, run_blocking};
+pub use receive::{get_upload_offset, prepare_spooling, receive_content};
 pub use site::SiteUpload;
 
 const ID_BYTES_MAX: usize = 128;
@@ -26,13 +28,6 @@ const STORED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
 /// An upload that has been idle for this long may be evicted for any other.
 const ABANDONED_IDLE_DURATION: Duration = Duration::from_secs(10);
-
-/// Gives `stream` the bytes that `writer` has written.
-pub fn extend_stream(stream: Option<&UploadStream>, writer: &BlobWriter) {
-    if let Some((stream, prefix)) = stream.zip(writer.get_prefix()) {
-        stream.extend_to(prefix);
-    }
-}
 
 enum State {
     Open(BlobWriter),
@@ -58,8 +53,16 @@ fn create_missing_error() -> Error {
     ErrorCode::NotFound.with_message(MISSING_UPLOAD_MESSAGE)
 }
 
+fn create_offset_error(offset: u64, state: UploadReply) -> Error {
+    let remedy = match state.is_sealed {
+        true => "it is sealed; save it, or create another".into(),
+        false => format!("use {}", state.offset),
+    };
+    create_request_error(format!("{UPLOAD_OFFSET_MESSAGE}={offset}; {remedy}"))
+}
+
 impl Upload {
-    fn new((writer, stream): (BlobWriter, Option<UploadStream>)) -> Self {
+    fn new(writer: BlobWriter, stream: Option<UploadStream>) -> Self {
         Self {
             stream,
             state: State::Open(writer).into(),
@@ -108,10 +111,7 @@ impl Upload {
             }
             unchanged => {
                 *state = unchanged;
-                return Err(create_request_error(match *state {
-                    State::Open(_) => format!("offset={offset} is past the end; use {length}"),
-                    _ => "the upload is sealed; save it, or create another".into(),
-                }));
+                return Err(create_offset_error(offset, self.describe()));
             }
         };
         let interruption = async {
@@ -120,7 +120,7 @@ impl Upload {
         };
         let report_write = |writer: &BlobWriter| {
             self.offset.store(writer.get_length(), Relaxed);
-            extend_stream(self.stream.as_ref(), writer);
+            self.stream.iter().for_each(|stream| stream.extend_to(writer.get_prefix()));
         };
         let spooled = body.spool_into(writer, length - offset, interruption, report_write).await;
         let (writer, result) = spooled.inspect_err(|error| self.record_loss(error))?;
@@ -151,7 +151,7 @@ pub struct Uploads {
     idle_timeout: Duration,
 }
 
-pub fn create_key(user: &str, id: &str) -> Result<UploadKey> {
+fn create_key(user: &str, id: &str) -> Result<UploadKey> {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-';
     if !(1..=ID_BYTES_MAX).contains(&id.len()) || !id.bytes().all(is_allowed) {
         return Err(create_request_error(format!(
@@ -191,12 +191,8 @@ impl Uploads {
         upload.inspect(|upload| upload.record_use()).ok_or_else(create_missing_error)
     }
 
-    /// Returns the existing upload, or a new one that writes to what `create_outputs` returns.
-    pub fn open_upload(
-        &self,
-        key: UploadKey,
-        create_outputs: impl FnOnce() -> (BlobWriter, Option<UploadStream>),
-    ) -> Result<Arc<Upload>> {
+    /// Returns the existing upload, or else adds `new_upload`.
+    fn open_upload(&self, key: UploadKey, new_upload: Upload) -> Result<Arc<Upload>> {
         let (user, mut entries) = (&key.0[..], self.entries.lock());
         if let Some(upload) = entries.get(&key).filter(|upload| !upload.is_lost.load(Relaxed)) {
             upload.record_use();
@@ -210,7 +206,7 @@ impl Uploads {
                 .ok_or_else(|| create_overload_error("upload_count_max", self.count_max))?;
             discard_uploads(entries.remove(&evicted_key).into_iter().collect());
         }
-        Ok(entries.entry(key).insert_entry(Arc::new(Upload::new(create_outputs()))).get().clone())
+        Ok(entries.entry(key).insert_entry(Arc::new(new_upload)).get().clone())
     }
 
     /// Returns the upload that makes room for one of `user`: a finished one, else one of a user who

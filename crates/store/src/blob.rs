@@ -7,7 +7,7 @@ use std::{fmt, io};
 use bytes::Bytes;
 use deltastore_delta::ReadAt;
 use deltastore_runtime::{Disk, DiskFile};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::Result;
 use crate::content::Attachment;
@@ -24,6 +24,8 @@ pub struct Blob(Backing);
 #[derive(Clone)]
 enum Backing {
     Memory(Bytes),
+    /// The first bytes, of this length, of a buffer that is still being written.
+    Prefix(GrowingBuffer, u64),
     File {
         file: Arc<dyn DiskFile>,
         start: u64,
@@ -32,6 +34,30 @@ enum Backing {
         /// The name of a spool's file, until an insert takes it.
         attachment: Option<Arc<Mutex<Option<Attachment>>>>,
     },
+}
+
+/// Bytes in memory whose prefixes are read while more are appended.
+#[derive(Clone, Default)]
+pub(crate) struct GrowingBuffer(Arc<RwLock<Vec<u8>>>);
+
+impl GrowingBuffer {
+    pub fn get_length(&self) -> usize {
+        self.0.read().len()
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) {
+        self.0.write().extend_from_slice(bytes);
+    }
+
+    pub fn get_prefix(&self) -> Blob {
+        Blob(Backing::Prefix(self.clone(), self.get_length() as u64))
+    }
+
+    /// Starts a new buffer. The bytes are copied only if a prefix is still in use.
+    pub fn take_bytes(&mut self) -> Vec<u8> {
+        Arc::try_unwrap(std::mem::take(self).0)
+            .map_or_else(|shared| shared.read().clone(), RwLock::into_inner)
+    }
 }
 
 impl Blob {
@@ -56,15 +82,32 @@ impl Blob {
     pub(crate) fn take_attachment(&self) -> Option<Attachment> {
         match &self.0 {
             Backing::File { attachment, .. } => attachment.as_ref()?.lock().take(),
-            Backing::Memory(_) => None,
+            _ => None,
         }
     }
 
     pub fn get_length(&self) -> u64 {
         match &self.0 {
             Backing::Memory(bytes) => bytes.len() as u64,
-            Backing::File { length, .. } => *length,
+            Backing::Prefix(_, length) | Backing::File { length, .. } => *length,
         }
+    }
+
+    /// Returns whether a read cannot block.
+    pub fn is_in_memory(&self) -> bool {
+        !matches!(self.0, Backing::File { .. })
+    }
+
+    /// Returns whether this starts with the bytes of `prefix`. Two files are not compared.
+    pub fn starts_with(&self, prefix: &Self) -> Result<bool> {
+        let length = prefix.get_length();
+        Ok(match (&self.0, &prefix.0) {
+            (Backing::File { file, start, .. }, Backing::File { file: other, start: 0, .. }) => {
+                Arc::ptr_eq(file, other) && *start == 0 && length <= self.get_length()
+            }
+            (_, Backing::File { .. }) => false,
+            _ => self.read_bytes(0, length as usize)? == prefix.read_bytes(0, length as usize)?,
+        })
     }
 
     /// Returns `length` bytes from `offset`, or fewer if the blob ends before. A blob in memory
@@ -117,6 +160,10 @@ impl ReadAt for Blob {
                 buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]);
                 Ok(())
             }
+            Backing::Prefix(bytes, _) => {
+                buffer.copy_from_slice(&bytes.0.read()[offset as usize..][..buffer.len()]);
+                Ok(())
+            }
             Backing::File { file, start, read_bytes, .. } => {
                 if let Some(read_bytes) = read_bytes {
                     read_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
@@ -129,7 +176,7 @@ impl ReadAt for Blob {
     fn as_slice(&self) -> Option<&[u8]> {
         match &self.0 {
             Backing::Memory(bytes) => Some(bytes),
-            Backing::File { .. } => None,
+            _ => None,
         }
     }
 }
@@ -157,63 +204,61 @@ pub struct BlobWriter {
     disk: Arc<dyn Disk>,
     file: Option<Arc<dyn DiskFile>>,
     file_length: u64,
-    buffer: Vec<u8>,
+    buffer: GrowingBuffer,
 }
 
 impl BlobWriter {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, file: None, file_length: 0, buffer: Vec::new() }
+        Self { disk, file: None, file_length: 0, buffer: GrowingBuffer::default() }
     }
 
     pub fn get_length(&self) -> u64 {
-        self.file_length + self.buffer.len() as u64
+        self.file_length + self.buffer.get_length() as u64
     }
 
-    /// Returns the bytes that have reached the temporary file, if there is one yet.
-    pub fn get_prefix(&self) -> Option<Blob> {
-        Some(Blob::from_file(self.file.clone()?, 0, self.file_length, None))
+    /// Returns the bytes so far, without those that wait for a write to the temporary file.
+    pub fn get_prefix(&self) -> Blob {
+        match &self.file {
+            Some(file) => Blob::from_file(file.clone(), 0, self.file_length, None),
+            None => self.buffer.get_prefix(),
+        }
     }
 
     pub fn finish(mut self) -> io::Result<Blob> {
         io::Write::flush(&mut self)?;
-        Ok(match self.file {
-            Some(file) => Blob::from_file(file, 0, self.file_length, None),
-            None => self.buffer.into(),
-        })
+        Ok(if self.file.is_some() { self.get_prefix() } else { self.buffer.take_bytes().into() })
     }
 
-    fn spill(&mut self) -> io::Result<()> {
-        self.file = Some(self.disk.create_temporary_file()?);
-        io::Write::flush(self)?;
-        self.buffer = Vec::new();
+    fn write_to_file(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.iter().try_for_each(|file| file.write_all_at(bytes, self.file_length))?;
+        self.file_length += bytes.len() as u64;
         Ok(())
     }
 }
 
 impl io::Write for BlobWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let buffered_bytes = self.buffer.len() + bytes.len();
+        let buffered_bytes = self.buffer.get_length() + bytes.len();
         if self.file.is_none() && buffered_bytes > BLOB_MEMORY_BYTES_MAX {
-            self.spill()?;
-        } else if buffered_bytes > WRITE_BUFFER_BYTES {
-            self.flush()?;
+            self.file = Some(self.disk.create_temporary_file()?);
         }
-        match &self.file {
-            Some(file) if bytes.len() >= WRITE_BUFFER_BYTES && self.buffer.is_empty() => {
-                file.write_all_at(bytes, self.file_length)?;
-                self.file_length += bytes.len() as u64;
+        if self.file.is_some() && bytes.len() >= WRITE_BUFFER_BYTES {
+            self.flush()?;
+            self.write_to_file(bytes)?;
+        } else {
+            self.buffer.append_bytes(bytes);
+            if buffered_bytes >= WRITE_BUFFER_BYTES {
+                self.flush()?;
             }
-            _ => self.buffer.extend_from_slice(bytes),
         }
         Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        if let Some(file) = self.file.as_ref().filter(|_| !self.buffer.is_empty()) {
-            file.write_all_at(&self.buffer, self.file_length)?;
-            self.file_length += self.buffer.len() as u64;
-            self.buffer.clear();
+        if self.file.is_none() || self.buffer.get_length() == 0 {
+            return Ok(());
         }
-        Ok(())
+        let bytes = self.buffer.take_bytes();
+        self.write_to_file(&bytes)
     }
 }

@@ -204,18 +204,20 @@ fn save_continues_if_another_attempt_has_sealed_its_upload() {
         stream.write_all(body).and_then(|()| stream.read_to_string(&mut reply)).unwrap();
         assert!(reply.starts_with("HTTP/1.1 20"), "{reply}");
     };
-    let append_count = Arc::new(Mutex::new(0));
-    let shared_count = append_count.clone();
+    let save_count = Arc::new(Mutex::new(0));
+    let shared_count = save_count.clone();
     let proxy = Proxy::start(&url, move |line| {
-        if let Some((id, _)) =
-            line.strip_prefix("PATCH /v1/uploads/").and_then(|rest| rest.split_once('?'))
-        {
-            *shared_count.lock().unwrap() += 1;
+        let mut count = shared_count.lock().unwrap();
+        let id = line.split_once("upload=").and_then(|(_, rest)| rest.split([' ', '&']).next());
+        *count += u32::from(id.is_some());
+        if let Some(id) = id.filter(|_| *count == 1) {
+            send_request(&format!("PUT /v1/uploads/{id}?path=art/other"), &[]);
             send_request(&format!("PATCH /v1/uploads/{id}?offset=0"), &content);
             send_request(&format!("PUT /v1/files/art/other?upload={id}"), &[]);
         }
         Verdict::Forward
     });
     run_command(fixture.create_command(&proxy.url), &SAVE_ARGUMENTS, 0);
-    assert_eq!(*append_count.lock().unwrap(), 1);
+    // The second save names the sealed upload.
+    assert_eq!(*save_count.lock().unwrap(), 2);
 }

@@ -144,9 +144,13 @@ fn gigabyte_upload_resumes_after_a_cut_at_95_percent() {
     const SIZE: u64 = 1_000_000_000;
     let cluster = &DevCluster::start(2, 1);
     let [input, output] = ["input", "output"].map(|name| cluster.get_directory().join(name));
+    // With a parent, the file is sent uncompressed.
+    fs::write(&input, "first").unwrap();
+    let first = measure_traffic(cluster, &["put", "input", "art/a"]).0;
     write_sparse_file(&input, SIZE);
     let (proxy, has_cut) = start_cutting_proxy(cluster, SIZE / 100 * 95);
-    run_command(create_proxied_command(cluster, &proxy), &["put", "input", "art/a"], 0);
+    let arguments = ["put", "input", "art/a", "--parent", &first];
+    run_command(create_proxied_command(cluster, &proxy), &arguments, 0);
     assert!(has_cut.load(Ordering::SeqCst));
     let byte_count = proxy.take_byte_count();
     assert!(byte_count < SIZE / 100 * 103, "byte_count={byte_count}");

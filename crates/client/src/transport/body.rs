@@ -1,6 +1,7 @@
 //! The body of a request, which can be sent repeatedly, and while it is still being written.
 
 use std::io::{self, Write};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream;
@@ -26,6 +27,8 @@ pub(crate) enum RequestBody {
     Complete(Bytes),
     /// A request with this body is cut if the writer is dropped before `BodyWriter::finish`.
     Growing(watch::Receiver<Written>),
+    /// Produced anew for each request, and never held whole.
+    Streamed(Arc<dyn Fn() -> Body + Send + Sync>),
 }
 
 impl<T: Into<Bytes>> From<T> for RequestBody {
@@ -40,6 +43,7 @@ impl RequestBody {
         match self {
             Self::Complete(bytes) => Some(bytes.clone()),
             Self::Growing(written) => written.borrow().complete.clone(),
+            Self::Streamed(_) => None,
         }
     }
 
@@ -56,6 +60,7 @@ impl RequestBody {
     pub fn open(&self) -> Body {
         let written = match (self.get_bytes(), self) {
             (None, Self::Growing(written)) => written.clone(),
+            (_, Self::Streamed(open)) => return open(),
             (bytes, _) => {
                 let body = Full::new(bytes.unwrap_or_default());
                 return body.map_err(|never| match never {}).boxed_unsync();

@@ -15,7 +15,7 @@ use deltastore_delta::{
 use deltastore_model::ContentHash;
 use tempfile::{NamedTempFile, TempPath};
 
-use super::{Delta, DeltaSource, Transfer};
+use super::{Form, Transfer};
 use crate::Client;
 use crate::source::Source;
 use crate::transport::BodyWriter;
@@ -46,7 +46,7 @@ impl Client {
     pub(super) fn start_token_delta(
         &self,
         transfer: &Transfer,
-    ) -> (Option<Delta>, impl Future<Output = ()> + use<>) {
+    ) -> (Option<Form>, impl Future<Output = ()> + use<>) {
         let started = self.spawn_encoder(transfer);
         let (delta, task) = started.map_or((None, None), |(delta, task)| (delta, Some(task)));
         // A failure only makes an upload longer, and that reports an error of the input.
@@ -56,7 +56,7 @@ impl Client {
     fn spawn_encoder(
         &self,
         transfer: &Transfer,
-    ) -> Option<(Option<Delta>, tokio::task::JoinHandle<io::Result<()>>)> {
+    ) -> Option<(Option<Form>, tokio::task::JoinHandle<io::Result<()>>)> {
         let (source, size) = (transfer.source.clone(), transfer.source.get_size());
         // Of many new files, few are edited soon.
         let keeps_copy =
@@ -64,8 +64,7 @@ impl Client {
         let directory = self.cache_directory.clone().filter(|_| keeps_copy)?;
         let target_hash = source.get_expected_hash()?;
         let base_hash = transfer.base.as_ref().map(|base| base.content.hash);
-        let plain =
-            self.find_cached_delta(transfer).and_then(|delta| delta.get_body()?.get_bytes());
+        let plain = self.find_cached_delta(transfer).map(|(_, delta)| delta);
         if plain.as_ref().is_some_and(|plain| plain.len() as u64 <= size / PLAIN_SIZE_DIVISOR) {
             return None;
         }
@@ -90,8 +89,7 @@ impl Client {
             }
             Ok(())
         });
-        let source = DeltaSource::Encoded { target_hash, body };
-        Some((base_hash.map(|base_hash| Delta { base_hash, source }), task))
+        Some((base_hash.map(|base_hash| Form::Encoded(base_hash, body)), task))
     }
 }
 

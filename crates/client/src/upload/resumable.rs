@@ -1,5 +1,5 @@
-//! Sends one encoding of an input to one node: in the request that uses it if it is short, or else
-//! as a resumable upload.
+//! Sends one encoding of an input to one node, in the request that saves or stages it. A long one is
+//! also a resumable upload, so a repeated request carries only the rest.
 //!
 //! An encoding that is made while it is sent is never stored. It is deterministic, so an upload
 //! resumes by encoding again and skipping the bytes that the node has; the node's hash check covers
@@ -11,24 +11,24 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deltastore_delta::{EncodeOptions, ReadAt, encode_from_signature};
+use deltastore_delta::{EncodeOptions, ReadAt, Signature, encode_from_signature, encode_snapshot};
 use deltastore_model::api::{
-    AppendUploadQuery, BodyFormat, CreateUploadQuery, MISSING_UPLOAD_MESSAGE, UploadReply,
+    BodyFormat, MISSING_UPLOAD_MESSAGE, UPLOAD_OFFSET_MESSAGE, UploadReply, header,
 };
 use deltastore_model::{ContentHash, ErrorCode};
+use futures::{StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::Method;
 use hyper::body::Frame;
 use tokio::sync::mpsc;
 
-use super::{CompleteUpload, Delta, DeltaSource, Transfer};
 use crate::client::run_blocking;
 use crate::endpoint::Endpoint;
 use crate::source::Source;
-use crate::transport::Request;
+use crate::transport::{Body, Request, RequestBody};
 use crate::{Client, Error, Progress, Result};
 
-/// A node receives a body of this size in memory, and an upload would cost two more round trips.
+/// A node receives a body of this size in memory, and it is not worth resuming.
 const SHORT_DELTA_BYTES_MAX: u64 = 4 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
 const QUEUED_CHUNK_COUNT: usize = 4;
@@ -86,237 +86,221 @@ impl Write for SkippingWriter {
     }
 }
 
-/// The bytes of one upload id: `delta`, or else the input itself.
+/// How an input is sent.
+pub(super) enum Form {
+    Raw,
+    Snapshot,
+    /// A delta against the content with this hash, which is encoded while it is sent.
+    Signature(ContentHash, Signature),
+    /// A delta that is encoded already, or by another thread.
+    Encoded(ContentHash, RequestBody),
+}
+
+impl Form {
+    fn get_format(&self) -> BodyFormat {
+        match self {
+            Self::Raw => BodyFormat::Raw,
+            Self::Snapshot => BodyFormat::Snapshot,
+            Self::Signature(base, _) | Self::Encoded(base, _) => BodyFormat::Delta(*base),
+        }
+    }
+
+    /// Returns what tells this encoding of an input from the others.
+    pub fn describe_encoding(&self) -> String {
+        let kind = match self {
+            Self::Encoded(_, RequestBody::Complete(_)) => "kept signature",
+            Self::Encoded(..) => "tokens",
+            _ => "",
+        };
+        format!("{} {kind}", self.get_format())
+    }
+
+    pub fn get_body(&self) -> Option<RequestBody> {
+        if let Self::Encoded(_, body) = self { Some(body.clone()) } else { None }
+    }
+}
+
+/// The bytes of one upload id.
 pub(super) struct UploadStream {
-    id: String,
-    query: CreateUploadQuery,
-    source: Source,
-    delta: Option<Delta>,
-    tracker: Arc<ProgressTracker>,
-    /// Set by the first pass that read one state of the input.
-    hash: OnceLock<ContentHash>,
+    pub id: String,
+    pub form: Form,
+    pub source: Source,
+    pub hash: ContentHash,
+    pub tracker: Arc<ProgressTracker>,
+}
+
+/// The content of one request that saves or stages.
+pub(crate) struct UploadBody {
+    stream: Arc<UploadStream>,
+    position: Position,
+    /// Set when the whole body has been produced or has failed, and to `None` if the reply came first.
+    end: Arc<OnceLock<Option<Result<()>>>>,
+}
+
+enum Position {
+    /// The body is no resumable upload.
+    Short(RequestBody),
+    Offset(u64),
+    /// The node has all bytes.
+    Sealed,
+}
+
+impl UploadBody {
+    pub fn get_format(&self) -> BodyFormat {
+        self.stream.form.get_format()
+    }
+
+    pub fn get_hash(&self) -> ContentHash {
+        self.stream.hash
+    }
+
+    pub fn get_upload_id(&self) -> Option<String> {
+        self.get_short_body().is_none().then(|| self.stream.id.clone())
+    }
+
+    /// Returns the bytes unless they are those of `get_upload_id`.
+    pub fn get_short_body(&self) -> Option<&RequestBody> {
+        if let Position::Short(body) = &self.position { Some(body) } else { None }
+    }
+
+    /// Gives `request` the body `prefix`, followed by the bytes that the upload lacks.
+    pub fn append_upload(self, request: Request, prefix: Bytes) -> Request {
+        let Position::Offset(offset) = self.position else { return request.with_body(prefix) };
+        let mut request = request.with_header(header::UPLOAD_OFFSET, offset);
+        if let Form::Raw = self.stream.form {
+            request = request.with_header(header::UPLOAD_LENGTH, self.stream.source.get_size());
+        }
+        let open = move || self.open_body(prefix.clone(), offset);
+        request.with_body(RequestBody::Streamed(Arc::new(open)))
+    }
+
+    /// The body ends only if the input has not changed, so nothing is saved after an error.
+    fn open_body(&self, prefix: Bytes, skip_bytes: u64) -> Body {
+        let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNK_COUNT);
+        let (upload, end) = (self.stream.clone(), self.end.clone());
+        let write = move || upload.write_to(SkippingWriter { sender, skip_bytes });
+        let writing = tokio::spawn(run_blocking(write));
+        let chunks = stream::iter([prefix])
+            .chain(stream::poll_fn(move |context| receiver.poll_recv(context)));
+        let reply = self.end.clone();
+        let chunks = chunks.take_while(move |_| std::future::ready(reply.get().is_none()));
+        let last = stream::once(async move {
+            let result = if end.get().is_none() { Some(writing.await?) } else { None };
+            match end.get_or_init(|| result) {
+                Some(Ok(())) => Ok(Bytes::new()),
+                _ => Err(io::Error::other("the upload was abandoned")),
+            }
+        });
+        StreamBody::new(chunks.map(Ok).chain(last).map(|chunk| chunk.map(Frame::data)))
+            .boxed_unsync()
+    }
 }
 
 impl UploadStream {
-    pub fn new(
-        id: String,
-        transfer: &Transfer,
-        delta: Option<Delta>,
-        tracker: &Arc<ProgressTracker>,
-    ) -> Arc<Self> {
-        let query = CreateUploadQuery {
-            path: transfer.path.to_string(),
-            size: (delta.is_none() && !transfer.names_base).then(|| transfer.source.get_size()),
-            parent: transfer.first_parent,
-            copy_path: transfer.copied_from.as_ref().map(|source| source.path.to_string()),
-            copy_version: transfer.copied_from.as_ref().map(|source| source.id),
-        };
-        let (source, tracker) = (transfer.source.clone(), tracker.clone());
-        Arc::new(Self { id, query, source, delta, tracker, hash: OnceLock::new() })
-    }
-
-    fn get_format(&self) -> BodyFormat {
-        self.delta.as_ref().map_or(BodyFormat::Raw, |delta| BodyFormat::Delta(delta.base_hash))
-    }
-
-    fn write_to(&self, mut writer: SkippingWriter) -> Result<ContentHash> {
-        let signature = match self.delta.as_ref().map(|delta| &delta.source) {
-            None => None,
-            Some(DeltaSource::Signature(signature)) => Some(signature),
-            Some(DeltaSource::Encoded { target_hash, body }) => {
-                let bytes = body.get_bytes().expect("a growing delta is sent in its request");
-                writer.write_all(&bytes).map_err(|error| Error::Connection(error.to_string()))?;
-                self.tracker.report_offset(self.source.get_size());
-                return Ok(*target_hash);
-            }
-        };
-        let hash = self.source.read_guarded(|input| {
+    fn write_to(&self, writer: SkippingWriter) -> Result<()> {
+        let (options, mut output) =
+            (EncodeOptions::default(), BufWriter::with_capacity(64 << 10, writer));
+        if let Some(body) = self.form.get_body() {
+            let bytes = body.get_bytes().expect("a growing delta is no resumable upload");
+            let result = output.write_all(&bytes).and_then(|()| output.flush());
+            return result.map_err(|error| Error::Connection(error.to_string()));
+        }
+        let write = |input: &dyn ReadAt| {
             let input = TrackedInput(input, &self.tracker);
-            let mut output = BufWriter::with_capacity(64 << 10, writer);
-            let hash = match signature {
-                Some(signature) => {
-                    encode_from_signature(
-                        signature,
-                        &input,
-                        &EncodeOptions::default(),
-                        &mut output,
-                    )?
-                    .1
+            match &self.form {
+                Form::Signature(_, signature) => {
+                    _ = encode_from_signature(signature, &input, &options, &mut output)?
                 }
-                None => copy_raw(&input, &mut output)?,
-            };
-            output.flush()?;
-            Ok(hash.into())
-        })?;
-        Ok(*self.hash.get_or_init(|| hash))
-    }
-
-    /// Returns the delta, unless it is known to be long enough to need an upload.
-    fn get_short_delta(&self) -> Option<CompleteUpload> {
-        let DeltaSource::Encoded { target_hash, body } = &self.delta.as_ref()?.source else {
-            return None;
+                Form::Snapshot => _ = encode_snapshot(&input, &options, &mut output)?,
+                _ => copy_raw(&input, &mut output)?,
+            }
+            output.flush().map(|()| self.hash)
         };
-        let is_short =
-            body.get_bytes().is_none_or(|bytes| bytes.len() as u64 <= SHORT_DELTA_BYTES_MAX);
-        let (body, format) = (body.clone(), self.get_format());
-        is_short.then_some(CompleteUpload { id: None, body, format, hash: *target_hash })
+        self.source.read_guarded(write).map(drop)
     }
 
-    fn create_request(&self, method: Method) -> Request {
-        Request::for_path(method, "uploads", &self.id)
+    /// Returns the position of a first request.
+    fn get_start(&self) -> Position {
+        let is_short = |body: &RequestBody| {
+            body.get_bytes().is_none_or(|bytes| bytes.len() as u64 <= SHORT_DELTA_BYTES_MAX)
+        };
+        let body = self.form.get_body();
+        body.iter().for_each(|_| self.tracker.report_offset(self.source.get_size()));
+        body.filter(is_short).map_or(Position::Offset(0), Position::Short)
     }
 }
 
-fn copy_raw(input: &dyn ReadAt, output: &mut dyn Write) -> io::Result<blake3::Hash> {
-    let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; CHUNK_BYTES]);
+fn copy_raw(input: &dyn ReadAt, output: &mut dyn Write) -> io::Result<()> {
+    let mut buffer = vec![0; CHUNK_BYTES];
     for offset in (0..input.get_length()).step_by(CHUNK_BYTES) {
         let chunk = &mut buffer[..(input.get_length() - offset).min(CHUNK_BYTES as u64) as usize];
         input.read_exact_at(chunk, offset)?;
-        hasher.update(chunk);
         output.write_all(chunk)?;
     }
-    Ok(hasher.finalize())
+    Ok(())
+}
+
+fn has_message(error: &Error, prefix: &str) -> bool {
+    matches!(error, Error::Api(error) if error.message.starts_with(prefix))
 }
 
 impl Client {
-    /// Makes one attempt to upload `stream` and to `finish` it.
+    /// Makes one attempt to `send` the bytes of `stream` that `endpoint` lacks. After a cut it stays
+    /// with this node, which holds the earlier bytes; if the node is really gone, the hedge at the next
+    /// node finishes first.
     pub(super) async fn send_stream<T, F: Future<Output = Result<T>>>(
         &self,
         endpoint: Arc<Endpoint>,
         stream: &Arc<UploadStream>,
-        finish: impl Fn(Arc<Endpoint>, CompleteUpload) -> F,
+        send: impl Fn(Arc<Endpoint>, UploadBody) -> F,
     ) -> Result<T> {
-        if let Some(delta) = stream.get_short_delta() {
-            stream.tracker.report_offset(stream.source.get_size());
-            return finish(endpoint, delta).await;
-        }
-        let upload = self.complete_upload(&endpoint, stream).await?;
-        let result = finish(endpoint.clone(), upload).await;
-        if result.is_ok() {
-            self.discard_upload(endpoint, stream);
-        }
-        result.map_err(retry_if_upload_is_lost)
-    }
-
-    /// Frees the node's copy in the background. If that fails, the upload expires.
-    fn discard_upload(&self, endpoint: Arc<Endpoint>, stream: &UploadStream) {
-        let (transport, request) = (self.transport.clone(), stream.create_request(Method::DELETE));
-        tokio::spawn(async move { transport.send(&endpoint, &request).await.is_ok() });
-    }
-
-    /// Sends the bytes that `endpoint` lacks. After a cut it stays with this node, which holds the
-    /// earlier bytes; if the node is really gone, the hedge at the next node finishes first.
-    async fn complete_upload(
-        &self,
-        endpoint: &Arc<Endpoint>,
-        stream: &Arc<UploadStream>,
-    ) -> Result<CompleteUpload> {
-        let create_request = stream.create_request(Method::PUT).with_query(&stream.query);
+        let state_request = Request::for_path(Method::GET, "uploads", &stream.id);
         // The highest offset that the node has reported, and the first cut since then.
-        let (mut highest_offset, mut first_cut_time) = (None, None);
+        let (mut position, mut highest_offset, mut first_cut_time) = (stream.get_start(), 0, None);
         loop {
-            let result =
-                match self.send_for_json::<UploadReply>(endpoint.clone(), &create_request).await {
-                    Ok(state) => {
-                        if Some(state.offset) > highest_offset {
-                            (highest_offset, first_cut_time) = (Some(state.offset), None);
-                        }
-                        self.append_unless_sealed(endpoint, stream, &state).await
+            let (end, has_stream) =
+                (Arc::new(OnceLock::new()), matches!(position, Position::Offset(_)));
+            let body = UploadBody { stream: stream.clone(), position, end: Arc::clone(&end) };
+            let result = send(endpoint.clone(), body).await;
+            // A node that has refused the request would go on discarding its body.
+            let end = end.get_or_init(|| None);
+            let message = match (result, end) {
+                (Ok(value), _) => return Ok(value),
+                (_, Some(Err(error))) => return Err(error.clone()),
+                (Err(Error::Connection(text) | Error::InvalidReply(text)), None) if has_stream => {
+                    text
+                }
+                (Err(error), _) if has_message(&error, UPLOAD_OFFSET_MESSAGE) => error.to_string(),
+                // A node that restarts discards its uploads, and the next attempt starts again.
+                (Err(error), _) if has_message(&error, MISSING_UPLOAD_MESSAGE) => {
+                    return Err(ErrorCode::Unavailable.with_message(error.to_string()).into());
+                }
+                (Err(error), _) => return Err(error),
+            };
+            let state = loop {
+                let cut_time = *first_cut_time.get_or_insert_with(Instant::now);
+                match self.send_for_json::<UploadReply>(endpoint.clone(), &state_request).await {
+                    Ok(state) if state.offset > highest_offset => {
+                        (highest_offset, first_cut_time) = (state.offset, None);
+                        break state;
                     }
-                    Err(error) => Err(error),
-                };
-            let message = match result {
-                Ok(hash) => {
-                    let (id, body) = (Some(stream.id.clone()), Bytes::new().into());
-                    return Ok(CompleteUpload { id, body, format: stream.get_format(), hash });
+                    // The body has not ended, so the outcome of the save is not in doubt.
+                    _ if highest_offset == 0 || cut_time.elapsed() >= self.retry_timeout => {
+                        return Err(Error::Unreachable(message));
+                    }
+                    Err(error @ Error::Api(_)) => {
+                        return Err(Error::Unreachable(error.to_string()));
+                    }
+                    result => {
+                        tokio::time::sleep(RESUME_DELAY).await;
+                        if let Ok(state) = result {
+                            break state;
+                        }
+                    }
                 }
-                Err(
-                    Error::Connection(text) | Error::Unreachable(text) | Error::InvalidReply(text),
-                ) => text,
-                Err(error) => return Err(retry_if_upload_is_lost(error)),
             };
-            let stall_duration = first_cut_time.get_or_insert_with(Instant::now).elapsed();
-            if highest_offset.is_none() || stall_duration >= self.retry_timeout {
-                // No commit was sent, so the outcome of the save is not in doubt.
-                return Err(Error::Unreachable(message));
-            }
-            tokio::time::sleep(RESUME_DELAY).await;
+            position =
+                if state.is_sealed { Position::Sealed } else { Position::Offset(state.offset) };
         }
-    }
-
-    /// Like `append_upload`, and also succeeds if a hedged attempt has sealed the upload meanwhile.
-    async fn append_unless_sealed(
-        &self,
-        endpoint: &Arc<Endpoint>,
-        stream: &Arc<UploadStream>,
-        state: &UploadReply,
-    ) -> Result<ContentHash> {
-        match self.append_upload(endpoint, stream, state).await {
-            Err(error) if error.get_code() == Some(ErrorCode::InvalidRequest) => {
-                let request = stream.create_request(Method::GET);
-                let state: UploadReply = self.send_for_json(endpoint.clone(), &request).await?;
-                if state.is_sealed {
-                    self.append_upload(endpoint, stream, &state).await
-                } else {
-                    Err(error)
-                }
-            }
-            result => result,
-        }
-    }
-
-    /// Appends everything after `state.offset`, and returns the hash of the content.
-    async fn append_upload(
-        &self,
-        endpoint: &Arc<Endpoint>,
-        stream: &Arc<UploadStream>,
-        state: &UploadReply,
-    ) -> Result<ContentHash> {
-        let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNK_COUNT);
-        let skip_bytes = if state.is_sealed { u64::MAX } else { state.offset };
-        let writer_stream = stream.clone();
-        let writing =
-            run_blocking(move || writer_stream.write_to(SkippingWriter { sender, skip_bytes }));
-        if state.is_sealed {
-            return match stream.hash.get() {
-                Some(hash) => Ok(*hash),
-                None => writing.await,
-            };
-        }
-        let frames = futures::stream::poll_fn(move |context| {
-            receiver.poll_recv(context).map(|chunk| chunk.map(|chunk| Ok(Frame::data(chunk))))
-        });
-        let query = AppendUploadQuery { offset: state.offset };
-        let request = stream.create_request(Method::PATCH).with_query(&query);
-        let sending = async {
-            let body = StreamBody::new(frames).boxed_unsync();
-            self.transport
-                .send_stream(endpoint, &request, body)
-                .await?
-                .read_json::<UploadReply>()
-                .await
-        };
-        // A failed request makes the writer fail too, so its error is the cause.
-        let (mut writing, mut sending) = (std::pin::pin!(writing), std::pin::pin!(sending));
-        tokio::select! {
-            reply = &mut sending => {
-                reply?;
-                writing.await
-            }
-            hash = &mut writing => sending.await.and(hash),
-        }
-    }
-}
-
-/// A node that restarts discards its uploads, and the next attempt creates this one again.
-fn retry_if_upload_is_lost(error: Error) -> Error {
-    match error {
-        Error::Api(error)
-            if error.code == ErrorCode::NotFound
-                && error.message.starts_with(MISSING_UPLOAD_MESSAGE) =>
-        {
-            ErrorCode::Unavailable.with_message(error.message).into()
-        }
-        error => error,
     }
 }

@@ -6,9 +6,8 @@ use std::time::Duration;
 use derive_new::new;
 
 use super::payload::Payloads;
-use super::push::Pushes;
+use super::receiver::PushReceiver;
 use super::registry::IDLE_TIMEOUT;
-use super::upload::Uploads;
 use crate::executor::Executor;
 use crate::rpc::Outcome;
 use crate::worker::{Worker, WorkerState};
@@ -18,17 +17,13 @@ use crate::worker::{Worker, WorkerState};
 pub(crate) struct ExpiryWorker {
     executor: Arc<Executor>,
     payloads: Arc<Payloads>,
-    uploads: Arc<Uploads>,
-    pushes: Arc<Pushes>,
+    pushes: Arc<PushReceiver>,
 }
 
 impl ExpiryWorker {
     pub async fn remove_idle_transfers(&self, idle_timeout: Duration) {
-        let expired = (
-            self.payloads.remove_expired(idle_timeout),
-            self.uploads.remove_expired(idle_timeout),
-            self.pushes.remove_expired(idle_timeout),
-        );
+        let expired =
+            (self.payloads.remove_expired(idle_timeout), self.pushes.remove_expired(idle_timeout));
         self.executor.run_blocking(move || drop(expired)).await;
     }
 }

@@ -16,7 +16,7 @@ use super::export::{ExportContents, ExportForSignature, ExportItem, Exporter};
 use super::holder::Holder;
 use super::name::{BULK_BYTES_MIN, ContentId, ContentName};
 use super::payload::{Payload, Payloads, Transfer};
-use super::push::{Pushed, Pushes};
+use super::receiver::{PushReceiver, Pushed};
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
 use crate::rpc::{Failure, Health, Outcome, Peer, Peers, Rpc, View};
@@ -113,7 +113,7 @@ pub(crate) struct Fetcher {
     holder: Arc<Holder>,
     payloads: Arc<Payloads>,
     exporter: Arc<Exporter>,
-    pushes: Arc<Pushes>,
+    push_receiver: Arc<PushReceiver>,
     #[new(default)]
     in_flight: InFlightInserts,
 }
@@ -128,7 +128,8 @@ impl Fetcher {
         transfer: Option<Transfer>,
     ) -> Outcome<()> {
         // The inserts of a chain run in turn, so the timeouts of their pushes must overlap.
-        let receive = async { self.pushes.receive_push(name, &transfer.as_ref()?.payload).await };
+        let receive =
+            async { self.push_receiver.receive_push(name, &transfer.as_ref()?.payload).await };
         let (_insert, pushed) =
             tokio::join!(biased; self.in_flight.begin_after_parent(name), receive);
         if matches!(pushed, Some(Pushed::Inserted))

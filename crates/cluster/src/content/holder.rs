@@ -1,5 +1,6 @@
 //! The contents of this node: inserting, acknowledging, and confirming that one is still there.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,13 +9,14 @@ use deltastore_model::{Content, ContentHash, Entry, Site, StorageKey, Version};
 use deltastore_store::{Blob, ContentInput, ContentStore, Encoded, InsertRequest, Inserted};
 use derive_new::new;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::foreign_slots::ForeignSlots;
 use super::name::{ContentId, ContentName};
 use crate::disks::ContentDisks;
-use crate::executor::{Executor, Gauge};
+use crate::executor::Executor;
 use crate::rpc::{Failure, Outcome, Request, Rpc, View};
 use crate::storage::StoreObserver;
 use crate::terms::{Receipt, Terms};
@@ -22,8 +24,10 @@ use crate::terms::{Receipt, Terms};
 /// The bases that are preloaded. A smaller one takes a few reads, and a larger one would displace
 /// much of the page cache.
 const PRELOAD_SIZES: RangeInclusive<u64> = 4 << 20..=1 << 30;
-/// The preloads that run at a time. A further one is left to the insert, so hints never queue up.
-const PRELOAD_COUNT_MAX: u64 = 4;
+/// The preloads that run at a time, and those that one user has asked for. A further one is left to the
+/// insert, so hints never queue up.
+const PRELOAD_COUNT_MAX: usize = 4;
+const USER_PRELOAD_COUNT_MAX: usize = 2;
 
 /// The state of a holder before the inserts that it is about to acknowledge.
 #[derive(Clone, Copy)]
@@ -56,22 +60,53 @@ impl Request for ConfirmContents {
 
 /// Hints that a delta against a content is about to arrive.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PreloadBase(ContentId);
+pub(crate) struct PreloadBase {
+    key: StorageKey,
+    base: Content,
+    /// `None` for the base of a save that has been admitted.
+    user: Option<String>,
+}
 
 impl Request for PreloadBase {
     type Handler = Holder;
     type Reply = ();
 
     async fn serve(self, holder: &Arc<Holder>, _: &Arc<View>) -> Outcome<()> {
-        let guard = holder.preload_count.add_value(1);
-        if holder.preload_count.get_sum() <= PRELOAD_COUNT_MAX {
-            let ((key, hash), store) = (self.0, holder.store.clone());
-            holder.executor.spawn_blocking(move || {
-                let _ = store.access_content((key, hash), |store| store.preload_base(key, hash));
+        let (Self { key, base: Content { hash, size }, user }, holder) = (self, holder.clone());
+        let Some(guard) = holder.preloads.begin_preload((key, hash), user) else { return Ok(()) };
+        holder.executor.clone().spawn_task(async move {
+            let preload = move |holder: &Holder| {
+                let _ =
+                    holder.store.access_content((key, hash), |store| store.prepare_base(key, hash));
                 drop(guard);
-            });
-        }
+            };
+            holder.executor.run_content_job(&holder, size, true, preload).await;
+        });
         Ok(())
+    }
+}
+
+/// The contents that are being preloaded, with the users who asked for them.
+#[derive(Clone, Default)]
+struct Preloads(Arc<Mutex<BTreeMap<ContentId, Option<String>>>>);
+
+struct PreloadGuard(Preloads, ContentId);
+
+impl Preloads {
+    /// Returns `None` if `id` is being preloaded, or if a limit is reached.
+    fn begin_preload(&self, id: ContentId, user: Option<String>) -> Option<PreloadGuard> {
+        let mut users = self.0.lock();
+        let user_count = users.values().filter(|other| user.is_some() && **other == user).count();
+        let is_admitted = !users.contains_key(&id)
+            && users.len() < PRELOAD_COUNT_MAX
+            && user_count < USER_PRELOAD_COUNT_MAX;
+        is_admitted.then(|| users.insert(id, user)).map(|_| PreloadGuard(self.clone(), id))
+    }
+}
+
+impl Drop for PreloadGuard {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
     }
 }
 
@@ -87,7 +122,7 @@ pub(crate) struct Holder {
     foreign_slots: Arc<ForeignSlots>,
     terms: Arc<Terms>,
     #[new(default)]
-    preload_count: Gauge,
+    preloads: Preloads,
 }
 
 impl Holder {
@@ -136,7 +171,7 @@ impl Holder {
         view: &Arc<View>,
         receipts: impl IntoIterator<Item = (Receipt, ContentId)>,
     ) -> Vec<Receipt> {
-        let mut groups = std::collections::BTreeMap::<Receipt, Vec<ContentId>>::new();
+        let mut groups = BTreeMap::<Receipt, Vec<ContentId>>::new();
         for (receipt, id) in receipts {
             groups.entry(receipt).or_default().push(id);
         }
@@ -154,15 +189,15 @@ impl Holder {
 
     /// Tells the holder of `key` at each other site to load `base` from its disk, without waiting.
     pub(crate) fn request_preloads(&self, view: &Arc<View>, key: StorageKey, base: Content) {
-        self.request_preloads_at(view, view.get_other_active_sites(), key, base);
+        self.request_preloads_at(view, view.get_other_active_sites(), key, base, None);
     }
 
-    /// Like `request_preloads`, at every site, for a version that is about to be edited.
-    pub(crate) fn preload_version(&self, version: &Version) {
+    /// Like `request_preloads`, at every site, for a version that `user` is about to edit.
+    pub(crate) fn preload_version(&self, version: &Version, user: &str) {
         let (view, Entry { storage_key, content, .. }) = (&self.rpc.get_view(), &version.entry);
         let sites = view.get_other_active_sites().chain([view.get_site()]);
         if let Some(content) = content {
-            self.request_preloads_at(view, sites, *storage_key, *content);
+            self.request_preloads_at(view, sites, *storage_key, *content, Some(user));
         }
     }
 
@@ -172,10 +207,12 @@ impl Holder {
         sites: impl Iterator<Item = &'a Site>,
         key: StorageKey,
         base: Content,
+        user: Option<&str>,
     ) {
         for site in sites.filter(|_| PRELOAD_SIZES.contains(&base.size)) {
             if let Some(peer) = &view.find_acting_holder(site, key) {
-                let call = self.rpc.call_peer(view, peer, PreloadBase((key, base.hash)));
+                let request = PreloadBase { key, base, user: user.map(String::from) };
+                let call = self.rpc.call_peer(view, peer, request);
                 self.executor.spawn_task(async move { drop(call.await) });
             }
         }
@@ -268,5 +305,25 @@ impl StoreObserver for Holder {
     fn invalidate_state(&self) {
         self.incarnation.store(self.executor.generate_random(), Ordering::SeqCst);
         self.terms.replace_id();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_user_cannot_take_every_preload() {
+        let preloads = Preloads::default();
+        let begin = |(index, user): (u8, Option<&str>)| {
+            let id = (StorageKey::default(), ContentHash::compute(&[index]));
+            preloads.begin_preload(id, user.map(String::from))
+        };
+        let (a, b) = (Some("a"), Some("b"));
+        let guards = [(0, a), (1, a), (2, a), (1, b), (3, b), (4, None), (5, None)].map(begin);
+        let expected = [true, true, false, false, true, true, false];
+        assert_eq!(guards.each_ref().map(Option::is_some), expected);
+        drop(guards);
+        assert!(begin((2, a)).is_some());
     }
 }

@@ -6,15 +6,14 @@ mod export;
 mod fallback;
 mod fetch;
 mod foreign_slots;
-mod forward;
 mod holder;
 mod name;
 mod payload;
 mod push;
 mod read;
+mod receiver;
 mod registry;
 mod relay;
-mod upload;
 
 pub use chunks::Chunk;
 pub(crate) use chunks::ReadLinks;
@@ -26,12 +25,12 @@ pub(crate) use foreign_slots::ForeignSlots;
 pub(crate) use holder::{AcknowledgementStart, ConfirmContents, Holder, PreloadBase};
 pub(crate) use name::{BULK_BYTES_MIN, ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
 pub(crate) use payload::{Payload, PayloadLease, Payloads, ReadPayload, ReleasePayload, Transfer};
-pub(crate) use push::{CancelPush, PushChunk, Pushes};
+pub use push::UploadStream;
+pub(crate) use push::{OutgoingPush, PushPlan, PushSender, PushedUpload};
 pub use read::ContentStream;
 pub(crate) use read::{ContentReader, ReadPart};
+pub(crate) use receiver::{CancelPush, PushChunk, PushReceiver, ReceivedPush};
 pub(crate) use relay::RelayUpload;
 pub use relay::{
     SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadRelay, UploadResult,
 };
-pub use upload::UploadStream;
-pub(crate) use upload::{CancelEncoding, StartEncoding, StreamedUpload, UploadShape, Uploads};

@@ -8,9 +8,9 @@ use crate::executor::THROTTLED_BYTES_MAX;
 /// The size from which a message is sent as bulk.
 pub(crate) const BULK_BYTES_MIN: u64 = 256 << 10;
 
-/// The bytes of a save that cross the WAN as interactive messages. That connection is always open
-/// and has measured the link, and a message of one frame overtakes them.
-pub(crate) const INTERACTIVE_SAVE_BYTES_MAX: u64 = 1 << 20;
+/// The bytes of an edit or of a small file that cross the WAN as interactive messages, so that they do
+/// not wait for large transfers. A message of one frame overtakes them.
+pub(crate) const INTERACTIVE_SAVE_BYTES_MAX: u64 = 2 << 20;
 
 /// A content's key in the store.
 pub(crate) type ContentId = (StorageKey, ContentHash);

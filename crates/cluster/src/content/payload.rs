@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltastore_delta::PART_BYTES;
 use deltastore_model::{ContentHash, Name};
 use deltastore_runtime::{Disk, Priority, watch};
 use deltastore_store::{Blob, BlobWriter, StoreError};
@@ -23,10 +22,9 @@ use crate::executor::Executor;
 use crate::rpc::{Failure, Outcome, Request, Rpc, View, compute_transfer_timeout, retry_until};
 
 pub(crate) const INLINE_BYTES_MAX: u64 = 4 << 20;
-/// The chunks of an upload are the parts that its encoder takes.
-const CHUNK_BYTES: u64 = PART_BYTES;
+const CHUNK_BYTES: u64 = 1 << 20;
 /// Chunks in flight per transfer, which covers 1.6 Gbit/s at a round trip of 80 ms.
-pub(crate) const CHUNK_WINDOW: usize = 16;
+const CHUNK_WINDOW: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload {
@@ -62,9 +60,14 @@ pub(crate) struct Transfer {
     pub is_unverified: bool,
 }
 
-/// Ends a push. The encoding is a delta against the content's `parent`, or a snapshot without one.
+/// What the receiver of a push does after its last chunk.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct PushEnd(pub ContentName);
+pub(crate) enum PushEnd {
+    /// It keeps an upload for its save.
+    Keep,
+    /// It inserts a delta against the content's `parent`, or a snapshot without one.
+    Insert(ContentName),
+}
 
 /// The bytes of a published blob that exist so far.
 #[derive(Clone)]
@@ -95,11 +98,10 @@ impl Drop for PayloadLease {
     }
 }
 
-/// Returns one chunk of a payload of `length` bytes, and waits for it if the payload is growing.
+/// Returns one chunk of a complete payload.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadPayload {
     handle: u64,
-    length: u64,
     offset: u64,
     is_background: bool,
 }
@@ -117,15 +119,11 @@ impl Request for ReadPayload {
     }
 
     async fn serve(self, payloads: &Arc<Payloads>, _: &Arc<View>) -> Outcome<Bytes> {
-        let end = self.offset.saturating_add(CHUNK_BYTES).min(self.length);
-        let mut prefixes = payloads.subscribe_to_payload(self.handle)?;
-        let _ = prefixes.wait_for(|prefix| prefix.blob.get_length() >= end).await;
-        let blob = prefixes.get_open_value().ok_or(Failure::Absent)?.blob;
-        let length = end.saturating_sub(self.offset) as usize;
+        let blob = payloads.find_published_blob(self.handle)?;
         payloads
             .executor
             .run_job(payloads, false, move |payloads| {
-                payloads.store.check_result(blob.read_bytes(self.offset, length))
+                payloads.store.check_result(blob.read_bytes(self.offset, CHUNK_BYTES as usize))
             })
             .await
     }
@@ -237,7 +235,7 @@ impl Payloads {
     }
 
     /// Returns the chunks of a payload of node `name`, in order.
-    pub(crate) fn stream_chunks(
+    fn stream_chunks(
         self: &Arc<Self>,
         name: &Name,
         handle: u64,
@@ -251,7 +249,7 @@ impl Payloads {
             let deadline =
                 Instant::now() + 2 * compute_transfer_timeout(CHUNK_BYTES * CHUNK_WINDOW as u64);
             let read_chunk = move |_| {
-                let request = ReadPayload { handle, length, offset, is_background };
+                let request = ReadPayload { handle, offset, is_background };
                 payloads.rpc.call_peer(&view, &peer, request).map(|outcome| match outcome {
                     // A released payload never returns, so the call is not repeated.
                     Err(Failure::Absent) => Ok(None),

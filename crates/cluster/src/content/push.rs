@@ -1,42 +1,36 @@
-//! Sending an encoding to the holders at the other sites while it is being written.
+//! Sending bytes while they are being written: an upload to its holder, and an encoding from there to
+//! the holders at the other sites. `receiver` has the other side.
 //!
-//! A receiver spools the chunks, and on the last one inserts the content, in parallel with the
-//! sender's own insert. It syncs and acknowledges only when the save's `Replicate` arrives.
+//! A push is speculative. After any failure, its receiver pulls the complete payload instead.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_delta::ReadAt;
-use deltastore_model::{Content, Name, StorageKey};
-use deltastore_runtime::{Priority, watch};
-use deltastore_store::{Blob, Encoded, Spool};
+use deltastore_model::{Content, ContentHash, Name, StorageKey};
+use deltastore_runtime::watch;
+use deltastore_store::{Blob, Encoded};
 use derive_new::new;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::forward::ForwardedPushes;
-use super::holder::Holder;
-use super::name::{BULK_BYTES_MIN, ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
+use super::name::{BULK_BYTES_MIN, ContentName};
 use super::payload::{Payload, PayloadLease, Payloads, Prefix, PushEnd, Transfer};
-use super::registry::Registry;
+use super::receiver::{CancelPush, PushChunk};
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge, GaugeGuard};
-use crate::rpc::{Failure, Outcome, Peer, Request, Rpc, View, compute_transfer_timeout};
+use crate::rpc::{Failure, Outcome, Peer, Rpc, View};
 
 const CHUNK_BYTES_MAX: u64 = BULK_BYTES_MIN;
 /// A growing encoding is sent in chunks of at least their greatest length divided by this.
 const EARLY_CHUNK_DIVISOR: u64 = 8;
 /// Chunks in flight to one site, which covers 800 Mbit/s at a round trip of 80 ms.
-const CHUNK_WINDOW: usize = 32;
-const WINDOW_BYTES: u64 = CHUNK_BYTES_MAX * CHUNK_WINDOW as u64;
+pub(super) const CHUNK_WINDOW: usize = 32;
+pub(super) const WINDOW_BYTES: u64 = CHUNK_BYTES_MAX * CHUNK_WINDOW as u64;
 const RESUME_DELAY: Duration = Duration::from_millis(200);
-/// A save stops waiting for a push that delivers no chunk for this long, and pulls the encoding.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The spools that a node has open for pushes.
-const SPOOL_COUNT_MAX: u64 = 1024;
 /// The encodings in memory that a node pushes. A staged one stays until its change arrives.
 const MEMORY_BYTES_MAX: u64 = 128 << 20;
 
@@ -52,115 +46,85 @@ impl AsRef<[u8]> for CountedBytes {
     }
 }
 
-/// The sender's side of the pushes of one encoding. Dropping it cancels them.
+/// What the bytes of a push are.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PushPlan {
+    pub key: StorageKey,
+    /// Of a delta, or of the delta that a raw upload becomes.
+    pub base: Option<ContentHash>,
+    /// Of the content. It is exact only for a raw upload.
+    pub size: u64,
+    /// Set if the receiver is the holder at the user's site.
+    pub upload: Option<PushedUpload>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PushedUpload {
+    pub is_raw: bool,
+    pub expected_hash: Option<ContentHash>,
+}
+
+/// The sender's side of the pushes of one payload. Dropping it cancels them.
 pub(crate) struct OutgoingPush {
-    key: StorageKey,
-    /// The growing payload.
-    pub handle: u64,
+    payloads: Arc<Payloads>,
+    plan: PushPlan,
+    node: Name,
+    handle: u64,
     receivers: Vec<Name>,
     lease: PayloadLease,
 }
 
+impl OutgoingPush {
+    /// Offers `prefix`, all bytes that exist so far.
+    pub fn extend_to(&self, prefix: Blob) {
+        self.payloads.extend_payload(self.handle, prefix, None);
+    }
+
+    /// Returns whether `encoded` under `key` continues what was offered.
+    fn is_prefix_of(&self, key: StorageKey, encoded: &Encoded) -> bool {
+        let prefix = self.payloads.find_published_blob(self.handle);
+        (self.plan.key, self.plan.base) == (key, encoded.base)
+            && prefix.is_ok_and(|prefix| encoded.blob.starts_with(&prefix).unwrap_or(false))
+    }
+
+    /// Offers all bytes. Returns `None` if the payload has expired.
+    fn finish(self, blob: Blob, end: PushEnd) -> Option<(Payload, PayloadLease)> {
+        let (Self { node, handle, receivers, .. }, length) = (&self, blob.get_length());
+        let (node, handle, receivers) = (node.clone(), *handle, receivers.clone());
+        self.payloads.extend_payload(handle, blob, Some(end))?;
+        Some((Payload::Published { node, handle, length, receivers }, self.lease))
+    }
+}
+
+/// Pushes an upload to its holder while it arrives. Dropping the last clone discards the work that no
+/// save has used.
 #[derive(Clone)]
-enum PushState {
-    Receiving {
-        length: u64,
-    },
-    Inserting,
-    Inserted {
-        id: ContentId,
-        incarnation: u64,
-    },
-    /// Complete, but not inserted; usually its base is still arriving.
-    Received(Blob),
-    /// Used, cancelled or failed. The entry stays, so that a late chunk does not start it again.
-    Closed,
+pub struct UploadStream(Arc<Mutex<Option<StreamState>>>);
+
+enum StreamState {
+    Open(OutgoingPush),
+    /// Another node has received the upload.
+    Finished(Payload, PayloadLease),
 }
 
-/// The receiver's side of one push.
-pub(crate) struct IncomingPush {
-    state: watch::Sender<PushState>,
-    /// Held while `state` leaves or changes within `Receiving`.
-    spool: Mutex<Option<(Spool, GaugeGuard)>>,
-}
+impl UploadStream {
+    pub(super) fn from_finished(payload: Payload, lease: PayloadLease) -> Self {
+        Self(Arc::new(Some(StreamState::Finished(payload, lease)).into()))
+    }
 
-/// What a push has brought to this node.
-pub(crate) enum Pushed {
-    Inserted,
-    Received(Blob),
-}
-
-/// Appends to a push, and returns the number of bytes that the receiver then has. With no bytes, it
-/// only asks for that number. The error is `Absent` if the receiver takes no more.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PushChunk {
-    /// Selects the disk of the spool.
-    key: StorageKey,
-    handle: u64,
-    offset: u64,
-    bytes: Bytes,
-    end: Option<PushEnd>,
-}
-
-impl Request for PushChunk {
-    type Handler = Pushes;
-    type Reply = u64;
-
-    fn get_priority(&self) -> Priority {
-        if self.offset < INTERACTIVE_SAVE_BYTES_MAX {
-            Priority::Interactive
-        } else {
-            Priority::Bulk
+    /// Offers `prefix`, all bytes that have arrived.
+    pub fn extend_to(&self, prefix: Blob) {
+        if let Some(StreamState::Open(push)) = &*self.0.lock() {
+            push.extend_to(prefix);
         }
     }
 
-    fn get_work_bytes(&self) -> u64 {
-        WINDOW_BYTES
-    }
-
-    async fn serve(self, pushes: &Arc<Pushes>, _: &Arc<View>) -> Outcome<u64> {
-        let (push, offset) = (pushes.open_push(self.handle), self.offset);
-        let mut states = push.state.subscribe();
-        let is_next =
-            |state: &_| !matches!(state, PushState::Receiving { length } if *length < offset);
-        let _ = timeout(compute_transfer_timeout(WINDOW_BYTES), states.wait_for(is_next)).await;
-        let job_push = push.clone();
-        let job_pushes = pushes.clone();
-        let outcome =
-            pushes.executor.run_blocking(move || job_pushes.append_chunk(&job_push, self)).await;
-        if outcome.is_err() {
-            pushes.executor.run_blocking(move || push.close_spool()).await;
+    /// Offers the complete upload, and returns its payload to the first caller.
+    pub(crate) fn finish_upload(&self, blob: &Blob) -> Option<(Payload, PayloadLease)> {
+        match self.0.lock().take()? {
+            StreamState::Open(push) => push.finish(blob.clone(), PushEnd::Keep),
+            StreamState::Finished(payload, lease) => Some((payload, lease)),
         }
-        outcome.map_err(|_| Failure::Absent)
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct CancelPush(u64);
-
-impl Request for CancelPush {
-    type Handler = Pushes;
-    type Reply = ();
-
-    async fn serve(self, pushes: &Arc<Pushes>, _: &Arc<View>) -> Outcome<()> {
-        let push = pushes.open_push(self.0);
-        pushes.executor.run_blocking(move || push.close_spool()).await;
-        Ok(())
-    }
-}
-
-impl IncomingPush {
-    /// Discards an incomplete encoding.
-    fn close_spool(&self) {
-        let mut spool = self.spool.lock();
-        if matches!(self.get_state(), PushState::Receiving { .. }) {
-            self.state.send_replace(PushState::Closed);
-            *spool = None;
-        }
-    }
-
-    fn get_state(&self) -> PushState {
-        self.state.borrow().clone()
     }
 }
 
@@ -171,10 +135,7 @@ async fn wait_for_chunk(
     offset: u64,
     chunk_bytes_max: u64,
 ) -> Option<(Blob, u64, Option<PushEnd>)> {
-    // A byte must follow the chunk, so that the last chunk, which carries the end, is never empty.
-    let get_length = |prefix: &Prefix| {
-        prefix.blob.get_length().saturating_sub(offset.saturating_add(prefix.end.is_none().into()))
-    };
+    let get_length = |prefix: &Prefix| prefix.blob.get_length().saturating_sub(offset);
     let is_ready = |prefix: &Prefix| {
         prefix.end.is_some() || get_length(prefix) > chunk_bytes_max / EARLY_CHUNK_DIVISOR
     };
@@ -188,73 +149,49 @@ async fn wait_for_chunk(
     ))
 }
 
-/// Sends pushes, and owns those that this node receives.
 #[derive(new)]
-pub(crate) struct Pushes {
+pub(crate) struct PushSender {
     executor: Arc<Executor>,
     rpc: Arc<Rpc>,
     store: Arc<ContentDisks>,
-    holder: Arc<Holder>,
-    pub(super) payloads: Arc<Payloads>,
-    #[new(default)]
-    pub(super) forwarded: ForwardedPushes,
-    #[new(default)]
-    incoming: Registry<Arc<IncomingPush>>,
-    #[new(default)]
-    spool_count: Gauge,
+    payloads: Arc<Payloads>,
     #[new(default)]
     memory_bytes: Gauge,
 }
 
-impl Pushes {
-    /// Starts to push an empty payload, which will grow into an encoding of `size` bytes of content,
-    /// to the holder of `key` at each other site.
-    pub(crate) fn start_push(
-        self: &Arc<Self>,
-        view: &View,
-        key: StorageKey,
-        size: u64,
-    ) -> OutgoingPush {
+impl PushSender {
+    /// Starts to push an empty payload: an upload to the holder at this site, and anything else to
+    /// the holder at each other site.
+    pub(crate) fn start_push(self: &Arc<Self>, view: &View, plan: PushPlan) -> OutgoingPush {
         let (handle, lease) = self.payloads.publish_growing_blob();
-        let chunk_bytes = size.div_ceil(4).clamp(1, CHUNK_BYTES_MAX);
         let push_to_site = |site| {
-            let peer = view.find_acting_holder(site, key)?;
+            let peer = view.find_acting_holder(site, plan.key)?;
             let name = peer.name.clone();
-            self.executor.spawn_task(self.clone().push_payload(peer, key, handle, chunk_bytes));
+            self.executor.spawn_task(self.clone().push_payload(peer, plan, handle));
             Some(name)
         };
-        let receivers = view.get_other_active_sites().filter_map(push_to_site).collect();
-        OutgoingPush { key, handle, receivers, lease }
+        let receivers = match plan.upload {
+            Some(_) => Vec::from_iter(push_to_site(view.get_site())),
+            None => view.get_other_active_sites().filter_map(push_to_site).collect(),
+        };
+        let (payloads, node) = (self.payloads.clone(), self.rpc.name.clone());
+        OutgoingPush { payloads, plan, node, handle, receivers, lease }
     }
 
-    /// Completes `push` with `encoded`, so that its receivers insert `content`.
-    pub(crate) fn finish_push(
-        &self,
-        push: OutgoingPush,
-        content: Content,
-        encoded: Encoded,
-    ) -> (Transfer, PayloadLease) {
-        let OutgoingPush { key, handle, receivers, lease } = push;
-        let Encoded { base, blob } = encoded;
-        let (node, length) = (self.rpc.name.clone(), blob.get_length());
-        self.payloads.extend_payload(
-            handle,
-            blob,
-            Some(PushEnd(ContentName { key, content, parent: base })),
-        );
-        let payload = Payload::Published { node, handle, length, receivers };
-        (Transfer { base, payload, is_unverified: false }, lease)
+    pub(crate) fn open_upload_stream(self: &Arc<Self>, plan: PushPlan) -> UploadStream {
+        let push = self.start_push(&self.rpc.get_view(), plan);
+        UploadStream(Arc::new(Some(StreamState::Open(push)).into()))
     }
 
-    /// Pushes a complete encoding of `content`, whose start the stream `stream_handle` may have
-    /// forwarded. Returns `None` if it would exceed `MEMORY_BYTES_MAX`.
+    /// Pushes a complete encoding of `content`, which its receivers insert. It continues `started` if
+    /// that has the same bytes. Returns `None` if it would exceed `MEMORY_BYTES_MAX`.
     pub(crate) fn push_encoding(
         self: &Arc<Self>,
         view: &View,
         key: StorageKey,
         content: Content,
         mut encoded: Encoded,
-        stream_handle: Option<u64>,
+        started: Option<OutgoingPush>,
     ) -> Option<(Transfer, PayloadLease)> {
         if encoded.blob.as_slice().is_some() {
             let bytes = encoded.blob.read_bytes(0, usize::MAX).ok()?;
@@ -264,29 +201,23 @@ impl Pushes {
             }
             encoded.blob = Bytes::from_owner(CountedBytes { bytes, _guard }).into();
         }
-        let push = stream_handle.and_then(|handle| self.continue_push(handle, &encoded.blob));
-        let push = push.filter(|push| push.key == key);
-        let push = push.unwrap_or_else(|| self.start_push(view, key, content.size));
-        Some(self.finish_push(push, content, encoded))
+        let (base, size) = (encoded.base, content.size);
+        let push = started.filter(|push| push.is_prefix_of(key, &encoded));
+        let push = push
+            .unwrap_or_else(|| self.start_push(view, PushPlan { key, base, size, upload: None }));
+        let end = PushEnd::Insert(ContentName { key, content, parent: base });
+        let (payload, lease) = push.finish(encoded.blob, end)?;
+        Some((Transfer { base, payload, is_unverified: false }, lease))
     }
 
     /// Pushes until `peer` has everything or takes no more, or the payload is released. After a
     /// failure it continues from the receiver's length, which is 0 after a restart.
-    async fn push_payload(
-        self: Arc<Self>,
-        peer: Arc<Peer>,
-        key: StorageKey,
-        handle: u64,
-        chunk_bytes: u64,
-    ) {
+    async fn push_payload(self: Arc<Self>, peer: Arc<Peer>, plan: PushPlan, handle: u64) {
         let Ok(prefixes) = self.payloads.subscribe_to_payload(handle) else { return };
         let (mut offset, mut needs_cancellation) = (Ok(0), true);
         while prefixes.get_open_value().is_some() {
             let outcome = match offset {
-                Ok(offset) => {
-                    self.push_chunks(&peer, key, handle, prefixes.clone(), offset, chunk_bytes)
-                        .await
-                }
+                Ok(offset) => self.push_chunks(&peer, plan, handle, prefixes.clone(), offset).await,
                 Err(failure) => Err(failure),
             };
             match outcome {
@@ -298,7 +229,7 @@ impl Pushes {
                 Err(failure) => tracing::debug!(peer = %peer.name, %failure, "a push was cut"),
             }
             sleep(RESUME_DELAY).await;
-            let probe = PushChunk { key, handle, offset: 0, bytes: Bytes::new(), end: None };
+            let probe = PushChunk { plan, handle, offset: 0, bytes: Bytes::new(), end: None };
             offset = self.rpc.call_peer(&self.rpc.get_view(), &peer, probe).await;
         }
         // The last close of a large file that was removed blocks.
@@ -312,12 +243,12 @@ impl Pushes {
     async fn push_chunks(
         self: &Arc<Self>,
         peer: &Arc<Peer>,
-        key: StorageKey,
+        plan: PushPlan,
         handle: u64,
         prefixes: watch::Receiver<Prefix>,
         start: u64,
-        chunk_bytes: u64,
     ) -> Outcome<bool> {
+        let chunk_bytes = plan.size.div_ceil(4).clamp(1, CHUNK_BYTES_MAX);
         let chunks = stream::unfold(Some((prefixes, start)), move |state| async move {
             let (mut prefixes, offset) = state?;
             let (blob, length, end) = wait_for_chunk(&mut prefixes, offset, chunk_bytes).await?;
@@ -326,12 +257,13 @@ impl Pushes {
         let send_chunk = |(blob, offset, length, end): (Blob, u64, u64, Option<PushEnd>)| {
             let (pushes, peer) = (self.clone(), peer.clone());
             self.executor.run_parallel(async move {
-                let read = move |pushes: &Pushes| {
+                let is_short = blob.is_in_memory();
+                let read = move |pushes: &Self| {
                     pushes.store.check_result(blob.read_bytes(offset, length as _))
                 };
-                let bytes = pushes.executor.run_job(&pushes, false, read).await?;
+                let bytes = pushes.executor.run_job(&pushes, is_short, read).await?;
                 let expected_length = offset + bytes.len() as u64;
-                let request = PushChunk { key, handle, offset, bytes, end };
+                let request = PushChunk { plan, handle, offset, bytes, end };
                 if pushes.rpc.call_peer(&pushes.rpc.get_view(), &peer, request).await?
                     < expected_length
                 {
@@ -348,119 +280,5 @@ impl Pushes {
             self.payloads.renew_payload(handle);
         }
         Ok(false)
-    }
-
-    fn open_push(&self, handle: u64) -> Arc<IncomingPush> {
-        let create_push = || {
-            let state = watch::Sender::new(PushState::Receiving { length: 0 });
-            Arc::new(IncomingPush { state, spool: Mutex::new(None) })
-        };
-        self.incoming.open_entry(handle, create_push, Arc::clone)
-    }
-
-    /// Ignores the bytes of `chunk` that have arrived before, and all of it if it leaves a gap.
-    fn append_chunk(self: &Arc<Self>, push: &Arc<IncomingPush>, chunk: PushChunk) -> Outcome<u64> {
-        let mut slot = push.spool.lock();
-        let PushState::Receiving { length } = push.get_state() else { return Err(Failure::Absent) };
-        let skipped_bytes = length.checked_sub(chunk.offset);
-        let bytes = skipped_bytes.and_then(|count| chunk.bytes.get(usize::try_from(count).ok()?..));
-        let Some(bytes) = bytes.filter(|bytes| !bytes.is_empty()) else { return Ok(length) };
-        let start_insert = |PushEnd(name), blob| {
-            push.state.send_replace(PushState::Inserting);
-            self.executor.spawn_task(self.clone().insert_pushed(push.clone(), name, blob));
-        };
-        if let (0, Some(end)) = (length, chunk.end) {
-            start_insert(end, chunk.bytes.clone().into());
-            return Ok(bytes.len() as u64);
-        }
-        let (mut spool, guard) = match slot.take() {
-            Some(open) => open,
-            // An earlier append has failed.
-            None if length > 0 => return Err(Failure::Absent),
-            None if self.spool_count.get_sum() >= SPOOL_COUNT_MAX => {
-                return Err(Failure::Overloaded);
-            }
-            None => (
-                self.store.access_insert_target(chunk.key, None, |store| store.create_spool())?,
-                self.spool_count.add_value(1),
-            ),
-        };
-        self.store.check_result(spool.append_bytes(bytes))?;
-        let length = spool.get_length();
-        if let Some(end) = chunk.end {
-            start_insert(end, self.store.check_result(spool.finish())?);
-        } else {
-            *slot = Some((spool, guard));
-            push.state.send_replace(PushState::Receiving { length });
-        }
-        Ok(length)
-    }
-
-    async fn insert_pushed(
-        self: Arc<Self>,
-        push: Arc<IncomingPush>,
-        name: ContentName,
-        blob: Blob,
-    ) {
-        let insert = async {
-            let incarnation = self.holder.begin_acknowledgement()?.incarnation;
-            self.holder.insert_encoding(name, name.parent, blob.clone(), false).await?;
-            self.holder.schedule_handoff(name.key);
-            Outcome::Ok(PushState::Inserted { id: name.get_id(), incarnation })
-        };
-        let state = match insert.await {
-            Ok(state) => state,
-            // The encoding may be invalid, and then no save comes for it.
-            Err(Failure::Storage(_)) => PushState::Closed,
-            Err(_) => PushState::Received(blob.clone()),
-        };
-        push.state.send_replace(state);
-        self.executor.run_blocking(move || drop(blob)).await;
-    }
-
-    /// Waits for the push of `payload`, if there is one to this node and `name` is not here already.
-    pub(crate) async fn receive_push(
-        self: &Arc<Self>,
-        name: ContentName,
-        payload: &Payload,
-    ) -> Option<Pushed> {
-        let Payload::Published { handle, receivers, .. } = payload else { return None };
-        let push = receivers.contains(&self.rpc.name).then(|| self.open_push(*handle))?;
-        let mut states = push.state.subscribe();
-        let state = loop {
-            states.mark_unchanged();
-            match push.get_state() {
-                PushState::Receiving { .. } => {
-                    if self.holder.has_content(name.get_id())
-                        || timeout(STALL_TIMEOUT, states.changed()).await.is_err()
-                    {
-                        let push = push.clone();
-                        self.executor.run_blocking(move || push.close_spool()).await;
-                    }
-                }
-                PushState::Inserting => drop(states.changed().await),
-                state => break state,
-            }
-        };
-        push.state.send_replace(PushState::Closed);
-        match state {
-            PushState::Received(blob) => Some(Pushed::Received(blob)),
-            // That insert rebuilt the content from this start of the store.
-            PushState::Inserted { id: (key, hash), incarnation } => {
-                let is_current =
-                    (key, hash) == name.get_id() && incarnation == self.holder.get_incarnation();
-                (is_current
-                    && self
-                        .store
-                        .access_content((key, hash), |store| store.retain_content(key, hash))
-                        .ok()?)
-                .then_some(Pushed::Inserted)
-            }
-            _ => None,
-        }
-    }
-
-    pub(crate) fn remove_expired(&self, idle_timeout: Duration) -> impl Send + use<> {
-        self.incoming.remove_expired(idle_timeout)
     }
 }

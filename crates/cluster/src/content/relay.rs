@@ -13,8 +13,8 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 
-use super::payload::{Payload, Payloads};
-use super::upload::UploadStream;
+use super::payload::{Payload, PayloadLease, Payloads};
+use super::push::UploadStream;
 use crate::rpc::{Failure, Health, Outcome, Request, Rpc, View};
 
 /// The user and the id.
@@ -51,8 +51,8 @@ pub(crate) struct RelayUpload(UploadKey, UploadOperation);
 
 impl Request for RelayUpload {
     type Handler = UploadRelay;
-    /// After `Seal`, with the bytes and the handle of their stream.
-    type Reply = (UploadReply, Option<(Payload, Option<u64>)>);
+    /// After `Seal`, with the bytes and the payload of their stream.
+    type Reply = (UploadReply, Option<(Payload, Option<Payload>)>);
 
     fn get_priority(&self) -> Priority {
         match self.1 {
@@ -65,11 +65,10 @@ impl Request for RelayUpload {
         let handler = relay.handler.get().and_then(Weak::upgrade).ok_or(Failure::Absent)?;
         let (reply, sealed) = handler.apply_operation(self.0, self.1).await?;
         let Some(SealedUpload { blob, stream }) = sealed else { return Ok((reply, None)) };
-        let handle = match stream {
-            Some(stream) => Some(stream.finish_upload(blob.clone()).await),
-            None => None,
-        };
-        Ok((reply, Some((relay.payloads.publish_blob(blob)?, handle))))
+        let payload = relay.payloads.publish_blob(blob.clone())?;
+        let (pushed, lease) = stream.and_then(|stream| stream.finish_upload(&blob)).unzip();
+        lease.into_iter().for_each(PayloadLease::hand_over);
+        Ok((reply, Some((payload, pushed))))
     }
 }
 
@@ -116,8 +115,12 @@ impl UploadRelay {
         let peer = view.find_peer(node);
         let peer = peer.ok_or_else(|| ErrorCode::NotFound.with_message(MISSING_UPLOAD_MESSAGE))?;
         let (reply, sealed) = self.rpc.call_peer(&view, &peer, RelayUpload(key, operation)).await?;
-        let Some((payload, handle)) = sealed else { return Ok((reply, None)) };
+        let Some((payload, pushed)) = sealed else { return Ok((reply, None)) };
+        let stream = pushed.map(|pushed| {
+            let lease = self.payloads.lease_payload(&pushed);
+            UploadStream::from_finished(pushed, lease)
+        });
         let blob = self.payloads.take_payload(payload, false).await?;
-        Ok((reply, Some(SealedUpload { blob, stream: handle.map(UploadStream::from_finished) })))
+        Ok((reply, Some(SealedUpload { blob, stream })))
     }
 }

@@ -14,7 +14,7 @@ use crate::catalog::CatalogReader;
 use crate::consensus::{Consensus, LayoutFile, Proposer, StoredMembership, WriteLayout};
 use crate::content::{
     ContentReader, ExpiryWorker, Exporter, Fallback, Fetcher, ForeignSlots, Holder, Payloads,
-    Pushes, UploadRelay, Uploads,
+    PushReceiver, PushSender, UploadRelay,
 };
 use crate::depot_log::DepotLog;
 use crate::disks::{ContentDirectory, ContentDisk, ContentDisks, DiskSupervisor};
@@ -115,10 +115,10 @@ define_components! {
         holder: Holder = [executor, rpc, store, foreign_slots, terms];
         payloads: Payloads = [executor, rpc, store], disk.clone();
         exporter: Exporter = [executor, rpc, store, holder, payloads];
-        pushes: Pushes = [executor, rpc, store, holder, payloads];
-        fetcher: Fetcher = [executor, rpc, store, holder, payloads, exporter, pushes];
+        push_sender: PushSender = [executor, rpc, store, payloads];
+        push_receiver: PushReceiver = [executor, rpc, store, holder, push_sender];
+        fetcher: Fetcher = [executor, rpc, store, holder, payloads, exporter, push_receiver];
         fallback: Fallback = [rpc, store, holder, fetcher];
-        uploads: Uploads = [executor, rpc, store, holder, payloads, pushes];
         content_reader: ContentReader = [executor, rpc, store, purged, payloads, fallback],
             disk.clone();
         upload_relay: UploadRelay = [rpc, payloads];
@@ -134,16 +134,16 @@ define_components! {
 
         // Saves, and the operations of operators.
         participant: SaveParticipant = [executor, rpc, store, replicator, holder, payloads,
-            exporter, pushes, fetcher, fallback, uploads], settings.inline_bytes_max;
+            exporter, push_sender, push_receiver, fetcher, fallback], settings.inline_bytes_max;
         coordinator: SaveCoordinator = [executor, rpc, store, version_cache, replicator,
-            catalog_reader, depot_log, purged, holder, payloads, exporter, uploads],
+            catalog_reader, depot_log, purged, holder, payloads, exporter, push_sender],
             settings.inline_bytes_max, blake3::derive_key("deltastore change id 1", &options.secret);
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];
         announcer: Announcer = [rpc, purged, catalog_reader];
         purges: Purges = [executor, purged, catalog_reader, depot_log, coordinator, announcer];
         eraser: Eraser = [executor, store, purged, holder],
-            ExpiryWorker::new(executor.clone(), payloads.clone(), uploads.clone(), pushes.clone());
+            ExpiryWorker::new(executor.clone(), payloads.clone(), push_receiver.clone());
         unnamed: UnnamedContents = [executor, rpc, store];
         restorer: Restorer = [rpc, catalog, purged, replicator, holder, payloads, exporter,
             fetcher];

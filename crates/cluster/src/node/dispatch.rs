@@ -15,9 +15,8 @@ use crate::catalog::{
 };
 use crate::consensus::CastVote;
 use crate::content::{
-    CancelEncoding, CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature,
-    PreloadBase, PushChunk, ReadLinks, ReadPart, ReadPayload, RelayUpload, ReleasePayload,
-    StartEncoding,
+    CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature, PreloadBase,
+    PushChunk, ReadLinks, ReadPart, ReadPayload, RelayUpload, ReleasePayload,
 };
 use crate::depot_log::{FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand};
 use crate::inspect::{ListContents, VerifyContent};
@@ -109,10 +108,8 @@ define_request_kinds! {
     50 => ListContents at inspector,
     51 => VerifyContent at inspector,
     52 => MeasureLoad at membership,
-    60 => StartEncoding at uploads,
-    61 => CancelEncoding at uploads,
-    62 => PushChunk at pushes,
-    63 => CancelPush at pushes,
+    62 => PushChunk at push_receiver,
+    63 => CancelPush at push_receiver,
     64 => RelayUpload at upload_relay,
     65 => PreloadBase at holder,
     80 => CompareTrees at trees,

@@ -208,23 +208,15 @@ impl Node {
         self.coordinator.save_change(header, directives, requests, lock_check).await
     }
 
-    /// Starts to encode a large upload, and to send it to the other sites, ahead of its save.
-    /// Returns `None` for one that is too small to gain from that.
-    pub fn begin_upload(&self, plan: UploadPlan) -> Option<UploadStream> {
-        self.coordinator.begin_upload(plan)
-    }
-
-    /// Starts to send a delta against the content of `parent` to the other sites while it arrives.
-    pub async fn begin_delta(&self, path: &FilePath, parent: VersionId) -> Option<UploadStream> {
-        /// A slow lookup of `parent` would add to the time within which the save must answer.
-        const LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(50);
-        let begin = self.coordinator.begin_delta(path, parent);
-        tokio::time::timeout(LOOKUP_TIMEOUT, begin).await.ok()?
+    /// Starts to pass a large upload to its holder, and from there to the other sites, ahead of its
+    /// save. Returns `None` for one that cannot gain from that.
+    pub async fn begin_upload(&self, plan: UploadPlan) -> Option<UploadStream> {
+        self.coordinator.begin_upload(plan).await
     }
 
     /// Makes every site load the content of `version`, which is about to be edited. It does not wait.
-    pub fn preload_version(&self, version: &Version) {
-        self.holder.preload_version(version);
+    pub fn preload_version(&self, version: &Version, user: &str) {
+        self.holder.preload_version(version, user);
     }
 
     /// Stores contents at this site ahead of the change that will name them.

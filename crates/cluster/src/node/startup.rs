@@ -72,13 +72,12 @@ impl Node {
 
     fn start_content_workers(&self, settings: &Settings) {
         let Self { executor, rpc, catalog, store, workers, .. } = self;
-        let Self { holder, payloads, uploads, pushes, .. } = self;
+        let Self { holder, payloads, push_receiver, .. } = self;
         let Self { missing, repair, follower, handoff, damage, .. } = self;
         workers.start_worker(ExpiryWorker::new(
             executor.clone(),
             payloads.clone(),
-            uploads.clone(),
-            pushes.clone(),
+            push_receiver.clone(),
         ));
         workers.start_worker(FollowerWorker::new(follower.clone()));
         workers.start_worker(HandoffWorker::new(handoff.clone()));

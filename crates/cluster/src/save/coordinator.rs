@@ -6,7 +6,7 @@ use deltastore_model::{ChangeHeader, Entry, Partition};
 use derive_new::new;
 
 use crate::catalog::CatalogReader;
-use crate::content::{ContentName, Exporter, Holder, PayloadLease, Payloads, Transfer, Uploads};
+use crate::content::{ContentName, Exporter, Holder, PayloadLease, Payloads, PushSender, Transfer};
 use crate::depot_log::DepotLog;
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge};
@@ -45,7 +45,7 @@ pub(crate) struct SaveCoordinator {
     pub(super) holder: Arc<Holder>,
     pub(super) payloads: Arc<Payloads>,
     pub(super) exporter: Arc<Exporter>,
-    pub(super) uploads: Arc<Uploads>,
+    pub(super) push_sender: Arc<PushSender>,
     pub(super) inline_bytes_max: usize,
     /// The same on all nodes.
     id_secret: [u8; 32],

@@ -1,13 +1,13 @@
 //! A holder's side of a save: storing an upload or a delivery, and committing at its site.
 
-use std::cell::{Cell, LazyCell};
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ChangeRecord, Content, ContentHash, Partition, Site, StorageKey};
 use deltastore_runtime::Priority;
-use deltastore_store::{Announcement, ContentInput, Encoded, InsertRequest, Inserted};
+use deltastore_store::{Announcement, ContentInput, Encoded, InsertRequest, Inserted, Origin};
 use derive_new::new;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,8 @@ use tokio::time::Instant;
 
 use crate::content::{
     AcknowledgementStart, BULK_BYTES_MIN, ContentId, ContentName, Exporter, Fallback, Fetcher,
-    Holder, INTERACTIVE_SAVE_BYTES_MAX, Payload, PayloadLease, Payloads, Pushes, StreamedUpload,
-    Transfer, UploadShape, Uploads,
+    Holder, INTERACTIVE_SAVE_BYTES_MAX, OutgoingPush, Payload, PayloadLease, Payloads, PushPlan,
+    PushReceiver, PushSender, ReceivedPush, Transfer,
 };
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge, JobSize, SaveStep};
@@ -47,8 +47,6 @@ pub(crate) struct StoreContent {
     pub returns_transfer: bool,
     /// See `Upload`.
     pub can_resend: bool,
-    /// The handle of the `UploadStream` that received the payload.
-    pub stream_handle: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,36 +79,34 @@ impl Request for StoreContent {
         participant: &Arc<SaveParticipant>,
         view: &Arc<View>,
     ) -> Outcome<StoredContent> {
-        let Self { key, parent, expected_hash, size, stream_handle, .. } = self;
+        let Self { key, parent, expected_hash, size, .. } = self;
         participant.check_site_contact(view, self.partition, self.returns_transfer).await?;
         let start = participant.holder.begin_acknowledgement()?;
-        if let (Some(handle), None) = (self.stream_handle, self.encoding_base)
-            && let Some(stored) = Box::pin(self.store_streamed(participant, handle, start)).await?
+        if let Some(received) =
+            Box::pin(participant.push_receiver.receive_upload(&self.payload)).await
+            && let Some(upload) = self.convert_push(received)
         {
-            return Ok(stored);
+            match Box::pin(self.store_upload(participant, view, start, upload)).await {
+                Ok(stored) => return Ok(stored),
+                Err(failure) => tracing::debug!(%failure, "a pushed upload was not stored"),
+            }
         }
-        let work_bytes = size.max(parent.map_or(0, |parent| parent.size));
-        participant.executor.admit_step(SaveStep::Insert, work_bytes)?;
+        participant.executor.admit_step(SaveStep::Insert, self.get_job_bytes())?;
         if let Some(parent) = parent {
             participant.holder.request_preloads(view, key, parent);
         }
-        let blob = participant.payloads.pull_payload(self.payload, false).await?;
-        let edited_bytes = parent.map_or(0, |_| blob.get_length());
-        let job_size = JobSize { content_bytes: work_bytes, edited_bytes };
+        let blob = participant.payloads.pull_payload(self.payload.clone(), false).await?;
         let input = match self.encoding_base {
             None => ContentInput::Raw(blob),
             Some(base) => ContentInput::Encoded(Encoded { base, blob }),
         };
-
-        let insert = || {
-            let (parent, input) = (parent.map(|parent| parent.hash), input.clone());
-            let (request, view) =
-                (InsertRequest { key, parent, expected_hash, input }, view.clone());
-            participant.executor.run_queued_job(participant, job_size, move |participant| {
-                participant.insert_and_push(&view, request, stream_handle)
-            })
+        let create_upload = || LocalUpload {
+            input: input.clone(),
+            hash: expected_hash,
+            is_final: false,
+            forwarded: None,
         };
-        let (inserted, pushed) = match (insert().await, parent) {
+        match (self.store_upload(participant, view, start, create_upload()).await, parent) {
             (Err(Failure::MissingBase), Some(content)) => {
                 if let (true, Some(hash), ContentInput::Encoded(delta)) =
                     (self.can_resend, expected_hash, &input)
@@ -119,54 +115,66 @@ impl Request for StoreContent {
                         ContentName { key, content: Content { hash, size }, parent: delta.base };
                     Box::pin(participant.check_local_base(view, name, delta)).await?;
                 }
-                Box::pin(participant.fetcher.obtain_content(
-                    ContentName { key, content, parent: None },
-                    None,
-                    None,
-                ))
-                .await?;
-                insert().await?
+                let name = ContentName { key, content, parent: None };
+                Box::pin(participant.fetcher.obtain_content(name, None, None)).await?;
+                Box::pin(self.store_upload(participant, view, start, create_upload())).await
             }
-            (outcome, _) => outcome?,
-        };
-        let content = inserted.content;
-        let name = ContentName { key, content, parent: parent.map(|parent| parent.hash) };
-        if let Some(pushed) = pushed {
-            return participant.acknowledge_pushed(start, name, pushed).await;
+            (outcome, _) => outcome,
         }
-        let is_usable = participant.is_usable_at_other_sites(&inserted, key, name.parent);
-        let receipt = participant.holder.acknowledge_contents(start, [key]).await?;
-        let transfer = (self.returns_transfer && is_usable)
-            .then(|| participant.exporter.publish_encoding(inserted.transfer));
-        let transfer = transfer.transpose()?;
-        Ok(StoredContent { content, receipt, transfer })
     }
 }
 
+/// An upload that has reached its holder.
+struct LocalUpload {
+    input: ContentInput,
+    hash: Option<ContentHash>,
+    /// Whether this node has encoded it.
+    is_final: bool,
+    forwarded: Option<OutgoingPush>,
+}
+
 impl StoreContent {
-    /// Stores the encoding that was made while the upload arrived. Returns `None` if there is no
-    /// usable one.
-    async fn store_streamed(
+    fn get_job_bytes(&self) -> u64 {
+        self.size.max(self.parent.map_or(0, |parent| parent.size))
+    }
+
+    /// Returns `None` if the push was planned for another save, or has encoded other bytes.
+    fn convert_push(&self, received: ReceivedPush) -> Option<LocalUpload> {
+        let ReceivedPush { plan: PushPlan { key, base, .. }, blob, raw_hash, forwarded } = received;
+        let hash = raw_hash.or(self.expected_hash);
+        let is_usable = (key, base) == (self.key, self.parent.map(|parent| parent.hash))
+            && self.encoding_base == raw_hash.is_none().then_some(base)
+            && self.expected_hash.is_none_or(|expected| hash == Some(expected));
+        let (input, is_final) = (ContentInput::Encoded(Encoded { base, blob }), raw_hash.is_some());
+        is_usable.then_some(LocalUpload { input, hash, is_final, forwarded })
+    }
+
+    async fn store_upload(
         &self,
         participant: &Arc<SaveParticipant>,
-        handle: u64,
+        view: &Arc<View>,
         start: AcknowledgementStart,
-    ) -> Outcome<Option<StoredContent>> {
-        let (key, parent, size) = (self.key, self.parent.map(|parent| parent.hash), self.size);
-        let shape = UploadShape { key, parent, size };
-        let streamed =
-            participant.uploads.finish_upload_stream(handle, shape, self.expected_hash).await;
-        let Some(StreamedUpload { encoded, hash, transfer, lease }) = streamed else {
-            return Ok(None);
+        upload: LocalUpload,
+    ) -> Outcome<StoredContent> {
+        let (key, parent, view) = (self.key, self.parent.map(|parent| parent.hash), view.clone());
+        let edited_bytes =
+            parent.filter(|_| !upload.is_final).map_or(0, |_| self.payload.get_length());
+        let job_size = JobSize { content_bytes: self.get_job_bytes(), edited_bytes };
+        let insert = move |participant: &SaveParticipant| {
+            participant.insert_and_push(&view, key, parent, upload)
         };
-        let name = ContentName { key, content: Content { hash, size }, parent };
-        if let Err(failure) =
-            participant.holder.insert_encoding(name, encoded.base, encoded.blob, false).await
-        {
-            tracing::debug!(%failure, "a streamed encoding was not stored");
-            return Ok(None);
-        }
-        participant.acknowledge_pushed(start, name, (transfer, lease)).await.map(Some)
+        let (inserted, pushed) =
+            participant.executor.run_queued_job(participant, job_size, insert).await?;
+        let is_returned = self.returns_transfer
+            && pushed.is_none()
+            && participant.is_usable_at_other_sites(&inserted, key, parent);
+        let receipt = participant.holder.acknowledge_contents(start, [key]).await?;
+        let (transfer, lease) = pushed.unzip();
+        lease.into_iter().for_each(PayloadLease::hand_over);
+        let published =
+            is_returned.then(|| participant.exporter.publish_encoding(inserted.transfer));
+        let transfer = published.transpose()?.or(transfer);
+        Ok(StoredContent { content: inserted.content, receipt, transfer })
     }
 }
 
@@ -338,10 +346,10 @@ pub(crate) struct SaveParticipant {
     pub(super) holder: Arc<Holder>,
     payloads: Arc<Payloads>,
     exporter: Arc<Exporter>,
-    pushes: Arc<Pushes>,
+    push_sender: Arc<PushSender>,
+    push_receiver: Arc<PushReceiver>,
     fetcher: Arc<Fetcher>,
     fallback: Arc<Fallback>,
-    uploads: Arc<Uploads>,
     inline_bytes_max: usize,
     #[new(default)]
     incoming_count: Gauge,
@@ -433,55 +441,39 @@ impl SaveParticipant {
     fn insert_and_push(
         &self,
         view: &View,
-        request: InsertRequest,
-        stream_handle: Option<u64>,
+        key: StorageKey,
+        parent: Option<ContentHash>,
+        upload: LocalUpload,
     ) -> Outcome<(Inserted, Option<(Transfer, PayloadLease)>)> {
-        let (key, parent, pushed) = (request.key, request.parent, Cell::new(None));
-        let (hash, size) = (request.expected_hash, request.input.get_size().unwrap_or(0));
-        let refined_stream = LazyCell::new(|| {
-            let is_new = hash.is_some_and(|hash| !self.holder.has_content((key, hash)));
-            let base = parent.filter(|_| is_new && size > self.inline_bytes_max as u64)?;
-            self.uploads.open_delta_stream(key, Content { hash: base, size })
-        });
-        let stream_handle = Cell::new(stream_handle);
-        let push = |announcement: Announcement| {
-            let inserted @ Inserted { content, transfer } = match announcement {
-                Announcement::Result(inserted) => inserted,
-                Announcement::Bytes(bytes) => {
-                    let Some(stream) = &*refined_stream else { return };
-                    stream.forward_bytes(bytes, false);
-                    return stream_handle.set(Some(stream.handle));
+        let LocalUpload { input, hash, is_final, forwarded } = upload;
+        let (size, pushed) = (input.get_size().unwrap_or(0), Cell::new(None));
+        let (forwarded, refined) = (Cell::new(forwarded), RefCell::new(None));
+        // The other sites probably hold a content that this node holds.
+        let is_pushed =
+            |hash| size > self.inline_bytes_max as u64 && !self.holder.has_content((key, hash));
+        let announce = |announcement: Announcement| match announcement {
+            Announcement::Prefix(prefix) => {
+                let plan = PushPlan { key, base: parent, size, upload: None };
+                let mut refined = refined.borrow_mut();
+                if refined.is_none() && hash.is_some_and(is_pushed) {
+                    *refined = Some(self.push_sender.start_push(view, plan));
                 }
-            };
-            // The other sites probably hold a content that this node holds.
-            let is_pushed = content.size > self.inline_bytes_max as u64
-                && !self.holder.has_content((key, content.hash))
-                && self.is_usable_at_other_sites(inserted, key, parent);
-            let start_push = || {
-                self.pushes.push_encoding(
-                    view,
-                    key,
-                    *content,
-                    transfer.clone(),
-                    stream_handle.get(),
-                )
-            };
-            pushed.set(is_pushed.then(start_push).flatten());
+                refined.iter().for_each(|push| push.extend_to(prefix.clone()));
+            }
+            Announcement::Result(inserted @ Inserted { content, transfer }) => {
+                let started = refined.take().or(forwarded.take());
+                let finish_push = || {
+                    self.push_sender.push_encoding(view, key, *content, transfer.clone(), started)
+                };
+                let is_usable = self.is_usable_at_other_sites(inserted, key, parent);
+                pushed.set((is_usable && is_pushed(content.hash)).then(finish_push).flatten());
+            }
         };
-        let inserted = self
-            .store
-            .insert_content(request, |store, request| store.insert_and_announce(request, &push))?;
+        let origin = if is_final { Origin::Node } else { Origin::Client };
+        let request = InsertRequest { key, parent, expected_hash: hash, input };
+        let inserted = self.store.insert_content(request, |store, request| {
+            store.insert_and_announce(request, origin, &announce)
+        })?;
         Ok((inserted, pushed.take()))
-    }
-
-    async fn acknowledge_pushed(
-        self: &Arc<Self>,
-        start: AcknowledgementStart,
-        name: ContentName,
-        (transfer, lease): (Transfer, PayloadLease),
-    ) -> Outcome<StoredContent> {
-        let receipt = self.holder.acknowledge_contents(start, [name.key]).await?;
-        lease.hand_over();
-        Ok(StoredContent { content: name.content, receipt, transfer: Some(transfer) })
     }
 }

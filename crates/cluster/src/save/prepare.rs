@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use deltastore_model::api::BodyFormat;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX};
 use deltastore_model::{
     Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, ErrorCode, FilePath, Layout,
@@ -19,12 +21,15 @@ use crate::api::{
     EntryRequest, EntrySource, SaveOutcome, StageRequest, StagedContent, StorageBase, Upload,
     UploadPlan,
 };
-use crate::content::{ContentName, Transfer, UploadShape, UploadStream};
+use crate::content::{ContentName, PushPlan, PushedUpload, Transfer, UploadStream};
 use crate::rpc::{REQUEST_TIMEOUT, compute_transfer_timeout, retry_until};
 use crate::terms::Receipt;
 
 /// Uploads of one request that are stored at a time. They share syncs.
 const STORE_CONCURRENCY: usize = 256;
+
+/// The lookup of an upload's parent adds at most this to the time within which its save must answer.
+const PLAN_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// What a new version inherits from its base or its copy source, or else from its first parent.
 #[derive(Clone, Copy)]
@@ -187,36 +192,27 @@ impl SaveCoordinator {
         self.commit_change(record, contents, start_time).await.map(Ok)
     }
 
-    /// Starts to encode a large upload, and to send it to the other sites, ahead of its save.
-    /// Returns `None` for one that is too small to gain from that.
-    pub fn begin_upload(self: &Arc<Self>, plan: UploadPlan) -> Option<UploadStream> {
-        let UploadPlan { path, first_parent, copied_from, size, expected_hash } = plan;
-        if size <= self.inline_bytes_max as u64 || size > CONTENT_BYTES_MAX {
-            return None;
-        }
-        let coordinator = self.clone();
-        let find_shape = async move {
-            let (parents, copied_from) = (first_parent.as_slice(), copied_from.as_ref());
-            let references = References { path: &path, parents, copied_from, base: None };
-            let Lineage { key, base, .. } =
-                coordinator.find_lineages(vec![references]).await.pop()?.ok()?;
-            let base = base.filter(|base| !coordinator.purged.contains((key, base.hash)));
-            Some(UploadShape { key, parent: base.map(|base| base.hash), size })
+    /// Starts to pass a large upload to its holder, and from there to the other sites, ahead of its
+    /// save. Returns `None` for one that cannot gain from that.
+    pub async fn begin_upload(self: &Arc<Self>, plan: UploadPlan) -> Option<UploadStream> {
+        let UploadPlan { path, first_parent, copied_from, base, format, length, expected_hash } =
+            plan;
+        let (parents, copied_from) = (first_parent.as_slice(), copied_from.as_ref());
+        let lookup =
+            self.find_lineages(vec![References { path: &path, parents, copied_from, base }]);
+        let Lineage { key, base, .. } =
+            tokio::time::timeout(PLAN_TIMEOUT, lookup).await.ok()?.pop()?.ok()?;
+        let base = base.filter(|base| !self.purged.contains((key, base.hash)));
+        let size = match (format, base) {
+            (BodyFormat::Raw, _) => length?,
+            (BodyFormat::Snapshot, None) => length.unwrap_or(CONTENT_BYTES_MAX),
+            (BodyFormat::Delta(hash), Some(base)) if hash == base.hash => base.size,
+            _ => return None,
         };
-        Some(self.uploads.open_upload_stream(find_shape, expected_hash))
-    }
-
-    /// Starts to send a delta against the content of `parent` to the other sites while it arrives.
-    /// Returns `None` unless this node holds that content, and it is large enough to be pushed.
-    pub async fn begin_delta(
-        self: &Arc<Self>,
-        path: &FilePath,
-        parent: VersionId,
-    ) -> Option<UploadStream> {
-        let Entry { storage_key, content, .. } =
-            self.catalog_reader.get_version(path, parent).await.ok()?.entry;
-        let base = content.filter(|base| base.size > self.inline_bytes_max as u64)?;
-        self.uploads.open_delta_stream(storage_key, base)
+        let upload = Some(PushedUpload { is_raw: format == BodyFormat::Raw, expected_hash });
+        let plan = PushPlan { key, base: base.map(|base| base.hash), size, upload };
+        (size > self.inline_bytes_max as u64 && size <= CONTENT_BYTES_MAX)
+            .then(|| self.push_sender.open_upload_stream(plan))
     }
 
     /// Stores contents at this site ahead of the change that will name them.
@@ -377,12 +373,13 @@ impl SaveCoordinator {
         let transfer_timeout = compute_transfer_timeout(
             size + blob.get_length() + parent.map_or(0, |parent| parent.size),
         );
-        let stream_handle = match &upload.stream {
-            Some(stream) => Some(Box::pin(stream.finish_upload(blob.clone())).await),
-            None => None,
+        let (payload, _lease) = match upload.stream.and_then(|stream| stream.finish_upload(&blob)) {
+            Some(pushed) => pushed,
+            None => {
+                let payload = self.payloads.publish_blob(blob)?;
+                (payload.clone(), self.payloads.lease_payload(&payload))
+            }
         };
-        let payload = self.payloads.publish_blob(blob)?;
-        let _lease = self.payloads.lease_payload(&payload);
         let expected_hash = upload.expected_hash;
         let request = StoreContent {
             partition,
@@ -394,7 +391,6 @@ impl SaveCoordinator {
             encoding_base,
             returns_transfer,
             can_resend: upload.can_resend,
-            stream_handle,
         };
         let store = |_| {
             let (view, request) = (self.rpc.get_view(), &request);

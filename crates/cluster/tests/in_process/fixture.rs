@@ -269,6 +269,19 @@ pub async fn start_cluster_with_cache(site_names: &[&str], settings: Settings) -
     fixture
 }
 
+/// Returns the plan of a raw upload of `size`.
+pub fn create_plan(path: &FilePath, first_parent: Option<VersionId>, size: u64) -> UploadPlan {
+    UploadPlan {
+        path: path.clone(),
+        first_parent,
+        copied_from: None,
+        base: None,
+        format: deltastore_model::api::BodyFormat::Raw,
+        length: Some(size),
+        expected_hash: None,
+    }
+}
+
 /// Saves `content` as a child of `parents`.
 pub async fn save_content(
     node: &Arc<Node>,
@@ -278,14 +291,7 @@ pub async fn save_content(
 ) -> Result<Version> {
     let (size, input) = (content.len() as u64, ContentInput::Raw(content.into()));
     let first_parent = parents.first().map(|parent| parent.id);
-    let plan = UploadPlan {
-        path: path.clone(),
-        first_parent,
-        copied_from: None,
-        size,
-        expected_hash: None,
-    };
-    let stream = node.begin_upload(plan);
+    let stream = node.begin_upload(create_plan(path, first_parent, size)).await;
     let upload =
         Upload { input, expected_hash: None, copied_from: None, stream, can_resend: false };
     save_source(node, path, parents, EntrySource::Upload(upload)).await

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_cluster::*;
-use deltastore_delta::{EncodeOptions, ReadAt, encode_delta, try_token_delta};
+use deltastore_delta::{EncodeOptions, ReadAt, encode_delta, encode_snapshot, try_token_delta};
+use deltastore_model::api::BodyFormat;
 use deltastore_model::*;
 use deltastore_store::{ContentInput, Encoded};
 use rand::rngs::StdRng;
@@ -13,7 +14,7 @@ use rand::{RngCore, SeedableRng};
 use tokio::time::sleep;
 
 use crate::fixture::{
-    Fixture, RequestFault, create_header, save_content, save_source, start_cluster,
+    Fixture, RequestFault, create_header, create_plan, save_content, save_source, start_cluster,
 };
 
 const SIZE: usize = 12 << 20;
@@ -66,14 +67,8 @@ impl Setup {
 
     /// Returns an upload of `content` whose first half has arrived.
     async fn send_first_half(&self, content: &Bytes, parent: Option<&Version>) -> Upload {
-        let plan = UploadPlan {
-            path: self.path.clone(),
-            first_parent: parent.map(|parent| parent.id),
-            copied_from: None,
-            size: SIZE as u64,
-            expected_hash: None,
-        };
-        let stream = self.origin.begin_upload(plan).unwrap();
+        let plan = create_plan(&self.path, parent.map(|parent| parent.id), SIZE as u64);
+        let stream = self.origin.begin_upload(plan).await.unwrap();
         stream.extend_to(content.slice(..SIZE / 2).into());
         sleep(SETTLE_DURATION).await;
         Upload { stream: Some(stream), ..create_upload(ContentInput::Raw(content.clone().into())) }
@@ -136,6 +131,31 @@ async fn bytes_cross_the_wan_once_and_before_the_upload_ends() {
     setup.check_version(&second, &edited).await;
     assert!((1000..2000).contains(&(setup.get_pushed_bytes() - first_bytes)));
     assert!(!setup.was_pulled());
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_of_a_client_is_forwarded_and_stored_only_with_its_true_hash() {
+    let (setup, content, mut snapshot) = (Setup::start().await, generate_content(1), Vec::new());
+    encode_snapshot(&content, &EncodeOptions::default(), &mut snapshot).unwrap();
+    for expected_hash in [&b"other"[..], &content].map(ContentHash::compute).map(Some) {
+        setup.check_nothing_is_stored().await;
+        let (format, start_bytes) = (BodyFormat::Snapshot, setup.get_pushed_bytes());
+        let plan = UploadPlan { format, length: None, ..create_plan(&setup.path, None, 0) };
+        let stream = setup.origin.begin_upload(plan).await;
+        stream.as_ref().unwrap().extend_to(snapshot[..SIZE / 2].to_vec().into());
+        sleep(SETTLE_DURATION).await;
+        assert!(setup.get_pushed_bytes() - start_bytes > SIZE * 45 / 100);
+        let input = ContentInput::Encoded(Encoded { base: None, blob: snapshot.clone().into() });
+        match setup.save_upload(Upload { expected_hash, stream, ..create_upload(input) }, &[]).await
+        {
+            Ok(version) => {
+                setup.check_version(&version, &content).await;
+                return assert!(setup.get_pushed_bytes() - start_bytes < SIZE * 101 / 100);
+            }
+            Err(error) => assert_eq!(error.code, ErrorCode::HashMismatch),
+        }
+    }
+    panic!("the true hash was refused");
 }
 
 #[tokio::test(start_paused = true)]
@@ -291,14 +311,13 @@ async fn only_a_token_delta_is_forwarded_and_it_is_sent_again_only_if_its_bytes_
     const EDIT_BYTES: usize = 1 << 19;
     let create_plain = |seed| Vec::from_iter(generate_content(seed).iter().map(|byte| byte % 100));
     let compress = |plain: &[u8]| Bytes::from(miniz_oxide::deflate::compress_to_vec_zlib(plain, 1));
-    let (mut setup, mut plain) = (Setup::start().await, create_plain(1)[..SIZE / 2].to_vec());
-    setup.origin = setup.fixture.get_node(&setup.local_holder);
+    let (setup, mut plain) = (Setup::start().await, create_plain(1)[..SIZE / 2].to_vec());
     let mut content = compress(&plain);
     let upload = create_upload(ContentInput::Raw(content.clone().into()));
     let mut version = setup.save_upload(upload, &[]).await.unwrap();
     // A byte to alter in the forwarded half, and the halves that are pushed before and with the save.
     for (seed, altered_offset, expected) in
-        [(2, None, (1, 2)), (3, Some(999), (1, 3)), (4, Some(0), (0, 2))]
+        [(2, None, (1, 2)), (3, Some(999), (1, 4)), (4, Some(0), (0, 2))]
     {
         plain[..EDIT_BYTES].copy_from_slice(&create_plain(seed)[..EDIT_BYTES]);
         let (edited, mut delta, options) = (compress(&plain), Vec::new(), EncodeOptions::default());
@@ -308,8 +327,10 @@ async fn only_a_token_delta_is_forwarded_and_it_is_sent_again_only_if_its_bytes_
         let (mut prefix, start_bytes) =
             (delta[..delta.len() / 2].to_vec(), setup.get_pushed_bytes());
         altered_offset.inspect(|&offset| prefix[offset] ^= 2);
-        let stream = setup.origin.begin_delta(&setup.path, version.id).await.unwrap();
-        stream.append_bytes(&prefix);
+        let format = BodyFormat::Delta(ContentHash::compute(&content));
+        let plan = UploadPlan { format, ..create_plan(&setup.path, Some(version.id), 0) };
+        let stream = setup.origin.begin_upload(plan).await.unwrap();
+        stream.extend_to(prefix.clone().into());
         sleep(SETTLE_DURATION).await;
         let count_halves = || (setup.get_pushed_bytes() - start_bytes) / prefix.len();
         let early_count = count_halves();

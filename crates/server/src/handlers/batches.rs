@@ -1,16 +1,16 @@
 //! Staging of many contents in one request, and what other batches share.
 
 use bytes::Bytes;
-use deltastore_cluster::{StageRequest, StorageBase, Upload};
+use deltastore_cluster::{SealedUpload, StageRequest, StorageBase, UploadPlan};
 use deltastore_model::api::*;
 use deltastore_model::{FilePath, Result, Version, VersionId};
 
 use super::bases::resolve_staging_bases;
-use super::saves::{CONTENT_MEMORY_FACTOR, create_input, parse_copy_source};
+use super::saves::{create_upload, parse_copy_source};
 use crate::auth::ReceiptScope;
 use crate::http::*;
 use crate::service::Call;
-use crate::uploads::SiteUpload;
+use crate::uploads::{SiteUpload, get_upload_offset, receive_content};
 
 /// `BATCH_ENTRY_COUNT_MAX` entries with paths of the greatest length.
 pub const BATCH_JSON_BYTES_MAX: usize = 8 << 20;
@@ -66,7 +66,7 @@ struct StagedFrame {
 }
 
 async fn parse_frame(
-    call: &Call,
+    call: &mut Call,
     header: StageHeader,
     payload: Bytes,
     base: Option<Result<StorageBase>>,
@@ -79,36 +79,38 @@ async fn parse_frame(
         return Err(create_request_error("a frame takes `copied_from` or `base`, not both"));
     }
     let base = base.transpose()?;
-    let (blob, stream, upload) = match &header.upload {
-        Some(id) if payload.is_empty() => {
-            let upload = SiteUpload::get(call, id).await?;
-            let sealed = upload.seal().await?;
-            (sealed.blob, sealed.stream, Some(upload))
+    let (format, expected_hash) = (header.format, header.hash);
+    let plan =
+        UploadPlan { path, first_parent, copied_from, base, format, length: None, expected_hash };
+    let (sealed, upload) = match header.upload.as_deref() {
+        Some(_) if !payload.is_empty() => {
+            return Err(create_request_error("a frame with `upload` takes no payload"));
         }
-        Some(_) => return Err(create_request_error("a frame with `upload` takes no payload")),
         // A slice in the content cache would keep the whole request body in memory.
-        None => (Bytes::copy_from_slice(&payload).into(), None, None),
+        None if get_upload_offset(call)?.is_none() => {
+            (SealedUpload { blob: Bytes::copy_from_slice(&payload).into(), stream: None }, None)
+        }
+        id => receive_content(call, id, plan.clone()).await?,
     };
-    let input = create_input(header.format, blob);
-    let content = Upload {
-        input,
-        expected_hash: header.hash,
-        copied_from,
-        stream,
-        can_resend: call.parts.headers.contains_key(header::CAN_RESEND),
-    };
+    let (path, content) = (plan.path.clone(), create_upload(call, plan, sealed));
     let request = StageRequest { path: path.clone(), first_parent, base, upload: content };
     Ok((request, StagedFrame { path, first_parent, upload }))
 }
 
 pub async fn stage_contents(call: &mut Call) -> HandlerResult {
-    let body = call.body.read_all(STAGE_BODY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
-    let frames = split_frames(body.await?)?;
-    let (call, mut requests) = (&*call, Vec::with_capacity(frames.len()));
+    let frames = if get_upload_offset(call)?.is_some() {
+        vec![(call.body.read_frame().await?, Bytes::new())]
+    } else {
+        let body =
+            call.body.read_all(STAGE_BODY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
+        split_frames(body.await?)?
+    };
+    let mut requests = Vec::with_capacity(frames.len());
     let bases = resolve_staging_bases(call, &Vec::from_iter(frames.iter().map(|f| &f.0))).await;
     for ((header, payload), base) in frames.into_iter().zip(bases) {
         requests.push(parse_frame(call, header, payload, base).await);
     }
+    let call = &*call;
     let (node, user) = (&call.service.node, call.principal.get_user());
     let create_receipt = |(staged, frame): (Result<_>, StagedFrame)| {
         let StagedFrame { path, first_parent, upload } = frame;

@@ -85,8 +85,9 @@ pub async fn acquire_locks(call: &mut Call) -> HandlerResult {
     let convert = |path: &String| get_logged_path(call.principal.parse_writable(path)?, id, shared);
     for path in paths.iter().take(PRELOADED_PATH_COUNT_MAX) {
         let (node, path) = (call.service.node.clone(), call.principal.parse_writable(path)?);
+        let user = call.principal.get_user().to_owned();
         tokio::spawn(async move {
-            node.get_heads(&path).await.ok()?.first().map(|head| node.preload_version(head))
+            node.get_heads(&path).await.ok()?.first().map(|head| node.preload_version(head, &user))
         });
     }
     let action = LockAction::Acquire(paths.iter().map(convert).collect::<Result<_>>()?);

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use deltastore_cluster::{
-    EntryRequest, EntrySource, SavedVersion, Upload, UploadPlan, UploadStream,
+    EntryRequest, EntrySource, SavedVersion, SealedUpload, Upload, UploadPlan,
 };
 use deltastore_model::api::*;
-use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX, PARENT_COUNT_MAX};
+use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{
     ChangeHeader, ChangeId, ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey, Lock,
     LockRequestId, LogDirectives, Result, VersionId,
 };
-use deltastore_store::{BLOB_MEMORY_BYTES_MAX, Blob, ContentInput, Encoded, LockCheck};
+use deltastore_store::{ContentInput, Encoded, LockCheck};
 use hyper::StatusCode;
 use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use jiff::Timestamp;
@@ -21,20 +21,23 @@ use super::disclosure::Viewer;
 use crate::auth::Principal;
 use crate::http::*;
 use crate::service::Call;
-use crate::uploads::{SiteUpload, extend_stream};
+pub(super) use crate::uploads::prepare_spooling;
+use crate::uploads::receive_content;
 
-/// A content in memory is held as received, as its base and as encoded.
-pub const CONTENT_MEMORY_FACTOR: usize = 3;
 /// The start of the year 1. RFC 3339 has no negative year, and Python's `datetime` no year 0.
 const AUTHORED_TIME_MIN: Timestamp = Timestamp::constant(-62_135_596_800, 0);
 const INLINE_ENTRY_COUNT_MAX: usize = 256;
 
-pub fn create_input(format: BodyFormat, blob: Blob) -> ContentInput {
-    match format {
+pub fn create_upload(call: &Call, plan: UploadPlan, sealed: SealedUpload) -> Upload {
+    let UploadPlan { format, expected_hash, copied_from, .. } = plan;
+    let SealedUpload { blob, stream } = sealed;
+    let input = match format {
         BodyFormat::Raw => ContentInput::Raw(blob),
         BodyFormat::Snapshot => ContentInput::Encoded(Encoded { base: None, blob }),
         BodyFormat::Delta(base) => ContentInput::Encoded(Encoded { base: Some(base), blob }),
-    }
+    };
+    let can_resend = call.parts.headers.contains_key(header::CAN_RESEND);
+    Upload { input, expected_hash, copied_from, stream, can_resend }
 }
 
 pub fn parse_copy_source(principal: &Principal, source: &VersionReference) -> Result<CopySource> {
@@ -148,49 +151,6 @@ fn parse_directives<'a>(
     Ok(LogDirectives { predecessors: parse_predecessors(call)?, releases })
 }
 
-/// Refuses a body that cannot be written from `offset` on, before it is read.
-pub fn prepare_spooling(call: &mut Call, offset: u64) -> Result<()> {
-    let length = call.body.get_length().unwrap_or(0);
-    check_limit("content_bytes", offset.saturating_add(length), CONTENT_BYTES_MAX)?;
-    let free_bytes = call.service.node.get_spool_free_bytes();
-    if length > free_bytes {
-        return Err(ErrorCode::InsufficientStorage.with_message(format!(
-            "body_bytes={length} exceeds free_bytes={free_bytes} of this node; use another node, \
-             or add capacity"
-        )));
-    }
-    call.permit.reserve_memory(SPOOL_MEMORY_BYTES)
-}
-
-/// `create_plan` is given the stated length of a large body, and returns `None` unless it is raw.
-async fn receive_content(
-    call: &mut Call,
-    create_plan: impl FnOnce(u64) -> Option<UploadPlan>,
-) -> Result<(Blob, Option<UploadStream>)> {
-    if call.body.get_length().is_some_and(|length| length <= BLOB_MEMORY_BYTES_MAX as u64) {
-        let body =
-            call.body.read_all(BLOB_MEMORY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
-        return Ok((body.await?.into(), None));
-    }
-    prepare_spooling(call, 0)?;
-    let writer = call.service.node.create_blob_writer();
-    let plan = call.body.get_length().and_then(create_plan);
-    let stream = plan.and_then(|plan| call.service.node.begin_upload(plan));
-    let report_write = |writer: &_| extend_stream(stream.as_ref(), writer);
-    let spooling = call.body.spool_into(writer, 0, std::future::pending(), report_write);
-    // The box keeps the future of a small save small.
-    let (writer, result) = Box::pin(spooling).await?;
-    result?;
-    Ok((run_blocking(|| writer.finish()).await.map_err(convert_io_error)?, stream))
-}
-
-async fn check_empty_body(call: &mut Call, request_kind: &str) -> Result<()> {
-    match call.body.read_chunk().await? {
-        None => Ok(()),
-        Some(_) => Err(create_request_error(format!("{request_kind} takes no body; remove it"))),
-    }
-}
-
 /// `Deltastore-Hash` protects a copy as it does a body.
 async fn check_source_hash(call: &Call, source: &CopySource, expected: ContentHash) -> Result<()> {
     let version = call.service.node.get_version(&source.path, source.id).await?;
@@ -264,7 +224,7 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
     let copied_from =
         parse_copy_query(&call.principal, query.copy_path.clone(), query.copy_version)?;
     if let (Some(source), None, None) = (&copied_from, query.format, &query.upload) {
-        check_empty_body(call, "a copy without `format`").await?;
+        call.body.check_empty("a copy without `format`").await?;
         if let Some(expected) = expected_hash {
             Box::pin(check_source_hash(call, source, expected)).await?;
         }
@@ -272,48 +232,17 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
         return commit_entry(call, &query, header, entry).await;
     }
     call.service.node.check_writable(&entry.path)?;
-    let upload = match &query.upload {
-        Some(id) => Some(SiteUpload::get(call, id).await?),
-        None => None,
-    };
-    let format = query.format.unwrap_or_default();
-    let create_plan = |size| {
-        let (path, first_parent) = (entry.path.clone(), entry.parents.first().copied());
-        let plan = UploadPlan {
-            path,
-            first_parent,
-            copied_from: copied_from.clone(),
-            size,
-            expected_hash,
-        };
-        (format == BodyFormat::Raw).then_some(plan)
-    };
-    let (blob, stream) = match &upload {
-        Some(upload) => {
-            check_empty_body(call, "a save with `upload`").await?;
-            upload.seal().await.map(|sealed| (sealed.blob, sealed.stream))?
-        }
-        None => {
-            if let (BodyFormat::Delta(_), None, None, [parent, ..]) =
-                (format, call.body.get_length(), &copied_from, &entry.parents[..])
-            {
-                // The client is still encoding it. Its prefix is held as collected and as sent.
-                call.permit.reserve_memory(2 * BLOB_MEMORY_BYTES_MAX)?;
-                let stream = call.service.node.begin_delta(&entry.path, *parent);
-                call.body.delta_stream = Box::pin(stream).await;
-            }
-            let (blob, stream) = receive_content(call, create_plan).await?;
-            (blob, stream.or(call.body.delta_stream.take()))
-        }
-    };
-    let input = create_input(format, blob);
-    entry.source = EntrySource::Upload(Upload {
-        input,
-        expected_hash,
+    let plan = UploadPlan {
+        path: entry.path.clone(),
+        first_parent: entry.parents.first().copied(),
         copied_from,
-        stream,
-        can_resend: call.parts.headers.contains_key(header::CAN_RESEND),
-    });
+        base: None,
+        format: query.format.unwrap_or_default(),
+        length: None,
+        expected_hash,
+    };
+    let (sealed, upload) = receive_content(call, query.upload.as_deref(), plan.clone()).await?;
+    entry.source = EntrySource::Upload(create_upload(call, plan, sealed));
     let result = commit_entry(call, &query, header, entry).await;
     let is_locked = result.as_ref().is_ok_and(|response| !response.status().is_success());
     if let Some(upload) = upload.filter(|_| !is_locked) {

@@ -1,36 +1,36 @@
 //! The endpoints of resumable uploads.
 
 use deltastore_cluster::UploadPlan;
-use deltastore_model::api::{AppendUploadQuery, CreateUploadQuery, VersionQuery};
+use deltastore_model::api::{AppendUploadQuery, BodyFormat, CreateUploadQuery, VersionQuery};
 
 use super::downloads::resolve_version;
-use super::saves::{parse_copy_query, prepare_spooling};
+use super::saves::parse_copy_query;
 use crate::http::{HandlerResult, create_empty_response, reply_json};
-use crate::service::{Call, Service};
-use crate::uploads::{SiteUpload, create_key};
+use crate::service::Call;
+use crate::uploads::{SiteUpload, prepare_spooling};
 
 pub async fn preload_base(call: &mut Call) -> HandlerResult {
     let query: VersionQuery = call.parse_query()?;
-    call.service.node.preload_version(&resolve_version(call, query.version).await?);
+    let version = resolve_version(call, query.version).await?;
+    call.service.node.preload_version(&version, call.principal.get_user());
     Ok(create_empty_response())
 }
 
 pub async fn create_upload(call: &mut Call) -> HandlerResult {
     let query: CreateUploadQuery = call.parse_query()?;
-    let Service { node, uploads, .. } = &*call.service;
     let path = call.principal.parse_writable(&query.path)?;
-    node.check_writable(&path)?;
+    call.service.node.check_writable(&path)?;
     let copied_from = parse_copy_query(&call.principal, query.copy_path, query.copy_version)?;
-    let (first_parent, expected_hash) = (query.parent, None);
-    let plan =
-        query.size.map(|size| UploadPlan { path, first_parent, copied_from, size, expected_hash });
-    let create_outputs =
-        || (node.create_blob_writer(), plan.and_then(|plan| node.begin_upload(plan)));
-    let (user, id) = (call.principal.get_user(), call.get_parameter()?);
-    if let Some(upload) = SiteUpload::find(call, &id).await? {
-        return reply_json(&upload.state);
-    }
-    reply_json(&uploads.open_upload(create_key(user, &id)?, create_outputs)?.describe())
+    let plan = UploadPlan {
+        path,
+        first_parent: query.parent,
+        copied_from,
+        base: None,
+        format: BodyFormat::Raw,
+        length: query.size,
+        expected_hash: None,
+    };
+    reply_json(&SiteUpload::open(call, &call.get_parameter()?, plan).await?.state)
 }
 
 pub async fn append_upload(call: &mut Call) -> HandlerResult {

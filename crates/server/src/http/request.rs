@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltastore_cluster::UploadStream;
+use deltastore_model::api::split_frame;
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{Error, ErrorCode, Result};
 use deltastore_store::{BLOB_MEMORY_BYTES_MAX, BlobWriter};
@@ -13,15 +13,21 @@ use hyper::body::{Body, Incoming};
 use hyper::header::{
     CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, HeaderMap, HeaderValue, TRANSFER_ENCODING,
 };
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::{check_limit, create_request_error, run_blocking};
 use crate::admission::Permit;
 
-/// The bytes that `spool_into` receives while it writes the previous ones.
-const SPOOL_BATCH_BYTES: usize = 1 << 20;
+/// The bytes that `spool_into` receives while it writes the previous ones: to a file, and to memory.
+const SPOOL_BATCH_BYTES: usize = 512 << 10;
+const MEMORY_BATCH_BYTES: usize = 16 << 10;
 /// The memory that `spool_into` needs.
-pub const SPOOL_MEMORY_BYTES: usize = BLOB_MEMORY_BYTES_MAX + 2 * SPOOL_BATCH_BYTES;
+pub const SPOOL_MEMORY_BYTES: usize = BLOB_MEMORY_BYTES_MAX + 4 * SPOOL_BATCH_BYTES;
+/// A content in memory is held as received, as its base and as encoded.
+pub const CONTENT_MEMORY_FACTOR: usize = 3;
+/// Above the longest header of a frame.
+const LEADING_FRAME_BYTES_MAX: usize = 128 << 10;
 /// A shorter body of known length is received without moving its buffer.
 const BODY_CAPACITY_MIN: usize = 64 << 10;
 /// How long the rest of a refused body is discarded. Closing a socket with unread bytes resets
@@ -73,28 +79,25 @@ async fn receive_chunk(body: &mut Incoming) -> hyper::Result<Option<Bytes>> {
 pub struct RequestBody {
     /// `None` after the end or an error.
     incoming: Option<Incoming>,
-    /// A body that another node has received, in place of `incoming`.
-    relayed: Option<Bytes>,
+    /// Bytes that have arrived already, and precede those of `incoming`.
+    received: Option<Bytes>,
     idle_timeout: Duration,
     /// Whether the client sends nothing until the first read answers `Expect: 100-continue`.
     awaits_continue: bool,
-    /// Is given each chunk as it arrives.
-    pub delta_stream: Option<UploadStream>,
 }
 
 impl RequestBody {
     pub fn new(incoming: Incoming, idle_timeout: Duration, awaits_continue: bool) -> Self {
         let incoming = Some(incoming).filter(|incoming| !incoming.is_end_stream());
-        Self { incoming, relayed: None, idle_timeout, awaits_continue, delta_stream: None }
+        Self { incoming, received: None, idle_timeout, awaits_continue }
     }
 
     pub fn from_relayed(bytes: Bytes) -> Self {
         Self {
             incoming: None,
-            relayed: Some(bytes),
+            received: Some(bytes),
             idle_timeout: Duration::ZERO,
             awaits_continue: false,
-            delta_stream: None,
         }
     }
 
@@ -105,12 +108,11 @@ impl RequestBody {
 
     /// Returns the next bytes, or `None` at the end. Cancellation loses no byte.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
-        let Some(incoming) = &mut self.incoming else { return Ok(self.relayed.take()) };
+        let Some(incoming) = self.incoming.as_mut().filter(|_| self.received.is_none()) else {
+            return Ok(self.received.take());
+        };
         self.awaits_continue = false;
         let received = timeout(self.idle_timeout, receive_chunk(incoming)).await;
-        if let (Ok(Ok(Some(chunk))), Some(stream)) = (&received, &self.delta_stream) {
-            stream.append_bytes(chunk);
-        }
         let result = match received {
             Ok(Ok(Some(chunk))) if !incoming.is_end_stream() => return Ok(Some(chunk)),
             Ok(Ok(last_chunk)) => Ok(last_chunk),
@@ -153,15 +155,44 @@ impl RequestBody {
         Ok(body.into())
     }
 
-    /// Fills `batch`, and returns whether the body has ended.
+    pub async fn check_empty(&mut self, request_kind: &str) -> Result<()> {
+        match self.read_chunk().await? {
+            None => Ok(()),
+            Some(_) => {
+                Err(create_request_error(format!("{request_kind} takes no body; remove it")))
+            }
+        }
+    }
+
+    /// Returns the frame that starts the body, and leaves the rest unread.
+    pub async fn read_frame<H: DeserializeOwned>(&mut self) -> Result<H> {
+        let mut bytes = Bytes::new();
+        while bytes.len() <= LEADING_FRAME_BYTES_MAX
+            && let Some(chunk) = self.read_chunk().await?
+        {
+            bytes = [bytes, chunk].concat().into();
+            match split_frame(&mut bytes)? {
+                Some((header, payload)) if payload.is_empty() => {
+                    self.received = Some(bytes);
+                    return Ok(header);
+                }
+                Some(_) => break,
+                None => {}
+            }
+        }
+        Err(create_request_error("the body must start with a frame that has no payload"))
+    }
+
+    /// Adds about `bytes_min` to `batch`, and returns whether the body has ended.
     pub async fn read_batch(
         &mut self,
         batch: &mut Vec<Bytes>,
+        bytes_min: usize,
         skip_bytes: &mut u64,
     ) -> Result<bool> {
         // The chunk limit bounds the receive buffers that very short chunks keep alive.
         let mut batch_bytes = 0;
-        while batch_bytes < SPOOL_BATCH_BYTES && batch.len() < 256 {
+        while batch_bytes < bytes_min && batch.len() < 256 {
             let Some(chunk) = self.read_chunk().await? else { return Ok(true) };
             let skipped_bytes = (*skip_bytes).min(chunk.len() as u64);
             *skip_bytes -= skipped_bytes;
@@ -185,18 +216,19 @@ impl RequestBody {
         let mut batch: Vec<Bytes> = Vec::new();
         loop {
             let mut next_batch = Vec::new();
+            let is_in_memory = writer.get_length() < BLOB_MEMORY_BYTES_MAX as u64;
+            let bytes_min = if is_in_memory { MEMORY_BATCH_BYTES } else { SPOOL_BATCH_BYTES };
             let read = async {
                 tokio::select! {
-                    result = self.read_batch(&mut next_batch, &mut skip_bytes) => result,
+                    result = self.read_batch(&mut next_batch, bytes_min, &mut skip_bytes) => result,
                     error = &mut interruption => Err(error),
                 }
             };
-            let (written, has_ended) = tokio::join!(write_batch(writer, batch), read);
+            let write = async { write_batch(writer, batch).await.inspect(&report_write) };
+            let (written, has_ended) = tokio::join!(biased; write, read);
             (writer, batch) = (written?, next_batch);
-            report_write(&writer);
             if has_ended != Ok(false) {
-                writer = write_batch(writer, batch).await?;
-                report_write(&writer);
+                writer = write_batch(writer, batch).await.inspect(&report_write)?;
                 return Ok((writer, has_ended.map(drop)));
             }
         }

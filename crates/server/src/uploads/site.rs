@@ -3,15 +3,19 @@
 use std::sync::Arc;
 
 use deltastore_cluster::{
-    Node, SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadResult,
+    Node, SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadPlan, UploadResult,
 };
 use deltastore_model::api::UploadReply;
 use deltastore_model::{ErrorCode, Name, Result};
 use futures::future::BoxFuture;
 
+use super::receive::begin_upload;
 use super::{Upload, create_key, create_missing_error};
 use crate::http::RequestBody;
 use crate::service::{Call, Service};
+
+/// Each message to the node that has an upload waits for the previous one.
+const RELAYED_BYTES_MIN: usize = 1 << 20;
 
 impl UploadHandler for Service {
     fn apply_operation(
@@ -47,6 +51,8 @@ pub struct SiteUpload {
     location: Location,
     /// When it was found.
     pub state: UploadReply,
+    /// Whether it is deleted once it is stored, because its client can send it again.
+    pub(super) is_transient: bool,
 }
 
 impl SiteUpload {
@@ -57,7 +63,24 @@ impl SiteUpload {
             Ok(upload) => Some((upload.describe(), Location::Local(upload))),
             Err(_) => find_remotely(&service.node, &key).await,
         };
-        Ok(found.map(|(state, location)| Self { service, key, location, state }))
+        Ok(found.map(|(state, location)| Self {
+            service,
+            key,
+            location,
+            state,
+            is_transient: false,
+        }))
+    }
+
+    /// Like `find`, and creates the upload at this node if none has it.
+    pub async fn open(call: &Call, id: &str, plan: UploadPlan) -> Result<Self> {
+        if let Some(upload) = Self::find(call, id).await? {
+            return Ok(upload);
+        }
+        let (service, key) = (call.service.clone(), create_key(call.principal.get_user(), id)?);
+        let upload = service.uploads.open_upload(key.clone(), begin_upload(call, plan).await)?;
+        let (state, location) = (upload.describe(), Location::Local(upload));
+        Ok(Self { service, key, location, state, is_transient: false })
     }
 
     pub async fn get(call: &Call, id: &str) -> Result<Self> {
@@ -83,7 +106,7 @@ impl SiteUpload {
         }
         loop {
             let mut batch = Vec::new();
-            let has_ended = body.read_batch(&mut batch, &mut 0).await;
+            let has_ended = body.read_batch(&mut batch, RELAYED_BYTES_MIN, &mut 0).await;
             let bytes = bytes::Bytes::from(batch.concat());
             let length = bytes.len() as u64;
             let (state, _) =
@@ -104,12 +127,17 @@ impl SiteUpload {
     /// is purged. After any other `error`, or if its node is unreachable, it expires when idle.
     pub fn release_after_save(self, error: Option<ErrorCode>) {
         let operation = match (error, &self.location) {
+            (None, _) if self.is_transient => UploadOperation::Delete,
             (None, Location::Local(upload)) => return upload.mark_stored(),
             (None, Location::Remote(_)) => UploadOperation::MarkStored,
             (Some(ErrorCode::Purged), _) => UploadOperation::Delete,
             (Some(_), _) => return,
         };
-        tokio::spawn(async move { self.apply_operation(operation).await.is_ok() });
+        tokio::spawn(async move {
+            let _ = self.apply_operation(operation).await;
+            // The last close of a large temporary file blocks.
+            tokio::task::spawn_blocking(|| drop(self));
+        });
     }
 
     pub async fn delete(&self) -> Result<()> {

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
-use deltastore_delta::{Chain, Encoding, PART_BYTES, ReadAt};
+use deltastore_delta::{Chain, Encoding, PART_BYTES, ReadAt, SignatureBuilder};
 use deltastore_model::{Content, ContentHash, StorageKey};
 use quick_cache::sync::GuardResult;
 
-use super::head::BufferPool;
+use super::head::{BufferPool, ContentLoader};
 use super::record::{ContentId, Entry};
 use super::{DeltaKinds, Encoded};
 use crate::cache::{CachedValue, MemoryCache, create_cache};
@@ -290,6 +290,17 @@ impl Caches {
     /// Returns the bytes of `source`, for `insert_whole`, and their hash.
     pub fn load_content(&self, source: &dyn ReadAt) -> Result<(Bytes, ContentHash)> {
         self.items.buffers.load_content(source)
+    }
+
+    /// Returns a builder if the cache keeps the signature of a content of `size` in place of its bytes.
+    pub fn create_signature_builder(&self, size: u64) -> Option<SignatureBuilder> {
+        (!self.keeps_head(size) && self.items.is_enabled()).then(|| SignatureBuilder::new(size))
+    }
+
+    /// Starts to rebuild a content that is still arriving.
+    pub(super) fn create_loader(&self, size: u64) -> ContentLoader {
+        let signature = self.create_signature_builder(size);
+        self.items.buffers.create_loader(size as usize, self.keeps_head(size), signature)
     }
 
     /// Returns the bytes of a content that is cached whole.

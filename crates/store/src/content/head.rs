@@ -5,15 +5,17 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use deltastore_delta::{DeltaError, PART_BYTES, PartHasher, ReadAt, hash_part};
+use deltastore_delta::{DeltaError, PART_BYTES, PartHasher, ReadAt, SignatureBuilder, hash_part};
 use deltastore_model::{ContentHash, StorageKey};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::cache::{CacheItem, Part};
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
+use super::incoming::RebuiltSnapshot;
 use super::{ContentInfo, ContentStore};
 use crate::Result;
 
@@ -28,6 +30,63 @@ pub struct BufferPool {
     /// The oldest first.
     buffers: Mutex<VecDeque<Vec<u8>>>,
     capacity_bytes: usize,
+    /// The buffers of contents that are still arriving, which have the same capacity again.
+    reserved_bytes: AtomicUsize,
+}
+
+struct Reservation(usize, Arc<BufferPool>);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.1.reserved_bytes.fetch_sub(self.0, Ordering::Relaxed);
+    }
+}
+
+/// Reads and hashes a content of several parts, each part while it is in the processor's cache.
+#[derive(Default)]
+pub(super) struct ContentLoader {
+    buffer: Option<PooledBuffer>,
+    _reservation: Option<Reservation>,
+    signature: Option<SignatureBuilder>,
+    hasher: PartHasher,
+    pub length: u64,
+}
+
+impl ContentLoader {
+    /// Continues up to `end`, which is the end of a part.
+    pub fn load_parts(&mut self, source: &dyn ReadAt, end: u64) -> Result<()> {
+        let (start, signature) = (self.length, &self.signature);
+        let load_part = |index: usize, part: &mut [u8]| -> Result<_> {
+            let offset = start + index as u64 * PART_BYTES;
+            source.read_exact_at(part, offset).map_err(DeltaError::from)?;
+            signature.iter().for_each(|signature| signature.add_part(offset, part));
+            Ok(hash_part(offset / PART_BYTES, part))
+        };
+        let load_copy = |part: &mut Vec<u8>, index: usize| {
+            part.resize(PART_BYTES.min(end - start - index as u64 * PART_BYTES) as usize, 0);
+            load_part(index, part)
+        };
+        let hashes: Result<Vec<_>> = match &mut self.buffer {
+            Some(buffer) => (buffer.0[start as usize..end as usize])
+                .par_chunks_mut(PART_BYTES as usize)
+                .enumerate()
+                .map(|(index, part)| load_part(index, part))
+                .collect(),
+            None => (0..(end - start).div_ceil(PART_BYTES) as usize)
+                .into_par_iter()
+                .map_init(Vec::new, load_copy)
+                .collect(),
+        };
+        hashes?.into_iter().for_each(|hash| self.hasher.push(hash));
+        self.length = end;
+        Ok(())
+    }
+
+    pub fn finish(self) -> RebuiltSnapshot {
+        let convert_buffer = |buffer| Bytes::from_owner(buffer).slice(..self.length as usize);
+        let (hash, signature) = (self.hasher.finalize().into(), self.signature);
+        RebuiltSnapshot { hash, bytes: self.buffer.map(convert_buffer), signature }
+    }
 }
 
 /// Returns to its pool when it is dropped.
@@ -51,7 +110,7 @@ impl Drop for PooledBuffer {
 
 impl BufferPool {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { buffers: Mutex::default(), capacity_bytes })
+        Arc::new(Self { buffers: Mutex::default(), capacity_bytes, reserved_bytes: 0.into() })
     }
 
     /// Returns at least `size` bytes of any value.
@@ -69,7 +128,23 @@ impl BufferPool {
         PooledBuffer(buffer, self.clone())
     }
 
-    /// Reads `source` into memory and hashes it, each part while it is in the processor's cache.
+    /// Returns a loader that keeps the bytes if `keeps_bytes` and the reservations allow it.
+    pub(super) fn create_loader(
+        self: &Arc<Self>,
+        size: usize,
+        keeps_bytes: bool,
+        signature: Option<SignatureBuilder>,
+    ) -> ContentLoader {
+        let add_size =
+            |sum| Some(sum + size).filter(|&sum| keeps_bytes && sum <= self.capacity_bytes);
+        let added =
+            self.reserved_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_size);
+        let _reservation = added.ok().map(|_| Reservation(size, self.clone()));
+        let buffer = added.ok().map(|_| self.take_buffer(size));
+        ContentLoader { buffer, _reservation, signature, ..Default::default() }
+    }
+
+    /// Reads `source` into memory and hashes it.
     pub fn load_content(self: &Arc<Self>, source: &dyn ReadAt) -> Result<(Bytes, ContentHash)> {
         let size = source.get_length() as usize;
         if size < POOLED_BYTES_MIN {
@@ -77,26 +152,36 @@ impl BufferPool {
             let hash = deltastore_delta::compute_hash(&bytes)?.into();
             return Ok((bytes, hash));
         }
-        let load_part = |(index, part): (usize, &mut [u8])| {
-            source.read_exact_at(part, index as u64 * PART_BYTES).map_err(DeltaError::from)?;
-            Ok(hash_part(index as u64, part))
-        };
-        let (mut buffer, mut hasher) = (self.take_buffer(size), PartHasher::new());
-        let parts = buffer.0[..size].par_chunks_mut(PART_BYTES as usize).enumerate();
-        let hashes: Vec<_> = parts.map(load_part).collect::<Result<_>>()?;
-        hashes.into_iter().for_each(|hash| hasher.push(hash));
-        Ok((Bytes::from_owner(buffer).slice(..size), hasher.finalize().into()))
+        let buffer = Some(self.take_buffer(size));
+        let mut loader = ContentLoader { buffer, ..Default::default() };
+        loader.load_parts(source, size as u64)?;
+        let RebuiltSnapshot { hash, bytes, .. } = loader.finish();
+        Ok((bytes.expect("the loader has a buffer"), hash))
     }
 }
 
 impl ContentStore {
-    /// Prepares a content as the base of an insert: caches it, or else opens its chain, which reads
-    /// the first and the last block of each link.
-    pub fn preload_base(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
-        let Some(ContentInfo { content, .. }) = self.get_info(key, hash)? else { return Ok(()) };
-        if !self.caches.keeps_head(content.size) {
-            return self.load_base_chain(key, hash).map(drop);
+    /// Prepares a content as the base of an insert. Plain links are only read, since the insert folds
+    /// them in the pass that it makes anyway. Token links take long to convert, so their content is cached.
+    pub fn prepare_base(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
+        if self.caches.items.get_item::<Part>(((key, hash), CacheItem::Whole)).is_some() {
+            return Ok(());
         }
+        let chain = self.load_base_chain(key, hash)?;
+        match chain.filter(|chain| self.caches.keeps_head(chain.get_content(0).size)) {
+            Some(chain) if chain.encodings.iter().any(|link| link.is_token_delta()) => {
+                self.preload_base(key, hash)
+            }
+            Some(chain) if !chain.is_checked() => self.check_links(&chain),
+            _ => Ok(()),
+        }
+    }
+
+    /// Rebuilds a content for the cache, if that keeps it.
+    pub fn preload_base(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
+        let info =
+            self.get_info(key, hash)?.filter(|info| self.caches.keeps_head(info.content.size));
+        let Some(ContentInfo { content, .. }) = info else { return Ok(()) };
         let load = |chain: &StoredChain| {
             let view = self.keep_head_tokens(key, chain.fold_links(None, 0)?)?;
             let (bytes, actual) = self.caches.load_content(&view)?;
@@ -105,6 +190,10 @@ impl ContentStore {
         };
         let cache_key = ((key, hash), CacheItem::Whole);
         self.caches.items.get_or_compute(cache_key, || self.use_chain(key, hash, load)).map(drop)
+    }
+
+    fn check_links(&self, chain: &StoredChain) -> Result<()> {
+        chain.entries.iter().try_for_each(|entry| self.read_checked_encoding(entry).map(drop))
     }
 
     /// Runs `rebuild`, which may use the cached head of `chain`, and meanwhile reads and checksums
@@ -118,7 +207,7 @@ impl ContentStore {
         let mut result = None;
         rayon::in_place_scope(|scope| {
             scope.spawn(|_| result = Some(rebuild()));
-            chain.entries.iter().try_for_each(|entry| self.read_checked_encoding(entry).map(drop))
+            self.check_links(chain)
         })?;
         result.expect("the scope has waited for its task")
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltastore_delta::{Chain, Encoding, ReadAt, SignatureBuilder};
+use deltastore_delta::{Chain, Encoding, ReadAt};
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{Content, ContentHash};
 
@@ -18,8 +18,9 @@ use crate::{Blob, Result, StoreError};
 const SNAPSHOT_OVERHEAD_DIVISOR: u64 = 256;
 /// A client's token delta that is longer than the size divided by this is encoded again.
 const KEPT_TOKEN_DELTA_DIVISOR: u64 = 2;
-/// A client's delta of a larger content is refined, which reads only the ranges that changed.
-const REFINED_BYTES_MIN: u64 = 4 << 20;
+/// A client's snapshot of a larger content is kept. Its delta is refined, which reads only the ranges
+/// that changed.
+const KEPT_BYTES_MIN: u64 = 4 << 20;
 const SAMPLE_COUNT: u64 = 8;
 const SAMPLE_BYTES: usize = 16 << 10;
 
@@ -96,8 +97,7 @@ pub(super) fn create_target(
 ) -> Result<Target> {
     let size = source.get_length();
     check_size(size)?;
-    let signature = (!caches.keeps_head(size) && caches.items.is_enabled())
-        .then(|| SignatureBuilder::new(size));
+    let signature = caches.create_signature_builder(size);
     let (bytes, hash) = match assumed_hash {
         Some(hash) => (None, hash),
         // The copy keeps the cache from holding on to a larger buffer that the input is a slice of.
@@ -181,7 +181,7 @@ impl ContentStore {
             return Ok(length <= size / KEPT_TOKEN_DELTA_DIVISOR
                 && admits_token_delta(base, &received.encoding)?);
         }
-        if size <= self.options.reencode_size_max && (base.is_none() || size <= REFINED_BYTES_MIN) {
+        if size <= self.options.reencode_size_max.min(KEPT_BYTES_MIN) {
             return Ok(false);
         }
         // The window heads that make up a very short snapshot are always compressible.

@@ -1,6 +1,6 @@
 //! Inserts: chooses the stored form of a content, and the encoding for other sites.
 
-use std::io::{self, Write};
+use std::io;
 
 use deltastore_delta::{EncodeSummary, Encoding, convert_to_snapshot, refine_delta};
 
@@ -17,18 +17,6 @@ use crate::{Result, StoreError};
 /// A delta is useful if it copies more than the content's size divided by this.
 const USEFUL_COPY_DIVISOR: u64 = 64;
 
-struct AnnouncingWriter<'a>(&'a mut dyn Write, &'a dyn Fn(Announcement));
-
-impl Write for AnnouncingWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes).inspect(|&length| self.1(Announcement::Bytes(&bytes[..length])))
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
-}
-
 impl ContentStore {
     /// Stores a content, after rebuilding its stored form and checking the hash. It is durable
     /// after the next `sync`.
@@ -37,30 +25,23 @@ impl ContentStore {
     /// An encoded input is taken to be a client's: it is refined or encoded again.
     /// The error is `MissingBase` if its base is absent or damaged.
     pub fn insert(&self, request: InsertRequest) -> Result<Inserted> {
-        self.insert_and_announce(request, &|_| ())
-    }
-
-    /// Like `insert`, and lets other sites start early.
-    pub fn insert_and_announce(
-        &self,
-        request: InsertRequest,
-        announce: &dyn Fn(Announcement),
-    ) -> Result<Inserted> {
-        self.insert_from(&request, Origin::Client, announce)
+        self.insert_and_announce(request, Origin::Client, &|_| ())
     }
 
     /// Like `insert`, for an encoding that another node made. It is verified in the same way, and
     /// stored as it is if the policy chooses its base.
     pub fn insert_replicated(&self, request: InsertRequest) -> Result<Inserted> {
-        self.insert_from(&request, Origin::Node, &|_| ())
+        self.insert_and_announce(request, Origin::Node, &|_| ())
     }
 
-    fn insert_from(
+    /// Like `insert` or `insert_replicated`, and lets other sites start early.
+    pub fn insert_and_announce(
         &self,
-        request: &InsertRequest,
+        request: InsertRequest,
         origin: Origin,
         announce: &dyn Fn(Announcement),
     ) -> Result<Inserted> {
+        let request = &request;
         let _operation = self.drops.begin_operation(request.key);
         let input = Input::open(&request.input)?;
         let required_base = input.get_required_base();
@@ -157,12 +138,14 @@ impl ContentStore {
                 self.choose_delta(target, base, &delta.encoding, &options, |is_chosen| {
                     let (base_view, plain) =
                         (chain.open_view(0, target.work_bytes_max)?, &delta.encoding);
+                    let announce_prefix: &dyn Fn(_) =
+                        &|prefix| announce(Announcement::Prefix(prefix));
+                    let announce = is_chosen.then_some(announce_prefix);
                     let refined;
-                    (refined, summary) = self.stage_encoding(Some(base), |output| {
-                        let mut announcing = AnnouncingWriter(output, announce);
-                        let output = if is_chosen { &mut announcing } else { &mut *announcing.0 };
-                        refine_delta(plain, &base_view, &target.source, &options, output)
-                    })?;
+                    (refined, summary) =
+                        self.stage_and_announce(Some(base), announce, |output| {
+                            refine_delta(plain, &base_view, &target.source, &options, output)
+                        })?;
                     Ok(refined)
                 })?
             }

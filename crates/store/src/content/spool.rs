@@ -3,14 +3,12 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use deltastore_delta::IncrementalEncoder;
-use deltastore_model::{ContentHash, StorageKey};
 use deltastore_runtime::Disk;
-
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{ContentStore, Encoded};
+use super::ContentStore;
+use super::incoming::RebuiltSnapshot;
+use crate::blob::GrowingBuffer;
 use crate::log::AttachmentWriter;
 use crate::{Blob, Result, StoreError};
 
@@ -26,10 +24,12 @@ pub(crate) struct Attachment {
     pub(super) checksum: [u8; 8],
     /// A recovery starts a new epoch, and removes the file.
     pub(super) epoch: u64,
+    /// What was rebuilt from the file while it was written.
+    pub(super) rebuilt: Option<RebuiltSnapshot>,
 }
 
 /// The file of an encoding, which an insert takes over instead of copying it.
-pub struct Spool {
+struct SpoolFile {
     writer: AttachmentWriter,
     hasher: Box<Xxh3>,
     epoch: u64,
@@ -39,12 +39,12 @@ pub struct Spool {
     writeback_length: u64,
 }
 
-impl Spool {
-    pub fn get_length(&self) -> u64 {
+impl SpoolFile {
+    fn get_length(&self) -> u64 {
         self.writer.get_length()
     }
 
-    pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+    fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         let length = self.get_length();
         if length >= self.next_check_length {
             self.next_check_length = length + FREE_SPACE_CHECK_BYTES;
@@ -61,93 +61,89 @@ impl Spool {
         Ok(self.writer.write_all(bytes)?)
     }
 
-    /// Returns the bytes written so far.
-    pub fn get_prefix(&mut self) -> Result<Blob> {
+    fn get_prefix(&mut self) -> Result<Blob> {
         Ok(Blob::from_file(self.writer.flush_to_file()?, 0, self.get_length(), None))
     }
 
-    pub fn finish(mut self) -> Result<Blob> {
+    fn finish(mut self, rebuilt: Option<RebuiltSnapshot>) -> Result<Blob> {
         let (blob, checksum) = (self.get_prefix()?, self.hasher.digest().to_le_bytes());
         // The rest is written while the insert verifies. A shorter spool is copied into the log.
         if blob.get_length() > WRITEBACK_BYTES {
             self.writer.flush_to_file()?.start_writeback(self.writeback_length..blob.get_length());
         }
-        let attachment = Attachment { writer: self.writer, checksum, epoch: self.epoch };
+        let attachment = Attachment { writer: self.writer, checksum, epoch: self.epoch, rebuilt };
         Ok(blob.with_attachment(attachment))
     }
 }
 
-/// Converts an error so that the conversion back to a `StoreError` keeps `Full`.
-pub(super) fn convert_to_io_error(error: StoreError) -> io::Error {
-    match error {
-        StoreError::Full => io::ErrorKind::StorageFull.into(),
-        StoreError::Io(error) => error,
-        error => io::Error::other(error),
+/// Collects an encoding in memory, or in a file once it is too long for the log.
+pub(super) struct Spool {
+    buffer: GrowingBuffer,
+    memory_bytes_max: usize,
+    file: Option<SpoolFile>,
+}
+
+impl Spool {
+    pub fn new(memory_bytes_max: usize) -> Self {
+        Self { buffer: GrowingBuffer::default(), memory_bytes_max, file: None }
+    }
+
+    /// The file is created in the `store` of the call that first needs it.
+    pub fn append_bytes(&mut self, store: &ContentStore, bytes: &[u8]) -> Result<()> {
+        if self.file.is_none() && self.buffer.get_length() + bytes.len() > self.memory_bytes_max {
+            let file = self.file.insert(SpoolFile {
+                epoch: store.storage.get_epoch(),
+                writer: store.storage.log.create_attachment()?,
+                hasher: Box::default(),
+                disk: store.disk.clone(),
+                reserved_free_bytes: store.options.reserved_free_bytes,
+                next_check_length: 0,
+                writeback_length: 0,
+            });
+            return file.append_bytes(&[&self.buffer.take_bytes(), bytes].concat());
+        }
+        match &mut self.file {
+            Some(file) => file.append_bytes(bytes)?,
+            None => self.buffer.append_bytes(bytes),
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes written so far.
+    pub fn get_prefix(&mut self) -> Result<Blob> {
+        self.file.as_mut().map_or_else(|| Ok(self.buffer.get_prefix()), SpoolFile::get_prefix)
+    }
+
+    pub fn finish(mut self, rebuilt: Option<RebuiltSnapshot>) -> Result<Blob> {
+        self.file.map_or_else(|| Ok(self.buffer.take_bytes().into()), |file| file.finish(rebuilt))
     }
 }
 
-impl Write for Spool {
+/// Writes to a spool, and passes each new prefix to `announce`.
+pub(super) struct SpoolWriter<'a> {
+    pub store: &'a ContentStore,
+    pub spool: Spool,
+    pub announce: Option<&'a dyn Fn(Blob)>,
+}
+
+impl SpoolWriter<'_> {
+    fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.spool.append_bytes(self.store, bytes)?;
+        self.announce.map_or(Ok(()), |announce| self.spool.get_prefix().map(announce))
+    }
+}
+
+impl Write for SpoolWriter<'_> {
+    /// The conversion of an error back to a `StoreError` keeps `Full`.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.append_bytes(bytes).map(|()| bytes.len()).map_err(convert_to_io_error)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.writer.flush()
-    }
-}
-
-/// Encodes a content into a spool while its parts arrive.
-pub struct UploadEncoder {
-    base: Option<ContentHash>,
-    encoder: IncrementalEncoder<Spool>,
-}
-
-impl UploadEncoder {
-    /// Encodes the next parts, and returns the encoding so far.
-    pub fn encode_parts(&mut self, parts: &[Bytes]) -> Result<Blob> {
-        self.encoder.encode_parts(parts)?;
-        self.encoder.get_output_mut().get_prefix()
-    }
-
-    /// Returns the encoding, which is not verified, and the hash of the parts.
-    pub fn finish(self) -> Result<(Encoded, ContentHash)> {
-        let (spool, hash) = self.encoder.finish()?;
-        Ok((Encoded { base: self.base, blob: spool.finish()? }, hash.into()))
-    }
-}
-
-impl ContentStore {
-    pub fn create_spool(&self) -> Result<Spool> {
-        Ok(Spool {
-            epoch: self.storage.get_epoch(),
-            writer: self.storage.log.create_attachment()?,
-            hasher: Box::default(),
-            disk: self.disk.clone(),
-            reserved_free_bytes: self.options.reserved_free_bytes,
-            next_check_length: 0,
-            writeback_length: 0,
+        self.append_bytes(bytes).map(|()| bytes.len()).map_err(|error| match error {
+            StoreError::Full => io::ErrorKind::StorageFull.into(),
+            StoreError::Io(error) => error,
+            error => io::Error::other(error),
         })
     }
 
-    /// Starts a delta of `size` bytes against `base`, which it reads once, or else a snapshot.
-    pub fn create_upload_encoder(
-        &self,
-        key: StorageKey,
-        base: Option<ContentHash>,
-        size: u64,
-    ) -> Result<UploadEncoder> {
-        let open_base = |hash| {
-            let chain = self.load_base_chain(key, hash)?.ok_or(StoreError::MissingBase)?;
-            self.open_link_content(&chain, 0)
-        };
-        let (source, options) = (base.map(open_base).transpose()?, self.get_encode_options());
-        let encoder = IncrementalEncoder::new(source, size, &options, self.create_spool()?)?;
-        Ok(UploadEncoder { base, encoder })
-    }
-
-    /// Returns whether a content is present. Like an insert, this cancels a pending drop of `key`.
-    pub fn retain_content(&self, key: StorageKey, hash: ContentHash) -> Result<bool> {
-        let _operation = self.drops.begin_operation(key);
-        Ok(self.get_info(key, hash)?.is_some())
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

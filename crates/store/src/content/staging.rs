@@ -1,6 +1,6 @@
 //! Staged encodings, which are not yet stored: how they are made, verified and published.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,8 +13,9 @@ use deltastore_model::{Content, ContentHash};
 
 use super::cache::{CacheItem, Part};
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
+use super::incoming::RebuiltSnapshot;
 use super::record::{ContentId, Entry, Flags, Header, IndexValue, get_hash_suffix};
-use super::spool::{Attachment, Spool, convert_to_io_error};
+use super::spool::{Attachment, Spool, SpoolWriter};
 use super::{ContentStore, Encoded};
 use crate::{Blob, Result};
 
@@ -105,32 +106,6 @@ pub struct Precondition {
     pub previous: Option<IndexValue>,
 }
 
-/// Collects an encoding in memory, or in a spool once it is too long for the log.
-struct StagingWriter<'a> {
-    store: &'a ContentStore,
-    buffer: Vec<u8>,
-    spool: Option<Spool>,
-}
-
-impl Write for StagingWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let length = self.buffer.len() + bytes.len();
-        if self.spool.is_none() && length > self.store.options.inline_bytes_max {
-            let spool = self.spool.insert(self.store.create_spool().map_err(convert_to_io_error)?);
-            self.buffer.extend_from_slice(bytes);
-            return spool.write_all(&std::mem::take(&mut self.buffer)).map(|()| bytes.len());
-        }
-        match &mut self.spool {
-            Some(spool) => spool.write(bytes),
-            None => self.buffer.write(bytes),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 impl ContentStore {
     pub(super) fn get_encode_options(&self) -> EncodeOptions {
         EncodeOptions { compression_level: self.options.compression_level }
@@ -142,12 +117,20 @@ impl ContentStore {
         base: Option<Base<'a>>,
         write: impl FnOnce(&mut dyn Write) -> deltastore_delta::Result<T>,
     ) -> Result<(StagedEncoding<'a>, T)> {
-        let mut writer = StagingWriter { store: self, buffer: Vec::new(), spool: None };
+        self.stage_and_announce(base, None, write)
+    }
+
+    /// Like `stage_encoding`, and passes the bytes so far to `announce` after each write.
+    pub(super) fn stage_and_announce<'a, T>(
+        &self,
+        base: Option<Base<'a>>,
+        announce: Option<&dyn Fn(Blob)>,
+        write: impl FnOnce(&mut dyn Write) -> deltastore_delta::Result<T>,
+    ) -> Result<(StagedEncoding<'a>, T)> {
+        let spool = Spool::new(self.options.inline_bytes_max);
+        let mut writer = SpoolWriter { store: self, spool, announce };
         let result = write(&mut writer)?;
-        let blob = match writer.spool {
-            Some(spool) => spool.finish()?,
-            None => writer.buffer.into(),
-        };
+        let blob = writer.spool.finish(None)?;
         let encoding = Arc::new(Encoding::open(Arc::new(blob.clone()))?);
         Ok((StagedEncoding { base, blob, encoding, is_verified: false }, result))
     }
@@ -243,9 +226,16 @@ impl ContentStore {
             depth.max(rank.into()) <= CHAIN_DEPTH_MAX.into(),
             "a staged encoding has depth={depth} and rank={rank}"
         );
-        let (staged, attachment) = self.localize_encoding(staged)?;
+        let (staged, mut attachment) = self.localize_encoding(staged)?;
         let is_cached = !is_recompressed && self.caches.keeps_head(target.content.size);
-        let bytes = self.verify_encoding(target, &staged, is_cached)?;
+        let rebuilt = attachment.as_mut().and_then(|attachment| attachment.rebuilt.take());
+        let (bytes, signature) = match rebuilt {
+            Some(RebuiltSnapshot { hash, bytes, signature }) => {
+                check_rebuilt_hash(hash, target.content.hash)?;
+                (bytes.or(target.bytes.clone()), signature)
+            }
+            None => (self.verify_encoding(target, &staged, is_cached)?, None),
+        };
         let attachment = match attachment {
             Some(Attachment { writer, checksum, .. }) => {
                 Some((self.storage.log.sync_attachment(writer)?, checksum))
@@ -281,7 +271,8 @@ impl ContentStore {
         if !self.check_written_record(&entry, precondition.epoch)? {
             return Ok(false);
         }
-        if let Some(signature) = target.signature.as_ref().and_then(SignatureBuilder::finish) {
+        let signature = signature.as_ref().or(target.signature.as_ref());
+        if let Some(signature) = signature.and_then(SignatureBuilder::finish) {
             let key = entry.get_cache_key(CacheItem::Signature);
             self.caches.items.insert_item(key, Bytes::from(signature));
         }

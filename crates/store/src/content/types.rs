@@ -105,8 +105,8 @@ pub struct Inserted {
 
 /// What an insert can pass on to other sites before it has verified anything.
 pub enum Announcement<'a> {
-    /// The next bytes of a delta that is being refined, and that will probably be the transfer.
-    Bytes(&'a [u8]),
+    /// The bytes so far of a delta that is being refined, and that will probably be the transfer.
+    Prefix(Blob),
     /// The result. Its hash may be false, the insert may still fail, and a repeated attempt
     /// announces again.
     Result(&'a Inserted),

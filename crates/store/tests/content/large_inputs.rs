@@ -3,7 +3,7 @@
 use deltastore_delta::{EncodeOptions, ReadAt, Signature, encode_from_signature, write_signature};
 use deltastore_store::cache::ContentCache;
 use deltastore_store::{
-    Announcement, ContentOptions, ContentStore, Encoded, InsertRequest, StoreError,
+    Announcement, ContentOptions, ContentStore, Encoded, InsertRequest, Origin, StoreError,
 };
 
 use crate::support::*;
@@ -191,7 +191,9 @@ fn a_saved_or_preloaded_head_is_read_from_memory_until_its_edit_replaces_it() {
     store.sync().unwrap();
     store.crash_and_reopen();
     assert!(!is_cached(&store, &versions[1]));
-    store.preload_base(KEY, compute_hash(&versions[1])).unwrap();
+    store.prepare_base(KEY, compute_hash(&versions[1])).unwrap();
+    assert!(!is_cached(&store, &versions[1]), "a preload only reads plain links");
+    store.get_signature(KEY, compute_hash(&versions[1])).unwrap();
     assert!(is_cached(&store, &versions[1]));
 }
 
@@ -219,11 +221,46 @@ fn a_refined_delta_is_announced_while_it_is_written() {
     let delta = encode_content(Some(&versions[0]), &versions[1]);
     let announced = std::cell::RefCell::new(Vec::new());
     let announce = |announcement: Announcement| match announcement {
-        Announcement::Bytes(bytes) => announced.borrow_mut().extend_from_slice(bytes),
+        Announcement::Prefix(blob) => {
+            drop(announced.replace(blob.read_bytes(0, SIZE).unwrap().into()))
+        }
         Announcement::Result(inserted) => {
             assert!(inserted.transfer.blob.as_slice() == Some(&announced.borrow()[..]));
         }
     };
-    store.insert_and_announce(create_encoded_request(KEY, delta, &versions[1]), &announce).unwrap();
+    store
+        .insert_and_announce(
+            create_encoded_request(KEY, delta, &versions[1]),
+            Origin::Client,
+            &announce,
+        )
+        .unwrap();
     assert!(!announced.borrow().is_empty());
+}
+
+#[test]
+fn a_snapshot_that_arrives_in_chunks_is_verified_from_its_file_before_the_insert() {
+    let content = create_history(10, HEAD_SIZE, 1).remove(0);
+    let snapshot = encode_content(None, &content).blob.read_bytes(0, usize::MAX).unwrap();
+    let mut altered = snapshot.to_vec();
+    altered[snapshot.len() / 2] ^= 1;
+    let cut = snapshot.slice(..snapshot.len() - 1);
+    for (bytes, expected, is_stored) in [
+        (&snapshot, &content[..], true),
+        (&snapshot, &content[1..], false),
+        (&altered.into(), &content, false),
+        (&cut, &content, false),
+    ] {
+        let store = create_head_store();
+        let mut incoming = store.begin_encoding(KEY, None, None, true).unwrap();
+        for (chunk, length) in bytes.chunks(300_007).zip((0..).step_by(300_007)) {
+            incoming.append_chunks(&store, &[bytes.slice_ref(chunk)]).unwrap();
+            let rebuilt_bytes = incoming.rebuild_windows(&store);
+            assert!(!is_stored || length < 4 << 20 || rebuilt_bytes + (2 << 20) > length);
+        }
+        let (blob, _) = incoming.finish(&store).unwrap();
+        let request = create_encoded_request(KEY, Encoded { base: None, blob }, expected);
+        assert_eq!(store.insert_replicated(request).is_ok(), is_stored);
+        assert_eq!(store.get_statistics().content_count, u64::from(is_stored));
+    }
 }

@@ -1,6 +1,6 @@
 //! Purges: the bytes leave every file, and every other content stays intact.
 
-use deltastore_store::{Announcement, ContentOptions, StoreError};
+use deltastore_store::{Announcement, ContentOptions, Origin, StoreError};
 use fastrand::Rng;
 
 use crate::support::*;
@@ -103,7 +103,7 @@ fn an_insert_that_overlaps_the_purge_of_its_base_stores_no_dangling_delta() {
     store.insert_history(KEY, &versions[..1]);
     let request = create_raw_request(KEY, Some(&versions[0]), &versions[1]);
     let purge = |_: Announcement| purge_and_erase(&store, &[&versions[0]]).unwrap();
-    let result = store.insert_and_announce(request.clone(), &purge);
+    let result = store.insert_and_announce(request.clone(), Origin::Client, &purge);
     assert!(matches!(result, Err(StoreError::MissingBase)), "{result:?}");
     store.insert(request).unwrap();
     assert_eq!(store.expect_info(&versions[1]).base, None);

@@ -1,0 +1,145 @@
+//! An encoding that arrives in chunks, ahead of the insert that stores it.
+//!
+//! A raw content is encoded part by part. A snapshot is read back from its file, rebuilt and hashed
+//! window by window, so its insert only has to sync it. See `journal/one-stream.md`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltastore_delta::{Chain, Encoding, IncrementalEncoder, PART_BYTES, SignatureBuilder};
+use deltastore_model::limits::CONTENT_BYTES_MAX;
+use deltastore_model::{ContentHash, StorageKey};
+
+use super::ContentStore;
+use super::head::ContentLoader;
+use super::spool::Spool;
+use crate::{Blob, Result, StoreError};
+
+/// The result of rebuilding a snapshot from the file that will be stored.
+pub(super) struct RebuiltSnapshot {
+    pub hash: ContentHash,
+    /// For the cache, if its memory allowed that.
+    pub bytes: Option<Bytes>,
+    pub signature: Option<SignatureBuilder>,
+}
+
+/// Encodes the parts of a raw content.
+struct PartEncoder {
+    encoder: IncrementalEncoder<Vec<u8>>,
+    /// The start of the next part.
+    pending: Vec<u8>,
+    /// Includes `pending`.
+    unencoded_bytes: u64,
+}
+
+impl PartEncoder {
+    /// Returns the next bytes of the encoding.
+    fn encode_chunks(&mut self, chunks: &[Bytes]) -> Result<Vec<u8>> {
+        chunks.iter().for_each(|chunk| self.pending.extend_from_slice(chunk));
+        let length = self.pending.len() as u64;
+        let end =
+            if length >= self.unencoded_bytes { length } else { length - length % PART_BYTES };
+        let parts = Vec::from_iter(self.pending[..end as usize].chunks(PART_BYTES as usize));
+        self.encoder.encode_parts(&parts)?;
+        self.pending.drain(..end as usize);
+        self.unencoded_bytes -= end;
+        Ok(std::mem::take(self.encoder.get_output_mut()))
+    }
+}
+
+pub struct IncomingEncoding {
+    spool: Spool,
+    encoder: Option<PartEncoder>,
+    /// False for a delta, and after a failure, which the insert will meet again and report.
+    is_rebuilt: bool,
+    /// The windows that were rebuilt.
+    rebuild: Option<(Arc<Encoding>, ContentLoader)>,
+}
+
+impl IncomingEncoding {
+    /// Appends `chunks`, and returns the encoding so far.
+    pub fn append_chunks(&mut self, store: &ContentStore, chunks: &[Bytes]) -> Result<Blob> {
+        match &mut self.encoder {
+            Some(encoder) => self.spool.append_bytes(store, &encoder.encode_chunks(chunks)?)?,
+            None => chunks.iter().try_for_each(|chunk| self.spool.append_bytes(store, chunk))?,
+        }
+        self.spool.get_prefix()
+    }
+
+    /// Rebuilds and hashes the windows of a snapshot that have reached the file since the last call.
+    /// Returns the length of the content that has been rebuilt.
+    pub fn rebuild_windows(&mut self, store: &ContentStore) -> u64 {
+        self.is_rebuilt = self.is_rebuilt && self.extend_rebuild(store).is_ok();
+        self.rebuild.as_ref().map_or(0, |(_, loader)| loader.length)
+    }
+
+    fn extend_rebuild(&mut self, store: &ContentStore) -> Result<()> {
+        let prefix = self.spool.get_prefix()?;
+        if prefix.get_length() <= store.options.inline_bytes_max as u64 {
+            return Ok(());
+        }
+        let (earlier, loader) = self.rebuild.take().unzip();
+        let (windows, end) = Encoding::open_prefix(Arc::new(prefix), earlier.as_deref())?;
+        let (size, windows) = (windows.get_target_size(), Arc::new(windows));
+        if !(PART_BYTES + 1..=CONTENT_BYTES_MAX).contains(&size) {
+            return Err(StoreError::NotFound);
+        }
+        let view = Chain::new(vec![windows.clone()], None)?;
+        let mut loader = loader.unwrap_or_else(|| store.caches.create_loader(size));
+        loader.load_parts(&view, end)?;
+        self.rebuild = Some((windows, loader));
+        Ok(())
+    }
+
+    /// Returns the encoding, and the hash of the chunks if they were raw.
+    pub fn finish(mut self, store: &ContentStore) -> Result<(Blob, Option<ContentHash>)> {
+        let mut raw_hash = None;
+        if let Some(PartEncoder { encoder, .. }) = self.encoder.take() {
+            let (table, hash) = encoder.finish()?;
+            self.spool.append_bytes(store, &table)?;
+            raw_hash = Some(hash.into());
+        }
+        self.rebuild_windows(store);
+        let complete = Arc::new(self.spool.get_prefix()?);
+        // A read finds the windows by the table at the end, and the rebuild found them by their heads.
+        let is_whole = |windows: &Encoding| {
+            Encoding::open(complete).is_ok_and(|encoding| encoding.has_windows_of(windows))
+        };
+        let rebuild = self.rebuild.filter(|(windows, _)| self.is_rebuilt && is_whole(windows));
+        Ok((self.spool.finish(rebuild.map(|(_, loader)| loader.finish()))?, raw_hash))
+    }
+}
+
+impl ContentStore {
+    /// Starts to receive a delta against `base`, or else a snapshot. With `raw_size`, the chunks are
+    /// a content of that size, and are encoded here. Without `uses_memory`, all go to a file.
+    pub fn begin_encoding(
+        &self,
+        key: StorageKey,
+        base: Option<ContentHash>,
+        raw_size: Option<u64>,
+        uses_memory: bool,
+    ) -> Result<IncomingEncoding> {
+        let open_base = |hash| {
+            let chain = self.load_base_chain(key, hash)?.ok_or(StoreError::MissingBase)?;
+            self.open_link_content(&chain, 0)
+        };
+        let create_encoder = |size| -> Result<_> {
+            let (source, options) = (base.map(open_base).transpose()?, self.get_encode_options());
+            let encoder = IncrementalEncoder::new(source, size, &options, Vec::new())?;
+            Ok(PartEncoder { encoder, pending: Vec::new(), unencoded_bytes: size })
+        };
+        Ok(IncomingEncoding {
+            spool: Spool::new(if uses_memory { self.options.inline_bytes_max } else { 0 }),
+            encoder: raw_size.map(create_encoder).transpose()?,
+            is_rebuilt: base.is_none(),
+            rebuild: None,
+        })
+    }
+
+    /// Returns whether a content is present. Like an insert, this cancels a pending drop of `key`.
+    pub fn retain_content(&self, key: StorageKey, hash: ContentHash) -> Result<bool> {
+        let _operation = self.drops.begin_operation(key);
+        Ok(self.get_info(key, hash)?.is_some())
+    }
+}
