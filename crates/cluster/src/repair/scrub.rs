@@ -154,9 +154,13 @@ impl ScrubWorker {
     /// A failure only repeats work after the next start.
     async fn store_checkpoint(&mut self) {
         self.store_time = Instant::now();
-        let (store, bytes) = (&self.scrubber.disk.store, self.checkpoint.encode());
-        if store.access_store(|store| store.put_metadata(METADATA_NAME, &bytes)).is_ok() {
-            let _ = store.sync_store().await;
+        let (scrubber, bytes) = (&self.scrubber, self.checkpoint.encode());
+        // A hung disk must not take an async thread with it.
+        let write = move |scrubber: &Scrubber| {
+            scrubber.disk.store.access_store(|store| store.put_metadata(METADATA_NAME, &bytes))
+        };
+        if scrubber.executor.run_job(scrubber, false, write).await.is_ok() {
+            let _ = scrubber.disk.store.sync_store().await;
         }
     }
 }
