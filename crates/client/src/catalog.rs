@@ -240,14 +240,8 @@ impl Client {
         .await
     }
 
-    /// Returns the files that changed since `feed_cursor`, or `None` if the cursor has expired and
-    /// the caller must list the prefix again.
-    pub async fn list_changes(&self, prefix: &str, feed_cursor: &str) -> Result<Option<Changes>> {
-        let start = FeedReply { files: Vec::new(), cursor: feed_cursor.into(), has_more: true };
-        self.finish_feed(prefix, start).await
-    }
-
-    /// Returns the files of `page` and of the pages that follow it.
+    /// Returns the files of `page` and of the pages that follow it, or `None` if the cursor has
+    /// expired and the caller must list the prefix again.
     pub(crate) async fn finish_feed(
         &self,
         prefix: &str,

@@ -1,6 +1,7 @@
 //! A client's requests to one node. Each answer is checked against the history.
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::history::{AttemptGuard, History, Intent, IntentEntry, IntentOptions};
+use crate::history::{AttemptGuard, History, Intent, IntentEntry, IntentOptions, Moment};
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
 use crate::streaming::stream_upload;
 use crate::verdict::{Checker, count_event, digest_event, report_violation};
@@ -86,6 +87,29 @@ fn create_upload(content: &Bytes, parent: Option<Bytes>) -> Upload {
 /// Returns whether a node may refuse the delta of `request` and ask for the whole content.
 fn can_resend(request: &EntryRequest) -> bool {
     matches!(&request.source, EntrySource::Upload(upload) if upload.can_resend)
+}
+
+fn summarize_version(Version { id, entry, .. }: &Version) -> impl Debug + use<> {
+    (*id, entry.path.clone(), entry.storage_key, entry.content.map(|content| content.hash))
+}
+
+/// Returns the errors with which a save of `intent` that was sent at `moment` may fail.
+fn list_expected_errors(history: &History, intent: &Intent, moment: Moment) -> Vec<ErrorCode> {
+    // `send_change` has checked a refusal by a lock.
+    let mut expected = vec![ErrorCode::InsufficientStorage, ErrorCode::Locked];
+    // A version that was never acknowledged may vanish with a disk.
+    for (index, entry) in intent.entries.iter().enumerate() {
+        expected.extend(history.list_purge_errors(intent, index));
+        if entry.parents.iter().any(|&id| !history.was_acknowledged(id, moment)) {
+            expected.push(ErrorCode::UnknownParent);
+        }
+        let base_id = intent.options.bases.get(index).and(intent.find_base_id(index));
+        let mut source_ids = entry.copied_from.iter().map(|source| source.id).chain(base_id);
+        if source_ids.any(|id| !history.was_acknowledged(id, moment)) {
+            expected.push(ErrorCode::NotFound);
+        }
+    }
+    expected
 }
 
 fn create_request(
@@ -213,17 +237,8 @@ impl World {
             }
             result => result,
         };
-        let summarize = |version: &Version| {
-            let entry = &version.entry;
-            (
-                version.id,
-                entry.path.clone(),
-                entry.storage_key,
-                entry.content.map(|content| content.hash),
-            )
-        };
         let summary =
-            result.as_ref().map(|versions| Vec::from_iter(versions.iter().map(summarize)));
+            result.as_ref().map(|versions| Vec::from_iter(versions.iter().map(summarize_version)));
         tracing::info!("intent={} at {}: {summary:?}", intent.index, machine.name);
 
         let mut history = self.history.lock();
@@ -247,21 +262,7 @@ impl World {
                 history.record_refusal(intent);
             }
         }
-        // A version that was never acknowledged may vanish with a disk.
-        // `send_change` has checked a refusal by a lock.
-        let mut expected = vec![ErrorCode::InsufficientStorage, ErrorCode::Locked];
-        for (index, entry) in intent.entries.iter().enumerate() {
-            expected.extend(history.list_purge_errors(intent, index));
-            if entry.parents.iter().any(|&id| !history.was_acknowledged(id, moment)) {
-                expected.push(ErrorCode::UnknownParent);
-            }
-            let base_id = intent.options.bases.get(index).and(intent.find_base_id(index));
-            let mut source_ids = entry.copied_from.iter().map(|source| source.id).chain(base_id);
-            if source_ids.any(|id| !history.was_acknowledged(id, moment)) {
-                expected.push(ErrorCode::NotFound);
-            }
-        }
-        check_error(&result, &expected);
+        check_error(&result, &list_expected_errors(&history, intent, moment));
         result
     }
 

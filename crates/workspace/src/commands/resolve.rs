@@ -116,14 +116,7 @@ async fn resolve_path(
         return Ok(());
     }
     keys.iter().try_for_each(|key| check_included(&constraints.included, key, key))?;
-    if let Some((old, new)) = find_unsaved_renames(workspace)?
-        .into_iter()
-        .find(|(old, new)| keys.contains(old) || keys.contains(new))
-    {
-        return Err(Error::Workspace(format!(
-            "path={old:?} was renamed to {new:?}; save or revert that first"
-        )));
-    }
+    check_not_renamed(workspace, &keys)?;
     let rights = depot.fetch_rights().await?;
     report.failures.extend(keys.iter().filter_map(|key| rights.find_write_failure(key, key)));
     if !report.failures.is_empty() {
@@ -144,7 +137,31 @@ async fn resolve_path(
     if let Some(destination) = &options.destination {
         entries.push(move_edit(workspace, depot, key, destination, options.is_forced).await?);
     }
-    let mut files = observe_keys(workspace, keys.union(&colliding).map(String::as_str))?;
+    entries.extend(plan_resolved_files(workspace, &keys, &colliding, options)?);
+    if entries.is_empty() {
+        let message = format!("path={key:?} is only outdated; run `deltastore sync`");
+        return options.take.as_ref().map(drop).ok_or(Error::Workspace(message));
+    }
+    let save = PendingSave::new(&options.message, false, entries);
+    submit_change(workspace, depot, save, options.is_forced, report).await
+}
+
+fn check_not_renamed(workspace: &mut Workspace, keys: &[String]) -> Result<()> {
+    let mut renames = find_unsaved_renames(workspace)?.into_iter();
+    let Some((old, new)) = renames.find(|(old, new)| keys.contains(old) || keys.contains(new))
+    else {
+        return Ok(());
+    };
+    Err(Error::Workspace(format!("path={old:?} was renamed to {new:?}; save or revert that first")))
+}
+
+fn plan_resolved_files(
+    workspace: &mut Workspace,
+    keys: &BTreeSet<String>,
+    colliding: &BTreeSet<String>,
+    options: &ResolveOptions,
+) -> Result<Vec<PendingEntry>> {
+    let mut files = observe_keys(workspace, keys.union(colliding).map(String::as_str))?;
     let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     for WorkingFile { key, file, .. } in &mut files {
         if let Some(heads) = find_decided_heads(&marked, key) {
@@ -156,13 +173,7 @@ async fn resolve_path(
             file.shown_heads.retain(|head| head.base.value.is_none() || head.base.value == own);
         }
     }
-    entries.extend(plan_merges(&workspace.prefix, files, &colliding)?);
-    if entries.is_empty() {
-        let message = format!("path={key:?} is only outdated; run `deltastore sync`");
-        return options.take.as_ref().map(drop).ok_or(Error::Workspace(message));
-    }
-    let save = PendingSave::new(&options.message, false, entries);
-    submit_change(workspace, depot, save, options.is_forced, report).await
+    plan_merges(&workspace.prefix, files, colliding)
 }
 
 /// Gives the working files of `shown` the contents to save. Returns their keys, and those of the files
