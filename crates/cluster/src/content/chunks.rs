@@ -33,22 +33,26 @@ pub struct Chunk {
     /// The other contents that the whole representation discloses.
     pub ancestors: Vec<ContentHash>,
     pub bytes: Bytes,
+    /// For a `Selection::Part`: the depth of the stored form.
+    pub depth: u8,
 }
 
-/// The reply to `ReadLinks`, in the cache of a node that does not own the content.
+/// The reply to `ReadChunk`, in the cache of a node that does not own the content.
 #[derive(Clone)]
-pub(super) struct CachedLinks(pub Option<Chunk>);
+pub(super) struct CachedChunk(pub Option<Chunk>);
 
-impl CachedValue for CachedLinks {
+impl CachedValue for CachedChunk {
     fn get_memory_bytes(&self) -> u64 {
         self.0.as_ref().map_or(0, |chunk| chunk.bytes.len() as u64)
     }
 }
 
-/// The encodings that a reader accepts.
+/// The representations that a reader accepts.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Selection {
-    /// Those that cost least, or none if that is the content itself. They are no more than those of
+    /// The rebuilt content, in uncompressed chunks of `PART_BYTES`.
+    Part,
+    /// The encodings that cost least, or none if that is the content itself. They are no more than those of
     /// the reader's earlier chunks, which are the value.
     Cheapest(Option<Representation>),
     /// The stored chain. A node that has another than the value counts as lacking the content.
@@ -57,9 +61,9 @@ pub(super) enum Selection {
     Single(DeltaKinds),
 }
 
-/// Returns chunk `index` of encodings of a content for a reader that has `base`.
+/// Returns chunk `index` of a representation of a content for a reader that has `base`.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ReadLinks {
+pub(crate) struct ReadChunk {
     pub(super) name: ContentName,
     pub(super) base: Option<ContentHash>,
     pub(super) selection: Selection,
@@ -68,7 +72,7 @@ pub(crate) struct ReadLinks {
     fetches_if_absent: bool,
 }
 
-impl Request for ReadLinks {
+impl Request for ReadChunk {
     type Handler = ContentReader;
     type Reply = Option<Chunk>;
 
@@ -93,6 +97,9 @@ impl Request for ReadLinks {
             }
             reader.wait_for_fetch(name).await;
         }
+        if let Selection::Part = self.selection {
+            return reader.rebuild_part(name, index.into()).await.map(Some);
+        }
         let selection = self.selection.clone();
         let read_stored = move |reader: &ContentReader| {
             reader.store.access_content(name.get_id(), |store| {
@@ -115,7 +122,7 @@ impl Request for ReadLinks {
     }
 }
 
-impl ReadLinks {
+impl ReadChunk {
     pub(super) fn new(name: ContentName, selection: Selection, index: u32) -> Self {
         Self { name, base: None, selection, index, fetches_if_absent: false }
     }
@@ -142,6 +149,7 @@ impl ReadLinks {
             store.open_links(key, hash, base, count_max)
         };
         Ok(match (&self.selection, self.base) {
+            (Selection::Part, _) => (None, None),
             (Selection::Single(kinds), base) => {
                 let info = base.map(|base| store.get_info(key, base)).transpose()?;
                 let base = base.filter(|_| info.flatten().is_some());
@@ -173,7 +181,7 @@ fn describe_links(links: &Links) -> Representation {
 fn read_chunk(links: Links, index: u32) -> deltastore_store::Result<Chunk> {
     let representation = describe_links(&links);
     let bytes = links.read_range(get_chunk_range(index, representation.get_length(0)))?;
-    Ok(Chunk { representation, ancestors: links.ancestors, bytes })
+    Ok(Chunk { representation, ancestors: links.ancestors, bytes, depth: 0 })
 }
 
 /// Appends `bytes` to the first `writers` that have less than their entry of `lengths`.
@@ -204,8 +212,7 @@ impl ContentReader {
             reader.store.access_content((key, hash), export)
         };
         let compute = self.executor.run_download_job(self, name.content.size, export);
-        // No content has the hash that stands for the base of a snapshot.
-        let item = CacheItem::Delta(base.unwrap_or(ContentHash([0; 32])), kinds);
+        let item = base.map_or(CacheItem::Snapshot, |base| CacheItem::Delta(base, kinds));
         self.cache.get_or_fetch((name.get_id(), item), compute).await
     }
 
@@ -221,13 +228,13 @@ impl ContentReader {
         let name = get_content_name(version)?;
         if !expected.is_some_and(Representation::is_content) {
             let mut request =
-                ReadLinks::new(name, Selection::Cheapest(expected.cloned()), index).with_base(base);
-            let mut chunk = self.read_links(&request).await?;
+                ReadChunk::new(name, Selection::Cheapest(expected.cloned()), index).with_base(base);
+            let mut chunk = self.fetch_shared_chunk(&request).await?;
             if chunk.as_ref().is_some_and(|chunk| self.has_purged_ancestor(name, chunk)) {
                 self.cache.remove_item(request.get_cache_key());
                 let single = Representation { lengths: vec![0], has_base: base.is_some() };
                 request.selection = Selection::Cheapest(Some(single));
-                chunk = self.read_links(&request).await?;
+                chunk = self.fetch_shared_chunk(&request).await?;
             }
             if let Some(chunk) = chunk {
                 return Ok(chunk);
@@ -251,10 +258,10 @@ impl ContentReader {
         kinds: DeltaKinds,
     ) -> Result<Encoded> {
         let request =
-            ReadLinks::new(get_content_name(version)?, Selection::Single(kinds), 0).with_base(base);
+            ReadChunk::new(get_content_name(version)?, Selection::Single(kinds), 0).with_base(base);
         let read = |index| {
-            let request = ReadLinks { index, ..request.clone() };
-            async move { self.read_links(&request).await?.ok_or(Failure::Absent) }
+            let request = ReadChunk { index, ..request.clone() };
+            async move { self.fetch_shared_chunk(&request).await?.ok_or(Failure::Absent) }
         };
         let first = read(0).await?;
         let base = request.base.filter(|_| first.representation.has_base);
@@ -294,19 +301,47 @@ impl ContentReader {
     }
 
     /// Returns the reply of the first node that has the content.
-    async fn read_links(self: &Arc<Self>, request: &ReadLinks) -> Outcome<Option<Chunk>> {
-        let read = |view: Arc<View>, peer: Arc<Peer>| {
-            // A delta crosses the WAN by itself.
-            let fetches_if_absent =
-                request.base.is_none() && Self::fetches_for_site(&view, &peer, request.name);
-            self.rpc.call_peer(&view, &peer, ReadLinks { fetches_if_absent, ..request.clone() })
+    async fn fetch_chunk(self: &Arc<Self>, request: &ReadChunk) -> Outcome<Option<Chunk>> {
+        let ReadChunk { name, base, index, .. } = *request;
+        let read = |view: Arc<View>, peer: Arc<Peer>| async move {
+            // A delta crosses the WAN by itself, and repair soon brings a small content to its owner.
+            let fetches_if_absent = base.is_none()
+                && (name.content.size > PART_BYTES || view.is_owner_down(name.key))
+                && view
+                    .find_acting_holder(view.get_site(), name.key)
+                    .is_some_and(|holder| holder.name == peer.name);
+            let call = ReadChunk { fetches_if_absent, ..request.clone() };
+            let chunk = self.rpc.call_peer(&view, &peer, call).await?;
+            let length = chunk.as_ref().map(|chunk| chunk.bytes.len() as u64);
+            let part_length =
+                name.content.size.saturating_sub(u64::from(index) * PART_BYTES).min(PART_BYTES);
+            if matches!(request.selection, Selection::Part) && length != Some(part_length) {
+                return Err(Failure::Malformed(format!(
+                    "part length={length:?}, expected {part_length}"
+                )));
+            }
+            Ok(chunk)
         };
-        let fetch = self.try_content_sources(request.name, request.get_work_bytes(), read);
+        self.try_content_sources(name, request.get_work_bytes(), read).await
+    }
+
+    pub(super) async fn fetch_part(
+        self: &Arc<Self>,
+        name: ContentName,
+        index: u64,
+    ) -> Outcome<Chunk> {
+        let request = ReadChunk::new(name, Selection::Part, index as u32);
+        self.fetch_chunk(&request).await?.ok_or(Failure::Absent)
+    }
+
+    /// Like `fetch_chunk`, once for all readers of this node.
+    async fn fetch_shared_chunk(self: &Arc<Self>, request: &ReadChunk) -> Outcome<Option<Chunk>> {
+        let fetch = self.fetch_chunk(request);
         // The owner's copy is in the page cache.
         if self.rpc.get_view().is_owner(request.name.key) {
             return fetch.await;
         }
-        let fetch = async { fetch.await.map(CachedLinks) };
+        let fetch = async { fetch.await.map(CachedChunk) };
         Ok(self.cache.get_or_fetch(request.get_cache_key(), fetch).await?.0)
     }
 
@@ -317,7 +352,7 @@ impl ContentReader {
         let parts = offsets.map(|offset| self.fetch_part(name, offset / PART_BYTES));
         let parts = try_join_all(parts).await?;
         let compress = move |_: &ContentReader| {
-            let chunk = Vec::from_iter(parts.into_iter().map(|(bytes, _)| bytes)).concat();
+            let chunk = Vec::from_iter(parts.into_iter().map(|part| part.bytes)).concat();
             // The cache weighs the length, so the spare capacity is freed.
             zstd::bulk::compress(&chunk, REPLY_COMPRESSION_LEVEL).map(Vec::into_boxed_slice)
         };

@@ -13,7 +13,7 @@ use derive_new::new;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::chunks::{CachedLinks, Chunk, ReadLinks, Selection};
+use super::chunks::{CachedChunk, Chunk, ReadChunk, Selection};
 use super::fetch::{FetchOptions, Fetcher, InsertGuard};
 use super::holder::Holder;
 use super::name::{BULK_BYTES_MIN, ContentId, ContentName};
@@ -135,7 +135,7 @@ impl ContentReader {
         expected: Option<Representation>,
         index: u32,
     ) -> Outcome<Chunk> {
-        let request = ReadLinks::new(name, Selection::Stored(expected), index);
+        let request = ReadChunk::new(name, Selection::Stored(expected), index);
         let fetch = async {
             let (view, site) = (self.rpc.get_view(), self.fallback.select_remote_holder(name));
             let mut peers = view.get_content_sources(name.key, false);
@@ -143,7 +143,7 @@ impl ContentReader {
             let selected = site.as_ref().map(|(holder, _)| holder);
             peers.sort_by_key(|peer| (peer.is_remote, Some(&peer.name) != selected));
             let read = |peer| self.rpc.call_peer(&view, &peer, request.clone());
-            self.rpc.try_in_order(peers, read).await.map(CachedLinks)
+            self.rpc.try_in_order(peers, read).await.map(CachedChunk)
         };
         self.cache.get_or_fetch(request.get_cache_key(), fetch).await?.0.ok_or(Failure::Absent)
     }

@@ -16,7 +16,7 @@ mod registry;
 mod relay;
 
 pub use chunks::Chunk;
-pub(crate) use chunks::ReadLinks;
+pub(crate) use chunks::ReadChunk;
 pub(crate) use expiry::ExpiryWorker;
 pub(crate) use export::{ExportContents, ExportForSignature, ExportItem, Exporter, GetSignature};
 pub(crate) use fallback::Fallback;
@@ -27,8 +27,8 @@ pub(crate) use name::{BULK_BYTES_MIN, ContentId, ContentName, INTERACTIVE_SAVE_B
 pub(crate) use payload::{Payload, PayloadLease, Payloads, ReadPayload, ReleasePayload, Transfer};
 pub use push::UploadStream;
 pub(crate) use push::{OutgoingPush, PushPlan, PushSender, PushedUpload};
+pub(crate) use read::ContentReader;
 pub use read::ContentStream;
-pub(crate) use read::{ContentReader, ReadPart};
 pub(crate) use receiver::{CancelPush, PushChunk, PushReceiver, ReceivedPush};
 pub(crate) use relay::RelayUpload;
 pub use relay::{

@@ -6,24 +6,23 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltastore_delta::{PART_BYTES, PartHasher, hash_part};
 use deltastore_model::{ContentHash, ErrorCode, Result, Version};
-use deltastore_runtime::{Disk, Priority};
-use deltastore_store::Blob;
+use deltastore_runtime::Disk;
 use deltastore_store::cache::{CacheItem, CachedValue, ContentCache};
+use deltastore_store::{Blob, ContentStore};
 use derive_new::new;
 use futures::stream::{self, BoxStream, StreamExt};
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::chunks::Chunk;
 use super::export::GetSignature;
 use super::fallback::Fallback;
-use super::name::{BULK_BYTES_MIN, ContentName};
+use super::name::ContentName;
 use super::payload::Payloads;
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
 use crate::purged_contents::PurgedContents;
 use crate::rpc::{
-    Failure, Outcome, Peer, REQUEST_TIMEOUT, Request, Rpc, View, compute_transfer_timeout,
-    retry_until,
+    Outcome, Peer, REQUEST_TIMEOUT, Rpc, View, compute_transfer_timeout, retry_until,
 };
 
 /// Parts in flight per read, which bounds its memory.
@@ -46,54 +45,6 @@ pub(crate) struct Part {
 impl CachedValue for Part {
     fn get_memory_bytes(&self) -> u64 {
         self.bytes.len() as u64
-    }
-}
-
-/// Returns one part of a content, and the depth of its stored form.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadPart {
-    name: ContentName,
-    index: u64,
-    /// Whether a receiver that lacks the content fetches it first, once for all readers of its site.
-    fetches_if_absent: bool,
-}
-
-impl Request for ReadPart {
-    type Handler = ContentReader;
-    type Reply = (Bytes, u8);
-
-    fn get_priority(&self) -> Priority {
-        if self.name.content.size < BULK_BYTES_MIN { Priority::Interactive } else { Priority::Bulk }
-    }
-
-    fn get_work_bytes(&self) -> u64 {
-        if self.fetches_if_absent { self.name.content.size.min(PART_BYTES) } else { 0 }
-    }
-
-    async fn serve(self, reader: &Arc<ContentReader>, view: &Arc<View>) -> Outcome<(Bytes, u8)> {
-        self.read_locally(reader, view).await
-    }
-}
-
-impl ReadPart {
-    async fn read_locally(self, reader: &Arc<ContentReader>, view: &View) -> Outcome<(Bytes, u8)> {
-        let Self { name, index, fetches_if_absent } = self;
-        reader.check_purge(name)?;
-        let (key, hash) = name.get_id();
-        if fetches_if_absent {
-            reader.start_fetch(view, name);
-            reader.wait_for_fetch(name).await;
-        }
-        let offset = index.saturating_mul(PART_BYTES);
-        let read = move |reader: &ContentReader| {
-            reader.store.access_content((key, hash), |store| {
-                store.read_range(key, hash, offset, PART_BYTES as usize)
-            })
-        };
-        reader
-            .executor
-            .run_job(reader, reader.executor.is_short_content(name.content.size), read)
-            .await
     }
 }
 
@@ -192,15 +143,14 @@ impl ContentReader {
         // The store caches what this node holds, but not the hashes of parts.
         let is_cached_by_store =
             name.content.size <= PART_BYTES && self.rpc.get_view().is_owner(name.key);
-        if is_cached_by_store {
-            let request = ReadPart { name, index, fetches_if_absent: false };
-            if let Ok((bytes, depth)) = request.read_locally(self, &self.rpc.get_view()).await {
-                return Ok(Part { bytes, depth, hash: [0; 32] });
-            }
+        if is_cached_by_store
+            && let Ok(Chunk { bytes, depth, .. }) = self.rebuild_part(name, index).await
+        {
+            return Ok(Part { bytes, depth, hash: [0; 32] });
         }
         let fetch = || {
             Box::pin(async move {
-                let (bytes, depth) = self.fetch_part(name, index).await?;
+                let Chunk { bytes, depth, .. } = self.fetch_part(name, index).await?;
                 let has_parts = name.content.size > PART_BYTES;
                 let hash = if has_parts { hash_part(index, &bytes) } else { [0; 32] };
                 Ok(Part { bytes, depth, hash })
@@ -212,36 +162,20 @@ impl ContentReader {
         self.cache.get_or_fetch((name.get_id(), CacheItem::Part(index)), fetch()).await
     }
 
-    /// Returns whether `peer`, if it lacks `name`, fetches it once for all readers of this site.
-    pub(super) fn fetches_for_site(view: &View, peer: &Peer, name: ContentName) -> bool {
-        // Repair soon brings a small content to its owner.
-        (name.content.size > PART_BYTES || view.is_owner_down(name.key))
-            && view
-                .find_acting_holder(view.get_site(), name.key)
-                .is_some_and(|holder| holder.name == peer.name)
-    }
-
-    /// Returns one part, and the depth of its stored form.
-    pub(super) async fn fetch_part(
+    /// Returns one part of a content that this node holds.
+    pub(super) async fn rebuild_part(
         self: &Arc<Self>,
         name: ContentName,
         index: u64,
-    ) -> Outcome<(Bytes, u8)> {
-        let size = name.content.size;
-        let read = |view: Arc<View>, peer: Arc<Peer>| async move {
-            let fetches_if_absent = Self::fetches_for_site(&view, &peer, name);
-            let request = ReadPart { name, index, fetches_if_absent };
-            let (bytes, depth) = self.rpc.call_peer(&view, &peer, request).await?;
-            let expected_length = (size - index * PART_BYTES).min(PART_BYTES);
-            if bytes.len() as u64 != expected_length {
-                return Err(Failure::Malformed(format!(
-                    "part length={}, expected {expected_length}",
-                    bytes.len()
-                )));
-            }
-            Ok((bytes, depth))
+    ) -> Outcome<Chunk> {
+        let ((key, hash), offset) = (name.get_id(), index * PART_BYTES);
+        let read = move |reader: &Self| {
+            let read =
+                |store: &ContentStore| store.read_range(key, hash, offset, PART_BYTES as usize);
+            let (bytes, depth) = reader.store.access_content((key, hash), read)?;
+            Ok(Chunk { bytes, depth, ..Chunk::default() })
         };
-        self.try_content_sources(name, size.min(PART_BYTES), read).await
+        self.executor.run_job(self, self.executor.is_short_content(name.content.size), read).await
     }
 
     /// Runs `attempt` on the nodes that may hold `name` until it succeeds on one.

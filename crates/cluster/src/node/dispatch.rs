@@ -16,7 +16,7 @@ use crate::catalog::{
 use crate::consensus::CastVote;
 use crate::content::{
     CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature, PreloadBase,
-    PushChunk, ReadLinks, ReadPart, ReadPayload, RelayUpload, ReleasePayload,
+    PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
 };
 use crate::depot_log::{FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand};
 use crate::inspect::{ListContents, VerifyContent};
@@ -89,7 +89,6 @@ define_request_kinds! {
     29 => FindBlockingLocks at depot_log,
     30 => StoreContent at participant,
     31 => ConfirmContents at holder,
-    32 => ReadPart at content_reader,
     33 => ExportContents at exporter,
     34 => ExportForSignature at exporter,
     35 => GetSignature at exporter,
@@ -99,7 +98,7 @@ define_request_kinds! {
     39 => AcceptHandoff at handoff,
     40 => Replicate at participant,
     41 => CommitAtSite at participant,
-    43 => ReadLinks at content_reader,
+    43 => ReadChunk at content_reader,
     44 => AcknowledgeCopies at participant,
     45 => AnnounceTerm at terms,
     46 => GetTerm at terms,

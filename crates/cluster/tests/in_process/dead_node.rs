@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::fixture::{Fixture, save_content, save_source, start_cluster_with_cache};
 use crate::rebuild::CONTENT_KINDS;
 
-const READ_LINKS: u8 = 43;
+const READ_CHUNK: u8 = 43;
 
 /// Returns a compressed text of over one part. Its versions share no block, so only a token delta
 /// is short.
@@ -151,7 +151,7 @@ async fn syncs_share_one_delta_from_another_site() {
         let export =
             |_| scenario.nodes[0].export_delta(version, Some(base), DeltaKinds::PlainOrToken);
         let delta_bytes = join_all((0..20).map(export)).await.remove(19).unwrap().blob.get_length();
-        let wan_bytes = scenario.fixture.wan_bytes.lock()[&READ_LINKS];
+        let wan_bytes = scenario.fixture.wan_bytes.lock()[&READ_CHUNK];
         assert!(wan_bytes < (2 * delta_bytes as usize).min(scenario.size / 4), "{wan_bytes}");
     };
     scenario.run_without_owner(sync).await;
@@ -291,7 +291,7 @@ async fn chunks_are_served_before_the_chain_is_stored_and_cross_the_wan_once() {
         is_early
     };
     let download_twice = async {
-        scenario.fixture.wan_delays.lock().insert(READ_LINKS, Duration::from_millis(100));
+        scenario.fixture.wan_delays.lock().insert(READ_CHUNK, Duration::from_millis(100));
         for (is_early, expected_percent) in [(true, 95..105), (false, 0..1)] {
             assert_eq!(join_all(scenario.nodes.iter().map(&download)).await, [is_early; 4]);
             let percent = scenario.take_wan_percent().await;

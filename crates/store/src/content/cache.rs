@@ -20,6 +20,7 @@ use crate::{BLOB_MEMORY_BYTES_MAX, Result};
 const SHARD_ITEM_COUNT_MIN: u64 = 4;
 const ITEM_OVERHEAD_BYTES: u64 = 256;
 const FILE_WEIGHT_DIVISOR: u64 = 8;
+const FILE_WEIGHT_BYTES_MAX: u64 = 256 << 20;
 /// The rest is a queue of items that were read once. Its length is how far the readers of one
 /// large content can drift apart and still share each part.
 const HOT_FRACTION: f64 = 0.7;
@@ -49,6 +50,8 @@ pub enum CacheItem {
     Signature,
     /// An encoding against the content with this hash.
     Delta(ContentHash, DeltaKinds),
+    /// An encoding without a base, of a content that is stored as a delta.
+    Snapshot,
     /// A client's delta whose base this node lacks.
     ClientDelta,
     /// The tokens of a piece of a head. The hash in the key is the digest of that piece.
@@ -229,7 +232,8 @@ impl CachedValue for Encoded {
     /// of its chunks would compute it again.
     fn get_memory_bytes(&self) -> u64 {
         let length = self.blob.get_length();
-        length.min(BLOB_MEMORY_BYTES_MAX as u64).max(length / FILE_WEIGHT_DIVISOR)
+        let file_weight = (length / FILE_WEIGHT_DIVISOR).min(FILE_WEIGHT_BYTES_MAX);
+        length.min(BLOB_MEMORY_BYTES_MAX as u64).max(file_weight)
     }
 }
 
