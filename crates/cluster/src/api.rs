@@ -89,10 +89,6 @@ pub struct StagedContent {
 }
 
 impl StagedContent {
-    pub fn get_content(&self) -> Content {
-        self.name.content
-    }
-
     pub fn to_storage_base(&self) -> StorageBase {
         StorageBase { key: self.name.key, content: self.name.content }
     }

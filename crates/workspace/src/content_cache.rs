@@ -3,14 +3,12 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
-use std::{fs, io};
 
 use deltastore_client::{LocalBase, VersionReference};
 use deltastore_model::VersionId;
-use deltastore_system::run_blocking;
+use deltastore_system::{remove_oldest_files, run_blocking};
 
 use crate::state::file::EarlierBase;
 use crate::working_copy::LocalFile;
@@ -32,17 +30,6 @@ pub struct ReplacedFile<'a> {
 
 pub struct ContentCache {
     directory: PathBuf,
-}
-
-fn list_files(directory: &Path, files: &mut Vec<(SystemTime, u64, PathBuf)>) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let (metadata, path) = entry.and_then(|entry| Ok((entry.metadata()?, entry.path())))?;
-        match metadata.is_dir() {
-            true => list_files(&path, files)?,
-            false => files.push((metadata.modified()?, metadata.len(), path)),
-        }
-    }
-    Ok(())
 }
 
 impl ContentCache {
@@ -84,19 +71,7 @@ impl ContentCache {
 
     /// Removes the oldest files beyond the budget. After a failure, the next call tries again.
     pub fn evict_files(&self) {
-        self.evict_beyond(TOTAL_BYTES_MAX);
-    }
-
-    fn evict_beyond(&self, total_bytes_max: u64) {
-        let (mut files, mut total_bytes) = (Vec::new(), 0);
-        let _ = list_files(&self.directory, &mut files);
-        files.sort();
-        for (_, size, path) in files.into_iter().rev() {
-            total_bytes += size;
-            if total_bytes > total_bytes_max {
-                let _ = fs::remove_file(path);
-            }
-        }
+        remove_oldest_files(&self.directory, TOTAL_BYTES_MAX);
     }
 
     /// Returns the retained file of `version`, if it is intact.
@@ -109,26 +84,5 @@ impl ContentCache {
             is_intact.then_some(LocalBase { file, version })
         };
         run_blocking(verify).await
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-
-    #[test]
-    fn one_budget_covers_all_directories_and_the_newest_files_stay() {
-        let directory = tempfile::tempdir().unwrap();
-        let paths = ["replaced/a", "bases/b", "replaced/c"].map(|name| directory.path().join(name));
-        for (age, path) in (0..).zip(&paths) {
-            fs::create_dir_all(path.parent().unwrap()).unwrap();
-            let file = File::create(path).unwrap();
-            file.set_len(10).unwrap();
-            file.set_modified(SystemTime::now() - Duration::from_secs(age * 60)).unwrap();
-        }
-        ContentCache::new(directory.path().into()).evict_beyond(25);
-        assert_eq!(paths.map(|path| path.exists()), [true, true, false]);
     }
 }

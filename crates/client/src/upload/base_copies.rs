@@ -13,6 +13,7 @@ use deltastore_delta::{
     EncodeOptions, FileSource, ReadAt, has_compressed_streams, try_token_delta,
 };
 use deltastore_model::ContentHash;
+use deltastore_system::remove_oldest_files;
 use tempfile::{NamedTempFile, TempPath};
 
 use super::{Form, Transfer};
@@ -104,45 +105,6 @@ fn write_copy(source: &Source, old_copy: Option<TempPath>, path: &Path) -> io::R
     file.set_len(length)?;
     drop(file);
     temporary_path.persist(path)?;
-    remove_oldest_copies(directory, TOTAL_BYTES_MAX)
-}
-
-pub fn remove_oldest_copies(directory: &Path, total_bytes_max: u64) -> io::Result<()> {
-    let mut copies = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        let metadata = path.metadata()?;
-        copies.push((metadata.modified()?, metadata.len(), path));
-    }
-    copies.sort();
-    let mut total_bytes = 0;
-    for (_, size, path) in copies.into_iter().rev() {
-        total_bytes += size;
-        if total_bytes > total_bytes_max {
-            fs::remove_file(path)?;
-        }
-    }
+    remove_oldest_files(directory, TOTAL_BYTES_MAX);
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::{Duration, UNIX_EPOCH};
-
-    use super::*;
-
-    #[test]
-    fn the_newest_copies_stay() {
-        let directory = tempfile::tempdir().unwrap();
-        for time_s in [2, 1, 3] {
-            let file = File::create(directory.path().join(time_s.to_string())).unwrap();
-            file.set_len(10).unwrap();
-            file.set_modified(UNIX_EPOCH + Duration::from_secs(time_s)).unwrap();
-        }
-        remove_oldest_copies(directory.path(), 25).unwrap();
-        assert_eq!(
-            ["1", "2", "3"].map(|name| directory.path().join(name).exists()),
-            [false, true, true]
-        );
-    }
 }
