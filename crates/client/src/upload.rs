@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_delta::{
-    EncodeOptions, MAX_SIGNATURE_BYTES, ReadAt, Signature, encode_from_signature,
+    EncodeOptions, ReadAt, SIGNATURE_BYTES_MAX, Signature, encode_from_signature,
 };
 use deltastore_model::api::VersionQuery;
 use deltastore_model::{ContentHash, ErrorCode, FilePath, StorageKey};
@@ -186,7 +186,7 @@ impl Client {
         let policy = Policy::for_transfer(base.content.size);
         let fetch = |endpoint| async move {
             let mut response = self.transport.send(&endpoint, request).await?;
-            let bytes = response.read_body(MAX_SIGNATURE_BYTES).await?;
+            let bytes = response.read_body(SIGNATURE_BYTES_MAX).await?;
             let signature = run_blocking(move || Signature::parse(&bytes)).await;
             signature.map_err(|error| response.create_reply_error(format!("is invalid: {error}")))
         };

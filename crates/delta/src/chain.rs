@@ -7,22 +7,22 @@ use crate::fold::Reader;
 use crate::frame::{Unit, decode_units};
 use crate::source::{ReadAt, check_range};
 use crate::token::{Boundary, Layout, PieceCache, TokenCache};
-use crate::window::{MAX_SINGLE_FRAME_TARGET_BYTES, WINDOW_BYTES, Window, count_windows};
+use crate::window::{SINGLE_FRAME_TARGET_BYTES_MAX, WINDOW_BYTES, Window, count_windows};
 use crate::work::WorkMeter;
 use rayon::prelude::*;
 use std::sync::Arc;
 
 /// Bounds the recursion depth of a read.
-const MAX_LINK_COUNT: usize = 64;
+const LINK_COUNT_MAX: usize = 64;
 const WINDOW_CACHE_BYTES: usize = 12 << 20;
 const FRAME_CACHE_BYTES: usize = 12 << 20;
 /// For a target with frames of a whole window. Scattered copies make each of its windows need every
 /// frame of the snapshot, so all of them must fit.
-const WHOLE_FRAME_CACHE_BYTES: usize = MAX_SINGLE_FRAME_TARGET_BYTES as usize + (4 << 20);
+const WHOLE_FRAME_CACHE_BYTES: usize = SINGLE_FRAME_TARGET_BYTES_MAX as usize + (4 << 20);
 /// A read of most of a small content is parallel if the chain's deltas have at least this many bytes,
-const MIN_PARALLEL_DELTA_BYTES: u64 = 192 << 10;
+const PARALLEL_DELTA_BYTES_MIN: u64 = 192 << 10;
 /// and if every link is this small, so that the decoded links usually fit in the caches.
-const MAX_PREFETCHED_LINK_BYTES: u64 = 2 << 20;
+const PREFETCHED_LINK_BYTES_MAX: u64 = 2 << 20;
 const PARALLEL_PART_COUNT: usize = 8;
 /// The default of [`Chain::with_switch_threshold`]; see `journal/folded-reads.md`.
 const DEFAULT_SWITCH_THRESHOLD_BYTES: usize = 128;
@@ -55,8 +55,8 @@ impl Chain {
     /// not needed if that link is a snapshot.
     pub fn new(links: Vec<Arc<Encoding>>, base: Option<Arc<dyn ReadAt>>) -> Result<Self> {
         let link_count = links.len();
-        if !(1..=MAX_LINK_COUNT).contains(&link_count) {
-            let message = format!("link count is {link_count}, expected 1 to {MAX_LINK_COUNT}");
+        if !(1..=LINK_COUNT_MAX).contains(&link_count) {
+            let message = format!("link count is {link_count}, expected 1 to {LINK_COUNT_MAX}");
             return Err(DeltaError::InvalidInput(message));
         }
         if base.is_none() && !links[link_count - 1].is_snapshot() {
@@ -101,7 +101,7 @@ impl Chain {
         let boundaries = Boundary::create_all(&links, base_size, layouts)?;
         let has_whole_frames = links
             .last()
-            .is_some_and(|last| last.get_target_size() <= MAX_SINGLE_FRAME_TARGET_BYTES);
+            .is_some_and(|last| last.get_target_size() <= SINGLE_FRAME_TARGET_BYTES_MAX);
         let frame_cache_bytes =
             if has_whole_frames { WHOLE_FRAME_CACHE_BYTES } else { FRAME_CACHE_BYTES };
         let chain = Self {
@@ -186,8 +186,8 @@ impl Chain {
         let sizes = || self.links.iter().map(|link| link.get_target_size());
         let deltas = self.links.iter().filter(|link| !link.is_snapshot());
         self.boundaries.is_empty()
-            && deltas.map(|link| link.get_encoded_size()).sum::<u64>() >= MIN_PARALLEL_DELTA_BYTES
-            && sizes().all(|size| size <= MAX_PREFETCHED_LINK_BYTES)
+            && deltas.map(|link| link.get_encoded_size()).sum::<u64>() >= PARALLEL_DELTA_BYTES_MIN
+            && sizes().all(|size| size <= PREFETCHED_LINK_BYTES_MAX)
             && sizes().sum::<u64>() > WINDOW_BYTES as u64
             && rayon::current_num_threads() > 1
     }

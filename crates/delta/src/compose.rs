@@ -9,7 +9,7 @@ use crate::encode::{EncodeOptions, EncodeSummary, encode_snapshot};
 use crate::encoding::{Header, write_encoding};
 use crate::error::{DeltaError, Result};
 use crate::fold::{Fragment, Reader, create_fragments};
-use crate::instruction::{MIN_MATCH_BYTES, push_match};
+use crate::instruction::{MATCH_BYTES_MIN, push_match};
 use crate::ranges::{get_length, intersect_ranges, merge_ranges};
 use crate::token::{Layout, LayoutWriter, Origin, PieceFragment, Space, write_token_delta};
 use crate::window::{EncodedWindow, WindowContents, get_window_range};
@@ -19,10 +19,10 @@ use std::io::Write;
 use std::sync::Arc;
 
 /// A shorter match costs more as an instruction than as literals.
-const MIN_COMPOSED_MATCH_BYTES: usize = 6;
+const COMPOSED_MATCH_BYTES_MIN: usize = 6;
 /// `compose` encodes the changed ranges again if the bytes of pieces that would become literals exceed
 /// the length of the links divided by this.
-const MAX_LOST_DIVISOR: u64 = 4;
+const LOST_DIVISOR_MAX: u64 = 4;
 
 /// Links as one mapping, between contents or between token forms of those.
 pub(crate) struct Composition {
@@ -79,7 +79,7 @@ impl Chain {
             return Ok(Some(Composition { chain: prefix, layouts: None }));
         };
         let link_bytes: u64 = prefix.links.iter().map(|link| link.get_encoded_size()).sum();
-        if lost_bytes > link_bytes / MAX_LOST_DIVISOR + allowance_bytes {
+        if lost_bytes > link_bytes / LOST_DIVISOR_MAX + allowance_bytes {
             return Ok(None);
         }
         let (rest, work) = (self.links[link_count..].to_vec(), || self.work.clone());
@@ -213,7 +213,7 @@ impl Composition {
         fragments.iter().for_each(|fragment| push_match(&mut matches, fragment.convert_to_match()));
         // A short match becomes literals, for which a base of tokens must convert a piece.
         let length_min =
-            if self.layouts.is_some() { MIN_MATCH_BYTES } else { MIN_COMPOSED_MATCH_BYTES };
+            if self.layouts.is_some() { MATCH_BYTES_MIN } else { COMPOSED_MATCH_BYTES_MIN };
         let mut short_fragments = Vec::new();
         for next in matches.extract_if(.., |next| next.length < length_min) {
             Fragment::push_match(&mut short_fragments, &next);

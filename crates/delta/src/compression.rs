@@ -5,11 +5,11 @@ use std::cell::RefCell;
 use zstd::zstd_safe::{self, CCtx, DCtx};
 
 /// Below this length the Zstandard frame header outweighs any gain.
-const MIN_COMPRESSIBLE_BYTES: usize = 48;
+const COMPRESSIBLE_BYTES_MIN: usize = 48;
 /// Contexts of higher levels take tens of MiB, so threads do not retain them.
-pub(crate) const MAX_FAST_LEVEL: i32 = 7;
-/// Compression must save at least 1 / `MIN_SAVING_DIVISOR` of the input.
-const MIN_SAVING_DIVISOR: usize = 128;
+pub(crate) const FAST_LEVEL_MAX: i32 = 7;
+/// Compression must save at least 1 / `SAVING_DIVISOR_MIN` of the input.
+const SAVING_DIVISOR_MIN: usize = 128;
 const SAMPLE_COUNT: usize = 1024;
 
 thread_local! {
@@ -20,20 +20,20 @@ thread_local! {
 /// Appends `plain` to `output` as one Zstandard frame and returns the frame's length, or appends
 /// nothing and returns `None` if compression does not save enough.
 pub(crate) fn compress(plain: &[u8], level: i32, output: &mut Vec<u8>) -> Option<usize> {
-    if plain.len() < MIN_COMPRESSIBLE_BYTES || (level <= MAX_FAST_LEVEL && is_random(plain)) {
+    if plain.len() < COMPRESSIBLE_BYTES_MIN || (level <= FAST_LEVEL_MAX && is_random(plain)) {
         return None;
     }
     let start = output.len();
     output.reserve(zstd_safe::compress_bound(plain.len()));
     let mut cursor = std::io::Cursor::new(&mut *output);
     cursor.set_position(start as u64);
-    let result = if level <= MAX_FAST_LEVEL {
+    let result = if level <= FAST_LEVEL_MAX {
         COMPRESSOR.with_borrow_mut(|context| context.compress(&mut cursor, plain, level))
     } else {
         zstd_safe::compress(&mut cursor, plain, level)
     };
     let length =
-        result.ok().filter(|&length| length < plain.len() - plain.len() / MIN_SAVING_DIVISOR);
+        result.ok().filter(|&length| length < plain.len() - plain.len() / SAVING_DIVISOR_MIN);
     output.truncate(start + length.unwrap_or(0));
     length
 }
@@ -41,7 +41,7 @@ pub(crate) fn compress(plain: &[u8], level: i32, output: &mut Vec<u8>) -> Option
 /// Like `compress`, for a plane of a filtered frame. Most are noise around a prediction, in which a
 /// search for matches only costs time and bytes.
 pub(crate) fn compress_plane(plain: &[u8], level: i32, output: &mut Vec<u8>) -> Option<usize> {
-    compress(plain, if level <= MAX_FAST_LEVEL { level.min(1) } else { level }, output)
+    compress(plain, if level <= FAST_LEVEL_MAX { level.min(1) } else { level }, output)
 }
 
 /// Decompresses `stored`, which must fill `plain` exactly.

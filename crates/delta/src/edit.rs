@@ -4,23 +4,23 @@ use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::encoding::{Encoding, Header, write_encoding};
 use crate::error::Result;
 use crate::excerpt::{Excerpt, WindowGaps};
-use crate::instruction::{MIN_MATCH_BYTES, Match};
+use crate::instruction::{MATCH_BYTES_MIN, Match};
 use crate::matcher::{Effort, Matcher};
 use crate::parallel::map_small_in_order;
 use crate::ranges::{get_length, invert_ranges, merge_ranges};
-use crate::refine::{MIN_KEPT_COPY_BYTES, list_kept_copies};
+use crate::refine::{KEPT_COPY_BYTES_MIN, list_kept_copies};
 use crate::source::{ReadAt, read_range};
 use crate::window::{WINDOW_BYTES, count_windows, get_window_range};
 use std::io::Write;
 use std::ops::Range;
 
 /// Bounds the memory of an edit: a copy is kept only if it has the size divided by this.
-const MAX_COPY_COUNT: u64 = 1 << 19;
+const COPY_COUNT_MAX: u64 = 1 << 19;
 /// How far a copy is continued in the base for the gap beside it, even where other copies use that.
-const MAX_CONTINUED_BYTES: u64 = 16 << 10;
+const CONTINUED_BYTES_MAX: u64 = 16 << 10;
 /// The longest of this many copies before a gap predicts its position in the base.
 const HINT_COPY_COUNT: usize = 64;
-const MAX_UNIFIED_GAP_BYTES: u64 = 4 << 10;
+const UNIFIED_GAP_BYTES_MAX: u64 = 4 << 10;
 
 /// A range of a target that equals a range of its base.
 #[derive(Clone, Copy)]
@@ -61,7 +61,7 @@ impl LongCopy {
 
 /// Returns the length below which a copy is not kept for a target of `size`.
 pub(crate) fn compute_min_copy_bytes(size: u64) -> u64 {
-    (size / MAX_COPY_COUNT).max(MIN_KEPT_COPY_BYTES as u64)
+    (size / COPY_COUNT_MAX).max(KEPT_COPY_BYTES_MIN as u64)
 }
 
 pub(crate) struct Edit<'a> {
@@ -134,7 +134,7 @@ impl<'a> Edit<'a> {
     fn create_base_excerpt(&self) -> Excerpt<'a> {
         let (mut ranges, base_size) = (self.list_replaced_ranges(), self.base.get_length());
         for gap in self.list_gaps() {
-            let length = get_length(&gap).min(MAX_CONTINUED_BYTES);
+            let length = get_length(&gap).min(CONTINUED_BYTES_MAX);
             let Range { start, end } = self.get_neighbor_range(&gap);
             ranges.extend([start..base_size.min(start + length), end.saturating_sub(length)..end]);
         }
@@ -147,7 +147,7 @@ impl<'a> Edit<'a> {
         let first = self.copies.partition_point(|copy| copy.get_target_range().end <= range.start);
         let copies = self.copies[first..].iter().take_while(|copy| copy.target_offset < range.end);
         let copies = copies.map(|copy| copy.clip_target(&range));
-        let copies = Vec::from_iter(copies.filter(|copy| copy.length >= MIN_MATCH_BYTES as u64));
+        let copies = Vec::from_iter(copies.filter(|copy| copy.length >= MATCH_BYTES_MIN as u64));
         let used = copies.iter().map(LongCopy::get_target_range);
         let gaps = invert_ranges(std::iter::once(0..range.start).chain(used), range.end);
         let start = gaps.first().map_or(range.start, |gap| gap.start);
@@ -197,7 +197,7 @@ impl<'a> Edit<'a> {
             let distance = next.target_offset - copy.target_offset;
             let offset =
                 next.base_offset.checked_sub(distance).filter(|offset| *offset != copy.base_offset);
-            let Some(offset) = offset.filter(|_| distance - copy.length <= MAX_UNIFIED_GAP_BYTES)
+            let Some(offset) = offset.filter(|_| distance - copy.length <= UNIFIED_GAP_BYTES_MAX)
             else {
                 continue;
             };
@@ -206,7 +206,7 @@ impl<'a> Edit<'a> {
                     |start: u64| read_range(self.base, start..start + length.min(copy.length));
                 Ok(read(offset)? == read(copy.base_offset)?)
             };
-            if is_equal(MIN_KEPT_COPY_BYTES as u64)? && is_equal(copy.length)? {
+            if is_equal(KEPT_COPY_BYTES_MIN as u64)? && is_equal(copy.length)? {
                 copies[index - 1].base_offset = offset;
             }
         }

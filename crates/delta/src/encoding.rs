@@ -5,13 +5,13 @@
 //! table    = u32(window length)+ crc32        present only with two or more windows
 //! ```
 
-use crate::compression::MAX_FAST_LEVEL;
+use crate::compression::FAST_LEVEL_MAX;
 use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::error::{DeltaError, Result, ensure_valid};
 use crate::parallel::map_in_order;
 use crate::source::{ReadAt, read_range};
 use crate::token::{TOKEN_DELTA_TAG, TokenLink};
-use crate::varint::{MAX_VARINT_BYTES, Parser, write_varint};
+use crate::varint::{Parser, VARINT_BYTES_MAX, write_varint};
 use crate::window::{EncodedWindow, WINDOW_BYTES, Window, count_windows};
 use std::borrow::Cow;
 use std::io::Write;
@@ -20,17 +20,17 @@ use std::sync::Arc;
 const FORMAT_VERSION: u8 = 2;
 /// A target up to this size is written in version 1. Clients download those in batches, where a
 /// client that cannot decode version 2 has no fallback.
-const MAX_VERSION_1_BYTES: u64 = 4 << 20;
+const VERSION_1_BYTES_MAX: u64 = 4 << 20;
 const SNAPSHOT_KIND: u8 = 0;
 const DELTA_KIND: u8 = 1;
 /// The limit on the size of a target or a base.
-pub(crate) const MAX_CONTENT_BYTES: u64 = 1 << 40;
+pub(crate) const CONTENT_BYTES_MAX: u64 = 1 << 40;
 /// An encoding up to this length is read with one call when it is opened.
-const MAX_PRELOADED_BYTES: u64 = 32 << 10;
+const PRELOADED_BYTES_MAX: u64 = 32 << 10;
 
 pub(crate) fn check_content_size(size: u64, name: &str) -> Result<()> {
-    if size > MAX_CONTENT_BYTES {
-        let message = format!("{name} size {size} exceeds the limit of {MAX_CONTENT_BYTES} bytes");
+    if size > CONTENT_BYTES_MAX {
+        let message = format!("{name} size {size} exceeds the limit of {CONTENT_BYTES_MAX} bytes");
         return Err(DeltaError::InvalidInput(message));
     }
     Ok(())
@@ -45,7 +45,7 @@ pub(crate) struct Header {
 
 impl Header {
     pub fn new(is_snapshot: bool, target_size: u64) -> Self {
-        let version = if target_size <= MAX_VERSION_1_BYTES { 1 } else { FORMAT_VERSION };
+        let version = if target_size <= VERSION_1_BYTES_MAX { 1 } else { FORMAT_VERSION };
         Self { version, is_snapshot, target_size }
     }
 
@@ -70,8 +70,8 @@ impl Header {
         );
         let target_size = parser.read_varint("target size")?;
         ensure_valid!(
-            target_size <= MAX_CONTENT_BYTES,
-            "target size {target_size} exceeds {MAX_CONTENT_BYTES}"
+            target_size <= CONTENT_BYTES_MAX,
+            "target size {target_size} exceeds {CONTENT_BYTES_MAX}"
         );
         Ok(Self { version, is_snapshot: kind == SNAPSHOT_KIND, target_size })
     }
@@ -165,7 +165,7 @@ fn choose_pending_count_max<T>(
     latest: Option<&(EncodedWindow, T)>,
     options: &EncodeOptions,
 ) -> usize {
-    if options.compression_level > MAX_FAST_LEVEL {
+    if options.compression_level > FAST_LEVEL_MAX {
         1
     } else if latest.is_some_and(|(window, _)| window.body.len() < WINDOW_BYTES / 8) {
         64
@@ -188,10 +188,10 @@ pub struct Encoding {
 impl Encoding {
     pub fn open(mut source: Arc<dyn ReadAt>) -> Result<Self> {
         let length = source.get_length();
-        if length <= MAX_PRELOADED_BYTES && source.as_slice().is_none() {
+        if length <= PRELOADED_BYTES_MAX && source.as_slice().is_none() {
             source = Arc::new(read_range(&source, 0..length)?.into_owned());
         }
-        let bytes = read_range(&source, 0..length.min(1 + MAX_VARINT_BYTES as u64))?;
+        let bytes = read_range(&source, 0..length.min(1 + VARINT_BYTES_MAX as u64))?;
         if Self::starts_token_delta(&bytes) {
             let link = TokenLink::open(source.clone())?;
             let header = Header { target_size: link.target_layout.size, ..link.delta.header };
@@ -220,7 +220,7 @@ impl Encoding {
         let (header, mut window_offsets) = match earlier {
             Some(earlier) => (earlier.header, earlier.window_offsets.clone()),
             None => {
-                let bytes = read_range(&prefix, 0..length.min(1 + MAX_VARINT_BYTES as u64))?;
+                let bytes = read_range(&prefix, 0..length.min(1 + VARINT_BYTES_MAX as u64))?;
                 let mut parser = Parser::new(&bytes);
                 (Header::parse(&mut parser)?, vec![(bytes.len() - parser.remaining.len()) as u64])
             }

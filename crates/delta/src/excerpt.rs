@@ -1,7 +1,7 @@
 //! Matching of only the changed ranges of two contents, each side concatenated into an excerpt.
 
 use crate::error::Result;
-use crate::instruction::{MIN_MATCH_BYTES, Match, push_match};
+use crate::instruction::{MATCH_BYTES_MIN, Match, push_match};
 use crate::matcher::Matcher;
 use crate::ranges::get_length;
 use crate::source::{ReadAt, check_range, read_range};
@@ -110,7 +110,7 @@ impl WindowGaps<'_> {
                 let length = if part.has_differences { part.length } else { 0 };
                 let part_differences;
                 (part_differences, found_differences) = found_differences.split_at(length);
-                if part.length >= MIN_MATCH_BYTES {
+                if part.length >= MATCH_BYTES_MIN {
                     differences.extend_from_slice(part_differences);
                     kept_matches.push(part);
                     matches.push(mapped);

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// Fragments of an external base that are at most this far apart are read with one call.
-const MAX_COALESCED_GAP_BYTES: u64 = 8 << 10;
+const COALESCED_GAP_BYTES_MAX: u64 = 8 << 10;
 
 /// A range of the output that comes from `offset` in some source: a content or a stream.
 /// A fragment of a content never crosses a window boundary.
@@ -158,9 +158,9 @@ pub(crate) fn map_fragments(
 /// Returns the index of the extent that contains `position`, which is usually at or just after `hint`.
 #[inline(always)]
 fn find_extent(extents: &[Extent], position: u32, hint: usize) -> usize {
-    const MAX_LINEAR_STEPS: usize = 4;
+    const LINEAR_STEPS_MAX: usize = 4;
     if hint == 0 || extents[hint - 1].end <= position {
-        let mut nearby = extents[hint..].iter().take(MAX_LINEAR_STEPS);
+        let mut nearby = extents[hint..].iter().take(LINEAR_STEPS_MAX);
         if let Some(distance) = nearby.position(|extent| extent.end > position) {
             return hint + distance;
         }
@@ -249,9 +249,9 @@ impl<'a> Reader<'a> {
 
     /// Returns whether rebuilding the span of `group` costs less than folding its fragments.
     fn is_fragmented(self, link_index: usize, group: &[Fragment]) -> bool {
-        const MIN_FRAGMENT_COUNT: usize = 16;
+        const FRAGMENT_COUNT_MIN: usize = 16;
         let link = self.chain.links[link_index].get_plain();
-        if group.len() < MIN_FRAGMENT_COUNT || link.is_snapshot() {
+        if group.len() < FRAGMENT_COUNT_MIN || link.is_snapshot() {
             return false;
         }
         let span = get_span(group);
@@ -313,7 +313,7 @@ impl<'a> Reader<'a> {
         }
         fragments.sort_by_key(|fragment| fragment.offset);
         let is_near = |left: &Fragment, right: &Fragment| {
-            right.offset <= left.get_end() + MAX_COALESCED_GAP_BYTES
+            right.offset <= left.get_end() + COALESCED_GAP_BYTES_MAX
         };
         for group in group_by_window(fragments).flat_map(|group| group.chunk_by(is_near)) {
             let span = get_span(group);

@@ -3,7 +3,7 @@
 mod filter;
 mod filter_choice;
 
-use crate::compression::{MAX_FAST_LEVEL, compress, decompress, has_repeats};
+use crate::compression::{FAST_LEVEL_MAX, compress, decompress, has_repeats};
 use crate::error::{Result, ensure_valid};
 use crate::source::{ReadAt, read_range};
 use crate::varint::{Parser, write_varint};
@@ -14,21 +14,21 @@ use std::ops::Range;
 /// An uncompressed frame has one checksum per unit, so that a read can verify a small part of it.
 const RAW_UNIT_BYTES: usize = 16 << 10;
 /// The minimum length of every frame of a stream except the last.
-const MIN_FRAME_BYTES: usize = 4 << 10;
+const FRAME_BYTES_MIN: usize = 4 << 10;
 
 /// Like `compress`, but appends a filtered frame if that is shorter.
 fn compress_or_filter(plain: &[u8], level: i32, output: &mut Vec<u8>) -> Option<usize> {
     /// A filter costs time in every read, so it must save the length divided by this.
-    const MIN_SAVING_DIVISOR: usize = 32;
+    const SAVING_DIVISOR_MIN: usize = 32;
     let Some(filter) = choose_filter(plain) else { return compress(plain, level, output) };
     let (start, mut unfiltered) = (output.len(), Vec::new());
     write_filtered(plain, filter, level, output);
     let length = output.len() - start;
     // The choice of the filter did not consider repeated substrings, which planes break up.
-    let needs_trial = level > MAX_FAST_LEVEL || has_repeats(plain);
+    let needs_trial = level > FAST_LEVEL_MAX || has_repeats(plain);
     let unfiltered_length =
         if needs_trial { compress(plain, level, &mut unfiltered) } else { None };
-    if length + length / MIN_SAVING_DIVISOR < unfiltered_length.unwrap_or(plain.len()) {
+    if length + length / SAVING_DIVISOR_MIN < unfiltered_length.unwrap_or(plain.len()) {
         return Some(length);
     }
     output.splice(start.., unfiltered);
@@ -156,6 +156,6 @@ fn read_frame_length(parser: &mut Parser, remaining_bytes: usize) -> Result<usiz
     if length == 0 {
         return Ok(remaining_bytes);
     }
-    ensure_valid!(length >= MIN_FRAME_BYTES, "frame length {length} is below {MIN_FRAME_BYTES}");
+    ensure_valid!(length >= FRAME_BYTES_MIN, "frame length {length} is below {FRAME_BYTES_MIN}");
     Ok(length)
 }

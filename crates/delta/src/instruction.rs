@@ -2,11 +2,11 @@
 
 use crate::compression::{compress, decompress};
 use crate::error::{Result, ensure_valid};
-use crate::varint::{MAX_VARINT_BYTES, Parser, decode_zigzag, encode_zigzag, write_varint};
+use crate::varint::{Parser, VARINT_BYTES_MAX, decode_zigzag, encode_zigzag, write_varint};
 use std::borrow::Cow;
 
 /// The format's minimum match length, which bounds the instruction count of a window.
-pub(crate) const MIN_MATCH_BYTES: usize = 4;
+pub(crate) const MATCH_BYTES_MIN: usize = 4;
 const RECENT_DIAGONAL_COUNT: usize = 4;
 
 /// A range of a window that derives from the base. Bytes outside matches are literals.
@@ -122,7 +122,7 @@ pub(crate) fn write_instructions(
     let mut state = AddressState::new(window_offset);
     let mut position = 0;
     for next in matches {
-        let length_code = (next.length - MIN_MATCH_BYTES) << 1 | usize::from(next.has_differences);
+        let length_code = (next.length - MATCH_BYTES_MIN) << 1 | usize::from(next.has_differences);
         write_varint(&mut columns[0], (next.start - position) as u64);
         write_varint(&mut columns[1], length_code as u64);
         write_varint(&mut columns[2], state.encode_address(next));
@@ -134,9 +134,9 @@ pub(crate) fn write_instructions(
 
 fn write_column(column: &[u8], level: i32, output: &mut Vec<u8>) {
     /// Shorter columns rarely compress, and an attempt costs several microseconds.
-    const MIN_COMPRESSED_COLUMN_BYTES: usize = 128;
+    const COMPRESSED_COLUMN_BYTES_MIN: usize = 128;
     let mut stored = Vec::new();
-    let is_compressed = column.len() >= MIN_COMPRESSED_COLUMN_BYTES
+    let is_compressed = column.len() >= COMPRESSED_COLUMN_BYTES_MIN
         && compress(column, level, &mut stored).is_some();
     write_varint(output, (column.len() as u64) << 1 | u64::from(is_compressed));
     if is_compressed {
@@ -146,7 +146,7 @@ fn write_column(column: &[u8], level: i32, output: &mut Vec<u8>) {
 }
 
 fn read_column<'a>(parser: &mut Parser<'a>, match_count: usize) -> Result<Cow<'a, [u8]>> {
-    let code = parser.read_length(2 * match_count * MAX_VARINT_BYTES, "column length code")?;
+    let code = parser.read_length(2 * match_count * VARINT_BYTES_MAX, "column length code")?;
     let length = code >> 1;
     if code & 1 == 0 {
         return parser.read_bytes(length, "column").map(Cow::Borrowed);
@@ -211,7 +211,7 @@ impl Instructions {
     }
 
     pub fn parse(parser: &mut Parser, window_offset: u64, window_length: usize) -> Result<Self> {
-        let match_count = parser.read_length(window_length / MIN_MATCH_BYTES, "match count")?;
+        let match_count = parser.read_length(window_length / MATCH_BYTES_MIN, "match count")?;
         if match_count == 0 {
             return Ok(Self::new_literal(window_length));
         }
@@ -263,12 +263,12 @@ fn parse_match(
 ) -> Result<Match> {
     let start = position + literal_lengths.read_length(window_length, "literal length")?;
     let length_code = match_lengths.read_length(2 * window_length, "match length code")?;
-    let length = (length_code >> 1) + MIN_MATCH_BYTES;
+    let length = (length_code >> 1) + MATCH_BYTES_MIN;
     let end = start + length;
     ensure_valid!(end <= window_length, "match ends at {end} in a window of {window_length} bytes");
     let base_offset = state.decode_address(addresses.read_varint("address")?, start) as u64;
     ensure_valid!(
-        base_offset <= crate::encoding::MAX_CONTENT_BYTES,
+        base_offset <= crate::encoding::CONTENT_BYTES_MAX,
         "base offset {} is out of range",
         base_offset as i64
     );

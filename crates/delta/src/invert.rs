@@ -8,14 +8,14 @@ use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::encoding::{Header, write_encoding};
 use crate::error::Result;
 use crate::fold::{Fragment, Reader};
-use crate::instruction::{MIN_MATCH_BYTES, Match, push_match};
+use crate::instruction::{MATCH_BYTES_MIN, Match, push_match};
 use crate::ranges::{get_length, invert_ranges};
 use crate::token::write_token_delta;
 use crate::window::{EncodedWindow, WindowContents, count_windows, get_window_range};
 use std::io::Write;
 
 /// Bounds the memory. Beyond this count, the shorter matches become literals.
-const MAX_MATCH_COUNT: usize = 1 << 21;
+const MATCH_COUNT_MAX: usize = 1 << 21;
 
 impl Composition {
     pub fn write_inverse(
@@ -52,7 +52,7 @@ impl Composition {
                 });
                 count += 1;
             }
-            while count > MAX_MATCH_COUNT {
+            while count > MATCH_COUNT_MAX {
                 length_min *= 2;
                 for matches in &mut windows {
                     count -=
@@ -113,6 +113,6 @@ fn select_matches(mut candidates: Vec<Match>) -> Vec<Match> {
         }
         rest = &rest[count..];
     }
-    matches.retain(|next| next.length >= MIN_MATCH_BYTES);
+    matches.retain(|next| next.length >= MATCH_BYTES_MIN);
     matches
 }

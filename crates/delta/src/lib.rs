@@ -64,7 +64,7 @@ pub use hash::{PART_BYTES, PartHasher, compute_hash, copy_and_hash, hash_part};
 pub use incremental::IncrementalEncoder;
 pub use refine::refine_delta;
 pub use signature::{
-    MAX_SIGNATURE_BYTES, Signature, SignatureBuilder, encode_from_signature, write_signature,
+    SIGNATURE_BYTES_MAX, Signature, SignatureBuilder, encode_from_signature, write_signature,
 };
 pub use source::{FileSource, ReadAt};
 pub use token::{

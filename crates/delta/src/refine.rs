@@ -16,9 +16,9 @@ use std::io::Write;
 use std::ops::Range;
 
 /// A shorter copy is part of a gap.
-pub(crate) const MIN_KEPT_COPY_BYTES: usize = 128;
+pub(crate) const KEPT_COPY_BYTES_MIN: usize = 128;
 /// How many bytes of the base an edit can delete, without hiding the bytes behind them.
-const MAX_DELETED_BYTES: usize = 16 << 10;
+const DELETED_BYTES_MAX: usize = 16 << 10;
 
 /// Writes a delta with the same base and target as `delta`. The result is not verified.
 pub fn refine_delta(
@@ -51,7 +51,7 @@ pub(crate) fn list_kept_copies(
     let (mut copies, mut start) = (Vec::new(), 0);
     for extent in &instructions.extents {
         let length = extent.end as usize - start;
-        if extent.kind == ExtentKind::Copy && length >= MIN_KEPT_COPY_BYTES {
+        if extent.kind == ExtentKind::Copy && length >= KEPT_COPY_BYTES_MIN {
             copies.push(Match::new_copy(start, length, extent.get_base_offset()));
         }
         start += length;
@@ -87,7 +87,7 @@ fn list_gaps(copies: &[Match], window_length: usize, [first, last]: [i64; 2]) ->
 
 /// Returns the sorted, disjoint ranges of the base that continue the copies around each gap.
 fn list_replaced_ranges(gaps: &[Gap], base_size: u64) -> Vec<Range<u64>> {
-    let deleted_bytes_max = MAX_DELETED_BYTES.min(WINDOW_BYTES / gaps.len().max(1)) as i64;
+    let deleted_bytes_max = DELETED_BYTES_MAX.min(WINDOW_BYTES / gaps.len().max(1)) as i64;
     let clamp = |offset: i64| offset.clamp(0, base_size as i64) as u64;
     let mut ranges = Vec::new();
     for (gap, [before, after]) in gaps {

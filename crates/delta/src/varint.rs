@@ -2,7 +2,7 @@
 
 use crate::error::{DeltaError, Result, ensure_valid};
 
-pub(crate) const MAX_VARINT_BYTES: usize = 10;
+pub(crate) const VARINT_BYTES_MAX: usize = 10;
 
 pub(crate) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
@@ -49,7 +49,7 @@ impl<'a> Parser<'a> {
     #[inline(always)]
     pub fn read_varint(&mut self, field: &str) -> Result<u64> {
         let mut value = 0;
-        for (index, &byte) in self.remaining.iter().enumerate().take(MAX_VARINT_BYTES - 1) {
+        for (index, &byte) in self.remaining.iter().enumerate().take(VARINT_BYTES_MAX - 1) {
             value |= u64::from(byte & 0x7f) << (7 * index);
             if byte < 0x80 {
                 self.remaining = &self.remaining[index + 1..];

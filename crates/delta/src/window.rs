@@ -17,12 +17,12 @@ use std::ops::Range;
 
 pub(crate) const WINDOW_BYTES: usize = 1 << 20;
 /// Above the largest head that valid instructions and descriptors can need.
-const MAX_HEAD_BYTES: usize = 8 << 20;
+const HEAD_BYTES_MAX: usize = 8 << 20;
 /// The first read of a window, which usually includes the whole head.
 const PREFETCH_BYTES: u64 = 1024;
 const CHECKSUM_BYTES: usize = 4;
 /// Targets above this size use `SMALL_FRAME_BYTES`, because they are read in ranges.
-pub(crate) const MAX_SINGLE_FRAME_TARGET_BYTES: u64 = 16 << 20;
+pub(crate) const SINGLE_FRAME_TARGET_BYTES_MAX: u64 = 16 << 20;
 const SMALL_FRAME_BYTES: usize = 128 << 10;
 
 /// An empty content has one empty window.
@@ -71,7 +71,7 @@ impl<'a> WindowContents<'a> {
             let window_offset = get_window_range(header.target_size, index).start;
             write_instructions(&self.matches, window_offset, level, &mut head);
         }
-        let is_large = header.target_size > MAX_SINGLE_FRAME_TARGET_BYTES;
+        let is_large = header.target_size > SINGLE_FRAME_TARGET_BYTES_MAX;
         let frame_bytes = if is_large { SMALL_FRAME_BYTES } else { WINDOW_BYTES };
         write_stream(
             &self.literals,
@@ -113,7 +113,7 @@ impl EncodedWindow {
     /// Returns `stored`, a valid window of a delta without matches, as a window of a snapshot.
     pub fn convert_to_snapshot(stored: &[u8], header: Header, index: usize) -> Result<Self> {
         let mut parser = Parser::new(stored);
-        let head_length = parser.read_length(MAX_HEAD_BYTES, "head length")?;
+        let head_length = parser.read_length(HEAD_BYTES_MAX, "head length")?;
         let mut head = Parser::new(parser.read_bytes(head_length, "head")?);
         head.read_length(0, "match count")?;
         parser.read_u32("checksum")?;
@@ -156,7 +156,7 @@ impl Window {
         let mut bytes =
             read_range(source, stored.start..stored.end.min(stored.start + PREFETCH_BYTES))?;
         let mut parser = Parser::new(&bytes);
-        let head_length = parser.read_length(MAX_HEAD_BYTES, "head length")?;
+        let head_length = parser.read_length(HEAD_BYTES_MAX, "head length")?;
         let head_start = bytes.len() - parser.remaining.len();
         let prefix_length = head_start + head_length + CHECKSUM_BYTES;
         let body = stored.start + prefix_length as u64..stored.end;

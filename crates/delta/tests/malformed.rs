@@ -13,15 +13,15 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::io;
 use std::sync::Arc;
 
-const MAX_ALLOCATION_BYTES: usize = 32 * MIB;
+const ALLOCATION_BYTES_MAX: usize = 32 * MIB;
 
-/// Fails, and so aborts the test, on an allocation above `MAX_ALLOCATION_BYTES`.
+/// Fails, and so aborts the test, on an allocation above `ALLOCATION_BYTES_MAX`.
 struct BoundedAllocator;
 
 // SAFETY: every request goes to the system allocator unchanged, or is refused with a null pointer.
 unsafe impl GlobalAlloc for BoundedAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if layout.size() > MAX_ALLOCATION_BYTES {
+        if layout.size() > ALLOCATION_BYTES_MAX {
             return std::ptr::null_mut();
         }
         // SAFETY: the caller upholds the contract of `alloc`.

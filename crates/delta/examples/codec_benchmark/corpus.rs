@@ -7,7 +7,7 @@ use deltastore_delta::{EncodeOptions, encode_delta, encode_snapshot};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-const MAX_DEPTH: usize = 16;
+const DEPTH_MAX: usize = 16;
 const COLUMNS: [&str; 7] =
     ["logical kB", "first kB", "deltas kB", "zstd deltas kB", "encode ms", "zstd ms", "read ms"];
 type Totals = [f64; COLUMNS.len()];
@@ -19,7 +19,7 @@ fn list_directory(directory: &Path) -> Vec<PathBuf> {
     paths
 }
 
-/// Encodes each version against its predecessor, and reads it through at most `MAX_DEPTH` deltas.
+/// Encodes each version against its predecessor, and reads it through at most `DEPTH_MAX` deltas.
 fn measure_history(directory: &Path, options: &EncodeOptions) -> (Totals, Vec<[f64; 2]>) {
     let mut read_durations = Vec::new();
     let versions: Vec<_> =
@@ -39,7 +39,7 @@ fn measure_history(directory: &Path, options: &EncodeOptions) -> (Totals, Vec<[f
         let delta_bytes = delta.len();
         encodings.insert(0, delta);
         let mut read_s = 0.0;
-        if encodings.len() <= MAX_DEPTH + 1 {
+        if encodings.len() <= DEPTH_MAX + 1 {
             let measure_read = || {
                 let chain = open_chain(&encodings, None).unwrap();
                 let (actual, seconds) = measure_once(|| read_all(&chain).unwrap());
@@ -85,7 +85,7 @@ pub fn measure_corpus(directory: &Path, is_cold: bool) {
         let [p50, p90, p99] = [50, 90, 99]
             .map(|percent| read_durations[read_durations.len() * percent / 100][index] * 1e3);
         println!(
-            "read of a version at depth 1 to {MAX_DEPTH}, {name}: p50 {p50:.2} ms, p90 {p90:.2} ms, p99 {p99:.2} ms"
+            "read of a version at depth 1 to {DEPTH_MAX}, {name}: p50 {p50:.2} ms, p90 {p90:.2} ms, p99 {p99:.2} ms"
         );
     }
 }

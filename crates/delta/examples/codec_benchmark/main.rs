@@ -58,13 +58,13 @@ fn measure_median<T>(run_count: usize, mut run: impl FnMut() -> T) -> (T, f64) {
 /// Returns the size of `zstd --patch-from`, with the parameters that the zstd program selects.
 fn compute_zstd_patch_size(base: &[u8], target: &[u8], level: i32) -> usize {
     /// The program enables long-distance matching above the chain log of level 3.
-    const MAX_SHORT_WINDOW_LOG: u32 = 16;
+    const SHORT_WINDOW_LOG_MAX: u32 = 16;
     let window_log = (base.len().max(target.len()).max(512).ilog2() + 1).min(31);
     let mut context = CCtx::create();
     context.set_parameter(CParameter::CompressionLevel(level)).unwrap();
     context.set_parameter(CParameter::WindowLog(window_log)).unwrap();
     context
-        .set_parameter(CParameter::EnableLongDistanceMatching(window_log > MAX_SHORT_WINDOW_LOG))
+        .set_parameter(CParameter::EnableLongDistanceMatching(window_log > SHORT_WINDOW_LOG_MAX))
         .unwrap();
     context.ref_prefix(base).unwrap();
     context.compress2(&mut Vec::with_capacity(compress_bound(target.len())), target).unwrap()

@@ -16,7 +16,7 @@ use multiversion::multiversion;
 use std::cell::Cell;
 
 /// Below the first byte of a Zstandard frame, which tells the two kinds of frame apart.
-pub(super) const MAX_STRIDE: usize = 32;
+pub(super) const STRIDE_MAX: usize = 32;
 /// The planes and the output of this many elements stay in the first-level cache.
 const TILE_ELEMENT_COUNT: usize = 128;
 
@@ -26,7 +26,7 @@ thread_local! {
 }
 
 pub(super) fn is_filtered(stored: &[u8]) -> bool {
-    stored.first().is_some_and(|&stride| (1..=MAX_STRIDE).contains(&usize::from(stride)))
+    stored.first().is_some_and(|&stride| (1..=STRIDE_MAX).contains(&usize::from(stride)))
 }
 
 /// Evaluates `$special` with `$name` as a constant equal to `$count`, so that the compiler can
@@ -170,7 +170,7 @@ fn interleave_tile<const COUNT: usize, const WIDTH: usize>(
 #[multiversion(targets("x86_64+avx2"))]
 fn interleave_planes(planes: &[u8], stride: usize, plain: &mut [u8]) {
     const WORD_TILE_BYTES: usize = 4 * TILE_ELEMENT_COUNT;
-    let (pitch, mut words) = (planes.len() / stride, [0; MAX_STRIDE * TILE_ELEMENT_COUNT]);
+    let (pitch, mut words) = (planes.len() / stride, [0; STRIDE_MAX * TILE_ELEMENT_COUNT]);
     let interleave_bytes = |planes: &[u8], tile: &mut [u8]| {
         for (plane_index, plane) in planes.chunks(pitch).enumerate() {
             let elements = tile.get_mut(plane_index..).unwrap_or_default().chunks_mut(stride);
@@ -209,7 +209,7 @@ mod tests {
     #[test]
     fn every_stride_round_trips_and_a_mutated_frame_never_panics() {
         let rng = &mut SmallRng::seed_from_u64(1);
-        for stride in (1..=MAX_STRIDE).cycle().take(3_000) {
+        for stride in (1..=STRIDE_MAX).cycle().take(3_000) {
             let length = rng.random_range(stride..4_000);
             let plain =
                 Vec::from_iter((0..length).map(|index| (index / 7) as u8 ^ rng.random_range(0..2)));

@@ -1,17 +1,17 @@
 //! Chooses the filter of a frame from samples of its bytes. `journal/frame-filters.md` has the
 //! measurements behind the constants.
 
-use super::filter::MAX_STRIDE;
+use super::filter::STRIDE_MAX;
 
 const RUN_COUNT: usize = 8;
 const STRIDE_RUN_BYTES: usize = 192;
 const ENTROPY_RUN_BYTES: usize = 384;
 /// A plane pays for a Zstandard header and a Huffman table.
-const MIN_PLANE_BYTES: usize = 256;
-const MIN_FILTERED_BYTES: usize = RUN_COUNT * (ENTROPY_RUN_BYTES + 2 * MAX_STRIDE);
+const PLANE_BYTES_MIN: usize = 256;
+const FILTERED_BYTES_MIN: usize = RUN_COUNT * (ENTROPY_RUN_BYTES + 2 * STRIDE_MAX);
 /// The multiples of the true stride predict about as well, so a longer stride needs this advantage.
 const LONGER_STRIDE_COST_PERCENT: u32 = 92;
-const MAX_ENTROPY_RATIO: f32 = 0.96;
+const ENTROPY_RATIO_MAX: f32 = 0.96;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Filter {
@@ -35,19 +35,19 @@ fn list_runs(plain: &[u8], stride: usize, run_bytes: usize) -> impl Iterator<Ite
 /// Returns a coarse logarithm of the errors when each byte is predicted by the one `stride` before.
 fn compute_prediction_cost(plain: &[u8], stride: usize) -> u32 {
     let compute_run_cost = |run: &[u8]| {
-        let pairs = run[MAX_STRIDE..].iter().zip(&run[MAX_STRIDE - stride..]);
+        let pairs = run[STRIDE_MAX..].iter().zip(&run[STRIDE_MAX - stride..]);
         let costs = pairs.map(|(next, last)| {
             let error = next.wrapping_sub(*last).min(last.wrapping_sub(*next));
             u16::from(16 * error.min(1) + 4 * error.min(4) + 2 * error.min(16) + error.min(48))
         });
         u32::from(costs.fold(0, u16::wrapping_add))
     };
-    list_runs(plain, 1, MAX_STRIDE - 1 + STRIDE_RUN_BYTES).map(compute_run_cost).sum()
+    list_runs(plain, 1, STRIDE_MAX - 1 + STRIDE_RUN_BYTES).map(compute_run_cost).sum()
 }
 
 fn choose_stride(plain: &[u8]) -> usize {
     let (mut best_stride, mut best_cost) = (1, compute_prediction_cost(plain, 1));
-    for stride in 2..=MAX_STRIDE.min(plain.len() / MIN_PLANE_BYTES) {
+    for stride in 2..=STRIDE_MAX.min(plain.len() / PLANE_BYTES_MIN) {
         let cost = compute_prediction_cost(plain, stride);
         if 100 * cost < LONGER_STRIDE_COST_PERCENT * best_cost {
             (best_stride, best_cost) = (stride, cost);
@@ -76,7 +76,7 @@ fn estimate_log2(value: f32) -> f32 {
 
 /// Returns the filter that lowers the entropy of the bytes of `plain` most, if any lowers it enough.
 pub(super) fn choose_filter(plain: &[u8]) -> Option<Filter> {
-    if plain.len() < MIN_FILTERED_BYTES {
+    if plain.len() < FILTERED_BYTES_MIN {
         return None;
     }
     let stride = choose_stride(plain);
@@ -94,6 +94,6 @@ pub(super) fn choose_filter(plain: &[u8]) -> Option<Filter> {
         filtered_bits += bits.min(difference_bits);
         differenced_planes |= u32::from(difference_bits < bits) << plane_index;
     }
-    (filtered_bits < MAX_ENTROPY_RATIO * estimate_bits(&plain_counts))
+    (filtered_bits < ENTROPY_RATIO_MAX * estimate_bits(&plain_counts))
         .then_some(Filter { stride, differenced_planes })
 }

@@ -10,18 +10,18 @@ use std::rc::Rc;
 
 const LOOKAHEAD_BYTES: usize = 32;
 /// A new diagonal needs this many equal bytes in the lookahead,
-const MIN_SCORE: u8 = 15;
+const SCORE_MIN: u8 = 15;
 /// and this many more than the current diagonal.
-const MIN_SCORE_GAIN: u8 = 5;
+const SCORE_GAIN_MIN: u8 = 5;
 /// The scan skips an equal run of this length without consulting the index.
-const MIN_SKIPPED_RUN_BYTES: usize = 8;
-/// The step of the scan grows by 1 for this many bytes without a match, up to `MAX_STEP`.
+const SKIPPED_RUN_BYTES_MIN: usize = 8;
+/// The step of the scan grows by 1 for this many bytes without a match, up to `STEP_MAX`.
 const STEP_GROWTH_BYTES: usize = 64;
-const MAX_STEP: usize = 32;
+const STEP_MAX: usize = 32;
 const KEY_BYTES: u32 = 6;
-const MIN_REFERENCE_STRIDE: usize = 5;
+const REFERENCE_STRIDE_MIN: usize = 5;
 /// With fewer slots, the end of a reference that no copy uses displaces its start from the index.
-const MAX_SLOT_BITS: u32 = 19;
+const SLOT_BITS_MAX: u32 = 19;
 /// Holds any offset of a reference. A fingerprint above it spares a wrong candidate a cache miss.
 const OFFSET_MASK: u32 = (1 << 22) - 1;
 
@@ -60,10 +60,10 @@ impl DenseIndex {
         let budget = gap_bytes + 256;
         let unused_ranges = list_unused_ranges(reference, copies);
         let unused_bytes: usize = unused_ranges.iter().map(Range::len).sum();
-        let stride = (reference.bytes.len() / budget).max(MIN_REFERENCE_STRIDE) | 1;
+        let stride = (reference.bytes.len() / budget).max(REFERENCE_STRIDE_MIN) | 1;
         let unused_stride = (unused_bytes / budget) | 1;
         let entry_count = reference.bytes.len() / stride + unused_bytes / unused_stride;
-        let slot_bits = entry_count.next_power_of_two().ilog2().clamp(8, MAX_SLOT_BITS);
+        let slot_bits = entry_count.next_power_of_two().ilog2().clamp(8, SLOT_BITS_MAX);
         let mut index = Self { slots: vec![0; 1 << slot_bits], slot_shift: 64 - slot_bits };
         index.insert_range(reference.bytes, 0..reference.bytes.len(), stride);
         for range in unused_ranges {
@@ -158,7 +158,7 @@ impl<'a> Aligner<'a> {
                 self.get_suffix(diagonal, position),
                 &self.target[position..gap.end],
             );
-            if run_length >= MIN_SKIPPED_RUN_BYTES {
+            if run_length >= SKIPPED_RUN_BYTES_MIN {
                 position += run_length;
                 last_hit = position;
                 continue;
@@ -173,7 +173,7 @@ impl<'a> Aligner<'a> {
                     &self.target[position..gap.end],
                 );
             }
-            position += MAX_STEP.min(self.first_step + (position - last_hit) / STEP_GROWTH_BYTES);
+            position += STEP_MAX.min(self.first_step + (position - last_hit) / STEP_GROWTH_BYTES);
         }
         let boundary = self.find_boundary(segment_start..gap.end, diagonal, next_diagonal);
         self.emit_segment(segment_start..boundary, diagonal, emit);
@@ -226,7 +226,7 @@ impl<'a> Aligner<'a> {
         if !has_prefix(indexed) && !has_prefix(previous) {
             return None;
         }
-        let threshold = (self.count_equal_bytes(current, position) + MIN_SCORE_GAIN).max(MIN_SCORE);
+        let threshold = (self.count_equal_bytes(current, position) + SCORE_GAIN_MIN).max(SCORE_MIN);
         let indexed_score = self.count_equal_bytes(indexed, position);
         let previous_score = self.count_equal_bytes(previous, position);
         let (best, score) = if indexed_score > previous_score {
@@ -239,8 +239,8 @@ impl<'a> Aligner<'a> {
 
     /// Returns the position in `range` at which a change of diagonal gives the most equal bytes.
     fn find_boundary(&self, range: Range<usize>, before: i64, after: i64) -> usize {
-        const MAX_SCORE_DROP: i32 = 12;
-        const MAX_STALL_BYTES: usize = 64;
+        const SCORE_DROP_MAX: i32 = 12;
+        const STALL_BYTES_MAX: usize = 64;
         let (mut boundary, mut score, mut best_score) = (range.end, 0, 0);
         for position in range.rev() {
             let is_equal = |diagonal| {
@@ -249,7 +249,7 @@ impl<'a> Aligner<'a> {
             score += i32::from(is_equal(after)) - i32::from(is_equal(before));
             if score > best_score {
                 (boundary, best_score) = (position, score);
-            } else if score < best_score - MAX_SCORE_DROP || boundary - position > MAX_STALL_BYTES {
+            } else if score < best_score - SCORE_DROP_MAX || boundary - position > STALL_BYTES_MAX {
                 break;
             }
         }

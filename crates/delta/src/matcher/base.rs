@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 /// A base up to this size is read into memory once.
-pub(super) const MAX_LOADED_BYTES: u64 = 16 << 20;
+pub(super) const LOADED_BYTES_MAX: u64 = 16 << 20;
 const BLOCK_BYTES: u64 = 32 << 10;
 const CACHED_BLOCK_COUNT: usize = 8;
 
@@ -20,7 +20,7 @@ pub(super) struct Base<'a> {
 impl<'a> Base<'a> {
     pub fn load(source: &'a dyn ReadAt) -> Result<Self> {
         let size = source.get_length();
-        let is_loaded = size <= MAX_LOADED_BYTES || source.as_slice().is_some();
+        let is_loaded = size <= LOADED_BYTES_MAX || source.as_slice().is_some();
         let bytes = is_loaded.then(|| read_range(source, 0..size)).transpose()?;
         Ok(Self { source, bytes, size })
     }

@@ -7,7 +7,7 @@
 use super::align::Reference;
 use super::compare::{MULTIPLIER, count_common_prefix};
 use crate::compression::compress;
-use crate::instruction::{MIN_MATCH_BYTES, Match, push_match};
+use crate::instruction::{MATCH_BYTES_MIN, Match, push_match};
 use std::ops::Range;
 
 const INFINITE_COST: i32 = i32::MAX / 4;
@@ -126,7 +126,7 @@ impl<'a> Classifier<'a> {
         self.trace_path(if add_cost < literal_cost { Coding::Add } else { Coding::Literal });
         let mut offset = 0;
         for &(coding, length) in self.runs.iter().rev() {
-            if coding != Coding::Literal && length >= MIN_MATCH_BYTES {
+            if coding != Coding::Literal && length >= MATCH_BYTES_MIN {
                 let copy = Match::new_copy(
                     segment.start + offset,
                     length,
@@ -197,7 +197,7 @@ impl<'a> Classifier<'a> {
             Path { cost: literal_cost, coding: Coding::Literal, previous: Coding::Literal };
         let from_add = Path { cost: add_cost, coding: Coding::Add, previous: Coding::Add };
         let cheapest = from_literal.choose_cheaper(from_add);
-        let copy_cost = if length >= MIN_MATCH_BYTES { COPY_COST } else { INFINITE_COST };
+        let copy_cost = if length >= MATCH_BYTES_MIN { COPY_COST } else { INFINITE_COST };
         let new_add = Path { coding: Coding::Add, ..from_literal.add_cost(self.model.add_cost) };
         let as_add =
             from_add.choose_cheaper(new_add).add_cost(length as i32 * ZERO_DIFFERENCE_COST);

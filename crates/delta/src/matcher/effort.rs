@@ -1,18 +1,18 @@
 //! Decides which windows go through the alignment, which costs ten times as much as the first stage.
 
-use crate::compression::MAX_FAST_LEVEL;
+use crate::compression::FAST_LEVEL_MAX;
 use crate::encode::EncodeOptions;
 use crate::instruction::Match;
 use crate::window::WINDOW_BYTES;
 
 /// A window has dense edits if its copies are shorter than this on average,
-const MAX_DENSE_COPY_BYTES: usize = 2 << 10;
+const DENSE_COPY_BYTES_MAX: usize = 2 << 10;
 /// and may have them if more than 1 / `DENSE_GAP_DIVISOR` of it is unmatched.
 const DENSE_GAP_DIVISOR: usize = 32;
 /// A window is new content, not edited content, if less than 1 / `RELATED_COPY_DIVISOR` is copied.
 const RELATED_COPY_DIVISOR: usize = 16;
 /// A trial would add too much to the alignment of fewer bytes.
-const MIN_TRIAL_GAP_BYTES: usize = 128 << 10;
+const TRIAL_GAP_BYTES_MIN: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Effort {
@@ -44,7 +44,7 @@ pub(super) fn is_related(copies: &[Match], length: usize) -> bool {
 
 impl Effort {
     pub fn select(target_size: u64, options: &EncodeOptions) -> Self {
-        if options.compression_level > MAX_FAST_LEVEL {
+        if options.compression_level > FAST_LEVEL_MAX {
             Self::Everything
         } else if target_size <= WINDOW_BYTES as u64 {
             Self::AllEdits
@@ -69,11 +69,11 @@ impl Effort {
         let copied_bytes = count_copied_bytes(copies);
         let gap_bytes = length - copied_bytes;
         match self {
-            Self::AllEdits if gap_bytes >= MIN_TRIAL_GAP_BYTES => Alignment::AfterTrial,
+            Self::AllEdits if gap_bytes >= TRIAL_GAP_BYTES_MIN => Alignment::AfterTrial,
             Self::AllEdits | Self::Everything | Self::Tokens => Alignment::Always,
             Self::DenseEdits if !is_related(copies, length) => Alignment::Never,
             Self::DenseEdits if gap_bytes * DENSE_GAP_DIVISOR > length => Alignment::AfterTrial,
-            Self::DenseEdits if copied_bytes < copies.len() * MAX_DENSE_COPY_BYTES => {
+            Self::DenseEdits if copied_bytes < copies.len() * DENSE_COPY_BYTES_MAX => {
                 Alignment::Always
             }
             Self::DenseEdits => Alignment::Never,

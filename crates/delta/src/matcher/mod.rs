@@ -35,7 +35,7 @@ use std::sync::Arc;
 use trial::is_alignment_useful;
 
 /// Shorter copies are only candidates for the alignment.
-const MIN_ANCHOR_BYTES: usize = 128;
+const ANCHOR_BYTES_MIN: usize = 128;
 
 pub(crate) struct Matcher<'a> {
     base: Base<'a>,
@@ -108,7 +108,7 @@ impl<'a> Matcher<'a> {
 /// without any can become part of a snapshot as it is.
 fn create_unaligned_contents(target: &[u8], mut copies: Vec<Match>) -> WindowContents<'_> {
     if !is_related(&copies, target.len()) {
-        copies.retain(|copy| copy.length >= MIN_ANCHOR_BYTES);
+        copies.retain(|copy| copy.length >= ANCHOR_BYTES_MIN);
     }
     WindowContents::new(target, copies, Vec::new())
 }
@@ -140,7 +140,7 @@ fn split_at_anchors(
     for copy in copies {
         let is_inside = reference.start <= copy.base_offset
             && copy.base_offset + copy.length as u64 <= reference.end;
-        if is_inside && copy.length < MIN_ANCHOR_BYTES {
+        if is_inside && copy.length < ANCHOR_BYTES_MIN {
             has_copies = true;
         } else {
             gaps.push(create_gap(gap_start..copy.start, has_copies));

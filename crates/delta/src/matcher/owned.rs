@@ -1,6 +1,6 @@
 //! A matcher that owns its base, so that its index outlives a call.
 
-use super::base::{Base, MAX_LOADED_BYTES};
+use super::base::{Base, LOADED_BYTES_MAX};
 use super::sparse::SparseIndex;
 use super::{Effort, Matcher};
 use crate::error::Result;
@@ -16,7 +16,7 @@ pub(crate) struct OwnedMatcher {
 impl OwnedMatcher {
     pub fn new(mut source: Arc<dyn ReadAt>, effort: Effort) -> Result<Self> {
         let size = source.get_length();
-        if size <= MAX_LOADED_BYTES && source.as_slice().is_none() {
+        if size <= LOADED_BYTES_MAX && source.as_slice().is_none() {
             source = Arc::new(read_range(&source, 0..size)?.into_owned());
         }
         let index = Matcher::new(&source, effort)?.index;

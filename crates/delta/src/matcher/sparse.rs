@@ -1,32 +1,32 @@
 //! The search for long matches anywhere in the base, with an index of every `stride`-th offset.
 
-use super::base::{Base, BaseCursor, MAX_LOADED_BYTES};
+use super::base::{Base, BaseCursor, LOADED_BYTES_MAX};
 use super::compare::{MULTIPLIER, load_word};
 use crate::error::Result;
-use crate::instruction::{MIN_MATCH_BYTES, Match, push_match};
+use crate::instruction::{MATCH_BYTES_MIN, Match, push_match};
 use crate::parallel::map_small_in_order;
 use crate::window::{WINDOW_BYTES, count_windows, get_window_range};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Shorter keys repeat so often in a large text that most candidates are wrong.
-const MAX_KEY_BYTES: usize = 64;
-const MIN_KEY_BYTES: usize = 32;
+const KEY_BYTES_MAX: usize = 64;
+const KEY_BYTES_MIN: usize = 32;
 const FILTER_BITS_PER_SLOT: usize = 16;
 /// Slots hold a sample number in their low bits, and a fingerprint above.
 const SAMPLE_BITS: u32 = 22;
 const SAMPLE_MASK: u32 = (1 << SAMPLE_BITS) - 1;
-const MAX_SAMPLE_COUNT: u64 = 1 << (SAMPLE_BITS - 1);
+const SAMPLE_COUNT_MAX: u64 = 1 << (SAMPLE_BITS - 1);
 /// The scan of a long unmatched run still finds every match of about this length.
-const MAX_MISSED_MATCH_BYTES: usize = 32 << 10;
+const MISSED_MATCH_BYTES_MAX: usize = 32 << 10;
 /// The step of the scan grows by 1 for this many strides without a match.
 const STEP_GROWTH_STRIDES: usize = 2;
 const REJECTED_SLOT_COUNT: usize = 256;
-const MIN_DIAGONAL_MATCH_BYTES: usize = 16;
+const DIAGONAL_MATCH_BYTES_MIN: usize = 16;
 /// In a base of several windows, a shorter match on a distant diagonal saves less than it costs:
 /// every later read of the window decodes one more frame.
-const MIN_DISTANT_MATCH_BYTES: usize = 256;
-const MAX_NEAR_DIAGONAL_DISTANCE: u64 = 4 << 10;
+const DISTANT_MATCH_BYTES_MIN: usize = 256;
+const NEAR_DIAGONAL_DISTANCE_MAX: u64 = 4 << 10;
 
 #[inline(always)]
 fn hash_key(bytes: &[u8], offset: usize, length: usize) -> u64 {
@@ -37,7 +37,7 @@ fn hash_key(bytes: &[u8], offset: usize, length: usize) -> u64 {
         product as u64 ^ (product >> 64) as u64
     };
     let hash = mix(0, MULTIPLIER).wrapping_add(mix(16, !MULTIPLIER));
-    if length < MAX_KEY_BYTES {
+    if length < KEY_BYTES_MAX {
         return hash;
     }
     hash.wrapping_add(mix(32, MULTIPLIER >> 1)).wrapping_add(mix(48, !MULTIPLIER >> 1))
@@ -46,19 +46,19 @@ fn hash_key(bytes: &[u8], offset: usize, length: usize) -> u64 {
 /// A cheaper hash of the same key, from two of its words.
 #[inline(always)]
 fn hash_filter_key(bytes: &[u8], offset: usize) -> u64 {
-    let key = &bytes[offset..offset + MIN_KEY_BYTES];
-    (load_word(key, 0) ^ load_word(key, MIN_KEY_BYTES - 8).rotate_left(29)).wrapping_mul(MULTIPLIER)
+    let key = &bytes[offset..offset + KEY_BYTES_MIN];
+    (load_word(key, 0) ^ load_word(key, KEY_BYTES_MIN - 8).rotate_left(29)).wrapping_mul(MULTIPLIER)
 }
 
-/// Returns a hash of the first `MIN_DISTANT_MATCH_BYTES` of `bytes`.
+/// Returns a hash of the first `DISTANT_MATCH_BYTES_MIN` of `bytes`.
 fn hash_long_key(bytes: &[u8]) -> u16 {
-    xxh3_64(&bytes[..bytes.len().min(MIN_DISTANT_MATCH_BYTES)]) as u16
+    xxh3_64(&bytes[..bytes.len().min(DISTANT_MATCH_BYTES_MIN)]) as u16
 }
 
 fn choose_stride(base_size: u64) -> usize {
     let stride = (base_size >> 14)
-        .clamp(MIN_KEY_BYTES as u64, 1024)
-        .max(base_size.div_ceil(MAX_SAMPLE_COUNT));
+        .clamp(KEY_BYTES_MIN as u64, 1024)
+        .max(base_size.div_ceil(SAMPLE_COUNT_MAX));
     stride.next_power_of_two() as usize
 }
 
@@ -80,9 +80,9 @@ impl SparseIndex {
     pub fn build(base: &Base) -> Result<Self> {
         let stride = choose_stride(base.size);
         let slot_count = (2 * base.size.div_ceil(stride as u64) as usize).next_power_of_two();
-        let key_bytes = stride.min(MAX_KEY_BYTES);
+        let key_bytes = stride.min(KEY_BYTES_MAX);
         let min_distant_match_bytes =
-            if base.size > WINDOW_BYTES as u64 { MIN_DISTANT_MATCH_BYTES } else { key_bytes };
+            if base.size > WINDOW_BYTES as u64 { DISTANT_MATCH_BYTES_MIN } else { key_bytes };
         let (slots, long_key_hashes) = (vec![0; slot_count], Vec::new());
         let filter = vec![0; (slot_count * FILTER_BITS_PER_SLOT).div_ceil(64)];
         let mut index =
@@ -93,7 +93,7 @@ impl SparseIndex {
             let bytes = base.read_range(range)?;
             let offsets = (0..(bytes.len() + 1).saturating_sub(key_bytes)).step_by(stride);
             let mut long_hashes = Vec::new();
-            if base.size > MAX_LOADED_BYTES {
+            if base.size > LOADED_BYTES_MAX {
                 long_hashes.extend(offsets.clone().map(|offset| hash_long_key(&bytes[offset..])));
             }
             let hash_sample =
@@ -189,7 +189,7 @@ impl Scanner<'_, '_> {
     fn scan_gap(&mut self, gap_start: usize, diagonal: i64) -> Result<Option<Match>> {
         let stride = self.index.stride;
         let end = (self.target.len() + 1).saturating_sub(self.index.key_bytes);
-        let max_step = MAX_MISSED_MATCH_BYTES / stride;
+        let max_step = MISSED_MATCH_BYTES_MAX / stride;
         let (mut position, mut step, mut step_end) = (gap_start, 1, gap_start + stride);
         while position < end {
             if let Some(found) = self.probe_diagonal(position, diagonal)? {
@@ -215,7 +215,7 @@ impl Scanner<'_, '_> {
     }
 
     fn probe_diagonal(&mut self, position: usize, diagonal: i64) -> Result<Option<Match>> {
-        self.probe_offset(position, (diagonal + position as i64) as u64, MIN_DIAGONAL_MATCH_BYTES)
+        self.probe_offset(position, (diagonal + position as i64) as u64, DIAGONAL_MATCH_BYTES_MIN)
     }
 
     /// Prefers `diagonal` to the candidate at `offset`, because its address costs less.
@@ -231,7 +231,7 @@ impl Scanner<'_, '_> {
         }
         let index = self.index;
         let is_near =
-            offset.abs_diff((diagonal + position as i64) as u64) <= MAX_NEAR_DIAGONAL_DISTANCE;
+            offset.abs_diff((diagonal + position as i64) as u64) <= NEAR_DIAGONAL_DISTANCE_MAX;
         let is_too_short = |hash: &u16| *hash != hash_long_key(&self.target[position..]);
         if !is_near
             && index.long_key_hashes.get(offset as usize / index.stride).is_some_and(is_too_short)
@@ -275,7 +275,7 @@ fn append_extended(
     while matches.pop_if(|last| last.start >= start).is_some() {}
     start = start.max(matches.last().map_or(0, Match::get_end));
     let extension = found.start - start;
-    debug_assert!(found.length >= MIN_MATCH_BYTES);
+    debug_assert!(found.length >= MATCH_BYTES_MIN);
     push_match(
         matches,
         Match::new_copy(start, found.length + extension, found.base_offset - extension as u64),

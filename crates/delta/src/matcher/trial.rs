@@ -14,7 +14,7 @@ use crate::window::WindowContents;
 const PIECE_BYTES: usize = 4 << 10;
 const SAMPLE_BYTES: usize = 32 << 10;
 /// Above 0, because so short a sample compresses worse than the whole gaps do.
-const MIN_SAVING_PERCENT: usize = 20;
+const SAVING_PERCENT_MIN: usize = 20;
 
 pub(super) fn is_alignment_useful(mut aligner: Aligner, model: CostModel, gaps: &[Gap]) -> bool {
     let (reference, target) = (aligner.reference, aligner.target);
@@ -42,5 +42,5 @@ pub(super) fn is_alignment_useful(mut aligner: Aligner, model: CostModel, gaps: 
         let window = contents.serialize(header, 0, &EncodeOptions::FAST);
         window.prefix.len() + window.body.len()
     };
-    100 * compute_length(matches) <= (100 - MIN_SAVING_PERCENT) * compute_length(Vec::new())
+    100 * compute_length(matches) <= (100 - SAVING_PERCENT_MIN) * compute_length(Vec::new())
 }

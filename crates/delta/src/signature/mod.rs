@@ -9,7 +9,7 @@ mod rolling;
 mod search;
 
 use crate::encode::{EncodeOptions, EncodeSummary};
-use crate::encoding::{Header, MAX_CONTENT_BYTES, check_content_size, write_encoding_with};
+use crate::encoding::{CONTENT_BYTES_MAX, Header, check_content_size, write_encoding_with};
 use crate::error::{Result, ensure_valid};
 use crate::hash::ContentHasher;
 use crate::parallel::map_small_in_order;
@@ -25,15 +25,15 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Format version 1, kind 2.
 const TAG: u8 = 0x12;
 const ENTRY_BYTES: usize = 12;
-const MIN_BLOCK_BITS: u32 = 8;
-const MAX_BLOCK_BITS: u32 = WINDOW_BYTES.ilog2();
-const MAX_BLOCK_COUNT: u64 = 1 << 21;
-pub const MAX_SIGNATURE_BYTES: usize = 32 << 20;
+const BLOCK_BITS_MIN: u32 = 8;
+const BLOCK_BITS_MAX: u32 = WINDOW_BYTES.ilog2();
+const BLOCK_COUNT_MAX: u64 = 1 << 21;
+pub const SIGNATURE_BYTES_MAX: usize = 32 << 20;
 
 /// Blocks of about half the square root of the size balance the signature's length against the
 /// unchanged bytes that are sent around each edit.
 fn choose_block_bits(base_size: u64) -> u32 {
-    (base_size.max(1).ilog2().div_ceil(2).saturating_sub(1)).clamp(MIN_BLOCK_BITS, MAX_BLOCK_BITS)
+    (base_size.max(1).ilog2().div_ceil(2).saturating_sub(1)).clamp(BLOCK_BITS_MIN, BLOCK_BITS_MAX)
 }
 
 /// Returns the entries of `bytes`, an aligned part of a base.
@@ -116,13 +116,13 @@ impl Signature {
         let [tag, block_bits] = parser.read_array("signature header")?;
         ensure_valid!(tag == TAG, "signature tag is {tag:#04x}, expected {TAG:#04x}");
         ensure_valid!(
-            (MIN_BLOCK_BITS..=MAX_BLOCK_BITS).contains(&u32::from(block_bits)),
-            "block length exponent is {block_bits}, expected {MIN_BLOCK_BITS} to {MAX_BLOCK_BITS}"
+            (BLOCK_BITS_MIN..=BLOCK_BITS_MAX).contains(&u32::from(block_bits)),
+            "block length exponent is {block_bits}, expected {BLOCK_BITS_MIN} to {BLOCK_BITS_MAX}"
         );
         let base_size = parser.read_varint("base size")?;
         let block_count = base_size.div_ceil(1 << block_bits);
         ensure_valid!(
-            base_size <= MAX_CONTENT_BYTES && block_count <= MAX_BLOCK_COUNT,
+            base_size <= CONTENT_BYTES_MAX && block_count <= BLOCK_COUNT_MAX,
             "base size {base_size} with {block_count} blocks exceeds the limits"
         );
         let mut entries =

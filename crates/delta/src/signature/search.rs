@@ -1,15 +1,15 @@
 //! The search for the blocks of a signature in a target.
 
 use super::rolling::find_in_blocks;
-use crate::instruction::{MIN_MATCH_BYTES, Match, push_match};
+use crate::instruction::{MATCH_BYTES_MIN, Match, push_match};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 const FILTER_BITS_PER_BLOCK: usize = 64;
-const MAX_FILTER_BITS: usize = 1 << 26;
+const FILTER_BITS_MAX: usize = 1 << 26;
 /// After this many weak hash collisions in one scan, the scan skips a block. This bounds the time
 /// per target byte for any signature.
-const MAX_COLLISION_COUNT: usize = 16;
+const COLLISION_COUNT_MAX: usize = 16;
 
 pub(super) struct BlockIndex {
     pub base_size: u64,
@@ -37,7 +37,7 @@ impl BlockIndex {
         sorted_blocks
             .sort_unstable_by_key(|&(weak, index)| (weak, strong_hashes[index as usize], index));
         let filter_bits =
-            (full_count.next_power_of_two() * FILTER_BITS_PER_BLOCK).min(MAX_FILTER_BITS);
+            (full_count.next_power_of_two() * FILTER_BITS_PER_BLOCK).min(FILTER_BITS_MAX);
         let filter_shift = 32 - (filter_bits / 64).ilog2();
         let mut filter = vec![0; filter_bits / 64];
         for &(weak, _) in &sorted_blocks {
@@ -70,7 +70,7 @@ impl BlockIndex {
             position = found.get_end();
             next_block = (found.base_offset / self.block_bytes as u64) as usize + 1;
         }
-        matches.retain(|next| next.length >= MIN_MATCH_BYTES);
+        matches.retain(|next| next.length >= MATCH_BYTES_MIN);
         matches
     }
 
@@ -110,7 +110,7 @@ impl BlockIndex {
                 return Some(Ok(Match::new_copy(position, self.block_bytes, base_offset)));
             }
             collision_count += 1;
-            (collision_count == MAX_COLLISION_COUNT).then_some(Err(position + self.block_bytes))
+            (collision_count == COLLISION_COUNT_MAX).then_some(Err(position + self.block_bytes))
         };
         find_in_blocks(bytes, self.block_bytes, start, is_candidate, visit)
             .unwrap_or(Err(bytes.len()))

@@ -13,15 +13,15 @@ use std::sync::Arc;
 
 /// Each read of input needs the instructions of a window or two of every link. So the input of
 /// pieces is read together, up to this length,
-const MAX_BATCH_BYTES: u64 = WINDOW_BYTES as u64;
+const BATCH_BYTES_MAX: u64 = WINDOW_BYTES as u64;
 /// if they are at most this far apart.
-const MAX_BATCH_GAP_BYTES: u64 = 1 << 10;
+const BATCH_GAP_BYTES_MAX: u64 = 1 << 10;
 /// A part of a well compressed content can have many times the tokens of the others, and would keep
 /// their threads waiting. So more token bytes than this are converted in parallel.
-const MAX_SERIAL_TOKEN_BYTES: usize = 3 << 20;
+const SERIAL_TOKEN_BYTES_MAX: usize = 3 << 20;
 /// The pool also converts more token bytes than this plus a multiple of the output's length, so
 /// that the memory of callers follows what they read.
-const MAX_CALLER_TOKEN_BYTES: usize = 512 << 10;
+const CALLER_TOKEN_BYTES_MAX: usize = 512 << 10;
 const CALLER_TOKEN_FACTOR: usize = 3;
 /// What the tables of one block count toward a work limit.
 const BLOCK_WORK_BYTES: usize = 8 << 10;
@@ -127,9 +127,9 @@ impl Converter<'_> {
             let entry = &entries[group[0].piece_index];
             let range = entry.get_range(input_space);
             let is_near = |batch: &&mut Vec<Request>| {
-                range.end - batch[0].0.get_range(input_space).start <= MAX_BATCH_BYTES
+                range.end - batch[0].0.get_range(input_space).start <= BATCH_BYTES_MAX
                     && range.start
-                        <= batch[batch.len() - 1].0.get_range(input_space).end + MAX_BATCH_GAP_BYTES
+                        <= batch[batch.len() - 1].0.get_range(input_space).end + BATCH_GAP_BYTES_MAX
             };
             match batches.last_mut().filter(is_near) {
                 Some(batch) => batch.push((entry, group)),
@@ -137,10 +137,10 @@ impl Converter<'_> {
             }
             token_bytes += entry.get_length(Space::Tokens);
         }
-        let is_expanded = token_bytes > MAX_CALLER_TOKEN_BYTES + CALLER_TOKEN_FACTOR * output.len();
+        let is_expanded = token_bytes > CALLER_TOKEN_BYTES_MAX + CALLER_TOKEN_FACTOR * output.len();
         let output = Mutex::new(output);
         let write_batch = |batch: &Vec<_>| self.write_batch(batch, &output);
-        match is_expanded || token_bytes > MAX_SERIAL_TOKEN_BYTES {
+        match is_expanded || token_bytes > SERIAL_TOKEN_BYTES_MAX {
             true => rayon::scope(|_| batches.par_iter().try_for_each(write_batch)),
             false => batches.iter().try_for_each(write_batch),
         }

@@ -5,14 +5,14 @@
 //! piece  = varint(gap + 1) varint(length) varint(token length) coding
 //! ```
 
-use crate::encoding::MAX_CONTENT_BYTES;
+use crate::encoding::CONTENT_BYTES_MAX;
 use crate::error::{DeltaError, Result, ensure_valid};
 use crate::varint::{Parser, write_varint};
 use deltastore_tokens::{Coding, DeflateCoding, EdgeBits, Piece, SeparatorRun};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-pub(super) const MAX_LAYOUT_BYTES: usize = 4 << 20;
+pub(super) const LAYOUT_BYTES_MAX: usize = 4 << 20;
 /// A layout has at most this many pieces, plus one for each `BYTES_PER_PIECE_MIN` of its content.
 /// So its memory follows the content's size, by which jobs are admitted. A scan finds at most half.
 const PIECE_COUNT_ALLOWANCE: u64 = 64;
@@ -122,7 +122,7 @@ impl Layout {
     pub fn new(bytes: Vec<u8>) -> Result<Self> {
         let size = Parser::new(&bytes).read_varint("layout size")?;
         ensure_valid!(
-            size <= MAX_CONTENT_BYTES && bytes.len() <= MAX_LAYOUT_BYTES,
+            size <= CONTENT_BYTES_MAX && bytes.len() <= LAYOUT_BYTES_MAX,
             "layout size {size} or the length of the layout exceeds its limit"
         );
         Ok(Self { bytes, size, table: OnceLock::new() })
@@ -263,7 +263,7 @@ fn parse_coding(parser: &mut Parser) -> Result<Coding> {
 }
 
 pub(super) fn read_field<'a>(parser: &mut Parser<'a>, name: &str) -> Result<&'a [u8]> {
-    let length = parser.read_length(MAX_LAYOUT_BYTES, name)?;
+    let length = parser.read_length(LAYOUT_BYTES_MAX, name)?;
     parser.read_bytes(length, name)
 }
 
@@ -298,7 +298,7 @@ impl LayoutWriter {
             write_varint(&mut self.bytes, value);
         }
         write_coding(&mut self.bytes, &piece.coding);
-        if self.bytes.len() > MAX_LAYOUT_BYTES {
+        if self.bytes.len() > LAYOUT_BYTES_MAX {
             self.bytes.truncate(start);
             return false;
         }

@@ -5,18 +5,18 @@
 //! head        = column(varint(length of the base's layout) layout(base) layout(target))
 //! ```
 
-use super::layout::{Layout, MAX_LAYOUT_BYTES, read_field, write_field};
+use super::layout::{LAYOUT_BYTES_MAX, Layout, read_field, write_field};
 use crate::compression::{compress, decompress};
 use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::encoding::Encoding;
 use crate::error::{Result, ensure_valid};
 use crate::source::{ReadAt, check_range, read_range};
-use crate::varint::{MAX_VARINT_BYTES, Parser, write_varint};
+use crate::varint::{Parser, VARINT_BYTES_MAX, write_varint};
 use std::io::Write;
 use std::sync::Arc;
 
 pub(crate) const TOKEN_DELTA_TAG: u8 = 0x13;
-const MAX_HEAD_BYTES: usize = 2 * (MAX_LAYOUT_BYTES + MAX_VARINT_BYTES);
+const HEAD_BYTES_MAX: usize = 2 * (LAYOUT_BYTES_MAX + VARINT_BYTES_MAX);
 
 pub(crate) struct TokenLink {
     pub base_layout: Arc<Layout>,
@@ -41,9 +41,9 @@ impl TokenLink {
 /// Returns the two layouts, and the offset of the delta between the token forms.
 fn read_layouts(source: &dyn ReadAt) -> Result<(Vec<u8>, u64)> {
     let length = source.get_length();
-    let prefix = read_range(source, 0..length.min(1 + MAX_VARINT_BYTES as u64))?;
+    let prefix = read_range(source, 0..length.min(1 + VARINT_BYTES_MAX as u64))?;
     let mut parser = Parser::new(&prefix[1..]);
-    let head_length = parser.read_length(MAX_HEAD_BYTES, "head length")?;
+    let head_length = parser.read_length(HEAD_BYTES_MAX, "head length")?;
     let head_start = prefix.len() - parser.remaining.len();
     let delta_offset = (head_start + head_length + size_of::<u32>()) as u64;
     ensure_valid!(delta_offset < length, "head length {head_length} exceeds the token delta");
@@ -56,7 +56,7 @@ fn read_layouts(source: &dyn ReadAt) -> Result<(Vec<u8>, u64)> {
     );
     ensure_valid!(!rest.ends_with(&[TOKEN_DELTA_TAG]), "a token delta holds another");
     let mut parser = Parser::new(&checked[head_start..]);
-    let mut layouts = vec![0; parser.read_length(MAX_HEAD_BYTES, "layouts length")?];
+    let mut layouts = vec![0; parser.read_length(HEAD_BYTES_MAX, "layouts length")?];
     match layouts.len() {
         0 => layouts.extend_from_slice(parser.remaining),
         _ => decompress(parser.remaining, &mut layouts)?,

@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The cache holds the pieces at the edges of the parts that are being read in parallel.
 const CACHE_BYTES_PER_THREAD: usize = 4 << 20;
-const MIN_CACHE_BYTES: usize = 32 << 20;
-const MAX_CACHE_BYTES: usize = 128 << 20;
+const CACHE_BYTES_MIN: usize = 32 << 20;
+const CACHE_BYTES_MAX: usize = 128 << 20;
 /// A reservation of at most the limit divided by this does not wait in line. Larger ones leave it
 /// the limit divided by `SMALL_SHARE_DIVISOR`.
 const SMALL_DIVISOR: u64 = 32;
@@ -23,7 +23,7 @@ pub(crate) type PieceKey = (u64, usize, Space, usize);
 
 pub(super) static PIECES: LazyLock<Cache<PieceKey, Vec<u8>>> = LazyLock::new(|| {
     let capacity_bytes = CACHE_BYTES_PER_THREAD * rayon::current_num_threads();
-    Cache::new(capacity_bytes.clamp(MIN_CACHE_BYTES, MAX_CACHE_BYTES))
+    Cache::new(capacity_bytes.clamp(CACHE_BYTES_MIN, CACHE_BYTES_MAX))
 });
 static SCAN_MEMORY: Budget = Budget::new(u64::MAX);
 

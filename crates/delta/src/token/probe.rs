@@ -12,7 +12,7 @@ const SAMPLE_BYTES: u64 = 320 << 10;
 const COMPRESSED_SAMPLE_BYTES: u64 = 32 << 10;
 /// Streams must take the length of a sample divided by this. So a color profile or a thumbnail
 /// does not count.
-const MIN_COVERAGE_DIVISOR: usize = 8;
+const COVERAGE_DIVISOR_MIN: usize = 8;
 
 /// Returns whether the start of `content`, or one of a few samples of it, holds compressed streams.
 pub fn has_compressed_streams(content: &dyn ReadAt) -> Result<bool> {
@@ -38,7 +38,7 @@ pub(super) fn has_streams_near(
         let bytes = read_range(content, sample.clone())?;
         let pieces = scan_chunk(&bytes, &sample, (start == 0).then(|| Cursor::new(0)), size).pieces;
         let stream_bytes: usize = pieces.iter().map(|found| found.piece.length).sum();
-        if stream_bytes > bytes.len() / MIN_COVERAGE_DIVISOR {
+        if stream_bytes > bytes.len() / COVERAGE_DIVISOR_MIN {
             return Ok(true);
         }
     }

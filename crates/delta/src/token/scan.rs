@@ -14,9 +14,9 @@ use rayon::prelude::*;
 use std::ops::Range;
 
 /// The chunks or pieces that are converted ahead.
-const MAX_PENDING_COUNT: usize = 12;
+const PENDING_COUNT_MAX: usize = 12;
 /// Nearer ranges are scanned as one region.
-const MAX_MERGED_DISTANCE: u64 = 64 << 10;
+const MERGED_DISTANCE_MAX: u64 = 64 << 10;
 /// What is scanned after a region to complete its last piece, at a time.
 const TAIL_BYTES: u64 = 256 << 10;
 /// The first step of the search for the piece that a region starts in.
@@ -25,13 +25,13 @@ const FIRST_LOOKBACK_BYTES: u64 = 32 << 10;
 const LOOKBACK_FACTOR: u64 = 64;
 const LOOKBACK_ALLOWANCE_BYTES: u64 = 8 << 20;
 /// A shorter range without pieces does not cause a second scan.
-const MIN_MISSED_BYTES: u64 = 16 << 10;
+const MISSED_BYTES_MIN: u64 = 16 << 10;
 /// The tokens that a scan keeps in memory are at most this multiple of the content's size, and
-/// `MAX_RETAINED_BYTES`. Later pieces are converted again for each pass over them.
+/// `RETAINED_BYTES_MAX`. Later pieces are converted again for each pass over them.
 const RETAINED_SIZE_FACTOR: u64 = 8;
-const MAX_RETAINED_BYTES: u64 = 128 << 20;
+const RETAINED_BYTES_MAX: u64 = 128 << 20;
 /// For the index, and a base that the matcher loads or the windows in flight.
-const MAX_MATCHING_BYTES: u64 = 16 << 20;
+const MATCHING_BYTES_MAX: u64 = 16 << 20;
 
 pub(super) struct ScannedPiece {
     pub piece: Piece,
@@ -73,7 +73,7 @@ impl<'a> Scan<'a> {
         let size = self.content.get_length();
         let scanned_bytes: u64 = ranges.iter().map(|range| get_length(range) + CHUNK_BYTES).sum();
         let chunk_count = scanned_bytes.min(size).div_ceil(CHUNK_BYTES);
-        let pending_bytes = CHUNK_TOKEN_BYTES_MAX * MAX_PENDING_COUNT as u64;
+        let pending_bytes = CHUNK_TOKEN_BYTES_MAX * PENDING_COUNT_MAX as u64;
         (CHUNK_TOKEN_BYTES_MAX * chunk_count)
             .min(Piece::EXPANSION_MAX as u64 * size)
             .min(compute_retained_limit(self.content) + pending_bytes)
@@ -87,7 +87,7 @@ impl<'a> Scan<'a> {
     }
 
     fn estimate_matching_bytes(&self) -> u64 {
-        compute_retained_limit(self.content).min(MAX_MATCHING_BYTES)
+        compute_retained_limit(self.content).min(MATCHING_BYTES_MAX)
     }
 
     /// Adds the pieces that overlap `ranges`, which are sorted and disjoint. Returns their ranges.
@@ -102,7 +102,7 @@ impl<'a> Scan<'a> {
         let mut missed = Vec::new();
         for range in ranges.iter().flat_map(|range| intersect_ranges(range.clone(), &others)) {
             let length = get_length(&range);
-            if length >= MIN_MISSED_BYTES
+            if length >= MISSED_BYTES_MIN
                 && 4 * estimate_compressed_bytes(&Excerpt::new(self.content, [range.clone()]))?
                     > 3 * length
             {
@@ -157,7 +157,7 @@ impl<'a> Scan<'a> {
         };
         map_in_order(
             delimited.len(),
-            |_| 3 * MAX_PENDING_COUNT,
+            |_| 3 * PENDING_COUNT_MAX,
             tokenize,
             |result| {
                 // A malformed piece stays as it is.
@@ -179,7 +179,7 @@ impl<'a> Scan<'a> {
 }
 
 fn compute_retained_limit(content: &dyn ReadAt) -> u64 {
-    (RETAINED_SIZE_FACTOR * content.get_length()).min(MAX_RETAINED_BYTES)
+    (RETAINED_SIZE_FACTOR * content.get_length()).min(RETAINED_BYTES_MAX)
 }
 
 fn compute_lookback_limit(length: u64) -> u64 {
@@ -187,7 +187,7 @@ fn compute_lookback_limit(length: u64) -> u64 {
 }
 
 fn list_regions(content: &dyn ReadAt, ranges: &[Range<u64>]) -> Result<Vec<Region>> {
-    let ranges = merge_ranges(ranges.to_vec(), MAX_MERGED_DISTANCE);
+    let ranges = merge_ranges(ranges.to_vec(), MERGED_DISTANCE_MAX);
     let find_start = |index: usize| {
         find_start(content, &ranges[index], ranges[..index].last().map_or(0, |last| last.end))
     };
@@ -248,7 +248,7 @@ impl Collector<'_, '_> {
         let mut cursor = Cursor::new(0);
         map_in_order(
             chunks.len(),
-            |_| MAX_PENDING_COUNT,
+            |_| PENDING_COUNT_MAX,
             scan_from_guess,
             |(index, mut scanned)| {
                 let (region, mut chunk) = chunks[index].clone();
@@ -294,7 +294,7 @@ impl Collector<'_, '_> {
         let Some(found) = self.open.take() else { return };
         let range = found.piece.offset..found.piece.get_end();
         if self.skipped.last().is_some_and(|last| last.piece.get_end() != range.start + 1)
-            || self.skipped.len() == MAX_PENDING_COUNT
+            || self.skipped.len() == PENDING_COUNT_MAX
         {
             self.skipped.clear();
         }

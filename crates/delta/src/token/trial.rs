@@ -17,15 +17,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// A shorter range is not worth the conversion of the piece that holds it.
-const MIN_CHANGED_BYTES: u64 = 256;
+const CHANGED_BYTES_MIN: u64 = 256;
 /// Nor is an edit whose plain delta is shorter than this and than the size divided by `SIZE_DIVISOR`.
-const MAX_SKIPPED_PLAIN_BYTES: u64 = 16 << 10;
+const SKIPPED_PLAIN_BYTES_MAX: u64 = 16 << 10;
 /// A token delta makes reads slower. So it must save the length of its pieces, and that of the
 /// plain delta, divided by these.
 const SIZE_DIVISOR: u64 = 128;
 const PLAIN_DIVISOR: u64 = 5;
 /// The first scan, and those of the ranges that are copied from or to the pieces found so far.
-const MAX_SCAN_COUNT: usize = 4;
+const SCAN_COUNT_MAX: usize = 4;
 
 /// The token forms of two contents in which only the changed pieces are converted.
 pub struct TokenTrial {
@@ -59,7 +59,7 @@ pub fn try_token_delta(
 }
 
 fn keep_long_ranges(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    ranges.retain(|range| get_length(range) >= MIN_CHANGED_BYTES);
+    ranges.retain(|range| get_length(range) >= CHANGED_BYTES_MIN);
     ranges
 }
 
@@ -99,7 +99,7 @@ impl TokenTrial {
                 return Err(DeltaError::InvalidInput(message));
             }
             Some(plain)
-                if plain.get_encoded_size() < MAX_SKIPPED_PLAIN_BYTES.min(size / SIZE_DIVISOR) =>
+                if plain.get_encoded_size() < SKIPPED_PLAIN_BYTES_MAX.min(size / SIZE_DIVISOR) =>
             {
                 return Ok(None);
             }
@@ -131,7 +131,7 @@ impl TokenTrial {
             base_scan.estimate_memory_bytes(&base_ranges)
                 + target_scan.estimate_memory_bytes(&target_ranges),
         );
-        for _ in 0..MAX_SCAN_COUNT {
+        for _ in 0..SCAN_COUNT_MAX {
             let (base_pieces, target_pieces) = rayon::join(
                 || base_scan.scan_ranges(&base_ranges),
                 || target_scan.scan_ranges(&target_ranges),
