@@ -24,9 +24,6 @@ const LOADED_BYTES_MAX: u64 = 256 << 20;
 /// Its decoded frames and windows take this multiple of the size, up to the limit.
 const DECODED_FACTOR: u64 = 4;
 const DECODED_BYTES_MAX: u64 = 64 << 20;
-/// The token forms of a base and its edit take this multiple of the changed bytes, up to the limit.
-const TOKEN_FACTOR: u64 = 24;
-const TOKEN_BYTES_MAX: u64 = 320 << 20;
 
 /// For whom a job runs. Each origin has queues of its own, so the replication of a large change, the
 /// catch-up of a node or many syncs neither delay nor refuse the saves of this site's users.
@@ -40,27 +37,10 @@ pub(crate) enum JobOrigin {
 
 const ORIGIN_COUNT: usize = 4;
 
-/// The sizes that decide the queue and the memory of a job.
-#[derive(Clone, Copy)]
-pub(crate) struct JobSize {
-    pub content_bytes: u64,
-    /// The length of a client's edit that the job may convert to tokens.
-    pub edited_bytes: u64,
-}
-
-impl From<u64> for JobSize {
-    fn from(content_bytes: u64) -> Self {
-        Self { content_bytes, edited_bytes: 0 }
-    }
-}
-
-impl JobSize {
-    fn estimate_memory_bytes(self) -> u64 {
-        let size = self.content_bytes;
-        (if size <= LOADED_BYTES_MAX { size } else { 0 })
-            + size.saturating_mul(DECODED_FACTOR).min(DECODED_BYTES_MAX)
-            + self.edited_bytes.saturating_mul(TOKEN_FACTOR).min(TOKEN_BYTES_MAX)
-    }
+/// Tokens are left out, since a scan reserves them itself; see `deltastore_delta::limit_scan_memory`.
+fn estimate_memory_bytes(size: u64) -> u64 {
+    (if size <= LOADED_BYTES_MAX { size } else { 0 })
+        + size.saturating_mul(DECODED_FACTOR).min(DECODED_BYTES_MAX)
 }
 
 /// Those of a queue and of its memory.
@@ -148,11 +128,11 @@ impl JobQueues {
 
     /// Waits until a job of `size` may run, which it may while it holds the result. One that needs
     /// more than all the memory runs alone.
-    pub async fn acquire_permit(&self, origin: JobOrigin, size: JobSize) -> Option<Permits> {
+    pub async fn acquire_permit(&self, origin: JobOrigin, size: u64) -> Option<Permits> {
         let JobQueue { permits, memory: (memory, total_kib), waiting_count } =
-            self.find_queue(origin, size.content_bytes)?;
+            self.find_queue(origin, size)?;
         let _waiting = waiting_count.add_value(1);
-        let memory_kib = ((size.estimate_memory_bytes() >> 10) as u32).min(*total_kib);
+        let memory_kib = ((estimate_memory_bytes(size) >> 10) as u32).min(*total_kib);
         let permit = permits.clone().acquire_owned().await.ok()?;
         Some([permit, memory.clone().acquire_many_owned(memory_kib).await.ok()?])
     }
@@ -167,23 +147,21 @@ mod tests {
     #[tokio::test]
     async fn jobs_stay_within_the_memory_and_large_ones_leave_some_for_small_ones() {
         let queues = JobQueues::new(400 << 20);
-        let fill_queue = |content_bytes, edited_bytes| {
-            let size = JobSize { content_bytes, edited_bytes };
+        let fill_queue = |size| {
             Vec::from_iter(std::iter::from_fn(|| {
                 queues.acquire_permit(JobOrigin::User, size).now_or_never()
             }))
         };
-        let large = fill_queue(200 << 20, 200 << 20);
-        assert_eq!((large.len(), fill_queue(3 << 20, 0).len()), (1, 0));
-        assert_eq!(fill_queue(1 << 20, 1 << 20).len(), 3);
-        assert_eq!(fill_queue(1 << 20, 0).len(), 20);
+        let large = fill_queue(230 << 20);
+        assert_eq!((large.len(), fill_queue(3 << 20).len()), (1, 0));
+        assert_eq!(fill_queue(1 << 20).len(), 20);
     }
 
     #[tokio::test]
     async fn backlog_of_other_origins_neither_refuses_nor_delays_a_save() {
         let (queues, size) = (JobQueues::new(2 << 30), 20 << 20);
         let origins = [JobOrigin::Download, JobOrigin::Replication, JobOrigin::Repair].repeat(100);
-        let create_job = |origin| Box::pin(queues.acquire_permit(origin, size.into()));
+        let create_job = |origin| Box::pin(queues.acquire_permit(origin, size));
         let mut jobs = Vec::from_iter(origins.into_iter().map(create_job));
         let running = Vec::from_iter(jobs.iter_mut().filter_map(|job| job.now_or_never()));
         assert_eq!(running.len(), 12);
@@ -194,14 +172,13 @@ mod tests {
     #[tokio::test]
     async fn full_queue_refuses_only_new_saves_of_its_size() {
         let (queues, size) = (JobQueues::new(2 << 30), 3 << 20);
-        let acquire_now =
-            |size: u64| queues.acquire_permit(JobOrigin::User, size.into()).now_or_never();
+        let acquire_now = |size: u64| queues.acquire_permit(JobOrigin::User, size).now_or_never();
         let mut permits = Vec::from_iter(std::iter::from_fn(|| acquire_now(size)));
         assert_eq!(permits.len(), 8);
         let mut waiters = Vec::new();
         let mut add_waiters = |count| {
             for _ in 0..count {
-                let mut waiter = Box::pin(queues.acquire_permit(JobOrigin::User, size.into()));
+                let mut waiter = Box::pin(queues.acquire_permit(JobOrigin::User, size));
                 assert!(waiter.as_mut().now_or_never().is_none());
                 waiters.push(waiter);
             }

@@ -9,7 +9,7 @@ use derive_new::new;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::job_queue::{JobOrigin, JobQueues, JobSize, SaveStep, run_with_permit};
+use super::job_queue::{JobOrigin, JobQueues, SaveStep, run_with_permit};
 use super::throttle::{DutyCycle, THROTTLED_BYTES_MAX, Throttle, run_yielding};
 
 /// The largest content that a store operation handles on an async thread.
@@ -144,10 +144,10 @@ impl Executor {
     pub async fn run_queued_job<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,
-        size: impl Into<JobSize>,
+        size: u64,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
-        self.run_after_queue(target, (JobOrigin::User, size.into()), job).await
+        self.run_after_queue(target, (JobOrigin::User, size), job).await
     }
 
     /// Like `run_queued_job`, for an encoding that a user downloads.
@@ -157,19 +157,19 @@ impl Executor {
         size: u64,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
-        self.run_after_queue(target, (JobOrigin::Download, size.into()), job).await
+        self.run_after_queue(target, (JobOrigin::Download, size), job).await
     }
 
     async fn run_after_queue<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,
-        (origin, size): (JobOrigin, JobSize),
+        (origin, size): (JobOrigin, u64),
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
         let permit = self.job_queues.acquire_permit(origin, size).await;
         // A job outlives a cancelled request, so it holds the permit itself.
         let run = move |target: &C| run_with_permit(permit, || job(target));
-        self.run_job(target, self.is_short_content(size.content_bytes), run).await
+        self.run_job(target, self.is_short_content(size), run).await
     }
 
     /// Runs a store operation on a content of `size`. One of repair or handoff, as sender or
@@ -185,7 +185,7 @@ impl Executor {
             self.run_repair_step(target, &self.throttle.content, job).await
         } else {
             let origin = if is_background { JobOrigin::Repair } else { JobOrigin::Replication };
-            self.run_after_queue(target, (origin, size.into()), job).await
+            self.run_after_queue(target, (origin, size), job).await
         }
     }
 

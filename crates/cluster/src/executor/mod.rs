@@ -7,7 +7,7 @@ mod polling;
 mod throttle;
 
 pub(crate) use gauge::{Gauge, GaugeGuard};
-pub(crate) use job_queue::{JobPermit, JobQueues, JobSize, SaveStep, get_job_permit};
+pub(crate) use job_queue::{JobPermit, JobQueues, SaveStep, get_job_permit};
 pub(crate) use jobs::Executor;
 pub(crate) use polling::PollTimer;
 pub(crate) use throttle::{

@@ -19,7 +19,7 @@ use crate::content::{
     PushReceiver, PushSender, ReceivedPush, Transfer,
 };
 use crate::disks::ContentDisks;
-use crate::executor::{Executor, Gauge, JobSize, SaveStep};
+use crate::executor::{Executor, Gauge, SaveStep};
 use crate::replication::{ENTRY_WORK_BYTES, GENERATION_AGE_MAX, Replicator};
 use crate::rpc::{
     Failure, Health, Outcome, Request, Rpc, View, compute_transfer_timeout, retry_until,
@@ -157,14 +157,11 @@ impl StoreContent {
         upload: LocalUpload,
     ) -> Outcome<StoredContent> {
         let (key, parent, view) = (self.key, self.parent.map(|parent| parent.hash), view.clone());
-        let edited_bytes =
-            parent.filter(|_| !upload.is_final).map_or(0, |_| self.payload.get_length());
-        let job_size = JobSize { content_bytes: self.get_job_bytes(), edited_bytes };
         let insert = move |participant: &SaveParticipant| {
             participant.insert_and_push(&view, key, parent, upload)
         };
         let (inserted, pushed) =
-            participant.executor.run_queued_job(participant, job_size, insert).await?;
+            participant.executor.run_queued_job(participant, self.get_job_bytes(), insert).await?;
         let is_returned = self.returns_transfer
             && pushed.is_none()
             && participant.is_usable_at_other_sites(&inserted, key, parent);

@@ -202,6 +202,9 @@ impl SaveCoordinator {
             self.find_lineages(vec![References { path: &path, parents, copied_from, base }]);
         let Lineage { key, base, .. } =
             tokio::time::timeout(PLAN_TIMEOUT, lookup).await.ok()?.pop()?.ok()?;
+        if expected_hash.is_some_and(|hash| self.purged.contains((key, hash))) {
+            return None;
+        }
         let base = base.filter(|base| !self.purged.contains((key, base.hash)));
         let size = match (format, base) {
             (BodyFormat::Raw, _) => length?,
