@@ -61,6 +61,12 @@ fn write_sparse_file(path: &Path, size: u64) {
     file.set_len(size).unwrap();
 }
 
+/// Saves `art/a`, and returns its id. A large file with that parent is sent uncompressed.
+fn save_short_parent(cluster: &DevCluster) -> String {
+    fs::write(cluster.get_directory().join("input"), "first").unwrap();
+    measure_traffic(cluster, &["put", "input", "art/a"]).0
+}
+
 fn assert_same_content(left: &Path, right: &Path) {
     let hash_file =
         |path| blake3::Hasher::new().update_reader(File::open(path).unwrap()).unwrap().finalize();
@@ -144,9 +150,7 @@ fn gigabyte_upload_resumes_after_a_cut_at_95_percent() {
     const SIZE: u64 = 1_000_000_000;
     let cluster = &DevCluster::start(2, 1);
     let [input, output] = ["input", "output"].map(|name| cluster.get_directory().join(name));
-    // With a parent, the file is sent uncompressed.
-    fs::write(&input, "first").unwrap();
-    let first = measure_traffic(cluster, &["put", "input", "art/a"]).0;
+    let first = save_short_parent(cluster);
     write_sparse_file(&input, SIZE);
     let (proxy, has_cut) = start_cutting_proxy(cluster, SIZE / 100 * 95);
     let arguments = ["put", "input", "art/a", "--parent", &first];
@@ -154,6 +158,23 @@ fn gigabyte_upload_resumes_after_a_cut_at_95_percent() {
     assert!(has_cut.load(Ordering::SeqCst));
     let byte_count = proxy.take_byte_count();
     assert!(byte_count < SIZE / 100 * 103, "byte_count={byte_count}");
+    run_command(cluster.create_command("b"), &["get", "art/a", "-o", "output"], 0);
+    assert_same_content(&input, &output);
+}
+
+#[test]
+fn compressed_first_version_resumes_after_a_cut() {
+    const SIZE: usize = 128 * MIB;
+    let cluster = &DevCluster::start(2, 1);
+    let [input, output] = ["input", "output"].map(|name| cluster.get_directory().join(name));
+    // Four bits in each byte compress to half the size.
+    fs::write(&input, Vec::from_iter(create_content(1, SIZE).iter().map(|byte| byte & 15)))
+        .unwrap();
+    let (proxy, has_cut) = start_cutting_proxy(cluster, SIZE as u64 / 100 * 45);
+    run_command(create_proxied_command(cluster, &proxy), &["put", "input", "art/a"], 0);
+    assert!(has_cut.load(Ordering::SeqCst));
+    let byte_count = proxy.take_byte_count() as usize;
+    assert!(byte_count < SIZE / 100 * 80, "byte_count={byte_count}");
     run_command(cluster.create_command("b"), &["get", "art/a", "-o", "output"], 0);
     assert_same_content(&input, &output);
 }
@@ -179,6 +200,7 @@ fn file_over_2_gib_passes_a_slow_peer_in_256_mib() {
     const STALL_INTERVAL_BYTES: u64 = 1_500_000_000;
     let cluster = &DevCluster::start(2, 1);
     let [input, output] = ["input", "output"].map(|name| cluster.get_directory().join(name));
+    let first = save_short_parent(cluster);
     write_sparse_file(&input, 2_200_000_000);
     // A stall lets any unbounded queue fill with far more than the limit.
     let next_stall_bytes = AtomicU64::new(MIB as u64);
@@ -189,9 +211,14 @@ fn file_over_2_gib_passes_a_slow_peer_in_256_mib() {
         }
         true
     });
-    for arguments in [&["put", "input", "art/a"][..], &["get", "art/a", "-o", "output"]] {
+    for arguments in [
+        &["put", "input", "art/a", "--parent", &first][..],
+        &["put", "input", "art/compressed"],
+        &["get", "art/a", "-o", "output"],
+    ] {
         let peak_bytes = measure_peak_bytes(create_proxied_command(cluster, &proxy), arguments);
         assert!(peak_bytes <= 256 * MIB, "{arguments:?} had peak_bytes={peak_bytes}");
     }
+    assert!(proxy.take_byte_count() > 2 << 30, "no upload was sent uncompressed");
     assert_same_content(&input, &output);
 }
