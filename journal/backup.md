@@ -42,6 +42,21 @@ Applying purges at each run would make the backup useless against a wrong one. S
 `backup purge`. `--undo-purge` leaves the record and its number out. That changes only the system depot's numbers and the digests of
 its partition's entries; the digests that workspaces keep are those of their own depots.
 
+## What happened after the backup
+
+A backup cannot know a later purge or revocation, and the cluster that knew it is gone.
+
+| | option | result |
+|---|---|---|
+| tokens | revoke each user in the backup's list | misses later users, and tokens without a record |
+| | **one record that revokes all earlier tokens but the restoring one** | Chosen, and announced before any node serves. It names a digest of the secret, or it would revoke the admin token of a standby cluster in a later restore. `--keep-tokens` omits it. |
+| purges | none in principle | The contents look like any others. `purge` now asks for a `backup create`, and `restore` says from when to repeat them. The purges that an interrupted run has copied do count. |
+
+The contents of an interrupted run are no longer restored: nothing named them.
+
+A run that met a newly purged content used to start again, copy newer saves, and meet their purges in turn; under one purge a second it gave up after 8 attempts. It now copies only the record of that
+purge, which has no parent and no content, so one pass always suffices. A request names its base by hash, so a Save As travels as a delta: one of 1 MiB takes under 0.1 MiB.
+
 ## Real files
 
 13 real files with 8 versions each (3.9 GB, a fresh seed), without recompression. CPU time is the command's, in a debug build with

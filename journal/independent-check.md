@@ -33,7 +33,7 @@ Four runs of 75 s on `deltastore dev`, with a paused and a killed node, and a fe
 | 3. If the merge base is purged, `resolve` exits with 1 until `--take` is given. `revert` and `diff` of a file whose parent is purged exit with 1. | `resolve` is fixed; `revert` and `diff` are not |
 | 4. After a killed `lock` of a new file, `unlock` exits with 1 if no lock was taken. | left; the check accepts this one message |
 | 5. With three users who edit separate lines and all resolve at once, about 65 of 100 merges mark overlaps, probably because they have several bases. | left; safe |
-| 6. With one purge a second, one of four backups gave up after 8 attempts, and said so. | left |
+| 6. With one purge a second, one of four backups gave up after 8 attempts, and said so. | [fixed](backup.md#what-happened-after-the-backup) later |
 
 The check was wrong once: a save that timed out at a paused node was processed after the lock's release. Such a save may now become a version; a 201 is still a violation.
 
@@ -78,7 +78,7 @@ but one answer was wrong.** No check was changed afterwards, so a new run may re
 | reports | cause | state |
 |---|---|---|
 | 2 of `synced_trees` | While all disks of its site were full, a plain `sync` twice exited with 0 and reported change 576 without later changes. Its tree still had a file that another site had deleted by that number. The next `sync` after the fault removed it. `sync --at` and `--change` were right meanwhile. A guess: the position and the feed came from different replicas. | a fault of the product; open when this was written |
-| 3 of `availability` | With one link cut, a content was saved and purged at one end within 0.5 s. A node at the other end answered 503 for it, not 410, for at least 5 s. | left; no wrong bytes |
+| 3 of `availability` | With one link cut, a content was saved and purged at one end within 0.5 s. A node at the other end answered 503 for it, not 410, for at least 5 s. | no wrong bytes; [fixed](purge.md#a-site-that-has-not-heard-of-it) later |
 | 3 of `availability` | `resolve` exited with 1 and asked for `--take`, because the working file was older than every head. | intended; the check does not model it |
 | 2 of `workspace_versions` | In that state, with one head beside a deletion, `resolve` stored that head's content and not the working file. | intended; the check does not model it |
 

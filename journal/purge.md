@@ -19,6 +19,20 @@ origin announces a numbered purge to all nodes; a poll of the change feed every 
 
 The set is in memory on every node, at about 100 bytes a purged content. It grows with purges, not with files.
 
+## A site that has not heard of it
+
+A cut-off site must keep serving reads and its own saves, and cannot know of a purge or a revocation elsewhere. Only a lease would stop it, and that ends reads in every partition. So the commands tell the truth instead.
+Every node is told at once, and confirms when a quorum of its own site has the record: one that knew it only in memory would forget it at a restart. The reply names the nodes that did not confirm, and the
+command exits with 4. A node that is down looks like one that is cut off, so it is named too. HTTP keeps 201 and 204, because programs of 49ab8a7 expect the latter during an outage.
+
+| caveat | change |
+|---|---|
+| Across a cut link, a node without the record asked the holders and answered 503. | A holder refuses a purged content, and the node passes on the 410. |
+| A save of a purged content was stored and pushed before its refusal. | A stated hash is checked first. Without one, the content is known only after its last byte; the insert then meets the tombstone. |
+| A workspace saved a copy of a purged file under a new key, since a refused base never failed a save. | It drops only the similar bases, and so the copy is refused by name. |
+| No purge could name the content of a failed save. | `purge PATH --hash`. Erasing all unnamed contents of a key was rejected: an acknowledged version of another site may name one. |
+| A starting node that reached no replica showed its status to a revoked token. | It answers 503. The other nodes still report it. |
+
 ## Races with inserts
 
 The first plan marked the content in memory, so that no new delta took it as a base, and then rebased. That needed hooks in base

@@ -305,7 +305,7 @@ Each of the first three had a test that failed before its fix.
 
 ## Left as it is
 
-All were found by reading, and none was reproduced.
+All were found by reading, and none was reproduced. The first four have since been fixed; see [backup.md](backup.md) and [purge.md](purge.md).
 
 - A backup still transfers a Save As whole, and encodes it locally. Its request can name a base only by a version.
 - A restore sends every content in the directory. After an interrupted run that includes contents whose versions are beyond the manifest. They become unnamed bytes, which

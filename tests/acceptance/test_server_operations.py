@@ -83,6 +83,23 @@ async def test_revoked_admin_is_refused_while_every_survivor_catches_up() -> Non
         await cluster.wait_until_ready([first, second])
 
 
+async def test_node_that_reaches_no_replica_shows_a_revoked_token_no_status() -> None:
+    async with open_dev(nodes=4) as cluster:
+        admin, statuses = cluster.nodes[0].client, []
+        token = (await run_cli(admin, "token", "create", "--user", "ada"))["token"]
+        await run_cli(admin, "token", "revoke", token)
+        await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.nodes)
+        # One of the four nodes is no replica of the revocations.
+        for node in cluster.sites[0]:
+            cluster.restart_nodes([node])
+            await wait_for_status(node.client, "/healthz", 503)
+            revoked = Client(cluster.session, node.client.url, token)
+            statuses.append((await revoked.send_once("GET", "/v1/status")).status)
+            cluster.kill_nodes([node])
+        assert 503 in statuses and set(statuses) <= {401, 503}
+
+
 async def test_blocked_node_serves_reads_by_version() -> None:
     async with open_dev(sites=3) as cluster:
         first, second, third = cluster.nodes

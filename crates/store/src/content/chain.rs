@@ -50,8 +50,9 @@ pub fn convert_input_error(error: DeltaError) -> StoreError {
     }
 }
 
-pub fn create_contention_error(key: StorageKey) -> StoreError {
-    let message = format!("storage_key={key} changed during each of {ATTEMPT_COUNT_MAX} attempts");
+/// An error can reach any user, so none names a storage key.
+pub fn create_contention_error() -> StoreError {
+    let message = format!("the stored chain changed during each of {ATTEMPT_COUNT_MAX} attempts");
     io::Error::other(message).into()
 }
 
@@ -152,14 +153,14 @@ impl ContentStore {
             match self.load_links(&mut chain).and_then(|()| operation(&chain)) {
                 Err(error) if is_damage(&error) => {
                     if self.record_damage(&chain.entries, chain.epoch)? {
-                        let message = format!("hash={hash} under storage_key={key}: {error}");
+                        let message = format!("hash={hash}: {error}");
                         return Err(StoreError::Corrupt(message));
                     }
                 }
                 result => return result,
             }
         }
-        Err(create_contention_error(key))
+        Err(create_contention_error())
     }
 
     /// Returns the chain of a content that can serve as a base, or `None` if it is absent or damaged.

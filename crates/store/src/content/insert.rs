@@ -81,7 +81,7 @@ impl ContentStore {
                 Err(error) => return Err(error),
             }
         }
-        Err(create_contention_error(request.key))
+        Err(create_contention_error())
     }
 
     /// Returns `None` if the store changed in a way that requires another attempt.

@@ -57,7 +57,7 @@ impl ContentStore {
                 }
             }
         }
-        Err(create_contention_error(key))
+        Err(create_contention_error())
     }
 
     /// Returns whether `purge_contents` has removed a content.
