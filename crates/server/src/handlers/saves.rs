@@ -21,7 +21,6 @@ use super::disclosure::Viewer;
 use crate::auth::Principal;
 use crate::http::*;
 use crate::service::Call;
-pub(super) use crate::uploads::prepare_spooling;
 use crate::uploads::receive_content;
 
 /// The start of the year 1. RFC 3339 has no negative year, and Python's `datetime` no year 0.
