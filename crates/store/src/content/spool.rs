@@ -54,8 +54,10 @@ impl SpoolFile {
             }
         }
         if length >= self.writeback_length + WRITEBACK_BYTES {
-            self.writer.flush_to_file()?.start_writeback(self.writeback_length..length);
-            self.writeback_length = length;
+            // Whole blocks, or the last page would be written twice.
+            let end = length - length % WRITEBACK_BYTES;
+            self.writer.flush_to_file()?.start_writeback(self.writeback_length..end);
+            self.writeback_length = end;
         }
         self.hasher.update(bytes);
         Ok(self.writer.write_all(bytes)?)
