@@ -117,6 +117,11 @@ fn commit_intentions(
             });
             marked.extend(merges.clone());
         })?;
+        // What a command writes is no merge by the user.
+        workspace.state.change_setting(&mut update, setting::SHOWN_TEXTS, |texts| {
+            let written = plan.writes.iter().filter(|write| write.value.is_some());
+            written.for_each(|write| _ = texts.remove(&write.key))
+        })?;
         workspace.files.clear_write_log();
     }
     workspace.state.commit_update(update)

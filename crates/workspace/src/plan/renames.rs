@@ -141,11 +141,22 @@ pub fn select_renames(selection: &Selection, renames: &[(String, String)]) -> Se
 
 /// Makes a new file that has the content of a deleted one a rename of it.
 pub fn detect_renames(prefix: &Prefix, unsaved: &mut [WorkingFile]) -> Result<()> {
-    let mut deleted = HashMap::new();
+    let (mut deleted, mut by_path) = (HashMap::new(), HashMap::new());
     for WorkingFile { file, .. } in unsaved.iter().filter(|unsaved| unsaved.local.is_none()) {
         let reference = prefix.create_reference(&file.path, file.base)?;
+        by_path.extend(
+            reference.clone().map(|reference| (reference.path.get_folded().to_owned(), reference)),
+        );
         let reference = reference.filter(|reference| reference.content.size > 0);
         deleted.extend(reference.map(|reference| (reference.content, reference)));
+    }
+    // A sync may have given the old path an equal version. Only the deletion's parent links a rename.
+    for source in unsaved.iter_mut().filter_map(|unsaved| unsaved.file.source.as_mut()) {
+        if let Some(parent) =
+            by_path.get(source.path.get_folded()).filter(|p| p.content == source.content)
+        {
+            *source = parent.clone();
+        }
     }
     for unsaved in unsaved.iter_mut().filter(|u| u.is_new() && u.file.source.is_none()) {
         let value = get_local_value(&unsaved.local);

@@ -10,7 +10,7 @@ use crate::plan::text::MergedText;
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::state::file::{Base, FileMode, FileState, FileValue, Head, HeadsByKey, is_conflict};
-use crate::state::pending::{MarkedMerge, PendingEntry};
+use crate::state::pending::{MarkedMerge, PendingEntry, ShownText};
 use crate::working_copy::LocalFile;
 
 /// Returns the head whose id starts with `id_prefix`, and the key of its file.
@@ -65,6 +65,26 @@ pub fn list_sides<'a>(origin: &'a Option<Head>, heads: &[&'a Head]) -> Vec<&'a H
 
 pub fn collect_head_ids(heads: &[Head]) -> BTreeSet<VersionId> {
     heads.iter().map(|head| head.base.id).collect()
+}
+
+/// Refuses a file that was already missing when an edit of it was shown, because its deletion is no
+/// decision against that edit.
+pub fn check_deletion(working: &WorkingFile, shown: Option<&ShownText>) -> Result<()> {
+    let WorkingFile { file, local, .. } = working;
+    let is_edit = |head: &Head| head.base.value != file.get_base_value();
+    let is_earlier = local.is_none()
+        && file.get_base_value().is_some()
+        && file.shown_heads.iter().all(|head| head.base.value.is_some())
+        && file.shown_heads.iter().any(is_edit)
+        && shown.is_none_or(|shown| shown.head_ids != collect_head_ids(&file.shown_heads));
+    match is_earlier {
+        false => Ok(()),
+        true => Err(Error::Workspace(format!(
+            "path={:?} was deleted here before its newer version was known; keep that with --take \
+             ID, or save the deletion and then resolve",
+            file.path
+        ))),
+    }
 }
 
 /// Returns whether `working` is a merge as it was written, all of whose lines are saved.

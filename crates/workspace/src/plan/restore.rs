@@ -57,7 +57,11 @@ pub type SavedValue = (VersionReference, FileValue);
 /// the next save makes that value the newest.
 pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> Write {
     let Some((version, value)) = saved else { return working.create_removal() };
-    let source = Some(version.clone()).filter(|_| Some(value) != working.file.get_base_value());
+    // An unsaved change of case stays unsaved work.
+    let is_respelled =
+        working.file.source.is_some() && !version.path.as_str().ends_with(&working.file.path);
+    let source = Some(version.clone())
+        .filter(|_| is_respelled || Some(value) != working.file.get_base_value());
     let target = FileState { source, is_removed: false, ..working.file.clone() };
     working.create_write_from(target, Some(value), WriteSource::Version(version.into()))
 }

@@ -104,7 +104,10 @@ impl MemoryFiles {
     }
 
     pub fn is_read_only(&self, path: &str) -> bool {
-        self.tree.lock().read_only_paths.iter().any(|other| other.eq_ignore_ascii_case(path))
+        let tree = self.tree.lock();
+        let mut locations =
+            tree.files.keys().filter(|location| location.eq_ignore_ascii_case(path));
+        locations.any(|location| tree.read_only_paths.contains(location))
     }
 
     /// Writes a file as an editor does.

@@ -156,3 +156,24 @@ async fn resolve_merges_after_a_killed_resolve_and_a_rename_away_and_back() {
         assert_eq!(read_head_texts(&model), expected, "action_count={action_count}");
     }
 }
+
+#[tokio::test]
+async fn resolve_merges_an_edit_that_was_under_another_name_when_the_head_was_shown() {
+    let mut model = create_model(3);
+    model.create_project().await;
+    model.has_faults = false;
+    let [ann, bob] = [0, 1].map(|index| model.users[index].clone());
+    for (user, (old, new)) in [(&ann, ("1", "one")), (&bob, ("6", "six"))] {
+        user.files.write_file(PATH, user.files.read_contents()[PATH].replace(old, new));
+    }
+    model.save_files(&ann, Selection::select_all(), false).await;
+    for [source, destination] in [[PATH, "xa.txt"], ["xa.txt", PATH]] {
+        let rename = bob.run_command(Fault::None, async |workspace, depot| {
+            commands::move_path(workspace, Some(depot), source, destination).await
+        });
+        rename.await.unwrap().unwrap();
+        model.sync_files(&bob, SyncOptions::default()).await;
+    }
+    resolve_file(&bob, None).await;
+    assert_eq!(read_head_texts(&model), ["a.txt\none\n2\n3\n4\n5\nsix\n"]);
+}

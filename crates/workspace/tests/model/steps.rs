@@ -55,6 +55,8 @@ impl Model {
         user.run_command(Fault::KillAfter(self.random.random_range(0..8)), async |_, _| Ok(()))
             .await;
         self.check_effect(user, &before, effect, fault);
+        let status = user.get_status();
+        self.record_conflicts(&[status.conflicts, status.outdated].concat());
         let after = user.files.read_folded_contents();
         let replaced =
             before.contents.into_iter().filter(|(key, text)| after.get(key) != Some(text));
@@ -115,6 +117,7 @@ impl Model {
         };
         if let Some(report) = self.run_command(user, description, sync).await {
             self.record_conflicts(&report.conflicts);
+            self.record_conflicts(&report.unsaved);
             self.check_sync(user, &options, &report);
         }
     }

@@ -82,12 +82,12 @@ pub fn record_aliases(
 
 /// Renames each alias to its recorded name, and removes those that are no longer needed.
 pub fn rename_aliases(
-    workspace: &Workspace,
+    workspace: &mut Workspace,
     update: &mut Update,
     applied: &mut Applied,
 ) -> Result<()> {
     let previous: Aliases = workspace.state.get_setting(setting::ALIASES)?.unwrap_or_default();
-    let (mut aliases, mut renamed) = (Aliases::new(), Vec::new());
+    let (mut aliases, mut planned) = (Aliases::new(), Vec::new());
     let mut locator = Locator::new(&*workspace.files);
     // Children come first, so that a rename invalidates no location that is still needed.
     for (key, alias) in previous.iter().rev() {
@@ -97,10 +97,20 @@ pub fn rename_aliases(
         let locations = find_locations(&mut locator, key);
         let is_alias = |location: &String| alias.as_ref().is_none_or(|a| a == get_name(location));
         if locations.iter().any(|l| get_name(l) != name) && locations.iter().any(is_alias) {
-            renamed.push((key, name, workspace.files.respell_entries(&locations, name)));
+            planned.push((key, name.to_owned(), locations));
         }
         aliases.extend((!is_only_name).then(|| (key.clone(), Some(name.into()))));
     }
+    // After a kill, a directory whose files disagree may have either name.
+    let mut intention = Update::default();
+    workspace.state.change_setting(&mut intention, setting::ALIASES, |recorded| {
+        let keys = planned.iter().map(|(key, ..)| *key).filter(|key| aliases.contains_key(*key));
+        recorded.extend(keys.map(|key| (key.clone(), None)))
+    })?;
+    workspace.state.commit_update(intention)?;
+    let renamed = Vec::from_iter(planned.iter().map(|(key, name, locations)| {
+        (*key, &**name, workspace.files.respell_entries(locations, name))
+    }));
     sync_ancestors(&*workspace.files, renamed.iter().map(|(key, ..)| key.as_str()))?;
     let mut locator = Locator::new(&*workspace.files);
     let written = applied.files.iter().filter(|_| !renamed.is_empty());
@@ -118,10 +128,7 @@ pub fn rename_aliases(
             applied.files.push(FileChange { path, kind, id: None, copied_from: None });
         }
     }
-    if aliases != previous {
-        update.put_setting(setting::ALIASES, &aliases);
-    }
-    Ok(())
+    workspace.state.change_setting(update, setting::ALIASES, |recorded| *recorded = aliases)
 }
 
 /// Records the selected changes of case that another program made, and returns their files.

@@ -61,8 +61,11 @@ pub fn record_shown_texts<'a>(
     }
     // Without a record, no edit counts as a merge.
     for WorkingFile { key, file, local } in observe_each(workspace, files).into_iter().flatten() {
-        let text = local.map_or(Ok(None), |local| read_local_text(workspace, &local));
-        let Ok(text) = text else { continue };
+        let text = local.as_ref().map_or(Ok(None), |local| read_local_text(workspace, local));
+        // A missing file may come back, with all its lines.
+        let Some(text) = text.ok().filter(|_| local.is_some() || !file.is_tracked()) else {
+            continue;
+        };
         let (head_ids, line_hashes) =
             (collect_head_ids(&file.shown_heads), hash_lines(&text.unwrap_or_default()));
         texts.insert(key, ShownText { head_ids, line_hashes });

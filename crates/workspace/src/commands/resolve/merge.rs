@@ -8,8 +8,8 @@ use crate::commands::observe::{list_undecided_paths, load_constraints, read_loca
 use crate::commands::resolve::ResolveOptions;
 use crate::commands::resolve::ancestors::{Ancestors, Text, read_text};
 use crate::plan::resolve::{
-    collect_head_ids, create_merge_write, find_decided_heads, find_origin, is_replaceable_merge,
-    list_mergeable_heads, list_sides,
+    check_deletion, collect_head_ids, create_merge_write, find_decided_heads, find_origin,
+    is_replaceable_merge, list_mergeable_heads, list_sides,
 };
 use crate::plan::text::{
     MergedText, has_conflict_markers, hash_lines, is_manual_merge, merge_modes, merge_texts,
@@ -139,6 +139,7 @@ pub async fn merge_files(
         list_undecided_paths(workspace, &files)?,
     );
     let shown_texts = workspace.state.get_or_default(setting::SHOWN_TEXTS)?;
+    files.iter().try_for_each(|working| check_deletion(working, shown_texts.get(&working.key)))?;
     for working in files.into_iter().filter(|working| !constraints.is_lockable(&working.key)) {
         let (path, is_undecided) =
             (working.file.path.clone(), undecided.contains(&working.file.path));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use deltastore_client::{Result, ignore_error};
-use deltastore_model::ErrorCode;
+use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::commit_files;
 use crate::commands::save::StalePolicy;
@@ -13,7 +13,7 @@ use crate::paths::list_directories;
 use crate::plan::WorkingFile;
 use crate::plan::resolve::find_decided_heads;
 use crate::remote::depot::Depot;
-use crate::remote::{CONCURRENT_REQUEST_COUNT, map_concurrently};
+use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
 use crate::report::{Conflict, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{FileState, Head, HeadsByKey, is_conflict};
@@ -138,6 +138,23 @@ async fn adopt_heads(
     }
     if !is_conflict(heads) && head.base.value.is_none() {
         (file.base, file.equal_heads) = (adopted.base, adopted.equal_heads);
+        // A file that returns to its path must not hide someone else's rename of it.
+        if let Some(source) = file.source.as_ref().filter(|_| heads.len() > 1) {
+            let (source_key, mut own) = (depot.prefix.find_key(&source.path), Vec::new());
+            for head in heads {
+                let new_path =
+                    limit_wait(depot.follow_deletion(key, head)).await.unwrap_or_default();
+                own.extend(
+                    new_path
+                        .is_none_or(|path| Some(fold_path(&path)) == source_key)
+                        .then_some(head.base),
+                );
+            }
+            if let [first, others @ ..] = &own[..] {
+                (file.base, file.equal_heads) =
+                    (Some(*first), others.iter().map(|base| base.id).collect());
+            }
+        }
     }
     Ok(file)
 }
