@@ -65,3 +65,8 @@ async def test_bisect_finds_the_planted_commit(tmp_path: Path) -> None:
         (workspace / "unsaved").write_text("work")
         assert b"unsaved changes" in (await asyncio.to_thread(run_script)).stderr
         assert (workspace / "unsaved").exists()
+        await run_cli(client, "sync", cwd=workspace)
+        (workspace / ".deltastoreignore").write_text("unsaved")
+        await run_cli(client, "save", "-m", "ignore", cwd=workspace)
+        assert b"--clean" in (await asyncio.to_thread(run_script)).stderr
+        assert (workspace / "unsaved").exists()
