@@ -11,5 +11,17 @@
 The changes of a branch were saved four at a time, so the last one sent was not always the last one numbered. It is now saved alone, after a
 request that numbers the others. That costs one more round of the depot log for each branch.
 
-The mark describes one change. A colleague's save between two parts of a large save is complete, and its tree has only the first part.
-Closing that needs the log to know open operations, which was not built.
+## A colleague's save between the parts
+
+Its tree has only the first part, but the mark described one change.
+
+| option | verdict |
+|---|---|
+| The client looks back through `changes` | Rejected. An hour is 180,000 changes at the design's rate, for each `sync --change`. |
+| A marker file that the first part adds and the last deletes | Rejected. Old clients would write it, it needs a right and an include of its own, and an abandoned one stays forever. |
+| Open operations in the depot's state | Rejected. Every numbered change would pay a lookup. |
+| An index of the marked numbers; a query finds where each operation ends | Chosen. A page costs one more index scan, which is usually empty. |
+
+The answer depends on the query's prefix, so a branch that is being made does not stop the farm of the main line. An operation ends with the next complete change of its
+author, whatever its message: a save that is run again with another message must end it too. So users who share a token end each other's operations. An abandoned one stops
+counting after an hour or 65,536 changes, or the farm would never build again; from then on its new files are an ordinary part of the tree.

@@ -159,3 +159,23 @@ fn undo_and_cherry_pick_apply_a_change_of_case() {
     assert_eq!(ann.take_snapshot(), original);
     assert_eq!(User::create_clone(&cluster, "a").take_snapshot(), original);
 }
+
+#[test]
+fn a_save_between_the_parts_of_another_is_incomplete_where_those_have_files() {
+    let (cluster, ann, _) = start_pair(&[("code/a", "1")]);
+    let ada = User::create_clone(&cluster, "a").use_token(&ann.create_token(&["--write=game/"]));
+    let save_part = |path: &str, key: &str| {
+        ann.run_json(&["put", "code/a", path, "--idempotency-key", key], 0);
+        ann.run_json(&["changes"], 0)
+    };
+    save_part("game/art/first", "incomplete:1");
+    ada.save_file("code/a", "2", 0);
+    let farm = User::new(&cluster, "b");
+    assert_eq!(farm.run_json(&["clone", "game", ".", "--change", "3"], 3)["incomplete_change"], 3);
+    User::new(&cluster, "b").run_json(&["clone", "game/code", ".", "--change", "3"], 0);
+    save_part("game/art/last", "2");
+    ada.save_file("code/a", "3", 0);
+    let changes = ada.run_json(&["changes"], 0)["changes"].clone();
+    let marks = changes.as_array().unwrap().iter().rev().map(|change| &change["is_incomplete"]);
+    assert!(marks.eq(&[false, true, true, false, false]), "{changes}");
+}

@@ -117,7 +117,8 @@ pub struct ChangeDocument {
     pub author: Arc<str>,
     pub message: Arc<str>,
     pub site: Name,
-    /// A later change completes the branch or the save that this one is a part of.
+    /// Under the queried prefix, its tree has only a part of a branch or of a save: of its own, or of
+    /// another user's whose latest part is at most an hour and 65,536 changes older.
     #[serde(default)]
     pub is_incomplete: bool,
 }

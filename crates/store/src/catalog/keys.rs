@@ -163,6 +163,11 @@ pub(super) fn create_number_key(depot: &str, number: ChangeNumber) -> IndexBytes
     concatenate(&[b"n", depot.as_bytes(), b"/", &encode_address(number)])
 }
 
+/// -> nothing, for each number whose change is marked as incomplete.
+pub(super) fn create_incomplete_key(depot: &str, number: ChangeNumber) -> IndexBytes {
+    concatenate(&[b"o", depot.as_bytes(), b"/", &encode_address(number)])
+}
+
 /// -> nothing. The number has the encoding of an address.
 pub(super) fn create_change_id_key(depot: &str, id: ChangeId, number: ChangeNumber) -> IndexBytes {
     let id_prefix = &id.0[..CHANGE_ID_PREFIX_BYTES];

@@ -55,6 +55,7 @@ pub(super) struct LocatedChange {
     pub first_path: FilePath,
     pub address: u64,
     last_version_address: u64,
+    is_incomplete: bool,
 }
 
 impl Transaction<'_> {
@@ -92,6 +93,9 @@ impl Transaction<'_> {
         self.batch.put_unordered(&change_key, &encode_value(&row.number));
         self.batch.put(&keys::create_number_key(depot, row.number), &row.encode_fields());
         self.batch.put(&keys::create_change_id_key(depot, change.id, row.number), &[]);
+        if change.is_incomplete {
+            self.batch.put(&keys::create_incomplete_key(depot, row.number), &[]);
+        }
         self.batch.delete(&keys::create_unnumbered_key(partition, change.address));
         Ok(true)
     }
@@ -114,7 +118,14 @@ impl Tables {
                 }
             };
             let first_path = self.require(first.entry.parse_path())?;
-            Ok(LocatedChange { id, first_path, address: first.address, last_version_address })
+            let is_incomplete = first.header.idempotency_key.marks_incomplete_change();
+            Ok(LocatedChange {
+                id,
+                first_path,
+                address: first.address,
+                last_version_address,
+                is_incomplete,
+            })
         })?;
         Ok(lookup.into_option())
     }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod comparison;
+mod operations;
 mod reader;
 
 pub use changes::{ChangeFilter, ChangePage, ChangeVersions};

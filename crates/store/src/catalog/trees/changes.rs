@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range, RangeInclusive};
+use std::slice::{from_mut, from_ref};
 
 use deltastore_model::api::{ChangeDocument, SharedFields, convert_time};
 use deltastore_model::{ChangeNumber, PathRange};
 use serde::{Deserialize, Serialize};
 
 use super::comparison::{PAGE_BYTES_TARGET, compute_encoded_size};
+use super::operations::Operations;
 use super::reader::{SCAN_COUNT, TreeHead};
 use crate::Result;
 use crate::catalog::Catalog;
@@ -60,6 +62,22 @@ impl Tables {
         let (number, id, time) = (row.number, first.header.id, convert_time(row.time_us));
         let is_incomplete = first.header.idempotency_key.marks_incomplete_change();
         Ok(ChangeDocument { number, id, time, author, message, site, is_incomplete })
+    }
+
+    /// Marks as incomplete those of `changes` whose trees have a part of an operation within `ranges`.
+    fn mark_interruptions(
+        &self,
+        depot: &str,
+        ranges: &[PathRange],
+        changes: &mut [ChangeDocument],
+    ) -> Result<()> {
+        let numbers = changes.iter().map(|change| change.number);
+        let Some((first, last)) = numbers.clone().min().zip(numbers.max()) else { return Ok(()) };
+        let mut operations = Operations::list(self, depot, ranges, first..last)?;
+        for change in changes.iter_mut().filter(|change| !change.is_incomplete) {
+            change.is_incomplete = operations.interrupts_operation(change.number)?;
+        }
+        Ok(())
     }
 }
 
@@ -178,6 +196,7 @@ impl Catalog {
             search.page.remaining = start..end;
         }
         search.fill_page()?;
+        tables.mark_interruptions(&filter.depot, &filter.ranges, &mut search.page.changes)?;
         Ok(search.page)
     }
 
@@ -196,9 +215,10 @@ impl Catalog {
             return Err(crate::StoreError::NotFound);
         }
         let row = tables.require_number_row(depot, number)?;
-        let (change, mut indexes) = tables.visit_version(row.change_address, |first| {
+        let (mut change, mut indexes) = tables.visit_version(row.change_address, |first| {
             Ok((tables.describe_change(&row, &first)?, tables.find_entry_indexes(&first, range)?))
         })?;
+        tables.mark_interruptions(depot, from_ref(range), from_mut(&mut change))?;
         indexes.start = indexes.start.max(first_index);
         let (change_id, mut versions, mut byte_count) = (change.id, Vec::new(), 0);
         while versions.len() < limit.max(1)
