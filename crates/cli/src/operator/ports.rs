@@ -9,7 +9,8 @@ use rand::seq::SliceRandom;
 use tokio::net::TcpSocket;
 
 /// Below the ephemeral ports, which an outgoing connection could take while the cluster is stopped.
-const PORTS: Range<u16> = 10_000..32_768;
+/// Browsers refuse port 10080 and some below it.
+const PORTS: Range<u16> = 10_100..32_768;
 
 /// Keeps ports from other development clusters, also while a node is down.
 ///
