@@ -19,7 +19,8 @@ The acceptor and the generation had one lock. Two are safe because of their orde
 generation, and a catch-up changes the generation and then reads the acceptor.
 
 A context struct with every component was rejected, because it would be `Node` again. The price of the explicit form is constructors
-with up to 13 arguments.
+with up to 13 arguments. They were first called from six structs, one for each layer; one table in `node/components.rs` now defines
+and constructs all components, in 230 fewer lines.
 
 ## Evidence that nothing changed
 

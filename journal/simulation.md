@@ -94,7 +94,7 @@ No bug was planted for `Heads`, `Deadline` or `Agreement`; `Agreement` caught ho
 | before holes 11 to 14 were fixed | 111,000 | 9: seven of convergence, and two requests that failed later than 10 s |
 | with the first of those fixes | 64,000 | 0 |
 | `2917547` | 102,000 (0 to 101,999) | 0 |
-| `8df75f9` | 24,000 | 10 requests that failed later than 10 s; see [review.md](review.md#second-review) |
+| `8df75f9` | 24,000 | 10 requests that failed later than 10 s; see [earlier-reviews.md](earlier-reviews.md#second-review) |
 | `14591cc` | 24,000 | 0 |
 | `7e9c25c` | 20,000 | 0 |
 | `b85e3a1` | 4,000 | 0 |

@@ -30,7 +30,7 @@ Both directions write down what they are about to do.
   a `save` of the same files, contents and message sends it again; any other looks it up in the log.
 
 At first, working files were not synced to disk: an fsync for each would dominate a clone, and the content is on the
-server. That was wrong, because the next `save` stores a truncated file as a version. See [review.md](review.md).
+server. That was wrong, because the next `save` stores a truncated file as a version. See [earlier-reviews.md](earlier-reviews.md).
 
 ## Timestamps
 
