@@ -51,16 +51,6 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
             )
         ],
     ),
-    "poll-the-highest-number": (
-        "Trees",
-        [
-            (
-                "cluster/src/depot_log/numbers.rs",
-                "if get_number(&lowest) ==",
-                "if true || get_number(&lowest) ==",
-            )
-        ],
-    ),
     "purge-without-rebasing": (
         "Convergence",
         [("store/src/content/purge.rs", "if dependants.is_empty() {", "if !ids.is_empty() {")],
@@ -483,6 +473,16 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     "pin-no-other-site": (
         ["full_replicas_that_each_lack_a_change_block_no_read"],
         [("cluster/src/catalog/snapshot.rs", "other.name != site.name", "other.name.is_empty()")],
+    ),
+    "poll-the-highest-number": (
+        ["site_whose_disks_fill_in_turn_still_serves_reads"],
+        [
+            (
+                "cluster/src/depot_log/numbers.rs",
+                "if get_number(&lowest) ==",
+                "if true || get_number(&lowest) ==",
+            )
+        ],
     ),
     "keep-blocked-on": (
         ["blocked_on_is_empty_during_the_transfer"],

@@ -90,6 +90,9 @@ fn site_whose_disks_fill_in_turn_still_serves_reads() {
             machine.disk.set_capacity(Some(0));
             // A log has room for some records in its padding.
             heads = save_generations(world, "a1", 1, 150, heads).await;
+            for reader in &machines {
+                world.sync_heads(reader, "depot/", None).await.unwrap();
+            }
         }
         for machine in &machines {
             world.list_files(machine, "depot/").await.unwrap();
