@@ -471,7 +471,7 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         [("cluster/src/membership/plan.rs", "=> return Ok(Some(finish_epoch(next))),", "=> {}")],
     ),
     "pin-no-other-site": (
-        ["full_replicas_that_each_lack_a_change_block_no_read"],
+        ["three_full_replicas_that_each_lack_a_change_block_no_read"],
         [("cluster/src/catalog/snapshot.rs", "other.name != site.name", "other.name.is_empty()")],
     ),
     "poll-the-highest-number": (

@@ -130,25 +130,33 @@ async fn fill_unequal_replicas(world: &World, absent_names: &[&'static str]) {
     absent_names.iter().for_each(|name| world.get_machine(name).disk.set_capacity(Some(0)));
 }
 
-#[test]
-fn full_replicas_that_each_lack_a_change_block_no_read() {
-    for absent_names in [&["c1", "c2"][..], &["c1", "c2", "c3"]] {
-        check_scenario(&[1, 1, 3], async |world| {
-            fill_unequal_replicas(world, absent_names).await;
-            // No full replica can store this one.
-            let path = save_large_change(world, "a1").await;
-            sleep_ms(10_000).await;
-            let machines = world.list_site_machines("c");
-            for machine in machines.iter().chain(&machines) {
-                let heads = world.read_heads(machine, &path).await.unwrap();
-                assert_eq!(heads.len(), absent_names.len() + 1);
-                world.read_log(machine, &path).await.unwrap();
-                let checkout = world.list_files(machine, "depot/").await.unwrap();
-                world.follow_feed(machine, checkout).await.unwrap();
-            }
-            machines.iter().for_each(|machine| machine.disk.set_capacity(None));
-        });
+async fn check_unequal_replicas(world: &World, absent_names: &[&'static str]) {
+    fill_unequal_replicas(world, absent_names).await;
+    // No full replica can store this one.
+    let path = save_large_change(world, "a1").await;
+    sleep_ms(10_000).await;
+    let machines = world.list_site_machines("c");
+    for machine in machines.iter().chain(&machines) {
+        assert_eq!(world.read_heads(machine, &path).await.unwrap().len(), absent_names.len() + 1);
+        world.read_log(machine, &path).await.unwrap();
+        let checkout = world.list_files(machine, "depot/").await.unwrap();
+        world.follow_feed(machine, checkout).await.unwrap();
     }
+    machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+}
+
+#[test]
+fn two_full_replicas_that_each_lack_a_change_block_no_read() {
+    check_scenario(&[1, 1, 3], async |world| check_unequal_replicas(world, &["c1", "c2"]).await);
+}
+
+#[test]
+fn three_full_replicas_that_each_lack_a_change_block_no_read() {
+    let report = run_scenario(0, &[1, 1, 3], async |world| {
+        world.wait_until_settled().await;
+        check_unequal_replicas(&world, &["c1", "c2", "c3"]).await;
+    });
+    assert_eq!(report.violation, None);
 }
 
 /// A purge drops the pushes that a node has received, which has the same effect as their loss.
