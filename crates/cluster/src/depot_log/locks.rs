@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use deltastore_model::{ErrorCode, Lock, LockOutcome, LockRequest, Name, Partition, Result};
-use deltastore_store::LockQuery;
+use deltastore_store::{Catalog, LockQuery};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -18,15 +18,17 @@ use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListLocks {
     partitions: Vec<Partition>,
-    /// Without one, the reply has only the lengths.
+    /// Without one, the reply has `pending_releases` instead of `locks`.
     query: Option<LockQuery>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ListedLocks {
     /// The length of the log of each partition that is ready.
     log_lengths: BTreeMap<Partition, u64>,
     locks: Vec<Lock>,
+    /// The replica with the longest log may lack the changes of these.
+    pending_releases: Vec<LockRequest>,
 }
 
 impl Request for ListLocks {
@@ -36,7 +38,16 @@ impl Request for ListLocks {
 
     async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<ListedLocks> {
         let (Self { partitions, query }, start_id) = (self, log.replica.get_start_id());
-        let mut listed = ListedLocks { log_lengths: BTreeMap::new(), locks: Vec::new() };
+        let mut listed = ListedLocks::default();
+        // A release that leaves this list before the next step lengthens the log.
+        if query.is_none() {
+            let partitions = partitions.clone();
+            let list = move |catalog: &Catalog| {
+                let lists = partitions.iter().map(|&index| catalog.list_pending_releases(index));
+                Ok(lists.collect::<std::result::Result<Vec<_>, _>>()?.concat())
+            };
+            listed.pending_releases = log.catalog.run_job(false, list).await?;
+        }
         for &partition in &partitions {
             if log.replica.check_ready(view, partition).is_ok() {
                 listed
@@ -138,11 +149,19 @@ impl DepotLog {
         let peers = view.get_peers(groups.keys());
         let replies = self.rpc.gather_replies(peers, get_lengths, is_sufficient).await;
         let groups = select_replicas(view, &partitions, &replies).ok_or(Failure::NotReady)?;
+        let releases = replies.iter().flat_map(|(_, reply)| &reply.pending_releases);
+        let releases = Vec::from_iter(releases.filter(|_| !query.lists_broken));
+        // A short page would end the listing.
+        let released_count: usize = releases.iter().map(|request| request.list_paths().len()).sum();
+        let query = LockQuery { limit: query.limit + released_count, ..query.clone() };
         let mut calls = Vec::new();
         for peer in view.get_peers(groups.keys()) {
             let (partitions, query) = (groups[&peer.name].clone(), Some(query.clone()));
             calls.push(self.rpc.call_peer(view, &peer, ListLocks { partitions, query }));
         }
-        Ok(try_join_all(calls).await?.into_iter().flat_map(|listed| listed.locks).collect())
+        let locks = try_join_all(calls).await?.into_iter().flat_map(|listed| listed.locks);
+        Ok(locks
+            .filter(|lock| !releases.iter().any(|request| lock.is_released_by(request)))
+            .collect())
     }
 }

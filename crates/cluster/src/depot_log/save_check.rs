@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use deltastore_model::{ChangeId, Lock, Partition, Result};
+use deltastore_model::limits::OUTCOME_LOCK_COUNT_MAX;
+use deltastore_model::{ChangeId, Lock, LockRequest, Partition, Result};
 use deltastore_store::{Catalog, LockCheck};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -25,6 +26,8 @@ pub(crate) struct BlockingLocks {
     log_length: u64,
     has_change: bool,
     locks: Vec<Lock>,
+    /// Empty without a `change_id`. The replica with the longest log may lack their changes.
+    pending_releases: Vec<LockRequest>,
 }
 
 impl Request for FindBlockingLocks {
@@ -38,12 +41,18 @@ impl Request for FindBlockingLocks {
     async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<BlockingLocks> {
         let Self { partition, check, change_id } = self;
         log.replica.check_ready(view, partition)?;
+        // A release that leaves this list before the next step lengthens the log.
+        let mut pending_releases = Vec::new();
+        if change_id.is_some() {
+            let list = move |catalog: &Catalog| catalog.list_pending_releases(partition);
+            pending_releases = log.catalog.run_job(false, list).await?;
+        }
         let log_length = log.replicator.get_log_head(partition)?.length;
         let is_short = check.files.len() <= SHORT_ENTRY_COUNT;
         let find = move |catalog: &Catalog| {
             let stamp = change_id.map(|id| catalog.get_stamp(id)).transpose()?.flatten();
             let locks = catalog.find_blocking_locks(&check)?;
-            Ok(BlockingLocks { log_length, has_change: stamp.is_some(), locks })
+            Ok(BlockingLocks { log_length, has_change: stamp.is_some(), locks, pending_releases })
         };
         log.catalog.run_job(is_short, find).await
     }
@@ -66,8 +75,17 @@ impl DepotLog {
         };
         let timeout = REQUEST_TIMEOUT + compute_transfer_timeout(request.get_work_bytes());
         let replies = retry_until(Instant::now() + timeout, confirm).await?;
-        let replies = replies.into_iter().map(|(_, reply)| reply);
+        let releases =
+            Vec::from_iter(replies.iter().flat_map(|(_, reply)| &reply.pending_releases));
+        let replies = replies.iter().map(|(_, reply)| reply);
         let reply = replies.max_by_key(|reply| (reply.has_change, reply.log_length));
-        Ok(reply.filter(|reply| !reply.has_change).map_or_else(Vec::new, |reply| reply.locks))
+        let mut locks = reply
+            .filter(|reply| !reply.has_change)
+            .map_or_else(Vec::new, |reply| reply.locks.clone());
+        // A full list may omit a lock that is held.
+        if locks.len() < OUTCOME_LOCK_COUNT_MAX {
+            locks.retain(|lock| !releases.iter().any(|request| lock.is_released_by(request)));
+        }
+        Ok(locks)
     }
 }

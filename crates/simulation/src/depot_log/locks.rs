@@ -24,7 +24,9 @@ struct RequestState {
     is_released: bool,
     /// The change that its release named.
     saved_change: Option<ChangeId>,
-    /// The sites that have granted or listed it.
+    /// A site may grant a lock that its replicas cannot store, or list one that a single replica has.
+    granting_sites: BTreeSet<Name>,
+    /// Those of `granting_sites` that have listed it.
     informed_sites: BTreeSet<Name>,
     /// The paths whose locks a save may have ended, and the sites that have acknowledged that save.
     saved_paths: Vec<FilePath>,
@@ -88,6 +90,7 @@ impl LockHistory {
             may_be_broken,
             is_released: false,
             saved_change: None,
+            granting_sites: BTreeSet::new(),
             informed_sites: BTreeSet::new(),
             saved_paths: Vec::new(),
             saving_sites: BTreeSet::new(),
@@ -95,8 +98,10 @@ impl LockHistory {
         self.0.insert(request.id, state);
     }
 
-    fn record_informed_site(&mut self, grant: LockRequestId, site: &Name) {
-        self.0.entry(grant).and_modify(|state| _ = state.informed_sites.insert(site.clone()));
+    fn record_listing(&mut self, grant: LockRequestId, site: &Name) {
+        if let Some(state) = self.0.get_mut(&grant) {
+            state.informed_sites.extend(state.granting_sites.get(site).cloned());
+        }
     }
 
     /// Records that a save with `releases` is about to be sent.
@@ -239,8 +244,7 @@ impl History {
             Ok(_) => {
                 let is_violated = (knowledge.held.iter())
                     .any(|(path, grant)| history.0[grant].is_held() && is_conflict(path, *grant));
-                // A power cut may take the end of a site's log.
-                (is_violated && is_only_attempt && self.are_records_stable)
+                (is_violated && is_only_attempt)
                     .then_some("was saved over a lock that its site knew")
             }
             Err(_) if is_holder => Some("was refused to the holder of the lock"),
@@ -276,7 +280,10 @@ impl World {
         let (outcome, log) = (result?, &mut self.history.lock().log);
         count_event("lock requests decided");
         let claim = log.locks.record_outcome(request, &outcome);
-        log.locks.record_informed_site(request.id, &machine.site);
+        log.locks
+            .0
+            .entry(request.id)
+            .and_modify(|state| _ = state.granting_sites.insert(machine.site.clone()));
         log.get_depot(request.validate()?).claims.extend(claim);
         Ok(outcome)
     }
@@ -298,9 +305,7 @@ impl World {
         let result = machine.send_request(("locks", 0), request).await;
         check_error(&result, &[]);
         let (locks, history) = (result?, &mut self.history.lock());
-        locks
-            .iter()
-            .for_each(|lock| history.log.locks.record_informed_site(lock.grant, &machine.site));
+        locks.iter().for_each(|lock| history.log.locks.record_listing(lock.grant, &machine.site));
         if let Some(lock) = locks.iter().find(|lock| !history.log.locks.was_requested(lock)) {
             report_violation(Checker::Locks, format!("{lock:?} was never granted"));
         }

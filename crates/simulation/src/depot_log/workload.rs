@@ -103,6 +103,9 @@ impl LogClient {
         else {
             return;
         };
+        if draw_bool(0.7) {
+            drop(self.client.world.list_locks(&self.client.draw_machine(), prefix, false).await);
+        }
         sleep(draw_ms(0..draw_item(&[10, 2000]))).await;
         if draw_bool(0.2) {
             // The holder moves to a site that may not know the grant yet.

@@ -11,10 +11,10 @@ use deltastore_model::{
 };
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
-    CAST_LOG_VOTE, FETCH_CHANGES, FETCH_LOG_ENTRIES, LEARN_LOG, REPLICATE, SUBMIT_COMMAND,
+    CAST_LOG_VOTE, COMMIT, FETCH_CHANGES, FETCH_LOG_ENTRIES, LEARN_LOG, REPLICATE, SUBMIT_COMMAND,
 };
 use deltastore_simulation::{
-    Block, IntentEntry, IntentOptions, World, get_elapsed_time, get_true_time_us,
+    Block, IntentEntry, IntentOptions, Saver, World, get_elapsed_time, get_true_time_us,
 };
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -459,4 +459,53 @@ fn imported_history_keeps_its_times_except_one_in_the_future() {
         let second = find_number(world, "a1", NumberQuery::Time(3 * DAY_US)).await;
         assert_eq!((second.number, second.time_us), (2, 2 * DAY_US));
     });
+}
+
+/// Saves the file through `node`, unforced, as the owner of `request`.
+async fn save_as_owner(
+    world: &World,
+    node: &str,
+    request: &LockRequest,
+    releases: bool,
+) -> Result<Version> {
+    let (owner, grant) = (request.owner.clone(), releases.then_some(request.id));
+    let options =
+        IntentOptions { saver: Some(Saver { owner, grant, releases }), ..Default::default() };
+    let content = Some(draw_bytes(50).into());
+    let entry = IntentEntry { path: get_path(), parents: Vec::new(), content, copied_from: None };
+    attempt_save(world, node, &world.create_intent_with(vec![entry], options)).await
+}
+
+#[test]
+fn replica_that_missed_a_grant_or_a_releasing_save_misleads_no_request() {
+    for index in 0..3 {
+        check_scenario(&[3, 1], async |world| {
+            let machines = world.list_site_machines("a");
+            let (holder, other) = (create_acquire(1, "ann"), create_acquire(2, "bob"));
+            let origin = &machines[(index + 1) % 3].name;
+            let block_requests = |kinds: &'static [u8]| {
+                let name = machines[index].name.clone();
+                world.block_messages(move |message| {
+                    kinds.contains(&message.request_kind) && message.receiver.name == name
+                })
+            };
+            let no_log = block_requests(&[LEARN_LOG, CAST_LOG_VOTE, FETCH_LOG_ENTRIES]);
+            decide_request(world, origin, &holder).await;
+            for machine in &machines {
+                assert_eq!(world.list_locks(machine, "depot/", false).await.unwrap().len(), 1);
+                let refusal = save_as_owner(world, &machine.name, &other, false).await;
+                assert_eq!(refusal.unwrap_err().code, ErrorCode::Locked);
+            }
+            drop(no_log);
+            sleep_ms(10_000).await;
+
+            let _no_numbers = world.block_messages(|message| message.request_kind == CAST_LOG_VOTE);
+            let _no_changes = block_requests(&[COMMIT, FETCH_CHANGES]);
+            save_as_owner(world, origin, &holder, true).await.unwrap();
+            for machine in &machines {
+                assert_eq!(world.list_locks(machine, "depot/", false).await.unwrap(), []);
+            }
+            save_as_owner(world, origin, &other, false).await.unwrap();
+        });
+    }
 }

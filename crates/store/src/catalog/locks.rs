@@ -148,19 +148,7 @@ impl PendingReleases {
         let partition = catalog.get_partition(lock.path.get_depot());
         let releases = match self.0.entry(partition) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let mut releases = Vec::new();
-                for address in
-                    catalog.tables.list_unnumbered(partition, PENDING_CHANGE_COUNT_MAX)?
-                {
-                    releases.extend(catalog.tables.visit_version(address, |version| {
-                        Ok(catalog
-                            .read_release(&version)?
-                            .map(|request| (version.header.id, request)))
-                    })?);
-                }
-                entry.insert(releases)
-            }
+            Entry::Vacant(entry) => entry.insert(catalog.read_pending_releases(partition)?),
         };
         Ok(releases.iter().find(|(_, request)| lock.is_released_by(request)).map(|(id, _)| *id))
     }
@@ -181,6 +169,22 @@ impl Catalog {
         let record =
             version.header.has_releases().then(|| self.read_change(version)).transpose()?;
         Ok(record.map(|record| LockRequest::from_releases(&record.change)))
+    }
+
+    fn read_pending_releases(&self, partition: Partition) -> Result<Vec<(ChangeId, LockRequest)>> {
+        let mut releases = Vec::new();
+        for address in self.tables.list_unnumbered(partition, PENDING_CHANGE_COUNT_MAX)? {
+            releases.extend(self.tables.visit_version(address, |version| {
+                Ok(self.read_release(&version)?.map(|request| (version.header.id, request)))
+            })?);
+        }
+        Ok(releases)
+    }
+
+    /// Returns the releases of the stored changes of `partition` that await their numbers.
+    pub fn list_pending_releases(&self, partition: Partition) -> Result<Vec<LockRequest>> {
+        let _session = self.enter_session()?;
+        Ok(self.read_pending_releases(partition)?.into_iter().map(|(_, request)| request).collect())
     }
 
     /// Returns the request that must follow the number of the change `id`. It leaves out broken
