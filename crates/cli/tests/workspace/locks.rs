@@ -99,7 +99,7 @@ fn a_lock_after_a_lost_reply_leaves_the_outcome_unknown_and_is_not_overridden() 
             if fails { Verdict::DropReply } else { Verdict::Forward }
         });
         assert!(ada.use_proxy(&proxy).run_text(arguments, 4).contains("locked by admin"));
-        ada.run_text(arguments, if arguments[0] == "put" { 4 } else { 3 });
+        assert!(ada.run_text(arguments, 4).contains("locked by admin"));
     }
     assert_eq!(ann.get_log("notes").len(), 1);
     ada.run_json(&["save", "-m", "edit", "--force"], 0);

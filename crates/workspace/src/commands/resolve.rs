@@ -85,7 +85,7 @@ async fn resolve_path(
         workspace,
         depot,
         &selection.add_keys(destination.clone()),
-        &options.message,
+        (&options.message, options.is_forced),
         report,
     )
     .await?;

@@ -198,7 +198,8 @@ async fn save_selection(
     report: &mut SaveReport,
 ) -> Result<Option<LockListing>> {
     check_message(&options.message)?;
-    settle_pending_save(workspace, depot, selection, &options.message, report).await?;
+    settle_pending_save(workspace, depot, selection, (&options.message, options.is_forced), report)
+        .await?;
     let mut rights = None;
     loop {
         let unsaved =

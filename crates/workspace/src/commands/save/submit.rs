@@ -144,7 +144,7 @@ pub async fn settle_pending_save(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
-    message: &str,
+    (message, is_forced): (&str, bool),
     report: &mut SaveReport,
 ) -> Result<()> {
     let Some(mut save) = workspace.state.get_setting(setting::PENDING_SAVE)? else { return Ok(()) };
@@ -157,18 +157,26 @@ pub async fn settle_pending_save(
         is_repeated &= local.as_ref().is_ok_and(|local| get_local_value(local) == entry.value);
         entry.local = local.ok().flatten();
     }
+    let mut refusal = None;
     if is_repeated {
+        let mut update = Update::default();
+        workspace
+            .state
+            .change_setting(&mut update, setting::PENDING_FORCE, |forced| *forced |= is_forced)?;
+        workspace.state.commit_update(update)?;
         match send_change(workspace, depot, &save).await {
             Ok(versions) => {
                 return complete_save(workspace, depot, save, versions, report).await;
             }
             Err(error) if error.is_transient() => return Err(report_unknown_outcome(&error)),
-            Err(_) => {}
+            Err(error) => refusal = Some(error).filter(|e| e.get_code() == Some(ErrorCode::Locked)),
         }
     }
     match find_saved_versions(workspace, depot, &save).await {
         Ok(Some(versions)) => complete_save(workspace, depot, save, versions, report).await,
         Ok(None) => {
+            // The first attempt may have passed the check of the locks, and may still be stored.
+            refusal.map_or(Ok(()), |error| Err(report_unknown_outcome(&error)))?;
             renew_ending_locks(workspace, depot, |_| !save.keeps_open).await?;
             discard_pending_save(workspace)
         }
