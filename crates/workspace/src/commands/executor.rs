@@ -89,6 +89,25 @@ fn list_marked_merges(state: &State, plan: &Plan) -> Result<HashMap<String, Mark
     Ok(plan.writes.iter().filter_map(describe_write).collect())
 }
 
+/// Makes the next sync read the heads of the files that may end up with another spelling than their
+/// parents', which the state does not keep beside that of a rename.
+fn record_replaced_spellings(workspace: &mut Workspace, plan: &Plan) -> Result<()> {
+    let (mut keys, mut update) = (Vec::new(), Update::default());
+    for Write { key, file, source, .. } in &plan.writes {
+        let is_renamed =
+            file.source.as_ref().is_some_and(|s| !s.path.as_str().ends_with(&file.path));
+        let is_transfer = matches!(source, WriteSource::Move | WriteSource::Copy(_));
+        if file.get_base_value().is_some() && (is_renamed || is_transfer) {
+            let is_respelled = workspace.state.find_tracked_path(key)? != Some(&file.path);
+            keys.extend((is_renamed || is_respelled).then(|| key.clone()));
+        }
+    }
+    if !keys.is_empty() {
+        workspace.state.record_moved_keys(&mut update, keys)?;
+    }
+    workspace.state.commit_update(update)
+}
+
 /// Commits `plan.update`, and what `recover_writes` needs to know of the writes.
 fn commit_intentions(
     workspace: &mut Workspace,
@@ -120,7 +139,8 @@ fn commit_intentions(
         // What a command writes is no merge by the user.
         workspace.state.change_setting(&mut update, setting::SHOWN_TEXTS, |texts| {
             let written = plan.writes.iter().filter(|write| write.value.is_some());
-            written.for_each(|write| _ = texts.remove(&write.key))
+            let moved = plan.list_renames().map(|(old, _)| old);
+            written.chain(moved).for_each(|write| _ = texts.remove(&write.key))
         })?;
         workspace.files.clear_write_log();
     }
@@ -136,6 +156,7 @@ pub async fn execute_plan(
 ) -> Result<Applied> {
     pair_renames(&mut plan, true);
     let merges = list_marked_merges(&workspace.state, &plan)?;
+    record_replaced_spellings(workspace, &plan)?;
     commit_intentions(workspace, &mut plan, &merges)?;
     let (mut update, mut applied, mut absent_keys) =
         (Update::default(), Applied::default(), HashSet::new());

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use deltastore_client::{Error, Result};
-use deltastore_model::fold_path;
+use deltastore_client::{Error, Lock, Result};
+use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::edit::set_marks;
 use crate::commands::executor::permissions::update_permissions;
@@ -20,7 +20,9 @@ use crate::plan::constraints::{PathsByKey, check_included};
 use crate::remote::depot::Depot;
 use crate::remote::locks::end_locks;
 use crate::remote::map_concurrently;
-use crate::report::{ChangeKind, Failure, LockReport, Rename};
+use crate::report::{
+    ChangeKind, Difference, DifferenceKind, Failure, LockReport, Rename, SyncReport,
+};
 use crate::selection::Selection;
 use crate::state::file::has_content;
 use crate::state::setting;
@@ -101,6 +103,18 @@ async fn advance_to_grant(
         .filter(|file| file.kind != ChangeKind::Added && !file.path.ends_with('/'));
     report.updated = replaced.map(|file| file.path.clone()).collect();
     report.outdated = list_outdated_paths(&workspace.state, depot, files, &granted).await?;
+    let is_ahead = |difference: &Difference| difference.kind == DifferenceKind::Ahead;
+    let SyncReport { conflicts, unsaved, open, differences, failures, .. } = &report.sync;
+    let has_cause =
+        !(conflicts.is_empty() && unsaved.is_empty() && open.is_empty() && failures.is_empty())
+            || !differences.iter().all(is_ahead);
+    if let Some(path) = report.outdated.first().filter(|_| !has_cause) {
+        let message = format!(
+            "nothing was locked, because this site has not received the last save of path={path:?}; \
+             try again later, or use another site"
+        );
+        return Err(ErrorCode::Unavailable.with_message(message).into());
+    }
     Ok(())
 }
 
@@ -175,7 +189,10 @@ pub async fn unlock_paths(
     let keys = Vec::from_iter(locks.held.keys().filter(|key| selection.contains(key)).cloned());
     let listed = Vec::from_iter(others.iter().map(|lock| workspace.prefix.get_key(&lock.path)));
     check_matched(workspace, &selection, keys.iter().chain(&listed).chain(requested.keys()))?;
-    others.retain(|lock| is_forced || !lock.shared);
+    // The other path of a rename stands only for this workspace's own lock.
+    let named = Selection::new(paths);
+    let is_named = |lock: &Lock| named.contains(&workspace.prefix.get_key(&lock.path));
+    others.retain(|lock| if is_forced { is_named(lock) } else { !lock.shared });
     if !is_forced {
         if let Some(key) =
             list_unsaved_keys(workspace, &selection)?.iter().find(|key| locks.holds_exclusive(key))

@@ -98,6 +98,9 @@ pub fn create_merge_write(working: WorkingFile, text: MergedText, mode: FileMode
     // A merge may undo a change on purpose, which `save` must not take for a stale edit.
     let target =
         FileState { source: None, ..working.file.clone() }.succeed_state(&working.file, true);
+    // A file without a parent would become a new one if it were renamed before it is saved.
+    let target =
+        FileState { base: target.base.or(text.heads.first().map(|head| head.base)), ..target };
     let value = FileValue::from_bytes(&text.bytes, mode);
     working.create_write_from(target, Some(value), WriteSource::Text(text))
 }

@@ -195,6 +195,10 @@ impl SyncPlanner<'_> {
             action @ (Action::Write | Action::Adopt) => action,
             _ if self.is_exact && value == advance.target.get_base_value() => Action::Adopt,
             _ if self.is_exact => Action::Write,
+            // The new version may be a rename back to this path, which the deletion would undo.
+            Action::Rebase if value.is_none() && !self.renamed_keys.contains(advance.key) => {
+                Action::KeepUnsaved
+            }
             action => action,
         };
         if action == Action::Write && is_busy { Action::KeepBusy } else { action }

@@ -208,7 +208,8 @@ impl Model {
             store.read_tree(user.prefix, number).into_iter().filter_map(convert).collect()
         };
         let mut expected: Contents = match &options.target {
-            SyncTarget::Heads => read_tree(store.get_last_number()),
+            // A late save may have arrived after the sync read the heads.
+            SyncTarget::Heads if !store.delays_saves => read_tree(store.get_last_number()),
             SyncTarget::Tag(name) => {
                 let index = name.parse::<usize>().unwrap();
                 assert!(!store.tags[index].tag.is_partial || !status.included.is_empty());

@@ -34,6 +34,12 @@ impl<'a> Ancestors<'a> {
         Ok(Self { depot, history: depot.fetch_history(keys.collect()).await? })
     }
 
+    /// Returns whether each of `ids` is the first version of a file that was not copied.
+    pub fn are_unrelated(&self, ids: &[VersionId]) -> bool {
+        let mut versions = self.history.iter().filter(|version| ids.contains(&version.id));
+        versions.all(|version| version.parents.is_empty() && version.copied_from.is_none())
+    }
+
     /// Returns the base for merging `theirs` into the merge of `ours`, if they have common ancestors.
     /// Several are merged with each other first. If they overlap, or one is purged or not text, the
     /// base is empty, so that every difference is an overlap.

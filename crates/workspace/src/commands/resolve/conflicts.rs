@@ -9,7 +9,7 @@ use crate::commands::observe::{observe_each, read_local_text};
 use crate::plan::WorkingFile;
 use crate::plan::collision::{find_collisions, report_collisions};
 use crate::plan::resolve::collect_head_ids;
-use crate::plan::text::hash_lines;
+use crate::plan::text::{has_conflict_markers, hash_lines};
 use crate::remote::depot::Depot;
 use crate::remote::{limit_wait, map_concurrently};
 use crate::report::Conflict;
@@ -66,6 +66,10 @@ pub fn record_shown_texts<'a>(
         let Some(text) = text.ok().filter(|_| local.is_some() || !file.is_tracked()) else {
             continue;
         };
+        // Removing the markers of an earlier merge is no merge of these heads.
+        if text.as_deref().is_some_and(has_conflict_markers) {
+            continue;
+        }
         let (head_ids, line_hashes) =
             (collect_head_ids(&file.shown_heads), hash_lines(&text.unwrap_or_default()));
         texts.insert(key, ShownText { head_ids, line_hashes });

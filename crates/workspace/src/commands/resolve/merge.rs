@@ -56,7 +56,7 @@ fn merge_all((bytes, mode): Text, others: Vec<[Text; 2]>) -> MergedHeads {
     merged
 }
 
-/// Merges `heads` of `key`. Returns `None` unless they are text with a common ancestor.
+/// Merges `heads` of `key`. Returns `None` unless they are text, and one has a history.
 pub async fn merge_heads(
     depot: &Depot<'_>,
     key: &str,
@@ -70,7 +70,7 @@ pub async fn merge_heads(
     for index in 1..ids.len() {
         bases.push(ancestors.read_base(&ids[..index], ids[index]).await?);
     }
-    if bases.iter().all(Option::is_none) {
+    if bases.is_empty() || ancestors.are_unrelated(&ids) {
         return Ok(None);
     }
     let mut others = Vec::new();
