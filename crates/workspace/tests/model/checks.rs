@@ -34,8 +34,8 @@ pub enum Effect {
 pub struct Snapshot {
     pub contents: Contents,
     unsaved_paths: BTreeSet<String>,
-    /// Whether a save may arrive after later edits, which are then changes to its versions.
-    awaits_late_save: bool,
+    /// The paths of a save that may arrive after later edits, which are then changes to its versions.
+    late_paths: BTreeSet<String>,
 }
 
 pub fn get_identity(path: &str) -> &'static str {
@@ -55,10 +55,16 @@ fn sort_texts(contents: &Contents) -> Vec<&String> {
 impl Model {
     pub fn take_snapshot(&self, user: &User) -> Snapshot {
         let status = user.get_status();
-        let awaits_late_save = status.pending_save.is_some() && self.store.borrow().delays_saves;
+        let store = self.store.borrow();
+        let delayed = store.late_paths.get(user.name).filter(|_| status.pending_save.is_some());
+        let late_paths = delayed
+            .into_iter()
+            .flatten()
+            .map(|path| path[user.prefix.len()..].to_owned())
+            .collect();
         let paths = status.files.into_iter().map(|file| file.path.to_lowercase());
         let unsaved_paths = paths.filter(|path| !path.ends_with(DIRECTORY_MARKER)).collect();
-        Snapshot { contents: user.files.read_folded_contents(), unsaved_paths, awaits_late_save }
+        Snapshot { contents: user.files.read_folded_contents(), unsaved_paths, late_paths }
     }
 
     fn is_stored(&self, text: &str) -> bool {
@@ -78,9 +84,9 @@ impl Model {
         if effect == Effect::KeepsFiles {
             assert_eq!(sort_texts(&after.contents), sort_texts(&before.contents));
         }
-        if matches!(effect, Effect::Syncs | Effect::Reverts) && !before.awaits_late_save {
+        if matches!(effect, Effect::Syncs | Effect::Reverts) {
             assert!(
-                after.unsaved_paths.is_subset(&before.unsaved_paths),
+                after.unsaved_paths.is_subset(&(&before.unsaved_paths | &before.late_paths)),
                 "{:?} are unsaved",
                 after.unsaved_paths
             );
@@ -293,8 +299,9 @@ impl Model {
         if self.is_lossless {
             for identity in IDENTITIES {
                 let name_count = contents.keys().filter(|path| path.ends_with(identity)).count();
+                let may_fork = !is_lockable(identity) && self.shown_renames.contains(identity);
                 assert!(
-                    name_count == 1 || (name_count > 1 && self.shown_renames.contains(identity)),
+                    name_count == 1 || (name_count > 1 && may_fork),
                     "{identity} has {name_count} names"
                 );
             }

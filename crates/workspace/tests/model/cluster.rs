@@ -32,6 +32,8 @@ pub struct Store {
     /// Whether the request of a killed save still arrives, just after the next one.
     pub delays_saves: bool,
     pub late_save: Option<LateSave>,
+    /// By user, the folded paths of the last delayed save.
+    pub late_paths: HashMap<String, Vec<String>>,
     /// By idempotency key.
     grants: HashMap<String, GrantReply>,
 }
@@ -460,11 +462,13 @@ impl Cluster for MemoryCluster<'_> {
     ) -> Result<Vec<SavedVersion>> {
         assert!(!options.is_forced, "no user forces a save, and no outcome is unknown");
         let (user, releases) = (self.user.to_owned(), options.releases.clone());
+        let paths = Vec::from_iter(request.entries.iter().map(|e| e.path.get_folded().to_owned()));
         let mut save = Some(move |store: &mut Store| store.apply_save(&user, request, &releases));
         let result = self.change_store(|store| save.take().unwrap()(store));
         let mut store = self.store.borrow_mut();
         if let Some(save) = save.filter(|_| store.delays_saves) {
             store.late_save = Some(Box::new(|store| drop(save(store))));
+            store.late_paths.insert(self.user.into(), paths);
         }
         result
     }
