@@ -152,8 +152,19 @@ fn commit_intentions(
 pub async fn execute_plan(
     workspace: &mut Workspace,
     depot: Option<&Depot<'_>>,
-    mut plan: Plan,
+    plan: Plan,
 ) -> Result<Applied> {
+    let (applied, update) = apply_plan(workspace, depot, plan).await?;
+    workspace.state.commit_update(update).map(|()| applied)
+}
+
+/// Like `execute_plan`, but returns the update that ends the pending writes. The caller adds its own
+/// records and commits it before it changes a working file, which saves one sync of the state.
+pub async fn apply_plan(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    mut plan: Plan,
+) -> Result<(Applied, Update)> {
     pair_renames(&mut plan, true);
     let merges = list_marked_merges(&workspace.state, &plan)?;
     record_replaced_spellings(workspace, &plan)?;
@@ -185,7 +196,7 @@ pub async fn execute_plan(
             };
         }
     })?;
-    finish_writes(workspace, update, &absent_keys, &mut applied).map(|()| applied)
+    finish_writes(workspace, &mut update, &absent_keys, &mut applied).map(|()| (applied, update))
 }
 
 /// Applies a plan that makes unsaved work, under the locks that it needs. A lock that another holder
@@ -218,22 +229,22 @@ pub async fn execute_edit(
     result.map(|Applied { files, failures, .. }| EditReport { files, failures, updated, locks })
 }
 
-/// Brings the directories and the spellings to the committed state, and ends the pending writes
-/// together with `update`.
+/// Brings the directories and the spellings to the committed state, and adds the end of the pending
+/// writes to `update`.
 pub fn finish_writes(
     workspace: &mut Workspace,
-    mut update: Update,
+    update: &mut Update,
     absent_keys: &HashSet<&str>,
     applied: &mut Applied,
 ) -> Result<()> {
-    prune_directories(workspace, absent_keys, &mut update)?;
-    rename_aliases(workspace, &mut update, applied)?;
+    prune_directories(workspace, absent_keys, update)?;
+    rename_aliases(workspace, update, applied)?;
     if workspace.state.has_setting(setting::PENDING_WRITES) {
         update.remove_setting(setting::PENDING_WRITES);
         update.remove_setting(setting::PENDING_RENAMES);
         workspace.files.clear_write_log();
     }
-    workspace.state.commit_update(update)
+    Ok(())
 }
 
 /// Gives `files` other versions or shown heads, without touching their working files.

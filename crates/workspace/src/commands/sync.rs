@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use deltastore_client::{Error, Result};
 
-use crate::commands::executor::execute_plan;
+use crate::commands::executor::apply_plan;
 use crate::commands::held_locks::{prefetch_locks, settle_listed_locks};
 use crate::commands::observe::{find_unmatched_paths, find_unsaved_renames};
 use crate::commands::resolve::conflicts::{find_moves, record_shown_texts};
@@ -227,8 +227,8 @@ async fn apply_target(
         plan.update.put_setting(setting::INCLUDED, included);
     }
     record_start(workspace, &mut plan.update, scope, &target)?;
-    let applied = execute_plan(workspace, Some(depot), plan).await?;
-    record_end(workspace, scope, &target, is_behind)?;
+    let (applied, update) = apply_plan(workspace, Some(depot), plan).await?;
+    record_end(workspace, update, scope, &target, is_behind)?;
     report_collisions(&workspace.state, &collisions, &target.heads, &mut report.conflicts)?;
     (report.files, report.incomplete_change) = (applied.files, target.incomplete_change);
     report.failures.extend(applied.failures);
@@ -260,11 +260,12 @@ fn record_start(
 
 fn record_end(
     workspace: &mut Workspace,
+    mut update: Update,
     scope: &Scope<'_>,
     target: &Target,
     is_behind: bool,
 ) -> Result<()> {
-    let (mut update, numbering) = (Update::default(), &target.numbering);
+    let numbering = &target.numbering;
     if target.pin.is_none() {
         workspace.state.change_setting(&mut update, setting::PINS, |pins| {
             pins.set_pin(scope.selection, None)

@@ -118,5 +118,6 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
         marked.iter_mut().for_each(|(key, merge)| merge.is_written |= written.contains_key(key));
     })?;
     // An alias that cannot be renamed stays, and the next sync reports it.
-    finish_writes(workspace, update, &absent_keys, &mut Applied::default())
+    finish_writes(workspace, &mut update, &absent_keys, &mut Applied::default())?;
+    workspace.state.commit_update(update)
 }
