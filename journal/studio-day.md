@@ -50,14 +50,13 @@ before their farm's deltas were applied, and in the second one did. The power lo
    saves were, for longer than the 15 s that they retried. Users, replication and repair now have their own queues, and a client retries an overload
    eight times as long. Both changes went in together, so neither has a figure of its own, and one run without a failure is weak evidence.
    Last-in-first-out order was considered: it would starve a large change under a lasting overload.
+4. **The release of a lock**, two more WAN round trips for a fifth of the saves. It now [travels with the save](locked-saves.md). That change alone, at 30c1170, took the
+   ratio of saves from 4.9 to 2.9 and their p50 / p99 to 160 / 839 ms, at 47 saves/s of 25 MB for 120 s. Syncs stayed at 3.1.
 
-## What still is
+## What else was, at d43b30b
 
 The nodes' processors and disks are not: they were 20% and 4% busy.
 
-- **A save of a locked file waits for the release of its lock**, two more WAN round trips. A fifth of the saves have one, and the slowest tenth of tiny
-  saves took 290 to 320 ms. That alone puts the p99 of every small class above twice its limit. Releasing in the background would let `save`
-  return while a colleague's `lock` is still refused; the release would have to travel with the commit. Not built.
 - **First versions**, at 6 to 9 times their limit at p99 for 10 to 100 MB, as saves and as fetches. They share the links with each other and with
   the largest files, and the limit assumes an idle link. Not profiled further.
 - **Cold compressed bases**, which cost a full read before the save. See [cached heads](cached-heads.md).
@@ -72,6 +71,32 @@ their 8 cores and received 28 to 169 MB/s. Workspaces saved in 352 / 3,277 ms (r
 The replay figures are from 21 generators, since six had not finished when the results were copied. 546 of their reads and 9 saves were refused for
 one user's share of request memory: all generators use one token. A node spent about twice as much CPU time for each saved byte as in the small cluster.
 The cause was not profiled; the cached heads of 1,900 files may not fit.
+
+## Where the tail comes from
+
+At 4d49220, nine nodes took 115 saves/s of 18 MB for 60 s, with five fetches of each edit, on 3.6 to 5.2 of their 8 cores. No request failed. Workspaces had ratios of 7.8 for saves
+and 2.4 for syncs. `--samples` allows a split of the replayed one-file edits by what else was in flight when they began. Cells are p50 / p90 / p99 of wait / limit:
+
+| in flight | files under 5 MB | larger files |
+|---|---|---|
+| neither | 0.8 / 1.1 / 1.4 | 0.7 / 1.4 / 2.2 |
+| a first version of 0.5 GB | 0.8 / 1.0 / 1.7 | 0.8 / 1.5 / 7.3 |
+| a change of more than 15 files | 0.8 / 1.3 / 2.7 | 0.9 / 2.3 / 4.7 |
+| both | 0.9 / 1.2 / 2.7 | 1.2 / 3.3 / 7.3 |
+
+So the tail is made by bursts, not by the mean load. A change of 200 files is 5 GB to hash at each site, which is several seconds of all 24 cores there, and a first version of 0.5 GB fills a link for 2.3 s.
+The limit leaves a tiny save 50 ms beyond its round trip, of which it needs 20 when idle.
+
+| idea | why it was not built |
+|---|---|
+| Round-robin between users in the job queues | A client has at most 16 files in flight, so about five of a large change wait at a node. The order of arrival is nearly that already. |
+| Serve both ends of a queue in turn | The same; and running jobs, not waiting ones, hold the cores. |
+| A connection of its own for deltas | They have one. |
+
+What remains is preemption: a priority for short jobs on the cores and in the link's queue. Neither was tried.
+
+**The machines limit what can be learned.** In the next run, at 46 saves/s, one node lost 4.2 of its 8 cores to other tenants, and the others 0.1 to 0.9. The ratios were then 7.7 and 8.1, worse than at 115 saves/s,
+and nearly all of the slowest saves came from that node's site. A difference of less than a factor of two between single runs means nothing.
 
 ## Wrong guesses
 
