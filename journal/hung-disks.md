@@ -24,4 +24,28 @@ for the append lock that it holds.
 
 Both reproductions pass: with all I/O of one disk blocked, 4 of 4 saves of 3 MiB succeed, and with `fsfreeze` 30 of 30.
 
-Not solved: a hung data directory, which is a hung node. The throttle of repair can be held for `disk_timeout_s`.
+Not solved: the throttle of repair can be held for `disk_timeout_s`.
+
+## The data directory
+
+The manual said nothing about it, and the guess that it is simply a hung node was half wrong. Three sites of three nodes ran on one machine, and an
+`LD_PRELOAD` library blocked calls below one node's `data_directory`. Eight workspaces at that site ran `lock`, `save` and `sync` for 15 s.
+
+| blocked calls | saves that did not end in 25 s | slowest save | the node in `cluster status` |
+|---|---|---|---|
+| writes, as on a frozen file system | 0 of 164 | 0.4 s | `unreachable` |
+| syncs, as on a hung device | 2 of 136, which stopped two of the workspaces | | **`ready`, with nothing pending** |
+| syncs, with the pause; three runs | 0 of 508 | 4.4 to 5.5 s | `unreachable` |
+
+So the silent node was the harmless case: a blocked write stops the async threads, and everyone fails over. With only syncs blocked, the node answers
+every probe, so no peer or client suspects it.
+
+| option; only the last was built | against it |
+|---|---|
+| The helper threads of content disks | Two context switches for each catalog append, and a node without its catalog and indexes can do nothing anyway. |
+| Exit | A process whose thread is blocked in the kernel does not end, and a short stall would cost a restart and an audit. |
+| Answer with errors, and name the disk in the status | Any reply marks a peer as healthy, so calls in flight would still wait. It needs a new state in failure detection. |
+| **Pause the async threads while a probe's sync is overdue** | Only the node's log names the cause. The node also stops the reads that it could serve, which matters at a site of one node. |
+
+The probe overwrites and syncs one byte of an unnamed file each second. A saturated disk on which that takes 4 s pauses the node too, until the probe ends.
+A disk that blocks only reads, or only one file, is not detected.

@@ -1,13 +1,17 @@
-"""A running node gains, loses and replaces content disks."""
+"""A running node gains, loses and replaces content disks, and its data disk hangs."""
 
+import asyncio
 import json
 import re
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 from random import Random
 
-from cluster import gather_results, wait_until
+import pytest
+
+from cluster import REQUEST_TIMEOUT_S, gather_results, wait_until
 from operations import MIB, open_dev, run_cli
 
 VERSION_COUNT = 4
@@ -41,6 +45,11 @@ async def wait_for_disks(node, online, failed=()):
 
     await wait_until(find_problem)
     return await get_disks(node)
+
+
+async def find_log_problem(cluster, expected_text):
+    log = (cluster.directory / "output.log").read_text()
+    return None if expected_text in log else f"no node logged {expected_text!r}"
 
 
 async def save_history(client, path, size):
@@ -128,3 +137,51 @@ async def test_swapped_disks_are_used_and_copied_or_foreign_ones_are_refused(tmp
         assert f"belongs to node={other.name}" in disks[copies[1]]["error"]
         cluster.kill_nodes([other])
         await gather_results(map(node.client.check_version, versions))
+
+
+@pytest.mark.parametrize("call_kind", ["syncs", "writes"])
+async def test_site_saves_while_a_data_disk_hangs_and_the_node_resumes(tmp_path, call_kind):
+    """With only its syncs blocked, a node stayed `ready`, and the saves of its files never ended."""
+    library, source = tmp_path / "hung_disk.so", Path(__file__).with_name("hung_disk.c")
+    await asyncio.to_thread(
+        subprocess.check_call, ["cc", "-shared", "-fPIC", "-o", library, source]
+    )
+    async with open_dev(sites=2, nodes=3) as cluster:
+        node, healthy, _ = cluster.sites[0]
+        cluster.kill_nodes([node])
+        node.command[:0] = ["env", f"LD_PRELOAD={library}", f"HUNG_DIRECTORY={node.data_directory}"]
+        cluster.restart_nodes([node])
+        await cluster.wait_until_converged()
+        workspaces = [tmp_path / f"workspace{index}" for index in range(16)]
+
+        async def run_command(*arguments, cwd=tmp_path):
+            return await run_cli(healthy.client, *arguments, cwd=cwd, HOME=str(tmp_path))
+
+        async def save_files(index, seed):
+            rng, size = Random(f"{index} {seed}"), 5 * MIB if index % 2 else 1000
+            for file_index in range(4 if index < 4 else 1):
+                (workspaces[index] / str(file_index)).write_bytes(rng.randbytes(size))
+            await run_command("save", "-m", "edit", cwd=workspaces[index])
+
+        async def find_status_problem():
+            reports = (await run_command("cluster", "status"))["nodes"]
+            names = [report["name"] for report in reports if not report.get("status")]
+            return None if names == [node.name] else f"the unreachable nodes are {names}"
+
+        for index, workspace in enumerate(workspaces):
+            await run_command("clone", f"game/{index}/", workspace)
+            await save_files(index, seed=0)
+        marker = Path(f"{node.data_directory}.{call_kind}")
+        marker.touch()
+        try:
+            saves = gather_results(save_files(index, seed=1) for index in range(len(workspaces)))
+            await asyncio.wait_for(saves, 2 * REQUEST_TIMEOUT_S)
+            await wait_until(find_status_problem)
+            await wait_until(lambda: find_log_problem(cluster, "data_directory hangs"))
+        finally:
+            marker.unlink()
+
+        await cluster.wait_until_converged()
+        await run_cli(node.client, "clone", "game/", tmp_path / "clone", HOME=str(tmp_path))
+        for index, workspace in enumerate(workspaces):
+            assert (tmp_path / f"clone/{index}/0").read_bytes() == (workspace / "0").read_bytes()

@@ -4,6 +4,7 @@ mod admission;
 mod auth;
 mod certificates;
 mod config;
+mod data_disk_monitor;
 mod disks;
 mod handlers;
 mod http;

@@ -14,6 +14,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use crate::auth::ClusterSecret;
 use crate::certificates::{Certificates, watch_reload_signal};
 use crate::config::NodeConfig;
+use crate::data_disk_monitor::DataDiskMonitor;
 use crate::disks::{list_content_directories, reload_disks_on_signals};
 use crate::listener::serve_clients;
 use crate::provision::update_layout_file;
@@ -66,7 +67,11 @@ fn bind_listener(setting: &str, address: SocketAddr) -> anyhow::Result<TcpListen
         .with_context(|| format!("cannot listen on {setting}={address}"))
 }
 
-fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Result<Arc<Service>> {
+fn start_service(
+    config: &NodeConfig,
+    network: Arc<TcpNetwork>,
+    monitor: Arc<DataDiskMonitor>,
+) -> anyhow::Result<Arc<Service>> {
     let secret = ClusterSecret::load(&config.secret_file)?;
     let layout_file = config.layout_file.clone();
     let options = NodeOptions {
@@ -83,9 +88,10 @@ fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Resul
         content_directories: list_content_directories(config),
     };
     let describe = || format!("cannot open data_directory={}", config.data_directory.display());
-    let disk = SystemDisk::open(&config.data_directory)?;
-    let node = Node::start(options, Arc::new(SystemHost::new()), Arc::new(disk), network)
+    let disk = Arc::new(SystemDisk::open(&config.data_directory)?);
+    let node = Node::start(options, Arc::new(SystemHost::new()), disk.clone(), network)
         .with_context(describe)?;
+    monitor.start_threads(disk).context("cannot start the threads that probe data_directory")?;
     let service = Service::new(config.name.clone(), node, secret, config.limits.clone());
     service.node.get_upload_relay().set_handler(Arc::downgrade(&service) as _);
     let observer = Arc::downgrade(&service);
@@ -106,7 +112,11 @@ fn start_service(config: &NodeConfig, network: Arc<TcpNetwork>) -> anyhow::Resul
     Ok(service)
 }
 
-async fn serve_node(config: NodeConfig, config_path: &Path) -> anyhow::Result<()> {
+async fn serve_node(
+    config: NodeConfig,
+    config_path: &Path,
+    monitor: Arc<DataDiskMonitor>,
+) -> anyhow::Result<()> {
     let stop_signal = watch_stop_signals()?;
     let (reload_signals, disk_signals) = (watch_reload_signal()?, watch_reload_signal()?);
     let identity = config.load_identity(&config.certificate_file, &config.key_file)?;
@@ -115,7 +125,7 @@ async fn serve_node(config: NodeConfig, config_path: &Path) -> anyhow::Result<()
     let certificates = Certificates::new(config.clone(), network.clone());
     let expiry_time_s = certificates.load_files()?;
     // The ports open after the stores, so that peers and clients fail over instead of waiting.
-    let service = start_service(&config, network.clone())?;
+    let service = start_service(&config, network.clone(), monitor)?;
     service.metrics.certificate_expiry_time_s.set(expiry_time_s);
     service.metrics.data_directory.get_or_init(|| config.data_directory.clone());
     tokio::spawn(certificates.clone().reload_on_signals(reload_signals, service.clone()));
@@ -152,8 +162,11 @@ pub fn run_node(config: NodeConfig, config_path: &Path) -> anyhow::Result<()> {
     if let Some(thread_count) = config.worker_thread_count {
         builder.worker_threads(thread_count);
     }
+    let monitor = Arc::new(DataDiskMonitor::default());
+    let worker_monitor = monitor.clone();
+    builder.on_thread_unpark(move || worker_monitor.wait_while_paused());
     let runtime = builder.enable_all().build().context("cannot start the worker threads")?;
-    let result = runtime.block_on(serve_node(config, config_path));
+    let result = runtime.block_on(serve_node(config, config_path, monitor));
     runtime.shutdown_background();
     result
 }
