@@ -119,3 +119,5 @@ in the first runs of both versions, and 18 to 24 in the second ones, which conti
 
 **A start with a cold page cache** took 3.0 s, because the tail of the log, 78 MB here, was read in overlapping pieces of 256 KiB. In pieces of
 4 MiB it takes 75 requests instead of 421, and 0.50 to 0.55 s (three alternating runs).
+
+Later figures are in [cold-disks.md](cold-disks.md).
