@@ -16,6 +16,8 @@ use std::sync::Arc;
 
 /// Fragments of an external base that are at most this far apart are read with one call.
 const COALESCED_GAP_BYTES_MAX: u64 = 8 << 10;
+/// They pass through a buffer, so they span at most this. A single one is read into the output.
+const COALESCED_SPAN_BYTES_MAX: u64 = 128 << 10;
 
 /// A range of the output that comes from `offset` in some source: a content or a stream.
 /// A fragment of a content never crosses a window boundary.
@@ -174,6 +176,19 @@ fn get_span(fragments: &[Fragment]) -> Range<u64> {
     start..fragments.iter().map(Fragment::get_end).max().unwrap_or(0)
 }
 
+/// Removes and returns the first of the sorted `fragments` that are read with one call.
+fn take_coalesced<'a>(fragments: &mut &'a [Fragment]) -> Option<&'a [Fragment]> {
+    let (first, rest) = fragments.split_first()?;
+    let mut end = first.get_end();
+    let end_max = end.max(first.offset + COALESCED_SPAN_BYTES_MAX);
+    let is_near = |next: &&Fragment| {
+        let is_adjacent = next.offset <= end + COALESCED_GAP_BYTES_MAX;
+        end = end.max(next.get_end());
+        is_adjacent && end <= end_max
+    };
+    fragments.split_off(..1 + rest.iter().take_while(is_near).count())
+}
+
 /// One read of at most `WINDOW_BYTES` from a chain.
 #[derive(Clone, Copy)]
 pub(crate) struct Reader<'a> {
@@ -312,10 +327,8 @@ impl<'a> Reader<'a> {
             return Ok(());
         }
         fragments.sort_by_key(|fragment| fragment.offset);
-        let is_near = |left: &Fragment, right: &Fragment| {
-            right.offset <= left.get_end() + COALESCED_GAP_BYTES_MAX
-        };
-        for group in group_by_window(fragments).flat_map(|group| group.chunk_by(is_near)) {
+        let mut rest = &*fragments;
+        while let Some(group) = take_coalesced(&mut rest) {
             let span = get_span(group);
             self.chain.record_work((span.end - span.start) as usize)?;
             if let [only @ Fragment { accumulates: false, .. }] = group {
@@ -389,5 +402,25 @@ impl<'a> StreamReader<'a> {
         let part =
             fragment.take_prefix((units[units.len() - 1].plain.end - first.plain.start) as u32);
         chain.decode_units(self.link_index, units, &mut output[part.get_output_range()])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn near_fragments_are_coalesced_up_to_the_span_limit() {
+        let long = COALESCED_SPAN_BYTES_MAX;
+        let ranges = [(0, 10), (20, 10), (40, long), (50, 10), (long + 50, 10), (2 * long, 10)];
+        let fragments = ranges.map(|(offset, length)| Fragment {
+            offset,
+            output_offset: 0,
+            length: length as u32,
+            accumulates: false,
+        });
+        let mut rest = &fragments[..];
+        let groups = std::iter::from_fn(|| take_coalesced(&mut rest));
+        assert_eq!(Vec::from_iter(groups.map(<[_]>::len)), [2, 2, 1, 1]);
     }
 }

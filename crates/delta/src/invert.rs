@@ -73,6 +73,12 @@ impl Composition {
     ) -> Result<EncodedWindow> {
         let (range, matches) =
             (get_window_range(header.target_size, index), select_matches(candidates));
+        let copies = matches.iter().filter(|next| !next.has_differences);
+        if copies.map(|next| next.length as u64).sum::<u64>() == get_length(&range) {
+            let (literals, differences) = Default::default();
+            let contents = WindowContents { matches, literals, differences };
+            return Ok(contents.serialize(header, index, options));
+        }
         let (reader, mut bytes) =
             (Reader::new(&self.chain, true, 0), vec![0; get_length(&range) as usize]);
         let adds = || matches.iter().filter(|next| next.has_differences);

@@ -23,8 +23,8 @@ pub(super) const CONCURRENT_CHUNK_COUNT: usize = 8;
 const CONCURRENT_SPOOL_COUNT: usize = 2;
 /// A rebuild uses every core, except at its start and its end, and has its own caches.
 const CONCURRENT_REBUILD_COUNT: usize = 4;
-/// A longer representation is rebuilt while it arrives. That occupies the thread pool with waiting,
-/// which would delay the rebuilds of other files.
+/// A longer representation, or that of a single download, is rebuilt while it arrives. That occupies the
+/// thread pool with waiting, which would delay the rebuilds of other files.
 const OVERLAP_BYTES_MIN: u64 = 64 << 20;
 /// Another node serves a chunk at the cost of a hop, so chunks are spread over the site only once
 /// `CONCURRENT_CHUNK_COUNT` of them have waited this long, beyond a round trip, for their reply.
@@ -177,7 +177,8 @@ impl Transfer {
             spool.write_chunk(0, &bytes).map(|()| Arc::new(spool))
         };
         let spool = run_blocking(open_spool).await?;
-        let overlaps = representation.get_length(size) >= OVERLAP_BYTES_MIN;
+        let overlaps =
+            self.set.downloads.len() == 1 || representation.get_length(size) >= OVERLAP_BYTES_MIN;
         let fill = async {
             let _guards = (CloseGuard(spool.clone()), permit);
             self.fill_spool(&read, &spool).await

@@ -26,6 +26,9 @@ const CALLER_TOKEN_FACTOR: usize = 3;
 /// What the tables of one block count toward a work limit.
 const BLOCK_WORK_BYTES: usize = 8 << 10;
 
+/// A read that leaves at most the length divided by this at either end of a piece includes that end.
+const EDGE_DIVISOR: u64 = 64;
+
 /// A delta uses a `TokenCache` if its pieces have the target's size divided by this. The next edit
 /// then probably changes the same ones.
 const CACHED_SIZE_DIVISOR: u64 = 3;
@@ -113,6 +116,15 @@ fn write_request(fragments: &[PieceFragment], converted: &[u8], output: &mut [u8
     fragments.iter().for_each(|next| next.fragment.write_from(converted, 0, output));
 }
 
+/// Returns whether `fragments` have both ends and most of a piece of `length`. Another read then
+/// rarely needs it, so it is not cached, and the next piece reuses its memory.
+fn covers_piece(fragments: &[PieceFragment], length: u64) -> bool {
+    let (fragments, edge) = (fragments.iter().map(|next| next.fragment), length / EDGE_DIVISOR);
+    fragments.clone().any(|next| next.offset <= edge)
+        && fragments.clone().rev().any(|next| next.get_end() >= length - edge)
+        && fragments.map(|next| u64::from(next.length)).sum::<u64>() > length / 4 * 3
+}
+
 impl Converter<'_> {
     fn write_fragments(self, mut fragments: Vec<PieceFragment>, output: &mut [u8]) -> Result<()> {
         let (entries, input_space) =
@@ -151,13 +163,16 @@ impl Converter<'_> {
         (cache.id, self.boundary_index, self.output_space, fragments[0].piece_index)
     }
 
-    fn write_batch(self, batch: &[Request], output: &Mutex<&mut [u8]>) -> Result<()> {
+    fn write_batch(self, mut batch: &[Request], output: &Mutex<&mut [u8]>) -> Result<()> {
         let input_space = self.output_space.get_other();
-        if let [(_, fragments)] = batch
+        // The thread of the next part starts with the last piece of this one.
+        if let [rest @ .., (_, fragments)] = batch
             && let Some(converted) = PIECES.find_value(self.get_cache_key(fragments))
         {
-            // Another thread has converted it since the batches were made.
             write_request(fragments, &converted, &mut output.lock());
+            batch = rest;
+        }
+        if batch.is_empty() {
             return Ok(());
         }
         let start = batch[0].0.get_range(input_space).start;
@@ -168,9 +183,11 @@ impl Converter<'_> {
             let input = &input[offset..][..entry.get_length(input_space)];
             let length = entry.get_length(self.output_space);
             let convert = || self.load_piece(entry, input).map(|converted| (converted, length));
-            let converted = match fragments {
-                [only] if only.fragment.length as usize == length => Arc::new(convert()?.0),
-                _ => PIECES.get_or_load_once(self.get_cache_key(fragments), convert)?,
+            // With several links, scattered fragments of other reads also need such a piece.
+            let is_local = fragments.len() == 1 || self.reader.chain.links.len() == 1;
+            let converted = match is_local && covers_piece(fragments, length as u64) {
+                true => Arc::new(convert()?.0),
+                false => PIECES.get_or_load_once(self.get_cache_key(fragments), convert)?,
             };
             write_request(fragments, &converted, &mut output.lock());
         }

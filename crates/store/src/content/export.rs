@@ -4,8 +4,9 @@ use std::io::Write;
 use std::sync::Arc;
 
 use deltastore_delta::{
-    Encoding, ReadAt, Signature, TokenSignature, derive_delta, encode_delta, encode_from_signature,
-    encode_snapshot, try_token_delta, write_signature, write_token_signature,
+    EncodeOptions, Encoding, ReadAt, Signature, TokenSignature, derive_delta, encode_delta,
+    encode_from_signature, encode_snapshot, try_token_delta, write_signature,
+    write_token_signature,
 };
 use deltastore_model::{ContentHash, StorageKey};
 
@@ -19,6 +20,8 @@ use crate::{Blob, BlobWriter, Result};
 /// A delta to a content up to this size is encoded from the contents, which costs little and gives
 /// the shortest.
 pub(super) const REENCODED_EXPORT_BYTES_MAX: u64 = 1 << 20;
+/// A derived delta is sent within seconds, so the time to compress it counts as much as its length.
+const DERIVED_OPTIONS: EncodeOptions = EncodeOptions { compression_level: 1 };
 
 impl DeltaKinds {
     fn includes(self, encoding: &Encoding) -> bool {
@@ -174,9 +177,8 @@ impl ContentStore {
         {
             return None;
         }
-        let options = self.get_encode_options();
         let derive = |output: &mut dyn Write| {
-            derive_delta(&base.encodings, &target.encodings, shared_count, &options, output)
+            derive_delta(&base.encodings, &target.encodings, shared_count, &DERIVED_OPTIONS, output)
         };
         self.write_blob(derive).ok().map(|(blob, _)| blob)
     }
