@@ -41,6 +41,10 @@ chain took 107 to 110 ms, but those of a small one 3 to 5. So the small files' t
 The goal for disk reads is met. Those for time, 1.3 and 1.5 times the roofline, are met only by the HTTP reads of two files. The `.blend` is 72 MB when
 rebuilt, and both sites rebuild and hash it on the same four cores.
 
+That worst gap is processor time. With all files in memory, on four cores of a busy machine, this save took 294 to 406 ms of CPU time at the first site and
+142 to 266 at the second just after a restart, against 70 to 98 and 26 to 32 with a cached head (three alternating runs of five saves). The first two fill four cores for
+110 to 170 ms. A profile has no dominant function: context switches 15%, zstd 14%, BLAKE3 6%, the frame filters 6%, folding 5%. No fix was tried.
+
 | 9 saves and 21 `get`s in 21 s, all cold; ms, one figure for each run | saves: mean | saves: max | `get`: mean | `get`: max |
 |---|---|---|---|---|
 | 49ab8a7 | 957, 577 | 2,782, 1,598 | 657, 415 | 2,370, 1,327 |
