@@ -50,8 +50,7 @@ def edit_text_file(workspace: Workspace) -> None:
     elif workspace.state["bases"]:
         workspace.store_files("save", "--trust-parents")
     elif (event := workspace.run_command("sync"))["report"].get("conflicts"):
-        # Concurrent merges have several bases, for which `resolve` leaves every line to the user.
-        workspace.update_state(is_resolving=random.random() < 0.3)
+        workspace.update_state(is_resolving=True)
     elif event["exit_status"] == 0:
         workspace.mark_unsaved(file)
         values, options = parse_values(file.read_text() if file.exists() else ""), []
