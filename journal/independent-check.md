@@ -5,6 +5,50 @@ written from the documents alone, by models that had written none of the product
 has its own HTTP client, delta encoder and checker. Its tests corrupt a correct record in over 120 ways, and each must be
 reported.
 
+## Lock handoffs, three-way merges and membership changes
+
+Two more models that had written none of the product extended the check to 39 checks, and ran it.
+
+| promise | check |
+|---|---|
+| A lock lasts exactly until its holder's save or release returns; an interrupted save ends no later lock | `releases`, `workspace_locks` |
+| A merge of text is the three-way merge of its parents, also with several bases | `text_merges` |
+| `node add`, `node remove` and `backup create` succeed under faults, and all layouts agree | `operations` |
+| Only a node that a purge's reply names may still serve the content | `purges` |
+
+### Method
+
+Three sites of three four-core virtual machines, 80 ms apart, with TLS. A tenth node joined while another was paused, and one was removed while its site's clocks were wrong.
+Each site had a client with the HTTP load and nine workspaces. A fourth client had nine more, and lost power four times. The workspaces edit small files, a text file, and a PNG, a zip, a compressed `.blend`
+and an FBX of 11 to 32 MB. The load lasted 378 s.
+
+| fault, each for 3 to 19 s, with about 4 s between two | count |
+|---|---|
+| pause; kill | 1 node and 1 site; 1 node |
+| power loss | 2 nodes, one of them during its rebuild; 1 site; all nodes |
+| partition between sites | 1 isolated site; 1 that cannot send; 1 cut link |
+| partition inside a site | 1 node from its site; 1 node from all nodes |
+| 2% of packets lost, 2% repeated and 5% reordered | 1 link |
+| clock jump of a site | 30 days ahead; 1 hour back |
+| full disks | 1 node; 1 site, except for one content disk |
+| a content disk that hangs (`fsfreeze`), and then fails every call (ext4 shutdown) | 1 |
+| erased disks | that disk's whole site |
+
+One backup was taken while a site was paused, and continued after the load and its last purges. Each state was restored, by a `restore` that was killed and repeated, into a cluster of another shape.
+Every version was read through each of the nine remaining nodes, and through one node of each restored cluster.
+
+### First run, on `4d49220`
+
+308,814 requests and commands saved 47,880 versions, and 268 purges were confirmed. **37 of the 39 checks found no violation. No content was lost, and no byte, head, number, tree or tag was wrong.**
+Of 243 saves over a lock, 240 got 423 and three no reply. The restored clusters had 17,507 and 50,005 versions. The wrong `sync` at a full site, which [`3279bc3`](#final-run-on-3279bc3) had, did not recur.
+
+| reports | cause | state |
+|---|---|---|
+| 5 of `workspace_locks` | At the full site, `lock --accept-update` exited with 3 and called the file outdated, because the site could not store the previous holder's save. | `8122755` exits with 1 and names the cause |
+| 3 of `availability` | A large save with an acknowledged parent got 503 "no reachable node holds the requested data". Two were resumed uploads that failed after 6.06 s, while one other site's holder was silent and the third site was healthy. One repeated an acknowledged delta of 16 MB at the site between the ends of the cut link. | a fault of the product |
+
+In a trial on one machine, a `backup restore` that was killed after its last step was repeated, and exited with 1: "the cluster already holds versions". The cluster was complete.
+
 ## Purges, restores, merges and locked saves
 
 A model that had written none of the product extended the check to what 0.3.0 adds, which gives 36 checks.
