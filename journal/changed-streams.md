@@ -92,3 +92,16 @@ For the EXR, page faults and reads of the files are a quarter of the saving clie
 files, which convert nothing, cost the syncing client as much as before. Keeping tokens beside the client's copy would save one tokenizing, about a seventh of a
 PNG's save by estimate, for 1.6 times more bytes to write; it was not built. In a profile of the plain files, matching, refining and signatures were
 about 5% of the samples, and the hash 8%, so they were left alone.
+
+## The deep read again
+
+At 0a756f3, as above, but on a shared machine and at depth 14, since the fresh seed has 15 versions. Medians of three, in ms:
+
+| | PNG | EXR | TIFF | FBX | zip | `.blend` |
+|---|--:|--:|--:|--:|--:|--:|
+| limit | 92 | 162 | 96 | 107 | 115 | 72 |
+| read | **104** | **185** | **103** | **157** | 75 | **75** |
+| roofline: the node's CPU time / 8 | 64 | 128 | 64 | 110 | 38 | 28 |
+
+The suspicion of the window was wrong: with 16 parts in flight, the six reads of the tuning seed took 842 and 839 ms in all, against 846 and 839. The read needs less work.
+Of the EXR's, a third is conversion and 18% page faults. Of the FBX's, a third is parsing and folding instructions, and its CPU time alone exceeds the limit.

@@ -99,3 +99,25 @@ and the base is on the dead node. Later saves of that file are deltas; a test co
 First versions of the 13 files took 3.6 s against 4.7 s in 49ab8a7, with the day's other changes, in one run each. The effect on small saves beside them was not measured.
 
 **The second copy is removed.** It wins only for files saved within its retention, and doubles their inserts and their bytes. Commit 49ab8a7 has it.
+
+## Serving chunks as they arrive
+
+Since 0f52742 the fallback holder copies a chain by chunks, from all other sites at once, and serves each chunk when it arrives. The two were not measured apart.
+
+At 0a756f3, with the machines of the last section, a fresh seed and `experiments/downloads/measure.py`. The 13 first versions were saved in three depots, and
+the node with most of the first was killed. Each column is one depot.
+
+| s; MB over the WAN | first depot | second | third | goal |
+|---|---|---|---|---|
+| healthy clones | 2.25, 2.10, 1.91 | 1.66, 1.48, 1.38 | 1.42, 1.37, 1.20 | |
+| first clone | 5.25; 191 | 2.17; 74 | 3.54; 144 | |
+| that / the healthy median | **2.5** | 1.5 | **2.6** | 2 |
+| roofline: those bytes on two links | 3.83 | 1.47 | 2.87 | |
+| later clones | 1.50, 1.39; 0.02 | 1.16, 1.05; 0.02 | 1.37, 0.97; 0.03 | 1.1x |
+| then a change of all 13 | 1.13; 14.0 | 0.95; 14.0 | 1.03; 14.0 | 2x; 1.2x |
+
+The same change in a fourth depot took 0.84 s and 14.0 MB after the node's return.
+
+**The first clone still misses its goal.** It now takes 0.7 to 1.4 s more than the links need, where it took 3.0 s more. But the healthy clone got faster, and this dead
+node held more: for the third depot the links alone need 2.1 times the healthy time. The node had stored 174 MB of the first depot, so a tenth too much crossed
+the WAN; the cause was not found. A cold change, the node's return and the run under load were not measured again.

@@ -61,3 +61,31 @@ On separate eight-core machines with HTTPS, the 13 files took 2.0 to 2.5 s (49ab
 
 The code did not shrink. The files of this path went from about 2,480 to 2,870 lines, although three client modules, two caches and the second copy are gone:
 `/v1/files`, `/v1/delta`, `/v1/chunks` and plain entries of `/v1/read` stay, and the choice of links and the disclosure check are new.
+
+## One path, and its CPU time
+
+Since 0f52742 and 0f13470, `/v1/delta`, entries with a base, backups and the parts of `/v1/files` all use one request between nodes, and share the site's cache.
+Computed deltas have job queues of their own, and downloads half of the request memory, so syncs cannot refuse saves. Their effect under load was not measured.
+
+78 files with five versions and 20,000 small ones, a fresh seed, `experiments/downloads/measure.py clones`. Two sites of three nodes were restarted before each run. Every process had a pool of
+eight threads, the workspace was in memory, and the machine's load was 13 to 21 on 32 cores. The runs alternate.
+
+| CPU seconds | cee8671 | 0a756f3 | goal |
+|---|---|---|---|
+| clone: nodes | 3.7, 3.3, 3.3 | 2.6, 3.6, 3.1 | 8 |
+| clone: client | 18.4, 19.7, 19.3 | 18.4, 20.5, 19.0 | |
+| three changes back: nodes | 10.7, 12.4, 11.7 | **10.5, 11.1, 10.7** | 10 |
+| its wait, s | 1.9, 1.5, 1.7 | 1.5, 1.6, 1.6 | 3 |
+| three changes forward: nodes | 0.5, 0.6, 0.7 | 0.5, 0.7, 0.5 | |
+
+**The backward sync misses by 7%.** Compressing derived deltas at level 1 gave 11.8, 10.8 and 11.6 s against 12.1, 11.6 and 12.0 in another series; its cost in bytes was not measured.
+A window of only copies now needs no zeroed buffer, which may explain the rest. The codec alone inverts these links in 7.8 s, on the tuning seed. Tokenizing is 15% of the nodes' profile.
+
+**A clone still costs the client over twice the release's CPU time.** The client of 49ab8a7 took 7.7, 8.0 and 9.3 s, and the new nodes then 17.7 to 20.1, so the sum fell from 27 to 22 s.
+The difference is 8 s of user time for conversion and folding. One side must do it, and the nodes' goal leaves them no room.
+
+| also tried | result | adopted |
+|---|---|---|
+| rebuild a single download while it arrives, at any size | `get` of a first version on separate machines, mean ms: 281, 265, 277 against 281, 319, 297 | yes |
+| a mutex around a clone's renames, which were 15% of a profile on ext4, mostly spinning | system time 13.0, 15.2, 16.0 s against 13.0, 16.1, 15.7, and a longer wait | no |
+| cache no piece that one read covers, in chains of several links too | 3 to 8% more user time, probably because pieces were converted twice | only for one link, or one fragment |
