@@ -35,7 +35,7 @@ fn describe_holder(holder: &HolderDocument, text: &mut String) {
             format_bytes(content.size),
             format_bytes(content.stored_bytes),
             content.depth,
-            base.as_deref().unwrap_or("(snapshot)"),
+            base.as_deref().unwrap_or(if content.depth == 0 { "(snapshot)" } else { "(hidden)" }),
         );
     }
 }

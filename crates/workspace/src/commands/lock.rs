@@ -105,9 +105,11 @@ async fn advance_to_grant(
     report.outdated = list_outdated_paths(&workspace.state, depot, files, &granted).await?;
     let is_ahead = |difference: &Difference| difference.kind == DifferenceKind::Ahead;
     let SyncReport { conflicts, unsaved, open, differences, failures, .. } = &report.sync;
-    let has_cause =
-        !(conflicts.is_empty() && unsaved.is_empty() && open.is_empty() && failures.is_empty())
-            || !differences.iter().all(is_ahead);
+    let has_cause = !(conflicts.is_empty()
+        && unsaved.is_empty()
+        && open.is_empty()
+        && failures.is_empty()
+        && differences.iter().all(is_ahead));
     if let Some(path) = report.outdated.first().filter(|_| !has_cause) {
         let message = format!(
             "nothing was locked, because this site has not received the last save of path={path:?}; \

@@ -175,17 +175,22 @@ fn plan_files(
         report,
     };
     let advances = planner.list_advances(state, heads, collisions, colliding)?;
-    if !options.is_exact && advances.iter().any(|advance| advance.file.is_removed) {
+    let may_be_renamed = |file: &FileState| file.is_removed || file.source.is_some();
+    if !options.is_exact && advances.iter().any(|advance| may_be_renamed(&advance.file)) {
+        let closed = advances.iter().filter(|advance| !advance.file.is_open);
+        let advancing_keys = BTreeSet::from_iter(closed.map(|advance| advance.key));
         for (old, new) in find_unsaved_renames(workspace)? {
-            // Someone may have saved the same rename.
-            let is_saved = match heads.get(&new) {
-                Some(heads) if has_content(heads) => {
+            // Someone may have saved the same rename. Its paths take their heads together or not at all.
+            let is_saved = heads.get(&old).is_some_and(|heads| !has_content(heads))
+                && advancing_keys.contains(&*new)
+                && has_content(&heads[&new])
+                && {
                     let value = observe_file(&new)?.get_value();
-                    heads.iter().all(|head| head.base.value == value)
-                }
-                _ => false,
-            };
-            planner.renamed_keys.extend((!is_saved).then_some(old));
+                    heads[&new].iter().all(|head| head.base.value == value)
+                };
+            if !is_saved {
+                planner.renamed_keys.extend([old, new]);
+            }
         }
     }
     let locals =
@@ -309,7 +314,9 @@ fn complete_target(
         is_partial: target.is_partial,
         is_tag_partial: target.is_tag_partial,
         is_tag_ambiguous: target.is_tag_ambiguous,
-        is_empty: is_complete && !heads.values().any(|heads| has_content(heads)),
+        is_empty: is_complete
+            && scope.selection.is_all()
+            && !heads.values().any(|heads| has_content(heads)),
         failures: find_unmatched_paths(&workspace.state, scope.selection, heads.keys()),
         ..SyncReport::default()
     };

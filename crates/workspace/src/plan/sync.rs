@@ -115,7 +115,8 @@ pub struct SyncPlanner<'a> {
     pub policy: ConflictPolicy,
     /// Discards unsaved work.
     pub is_exact: bool,
-    /// The old paths of unsaved renames. Taking someone else's deletion would make those copies.
+    /// Both paths of unsaved renames. Adopting someone else's deletion of the old path would make one a
+    /// copy, and adopting an equal file at the new path would make it a deletion.
     pub renamed_keys: HashSet<String>,
     pub plan: Plan,
     pub report: &'a mut SyncReport,
@@ -190,7 +191,7 @@ impl SyncPlanner<'_> {
             Action::Adopt
                 if self.renamed_keys.contains(advance.key) && !advance.heads.is_empty() =>
             {
-                Action::KeepUnsaved
+                if value.is_some() { Action::Rebase } else { Action::KeepUnsaved }
             }
             action @ (Action::Write | Action::Adopt) => action,
             _ if self.is_exact && value == advance.target.get_base_value() => Action::Adopt,

@@ -177,3 +177,53 @@ async fn resolve_merges_an_edit_that_was_under_another_name_when_the_head_was_sh
     resolve_file(&bob, None).await;
     assert_eq!(read_head_texts(&model), ["a.txt\none\n2\n3\n4\n5\nsix\n"]);
 }
+
+async fn move_file(user: &User, source: &str, destination: &str) {
+    let rename = user.run_command(Fault::None, async |workspace, depot| {
+        commands::move_path(workspace, Some(depot), source, destination).await
+    });
+    rename.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_file_survives_when_two_users_each_rename_it_to_the_path_of_the_other() {
+    for syncs_first in [false, true] {
+        let mut model = create_model(2);
+        model.create_project().await;
+        model.has_faults = false;
+        let (users, paths) = (model.users[..2].to_vec(), ["xa.txt", "art/a.txt"]);
+        for (user, path) in users.iter().zip(paths) {
+            move_file(user, PATH, path).await;
+            model.save_files(user, Selection::select_all(), false).await;
+        }
+        for (index, user) in users.iter().enumerate() {
+            move_file(user, paths[index], paths[1 - index]).await;
+            if syncs_first || index == 1 {
+                model.sync_files(user, SyncOptions::default()).await;
+            }
+        }
+        for user in &users {
+            model.save_files(user, Selection::select_all(), false).await;
+        }
+        model.check_convergence().await;
+    }
+}
+
+#[tokio::test]
+async fn a_rename_of_an_open_file_stays_whole_when_a_colleague_saves_the_same_one() {
+    let mut model = create_model(2);
+    model.create_project().await;
+    model.has_faults = false;
+    let [ann, bob] = [0, 1].map(|index| model.users[index].clone());
+    let edit = bob.run_command(Fault::None, async |workspace, depot| {
+        commands::open_paths(workspace, depot, &[PATH.into()]).await
+    });
+    edit.await.unwrap().unwrap();
+    for user in [&ann, &bob] {
+        move_file(user, PATH, "xa.txt").await;
+    }
+    model.save_files(&ann, Selection::select_all(), false).await;
+    model.sync_files(&bob, SyncOptions::default()).await;
+    move_file(&bob, "xa.txt", "art/a.txt").await;
+    model.check_convergence().await;
+}

@@ -72,10 +72,12 @@ pub async fn choose_parents(
     policy: StalePolicy,
     report: &mut SaveReport,
 ) -> Result<()> {
+    let deleted = unsaved.iter().filter(|working| working.local.is_none());
+    let deleted_keys = BTreeSet::from_iter(deleted.map(|working| working.key.clone()));
     let known =
         unsaved.iter_mut().filter(|working| working.is_new() && heads.contains_key(&working.key));
     let adopt = async |working: &mut WorkingFile| {
-        working.file = adopt_heads(depot, working, &heads[&working.key]).await?;
+        working.file = adopt_heads(depot, working, &heads[&working.key], &deleted_keys).await?;
         Ok((working.key.clone(), working.file.clone()))
     };
     let mut changed = map_concurrently(known, adopt).await?;
@@ -122,13 +124,19 @@ async fn adopt_heads(
     depot: &Depot<'_>,
     unsaved: &WorkingFile,
     heads: &[Head],
+    deleted_keys: &BTreeSet<String>,
 ) -> Result<FileState> {
     let (WorkingFile { key, local: Some(local), .. }, [.., head]) = (unsaved, heads) else {
         return Ok(unsaved.file.clone());
     };
     let (mut file, adopted) = (unsaved.file.clone(), FileState::create_at_head(head, heads));
     if !is_conflict(heads) && head.base.value == Some(local.value) {
-        return Ok(FileState { stat: local.get_reliable_stat(), is_open: file.is_open, ..adopted });
+        // Without its new path, a rename would be a deletion, and two opposite ones would leave no file.
+        let source = file.source.filter(|source| {
+            depot.prefix.find_key(&source.path).is_some_and(|key| deleted_keys.contains(&key))
+        });
+        let stat = local.get_reliable_stat().filter(|_| source.is_none());
+        return Ok(FileState { stat, source, is_open: file.is_open, ..adopted });
     }
     if file.base.is_none() && file.source.is_none() {
         file = depot.identify_file(key, &file, local).await?;
