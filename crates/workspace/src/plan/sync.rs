@@ -191,7 +191,7 @@ impl SyncPlanner<'_> {
             Action::Adopt
                 if self.renamed_keys.contains(advance.key) && !advance.heads.is_empty() =>
             {
-                if value.is_some() { Action::Rebase } else { Action::KeepUnsaved }
+                Action::KeepUnsaved
             }
             action @ (Action::Write | Action::Adopt) => action,
             _ if self.is_exact && value == advance.target.get_base_value() => Action::Adopt,

@@ -132,11 +132,12 @@ async fn adopt_heads(
     let (mut file, adopted) = (unsaved.file.clone(), FileState::create_at_head(head, heads));
     if !is_conflict(heads) && head.base.value == Some(local.value) {
         // Without its new path, a rename would be a deletion, and two opposite ones would leave no file.
-        let source = file.source.filter(|source| {
-            depot.prefix.find_key(&source.path).is_some_and(|key| deleted_keys.contains(&key))
-        });
-        let stat = local.get_reliable_stat().filter(|_| source.is_none());
-        return Ok(FileState { stat, source, is_open: file.is_open, ..adopted });
+        let source_key =
+            file.source.as_ref().and_then(|source| depot.prefix.find_key(&source.path));
+        if source_key.is_some_and(|key| deleted_keys.contains(&key)) {
+            return Ok(file);
+        }
+        return Ok(FileState { stat: local.get_reliable_stat(), is_open: file.is_open, ..adopted });
     }
     if file.base.is_none() && file.source.is_none() {
         file = depot.identify_file(key, &file, local).await?;
