@@ -59,6 +59,22 @@ and then followed an earlier hint for its old path, which chose the new deletion
 A review found two more in `merge_heads`: one base for three heads dropped the undoing of an edit that two of them shared, and a purged base failed the command.
 Both now merge against an empty base, so the user gets conflict markers.
 
+### Renames that two users make alike
+
+220,000 more seeds, from 9,000,000 on, had 4 failures. In each, two users had renamed a file to the same path, and a sync adopted the colleague's head at only one path of the unsaved rename.
+
+| seeds | adopted | result |
+|---|---|---|
+| 9107584, 9108002, 9140202 | the deletion of the old path, while the new one was open | The rename became a copy: two names without a conflict. |
+| 9256822 | an equal file at the new path | The rename became a deletion, and two opposite ones left no name. |
+
+Now both paths adopt their heads together or not at all. The first attempt gave the new path the colleague's version as its parent and kept its source. That failed on 1 of 40,000 seeds, 9518920:
+after a killed save, moving the file back deleted the colleague's. A move by another program has no record before `save`, so a sync still adopts an equal file at its new path.
+
+The final code passes those five seeds, 9500000..9520000 again, and the fresh 9700000..9720000. At the earlier rate of 1 in 55,000, that does not show that none remains.
+
+The model skipped its check of unsaved work while any delayed save was pending. It now exempts only that save's paths. The 49 workspace scripts of the regressions passed on `4d49220`.
+
 ## Cost
 
 CPU time of the client in ms, medians of two runs, on tmpfs, with 30,000 files of 2 KB and 4 threads. The machine was busy, so about 10% is noise, and wall times were not measured.

@@ -81,3 +81,30 @@ It took 0.15 to 0.24 s. Two thirds of its CPU time are in the kernel, for one `s
 thread spent its time on page faults while it read the state, on copying the index at each commit, and on decoding every record twice.
 The state is now read in parallel, few updates are merged in place, one pass is gone and the other decodes two bytes. The changes were not
 timed one by one. One run of `deltastore-bench numbers --changes 1000` then gave medians of 0.134 to 0.141 s, and 0.178 s at worst.
+
+## Against 49ab8a7, and the overhead of a small command
+
+Alternately, on three one-node sites with 80 ms between them, over HTTP and on ext4. The machine was busy, at a load average of 25 to 37 on 32 cores, so only large differences count.
+Wall times in ms of three runs; for one file, each is a median of 12.
+
+| | 49ab8a7 | 8122755 | with one commit less |
+|---|---|---|---|
+| `sync` of one file | 30.9, 27.1, 26.8 | 22.4, 18.3, 18.8 | 20.3, 18.1, 16.9 |
+| `save` of one file | 118, 115, 114 | 116, 112, 113 | 115, 111, 112 |
+| `status --remote` | 18.4, 17.3, 16.8 | 17.0, 16.9, 16.9 | 16.0, 17.2, 16.7 |
+| `save` of 2,000 edits | 593, 696, 630 | 673, 627, 633 | 615, 670, 656 |
+| `sync` of them | 486, 466, 643 | 539, 474, 461 | 546, 410, 424 |
+| `clone` of them | 342, 395, 497 | 349, 358, 316 | 450, 343, 326 |
+
+`deltastore-bench status --files 50000` on tmpfs, at a load average of 15 to 36, in seconds:
+
+| | 49ab8a7 | 4d49220 |
+|---|---|---|
+| first saves | 7.46, 6.52, 8.47 | 7.11, 7.84, 8.33 |
+| `clone` | 1.91, 2.14, 2.67 | 2.15, 2.25, 2.48 |
+| `status` | 0.056, 0.049, 0.058 | 0.039, 0.071, 0.052 |
+| `sync` of 10 files | 0.060, 0.057, 0.060 | 0.052, 0.064, 0.058 |
+
+A trace of a one-file `sync` over HTTPS shows one handshake, two requests and 7 serial syncs: the intention, the content, two directories, the result, the end of the pending writes and the number.
+The last two are now one commit. A sync took 0.3 ms on this disk, so the gain is within the noise here; separate machines were not measured.
+A one-file `save` has two syncs, before and after its request. `status --remote` sends its two requests at once. Both start a thread for each core to scan 20 files; a serial scan of small workspaces was not tried.
