@@ -4,6 +4,7 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 #[cfg(target_os = "linux")]
 use crate::ordered_reads::BlockLoader;
@@ -19,6 +20,7 @@ pub struct SystemDisk {
     /// The operating system releases the lock when this handle closes or the process ends.
     _lock: File,
     block_loader: Arc<BlockLoader>,
+    sync_count: Arc<AtomicU64>,
 }
 
 impl SystemDisk {
@@ -36,7 +38,12 @@ impl SystemDisk {
         if let Err(error) = platform::restrict_directory(&path) {
             tracing::warn!(%error, "cannot make data directory {} private", path.display());
         }
-        Ok(Self { path, _lock: lock, block_loader: Arc::default() })
+        Ok(Self { path, _lock: lock, block_loader: Arc::default(), sync_count: Arc::default() })
+    }
+
+    /// Returns how many syncs of this directory's files have ended, with or without an error.
+    pub fn get_sync_count(&self) -> u64 {
+        self.sync_count.load(Ordering::Relaxed)
     }
 
     fn get_subdirectory(&self, name: &str) -> Option<PathBuf> {
@@ -100,16 +107,20 @@ fn normalize_error(error: io::Error) -> io::Error {
 impl Disk for SystemDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let file = open_or_create(&self.path.join(name)).map_err(normalize_error)?;
-        Ok(Arc::new(SystemFile(file, None)))
+        Ok(Arc::new(SystemFile(file, None, self.sync_count.clone())))
     }
 
     fn open_existing_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let file = OpenOptions::new().read(true).write(true).open(self.path.join(name))?;
-        Ok(Arc::new(SystemFile(file, Some(self.block_loader.clone()))))
+        Ok(Arc::new(SystemFile(file, Some(self.block_loader.clone()), self.sync_count.clone())))
     }
 
     fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(SystemFile(tempfile::tempfile_in(&self.path).map_err(normalize_error)?, None)))
+        Ok(Arc::new(SystemFile(
+            tempfile::tempfile_in(&self.path).map_err(normalize_error)?,
+            None,
+            self.sync_count.clone(),
+        )))
     }
 
     fn list_directory(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -156,6 +167,8 @@ impl Disk for SystemDisk {
 struct SystemFile(
     File,
     #[cfg_attr(not(target_os = "linux"), expect(dead_code))] Option<Arc<BlockLoader>>,
+    /// The `sync_count` of its disk.
+    Arc<AtomicU64>,
 );
 
 impl DiskFile for SystemFile {
@@ -173,7 +186,9 @@ impl DiskFile for SystemFile {
 
     /// `fdatasync` also persists a changed file length.
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        let result = self.0.sync_data();
+        self.2.fetch_add(1, Ordering::Relaxed);
+        result
     }
 
     #[cfg(target_os = "linux")]

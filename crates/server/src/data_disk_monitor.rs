@@ -5,15 +5,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use deltastore_runtime::Disk;
+use deltastore_runtime::{Disk, SystemDisk};
 use parking_lot::RwLock;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// The intervals without a completed probe after which the node pauses. They are counted, not
+/// The intervals without a completed sync after which the node pauses. They are counted, not
 /// measured, so that a pause of the process does not count against the disk.
 const MISSED_INTERVAL_COUNT_MAX: usize = 5;
 
@@ -21,6 +21,7 @@ const MISSED_INTERVAL_COUNT_MAX: usize = 5;
 pub struct DataDiskMonitor {
     /// Locked for writing while the disk hangs.
     pause_lock: RwLock<()>,
+    probe_count: AtomicU64,
 }
 
 impl DataDiskMonitor {
@@ -31,44 +32,43 @@ impl DataDiskMonitor {
         }
     }
 
-    /// Starts one thread that probes `disk`, and one that waits for the probes.
-    pub fn start_threads(self: Arc<Self>, disk: Arc<dyn Disk>) -> io::Result<()> {
-        let (sender, receiver) = mpsc::channel();
+    /// Starts one thread that probes `disk`, and one that watches its syncs.
+    pub fn start_threads(self: Arc<Self>, disk: Arc<SystemDisk>) -> io::Result<()> {
         let create_builder = || thread::Builder::new().name("data-disk".into());
-        create_builder().spawn(move || run_probes(&*disk, &sender))?;
-        create_builder().spawn(move || self.watch_probes(&receiver)).map(drop)
+        let (probed_disk, monitor) = (disk.clone(), self.clone());
+        create_builder().spawn(move || run_probes(&probed_disk, &monitor.probe_count))?;
+        create_builder().spawn(move || self.watch_syncs(&disk)).map(drop)
     }
 
-    fn watch_probes(&self, completions: &Receiver<()>) {
-        let mut missed_count = 0;
+    /// Any completed sync counts, so a probe that waits behind many others pauses nothing.
+    fn watch_syncs(&self, disk: &SystemDisk) {
+        let count_syncs = || disk.get_sync_count() + self.probe_count.load(Ordering::Relaxed);
+        let (mut missed_count, mut pause) = (0, None);
         loop {
-            missed_count = match completions.recv_timeout(PROBE_INTERVAL) {
-                Ok(()) => 0,
-                Err(RecvTimeoutError::Timeout) => missed_count + 1,
-                Err(RecvTimeoutError::Disconnected) => return,
-            };
+            let sync_count = count_syncs();
+            thread::sleep(PROBE_INTERVAL);
+            missed_count = if count_syncs() == sync_count { missed_count + 1 } else { 0 };
             if missed_count == MISSED_INTERVAL_COUNT_MAX {
                 // The log may be on the same disk, so the pause comes first.
-                let pause = self.pause_lock.write();
+                pause = Some(self.pause_lock.write());
                 tracing::error!("data_directory hangs; the node pauses until a sync completes");
-                let _ = completions.recv();
-                drop(pause);
+            } else if missed_count == 0 && pause.take().is_some() {
                 tracing::warn!("data_directory completed a sync; the node resumes");
-                missed_count = 0;
             }
         }
     }
 }
 
-/// Overwrites and syncs one byte in each interval. A probe that fails has completed too, since the
-/// stores handle a disk that returns errors.
-fn run_probes(disk: &dyn Disk, completions: &Sender<()>) {
+/// Overwrites and syncs one byte in each interval, so that an idle disk completes syncs too. A probe
+/// that fails has completed as well, since the stores handle a disk that returns errors.
+fn run_probes(disk: &SystemDisk, probe_count: &AtomicU64) {
     let mut file = None;
-    while completions.send(()).is_ok() {
+    loop {
         thread::sleep(PROBE_INTERVAL);
         file = file.or_else(|| disk.create_temporary_file().ok());
         if let Some(file) = &file {
             let _ = file.write_all_at(&[0], 0).and_then(|()| file.sync());
         }
+        probe_count.fetch_add(1, Ordering::Relaxed);
     }
 }
