@@ -357,9 +357,10 @@ impl World {
             releases: paths().filter_map(|path| Some((path, released_grant?))).collect(),
         };
         let knowledge = {
-            let locks = &mut self.history.lock().log.locks;
+            let mut history = self.history.lock();
+            let locks = &mut history.log.locks;
             locks.record_releases(&directives.releases);
-            locks.get_knowledge(&machine.site)
+            history.get_lock_knowledge(&machine.site)
         };
         let save = async |node: Arc<Node>| {
             join_all(requests.iter_mut().map(|request| stream_upload(&node, request))).await;
@@ -376,7 +377,8 @@ impl World {
         let saved =
             outcome.map_err(|locks| ErrorCode::Locked.with_message(format!("{locks:?}")))?;
         if let Some(grant) = released_grant {
-            let locks = &mut self.history.lock().log.locks;
+            let mut history = self.history.lock();
+            let locks = &mut history.log.locks;
             locks.record_saved_release(grant, saved[0].version.change_id, &machine.site);
         }
         Ok(saved.into_iter().map(|saved| saved.version).collect())

@@ -118,6 +118,7 @@ pub(crate) struct History {
     storage_keys: BTreeMap<VersionId, StorageKey>,
     /// While no written record can have been lost, a site must keep showing a change that it has shown.
     pub are_records_stable: bool,
+    pub has_filled_disk: bool,
     pub log: LogHistory,
     pub purges: PurgeHistory,
 }

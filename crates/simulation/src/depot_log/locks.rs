@@ -119,11 +119,14 @@ impl LockHistory {
         });
     }
 
-    pub fn get_knowledge(&self, site: &Name) -> LockKnowledge {
+    /// With `are_grants_stored`, a site knows every lock that it has granted.
+    fn get_knowledge(&self, site: &Name, are_grants_stored: bool) -> LockKnowledge {
         let mut knowledge = LockKnowledge { held: Vec::new(), ended: Vec::new() };
         for (&grant, state) in &self.0 {
             let add_grant = |path: &FilePath| (path.clone(), grant);
-            if state.informed_sites.contains(site) && state.is_held() {
+            let sites =
+                if are_grants_stored { &state.granting_sites } else { &state.informed_sites };
+            if sites.contains(site) && state.is_held() {
                 knowledge.held.extend(state.request.list_paths().into_iter().map(add_grant));
             } else if state.saving_sites.contains(site) {
                 knowledge.ended.extend(state.saved_paths.iter().map(add_grant));
@@ -223,6 +226,10 @@ impl LockHistory {
 }
 
 impl History {
+    pub fn get_lock_knowledge(&self, site: &Name) -> LockKnowledge {
+        self.log.locks.get_knowledge(site, self.are_records_stable && !self.has_filled_disk)
+    }
+
     /// Checks the `outcome` of an attempt with `check`, at a site that had `knowledge` before.
     pub fn check_locked_save(
         &self,
@@ -300,7 +307,7 @@ impl World {
             limit: 1000,
             lists_broken,
         };
-        let knowledge = self.history.lock().log.locks.get_knowledge(&machine.site);
+        let knowledge = self.history.lock().get_lock_knowledge(&machine.site);
         let request = async |node: Arc<Node>| node.list_locks(query).await;
         let result = machine.send_request(("locks", 0), request).await;
         check_error(&result, &[]);
