@@ -137,6 +137,12 @@ impl Chain {
         Self { switch_threshold_bytes, ..self }
     }
 
+    /// Replaces the first link, a result of [`Encoding::open_prefix`], with that for a longer prefix.
+    /// The caches stay, so a piece that two reads share is converted once.
+    pub fn extend_first_link(&mut self, link: Arc<Encoding>) {
+        self.links[0] = link;
+    }
+
     pub fn get_target_size(&self) -> u64 {
         self.target_size
     }

@@ -194,8 +194,7 @@ impl Encoding {
         let bytes = read_range(&source, 0..length.min(1 + VARINT_BYTES_MAX as u64))?;
         if Self::starts_token_delta(&bytes) {
             let link = TokenLink::open(source.clone())?;
-            let header = Header { target_size: link.target_layout.size, ..link.delta.header };
-            return Ok(Self { source, header, window_offsets: Vec::new(), token_link: Some(link) });
+            return Ok(Self::from_token_link(source, link));
         }
         let mut parser = Parser::new(&bytes);
         let header = Header::parse(&mut parser)?;
@@ -212,10 +211,20 @@ impl Encoding {
         Ok(encoding)
     }
 
-    /// Opens the complete windows of a plain encoding whose first bytes are `prefix`, and returns how
-    /// many bytes of the target they describe. Only those may be read. `earlier` is the result for a
-    /// shorter prefix, whose windows are not parsed again.
+    fn from_token_link(source: Arc<dyn ReadAt>, link: TokenLink) -> Self {
+        let header = Header { target_size: link.target_layout.size, ..link.delta.header };
+        Self { source, header, window_offsets: Vec::new(), token_link: Some(link) }
+    }
+
+    /// Opens the complete windows of an encoding whose first bytes are `prefix`, and returns the end
+    /// of the last part of the target that they describe. No read may go beyond it. `earlier` is the
+    /// result for a shorter prefix, whose windows are not parsed again.
     pub fn open_prefix(prefix: Arc<dyn ReadAt>, earlier: Option<&Self>) -> Result<(Self, u64)> {
+        if Self::starts_token_delta(&read_range(&prefix, 0..1)?) {
+            let earlier = earlier.and_then(|earlier| earlier.token_link.as_ref());
+            let (link, end) = TokenLink::open_prefix(prefix.clone(), earlier)?;
+            return Ok((Self::from_token_link(prefix, link), end));
+        }
         let length = prefix.get_length();
         let (header, mut window_offsets) = match earlier {
             Some(earlier) => (earlier.header, earlier.window_offsets.clone()),
@@ -237,7 +246,7 @@ impl Encoding {
 
     /// Returns whether the window table of this encoding lists the windows that `prefix` has found.
     pub fn has_windows_of(&self, prefix: &Self) -> bool {
-        self.window_offsets == prefix.window_offsets
+        self.get_plain().window_offsets == prefix.get_plain().window_offsets
     }
 
     /// Returns whether an encoding that starts with `prefix` is a token delta.

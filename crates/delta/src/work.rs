@@ -3,11 +3,15 @@
 use crate::encoding::Encoding;
 use crate::error::{DeltaError, Result};
 use crate::instruction::ExtentKind;
+use crate::parallel::map_in_order;
 use crate::window::count_windows;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The length of the frames of a large snapshot.
 const FRAME_BYTES: u64 = 128 << 10;
+
+/// A delta's windows are parsed by one thread for each this many of its bytes.
+const SERIAL_DELTA_BYTES_MAX: u64 = 128 << 10;
 
 impl Encoding {
     /// Returns the bytes of a snapshot of the base that a read of this delta decodes, if no window
@@ -15,9 +19,8 @@ impl Encoding {
     pub fn count_base_frame_bytes(&self) -> Result<u64> {
         let plain = self.get_plain();
         let window_count = count_windows(plain.get_target_size());
-        let (mut frame_count, mut frames) = (0, Vec::new());
-        for index in 0..window_count {
-            let mut start = 0;
+        let count_frames = |index| {
+            let (mut start, mut frames) = (0, Vec::new());
             for extent in &plain.read_window(index)?.instructions.extents {
                 let length = u64::from(extent.end - std::mem::replace(&mut start, extent.end));
                 if extent.kind != ExtentKind::Literal {
@@ -28,8 +31,19 @@ impl Encoding {
             frames.dedup();
             frames.sort_unstable();
             frames.dedup();
-            frame_count += frames.drain(..).len() as u64;
-        }
+            Ok(frames.len() as u64)
+        };
+        let mut frame_count = 0;
+        let pending_count_max = (plain.get_encoded_size() / SERIAL_DELTA_BYTES_MAX) as usize;
+        map_in_order(
+            window_count,
+            |_| pending_count_max,
+            count_frames,
+            |count| {
+                frame_count += count;
+                Ok(())
+            },
+        )?;
         let scale = self.get_target_size() as f64 / plain.get_target_size().max(1) as f64;
         Ok(((frame_count * FRAME_BYTES) as f64 * scale) as u64)
     }

@@ -10,7 +10,7 @@ use deltastore_runtime::{Disk, DiskFile};
 use parking_lot::{Mutex, RwLock};
 
 use crate::Result;
-use crate::content::Attachment;
+use crate::content::{Attachment, RebuiltContent};
 
 /// A `BlobWriter` holds at most this many bytes in memory.
 pub const BLOB_MEMORY_BYTES_MAX: usize = 4 << 20;
@@ -19,7 +19,11 @@ const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// Immutable bytes in memory, in a temporary file or in a range of a stored file. Cheap to clone.
 #[derive(Clone)]
-pub struct Blob(Backing);
+pub struct Blob {
+    backing: Backing,
+    /// The content of an encoding that was verified while it arrived, until an insert takes it.
+    rebuilt: Option<Arc<Mutex<Option<RebuiltContent>>>>,
+}
 
 #[derive(Clone)]
 enum Backing {
@@ -50,7 +54,7 @@ impl GrowingBuffer {
     }
 
     pub fn get_prefix(&self) -> Blob {
-        Blob(Backing::Prefix(self.clone(), self.get_length() as u64))
+        Blob::new(Backing::Prefix(self.clone(), self.get_length() as u64))
     }
 
     /// Starts a new buffer. The bytes are copied only if a prefix is still in use.
@@ -61,6 +65,10 @@ impl GrowingBuffer {
 }
 
 impl Blob {
+    fn new(backing: Backing) -> Self {
+        Self { backing, rebuilt: None }
+    }
+
     /// The length of every read is added to `read_bytes`.
     pub(crate) fn from_file(
         file: Arc<dyn DiskFile>,
@@ -68,11 +76,11 @@ impl Blob {
         length: u64,
         read_bytes: Option<Arc<AtomicU64>>,
     ) -> Self {
-        Self(Backing::File { file, start, length, read_bytes, attachment: None })
+        Self::new(Backing::File { file, start, length, read_bytes, attachment: None })
     }
 
     pub(crate) fn with_attachment(mut self, value: Attachment) -> Self {
-        if let Backing::File { attachment, .. } = &mut self.0 {
+        if let Backing::File { attachment, .. } = &mut self.backing {
             *attachment = Some(Arc::new(Mutex::new(Some(value))));
         }
         self
@@ -80,14 +88,22 @@ impl Blob {
 
     /// Returns the file of a finished spool, to the first caller only. The blob stays readable.
     pub(crate) fn take_attachment(&self) -> Option<Attachment> {
-        match &self.0 {
+        match &self.backing {
             Backing::File { attachment, .. } => attachment.as_ref()?.lock().take(),
             _ => None,
         }
     }
 
+    pub(crate) fn with_rebuilt(self, content: RebuiltContent) -> Self {
+        Self { rebuilt: Some(Arc::new(Mutex::new(Some(content)))), ..self }
+    }
+
+    pub(crate) fn take_rebuilt(&self) -> Option<RebuiltContent> {
+        self.rebuilt.as_ref()?.lock().take()
+    }
+
     pub fn get_length(&self) -> u64 {
-        match &self.0 {
+        match &self.backing {
             Backing::Memory(bytes) => bytes.len() as u64,
             Backing::Prefix(_, length) | Backing::File { length, .. } => *length,
         }
@@ -95,13 +111,13 @@ impl Blob {
 
     /// Returns whether a read cannot block.
     pub fn is_in_memory(&self) -> bool {
-        !matches!(self.0, Backing::File { .. })
+        !matches!(self.backing, Backing::File { .. })
     }
 
     /// Returns whether this starts with the bytes of `prefix`. Two files are not compared.
     pub fn starts_with(&self, prefix: &Self) -> Result<bool> {
         let length = prefix.get_length();
-        Ok(match (&self.0, &prefix.0) {
+        Ok(match (&self.backing, &prefix.backing) {
             (Backing::File { file, start, .. }, Backing::File { file: other, start: 0, .. }) => {
                 Arc::ptr_eq(file, other) && *start == 0 && length <= self.get_length()
             }
@@ -115,7 +131,7 @@ impl Blob {
     pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Bytes> {
         let offset = offset.min(self.get_length());
         let length = (length as u64).min(self.get_length() - offset) as usize;
-        if let Backing::Memory(bytes) = &self.0 {
+        if let Backing::Memory(bytes) = &self.backing {
             return Ok(bytes.slice(offset as usize..offset as usize + length));
         }
         let mut buffer = vec![0; length];
@@ -155,7 +171,7 @@ impl ReadAt for Blob {
             );
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
         }
-        match &self.0 {
+        match &self.backing {
             Backing::Memory(bytes) => {
                 buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]);
                 Ok(())
@@ -174,7 +190,7 @@ impl ReadAt for Blob {
     }
 
     fn as_slice(&self) -> Option<&[u8]> {
-        match &self.0 {
+        match &self.backing {
             Backing::Memory(bytes) => Some(bytes),
             _ => None,
         }
@@ -183,7 +199,7 @@ impl ReadAt for Blob {
 
 impl From<Bytes> for Blob {
     fn from(bytes: Bytes) -> Self {
-        Self(Backing::Memory(bytes))
+        Self::new(Backing::Memory(bytes))
     }
 }
 

@@ -18,7 +18,7 @@ pub use catalog::{
 };
 pub use content::{
     Announcement, ContentInfo, ContentInput, ContentOptions, ContentStatistics, ContentStore,
-    DamagedBase, DeltaKinds, DropTicket, Encoded, IncomingEncoding, InsertRequest, Inserted, Links,
-    Origin, ScrubCursor, SlotSummary,
+    DamagedBase, DeltaKinds, DropTicket, Encoded, IncomingEncoding, IncomingRebuild, InsertRequest,
+    Inserted, Links, Origin, ScrubCursor, SlotSummary,
 };
 pub use error::{Result, StoreError};

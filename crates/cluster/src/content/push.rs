@@ -12,10 +12,10 @@ use deltastore_model::{Content, ContentHash, Name, StorageKey};
 use deltastore_runtime::watch;
 use deltastore_store::{Blob, Encoded};
 use derive_new::new;
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::name::{BULK_BYTES_MIN, ContentName};
 use super::payload::{Payload, PayloadLease, Payloads, Prefix, PushEnd, Transfer};
@@ -27,9 +27,14 @@ use crate::rpc::{Failure, Outcome, Peer, Rpc, View};
 const CHUNK_BYTES_MAX: u64 = BULK_BYTES_MIN;
 /// A growing encoding is sent in chunks of at least their greatest length divided by this.
 const EARLY_CHUNK_DIVISOR: u64 = 8;
-/// Chunks in flight to one site, which covers 800 Mbit/s at a round trip of 80 ms.
-pub(super) const CHUNK_WINDOW: usize = 32;
-pub(super) const WINDOW_BYTES: u64 = CHUNK_BYTES_MAX * CHUNK_WINDOW as u64;
+/// The chunks in flight to one site. At a round trip of 80 ms they cover 0.8 to 3.3 Gbit/s.
+const CHUNK_WINDOW_MIN: usize = 32;
+const CHUNK_WINDOW_MAX: usize = 128;
+/// A full window grows while a chunk is answered within this many round trips, and else it shrinks.
+/// On a slow link more chunks would only wait, and delay other pushes.
+const CHUNK_ROUND_TRIP_COUNT: u32 = 2;
+/// What a chunk may wait behind on a slow link.
+pub(super) const WINDOW_BYTES: u64 = CHUNK_BYTES_MAX * CHUNK_WINDOW_MIN as u64;
 const RESUME_DELAY: Duration = Duration::from_millis(200);
 /// The encodings in memory that a node pushes. A staged one stays until its change arrives.
 const MEMORY_BYTES_MAX: u64 = 128 << 20;
@@ -263,22 +268,37 @@ impl PushSender {
                 };
                 let bytes = pushes.executor.run_job(&pushes, is_short, read).await?;
                 let expected_length = offset + bytes.len() as u64;
-                let request = PushChunk { plan, handle, offset, bytes, end };
+                let (request, start_time) =
+                    (PushChunk { plan, handle, offset, bytes, end }, Instant::now());
                 if pushes.rpc.call_peer(&pushes.rpc.get_view(), &peer, request).await?
                     < expected_length
                 {
                     return Err(Failure::Restarted);
                 }
-                Ok(end.is_some())
+                Ok((end.is_some(), start_time.elapsed()))
             })
         };
-        let mut outcomes = std::pin::pin!(chunks.map(send_chunk).buffer_unordered(CHUNK_WINDOW));
-        while let Some(outcome) = outcomes.next().await {
-            if outcome? {
+        let (mut chunks, mut calls) = (std::pin::pin!(chunks.fuse()), FuturesUnordered::new());
+        let mut window = CHUNK_WINDOW_MIN;
+        loop {
+            let (is_last, latency) = tokio::select! {
+                biased;
+                Some(chunk) = chunks.next(), if calls.len() < window => {
+                    calls.push(send_chunk(chunk));
+                    continue;
+                }
+                Some(outcome) = calls.next() => outcome?,
+                else => return Ok(false),
+            };
+            if is_last {
                 return Ok(true);
+            }
+            if latency > CHUNK_ROUND_TRIP_COUNT * peer.get_round_trip() {
+                window = CHUNK_WINDOW_MIN.max(window - 1);
+            } else if calls.len() + 1 >= window {
+                window = CHUNK_WINDOW_MAX.min(window + 1);
             }
             self.payloads.renew_payload(handle);
         }
-        Ok(false)
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use deltastore_delta::Encoding;
 use deltastore_model::{Content, ContentHash};
 use deltastore_runtime::{Priority, watch};
-use deltastore_store::{Blob, ContentStore, IncomingEncoding};
+use deltastore_store::{Blob, ContentStore, IncomingEncoding, IncomingRebuild};
 use derive_new::new;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::holder::Holder;
 use super::name::{ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
 use super::payload::{Payload, PushEnd};
-use super::push::{CHUNK_WINDOW, OutgoingPush, PushPlan, PushSender, WINDOW_BYTES};
+use super::push::{OutgoingPush, PushPlan, PushSender, WINDOW_BYTES};
 use super::registry::Registry;
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge};
@@ -28,9 +28,11 @@ use crate::rpc::{Failure, Outcome, Request, Rpc, View, compute_transfer_timeout}
 
 /// A save stops waiting for a push that delivers no chunk for this long, and pulls the payload.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The pushes that a node receives at a time, and how many of them may start in memory.
+/// The pushes that a node receives at a time, and how many of them may start in memory and queue
+/// `QUEUE_LENGTH` chunks. The others queue one, so a slow disk delays their senders instead.
 const PUSH_COUNT_MAX: u64 = 1024;
 const MEMORY_PUSH_COUNT_MAX: u64 = 32;
+const QUEUE_LENGTH: usize = 32;
 
 type Chunk = (Bytes, Option<PushEnd>);
 
@@ -180,16 +182,20 @@ impl PushReceiver {
         push: &Arc<IncomingPush>,
         plan: PushPlan,
     ) -> mpsc::Sender<Chunk> {
-        let ((queue, chunks), push) = (mpsc::channel(CHUNK_WINDOW), Arc::downgrade(push));
-        let receiver = self.clone();
+        let (receiver, count) = (self.clone(), self.task_count.add_value(1));
+        let length =
+            if self.task_count.get_sum() <= MEMORY_PUSH_COUNT_MAX { QUEUE_LENGTH } else { 1 };
+        let ((queue, chunks), push) = (mpsc::channel(length), Arc::downgrade(push));
         self.executor.spawn_task(async move {
-            let state = match receiver.store_chunks(plan, chunks).await {
+            let state = match receiver.receive_chunks(plan, chunks).await {
                 Ok((received, PushEnd::Keep)) => PushState::Received(received.into()),
                 Ok((received, PushEnd::Insert(name))) => {
                     receiver.insert_pushed(name, received).await
                 }
                 Err(_) => PushState::Closed,
             };
+            // An encoding in memory counts until its insert has left the job queue.
+            drop(count);
             if let Some(push) = push.upgrade() {
                 push.send_replace(state);
             }
@@ -234,13 +240,47 @@ impl PushReceiver {
         })
     }
 
-    /// Passes `chunks` to the store, all that have arrived at a time, until the last.
+    /// Stores and rebuilds concurrently, so that a rebuild does not delay the forwarding of a chunk.
+    async fn receive_chunks(
+        self: &Arc<Self>,
+        plan @ PushPlan { key, base, .. }: PushPlan,
+        chunks: mpsc::Receiver<Chunk>,
+    ) -> Outcome<(ReceivedPush, PushEnd)> {
+        let prefix_sender = watch::Sender::new(None);
+        let mut prefixes = prefix_sender.subscribe();
+        let rebuild_prefixes = async move {
+            let mut rebuild = IncomingRebuild::new(key, base);
+            while prefixes.changed().await.is_ok()
+                && let Some(prefix) = prefixes.get_open_value().flatten()
+            {
+                let extend = move |receiver: &Self| {
+                    let extend = |store: &ContentStore| Ok(rebuild.rebuild_windows(store, prefix));
+                    let _ = receiver.store.access_insert_target(key, base, extend);
+                    rebuild
+                };
+                rebuild = self.executor.run_job(self, false, extend).await;
+            }
+            (rebuild, prefixes)
+        };
+        let (outcome, (rebuild, prefixes)) =
+            tokio::join!(biased; self.store_chunks(plan, chunks, prefix_sender), rebuild_prefixes);
+        // This also runs after a failure, because the removal of a large file blocks.
+        let finish = move || {
+            drop(prefixes);
+            let (received, end) = outcome?;
+            Ok((ReceivedPush { blob: rebuild.finish(received.blob), ..received }, end))
+        };
+        self.executor.run_blocking(finish).await
+    }
+
+    /// Passes `chunks` to the store, all that have arrived at a time, until the last. `prefixes` gets
+    /// the encoding while it is incomplete.
     async fn store_chunks(
         self: &Arc<Self>,
-        plan: PushPlan,
+        plan @ PushPlan { key, base, upload, .. }: PushPlan,
         mut chunks: mpsc::Receiver<Chunk>,
+        prefixes: watch::Sender<Option<Blob>>,
     ) -> Outcome<(ReceivedPush, PushEnd)> {
-        let (_count, PushPlan { key, base, upload, .. }) = (self.task_count.add_value(1), plan);
         let mut batch = vec![chunks.recv().await.ok_or(Failure::Absent)?];
         let prefix = batch[0].0.clone();
         let begin = move |receiver: &Self| receiver.begin_encoding(plan, &prefix);
@@ -261,11 +301,11 @@ impl PushReceiver {
                 receiver.store.access_insert_target(key, base, |store| {
                     let prefix = encoding.append_chunks(store, &bytes)?;
                     forwarded.iter().for_each(|push| push.extend_to(prefix.clone()));
-                    encoding.rebuild_windows(store);
-                    Ok((encoding, forwarded))
+                    Ok((encoding, forwarded, prefix))
                 })
             };
-            (encoding, forwarded) = self.executor.run_job(self, false, append).await?;
+            let prefix;
+            (encoding, forwarded, prefix) = self.executor.run_job(self, false, append).await?;
             if let Some(end) = end {
                 let finish = move |receiver: &Self| {
                     receiver.store.access_insert_target(key, base, |store| encoding.finish(store))
@@ -273,7 +313,8 @@ impl PushReceiver {
                 let (blob, raw_hash) = self.executor.run_job(self, false, finish).await?;
                 return Ok((ReceivedPush { plan, blob, raw_hash, forwarded }, end));
             }
-            if chunks.recv_many(&mut batch, CHUNK_WINDOW).await == 0 {
+            prefixes.send_replace(Some(prefix));
+            if chunks.recv_many(&mut batch, QUEUE_LENGTH).await == 0 {
                 // The removal of a large file blocks.
                 self.executor.run_blocking(move || drop(encoding)).await;
                 return Err(Failure::Absent);

@@ -5,11 +5,12 @@
 //! head        = column(varint(length of the base's layout) layout(base) layout(target))
 //! ```
 
-use super::layout::{LAYOUT_BYTES_MAX, Layout, read_field, write_field};
+use super::layout::{LAYOUT_BYTES_MAX, Layout, Location, Space, read_field, write_field};
 use crate::compression::{compress, decompress};
 use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::encoding::Encoding;
 use crate::error::{Result, ensure_valid};
+use crate::hash::PART_BYTES;
 use crate::source::{ReadAt, check_range, read_range};
 use crate::varint::{Parser, VARINT_BYTES_MAX, write_varint};
 use std::io::Write;
@@ -23,23 +24,44 @@ pub(crate) struct TokenLink {
     pub target_layout: Arc<Layout>,
     /// From the token form of the base to that of the target.
     pub delta: Arc<Encoding>,
+    delta_offset: u64,
 }
 
 impl TokenLink {
     /// `source` starts with `TOKEN_DELTA_TAG`.
     pub fn open(source: Arc<dyn ReadAt>) -> Result<Self> {
-        let (layouts, delta_offset) = read_layouts(&source)?;
-        let mut parser = Parser::new(&layouts);
-        let base_layout = Arc::new(Layout::new(read_field(&mut parser, "base layout")?.to_vec())?);
-        let target_layout = Arc::new(Layout::new(parser.remaining.to_vec())?);
-        let delta = Encoding::open(Arc::new(Suffix { source, offset: delta_offset }))?;
+        let (layouts, offset) = read_layouts(&source)?;
+        Self::new(layouts, offset, Encoding::open(Arc::new(Suffix { source, offset }))?)
+    }
+
+    /// See `Encoding::open_prefix`.
+    pub fn open_prefix(source: Arc<dyn ReadAt>, earlier: Option<&Self>) -> Result<(Self, u64)> {
+        let (layouts, offset) = match earlier {
+            Some(link) => {
+                ([link.base_layout.clone(), link.target_layout.clone()], link.delta_offset)
+            }
+            None => read_layouts(&source)?,
+        };
+        let suffix = Arc::new(Suffix { source, offset });
+        let (delta, token_end) = Encoding::open_prefix(suffix, earlier.map(|link| &*link.delta))?;
+        let link = Self::new(layouts, offset, delta)?;
+        let (table, size) = (link.target_layout.load_table()?, link.target_layout.size);
+        let end = match table.locate_offset(Space::Tokens, token_end, &mut 0).0 {
+            Location::Gap { offset } => offset,
+            Location::Piece { index, .. } => table.entries[index].get_range(Space::Bytes).start,
+        };
+        Ok((link, if end >= size { size } else { end - end % PART_BYTES }))
+    }
+
+    fn new(layouts: [Arc<Layout>; 2], delta_offset: u64, delta: Encoding) -> Result<Self> {
         ensure_valid!(!delta.is_snapshot(), "a token delta holds a snapshot");
-        Ok(Self { base_layout, target_layout, delta: Arc::new(delta) })
+        let [base_layout, target_layout] = layouts;
+        Ok(Self { base_layout, target_layout, delta: Arc::new(delta), delta_offset })
     }
 }
 
 /// Returns the two layouts, and the offset of the delta between the token forms.
-fn read_layouts(source: &dyn ReadAt) -> Result<(Vec<u8>, u64)> {
+fn read_layouts(source: &dyn ReadAt) -> Result<([Arc<Layout>; 2], u64)> {
     let length = source.get_length();
     let prefix = read_range(source, 0..length.min(1 + VARINT_BYTES_MAX as u64))?;
     let mut parser = Parser::new(&prefix[1..]);
@@ -61,7 +83,10 @@ fn read_layouts(source: &dyn ReadAt) -> Result<(Vec<u8>, u64)> {
         0 => layouts.extend_from_slice(parser.remaining),
         _ => decompress(parser.remaining, &mut layouts)?,
     }
-    Ok((layouts, delta_offset))
+    let mut parser = Parser::new(&layouts);
+    let base_layout = Layout::new(read_field(&mut parser, "base layout")?.to_vec())?;
+    let target_layout = Layout::new(parser.remaining.to_vec())?;
+    Ok(([base_layout, target_layout].map(Arc::new), delta_offset))
 }
 
 /// Writes a token delta, whose inner delta `write_delta` writes.

@@ -3,6 +3,7 @@
 use crate::compression::compress;
 use crate::error::Result;
 use crate::excerpt::Excerpt;
+use crate::parallel::map_small_in_order;
 use crate::source::{ReadAt, read_range};
 use deltastore_tokens::{Cursor, scan_chunk};
 use std::ops::Range;
@@ -33,16 +34,26 @@ pub(super) fn has_streams_near(
             starts.push(offset - SAMPLE_BYTES / 2);
         }
     }
-    for start in starts {
+    let test_sample = |start: u64| {
         let sample = start..size.min(start + SAMPLE_BYTES);
         let bytes = read_range(content, sample.clone())?;
         let pieces = scan_chunk(&bytes, &sample, (start == 0).then(|| Cursor::new(0)), size).pieces;
         let stream_bytes: usize = pieces.iter().map(|found| found.piece.length).sum();
-        if stream_bytes > bytes.len() / COVERAGE_DIVISOR_MIN {
-            return Ok(true);
-        }
+        Ok(stream_bytes > bytes.len() / COVERAGE_DIVISOR_MIN)
+    };
+    // The first sample decides for most compressed files. Any other file needs all of them.
+    let (mut has_streams, rest) = (test_sample(starts[0])?, &starts[1..]);
+    if !has_streams {
+        map_small_in_order(
+            rest.len(),
+            |index| test_sample(rest[index]),
+            |is_covered| {
+                has_streams |= is_covered;
+                Ok(())
+            },
+        )?;
     }
-    Ok(false)
+    Ok(has_streams)
 }
 
 /// Returns the length of `source` as literals of a plain delta, from a few samples.

@@ -312,6 +312,15 @@ impl Caches {
         Some(self.items.get_item::<Part>(entry.get_cache_key(CacheItem::Whole))?.bytes)
     }
 
+    pub fn has_whole(&self, key: StorageKey, hash: ContentHash) -> bool {
+        self.items.get_item::<Part>(((key, hash), CacheItem::Whole)).is_some()
+    }
+
+    /// Faults in the buffer for the next head, of about `size`, unless the pool has one.
+    pub fn prepare_buffer(&self, size: u64) {
+        self.items.buffers.prepare_buffer(size as usize);
+    }
+
     /// Blocks while another thread rebuilds a content for the cache.
     pub fn wait_for_whole(&self, key: StorageKey, hash: ContentHash) {
         self.items.wait_for_item::<Part>(((key, hash), CacheItem::Whole));

@@ -15,7 +15,6 @@ use rayon::prelude::*;
 
 use super::cache::{CacheItem, Part};
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
-use super::incoming::RebuiltSnapshot;
 use super::{ContentInfo, ContentStore};
 use crate::Result;
 
@@ -23,6 +22,7 @@ use crate::Result;
 const POOLED_BYTES_MIN: usize = 4 << 20;
 /// A new buffer exceeds its content by the size divided by this, since most edits make a file grow.
 const GROWTH_DIVISOR: usize = 8;
+const PAGE_BYTES: usize = 4 << 10;
 
 /// The buffers of heads that have left the cache. Faulting in the pages of a new buffer costs
 /// several times as much as rebuilding and hashing a content in it.
@@ -42,17 +42,30 @@ impl Drop for Reservation {
     }
 }
 
+pub(super) struct LoadedContent {
+    pub hash: ContentHash,
+    /// For the cache, if its memory allowed that.
+    pub bytes: Option<Bytes>,
+    pub signature: Option<SignatureBuilder>,
+    /// Counts `bytes` while they wait for an insert, which may be queued or never come.
+    _reservation: Option<Reservation>,
+}
+
 /// Reads and hashes a content of several parts, each part while it is in the processor's cache.
 #[derive(Default)]
 pub(super) struct ContentLoader {
     buffer: Option<PooledBuffer>,
-    _reservation: Option<Reservation>,
+    reservation: Option<Reservation>,
     signature: Option<SignatureBuilder>,
     hasher: PartHasher,
     pub length: u64,
 }
 
 impl ContentLoader {
+    pub fn keeps_bytes(&self) -> bool {
+        self.buffer.is_some()
+    }
+
     /// Continues up to `end`, which is the end of a part.
     pub fn load_parts(&mut self, source: &dyn ReadAt, end: u64) -> Result<()> {
         let (start, signature) = (self.length, &self.signature);
@@ -82,10 +95,15 @@ impl ContentLoader {
         Ok(())
     }
 
-    pub fn finish(self) -> RebuiltSnapshot {
+    pub fn finish(self) -> LoadedContent {
         let convert_buffer = |buffer| Bytes::from_owner(buffer).slice(..self.length as usize);
         let (hash, signature) = (self.hasher.finalize().into(), self.signature);
-        RebuiltSnapshot { hash, bytes: self.buffer.map(convert_buffer), signature }
+        LoadedContent {
+            hash,
+            bytes: self.buffer.map(convert_buffer),
+            signature,
+            _reservation: self.reservation,
+        }
     }
 }
 
@@ -108,6 +126,13 @@ impl Drop for PooledBuffer {
     }
 }
 
+/// Returns the index of the shortest of `buffers` that suits a content of `size`.
+fn find_buffer(buffers: &VecDeque<Vec<u8>>, size: usize) -> Option<usize> {
+    let fitting =
+        (0..buffers.len()).filter(|&index| (size..2 * size).contains(&buffers[index].len()));
+    fitting.min_by_key(|&index| buffers[index].len())
+}
+
 impl BufferPool {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
         Arc::new(Self { buffers: Mutex::default(), capacity_bytes, reserved_bytes: 0.into() })
@@ -117,15 +142,25 @@ impl BufferPool {
     fn take_buffer(self: &Arc<Self>, size: usize) -> PooledBuffer {
         let length_max = size + size / GROWTH_DIVISOR;
         let mut buffers = self.buffers.lock();
-        let fitting =
-            (0..buffers.len()).filter(|&index| (size..2 * size).contains(&buffers[index].len()));
-        let index = fitting.min_by_key(|&index| buffers[index].len());
-        let reused = index.and_then(|index| buffers.remove(index));
+        let reused = find_buffer(&buffers, size).and_then(|index| buffers.remove(index));
         drop(buffers);
         let mut buffer = reused.unwrap_or_else(|| vec![0; length_max]);
         buffer.truncate(length_max);
         buffer.shrink_to(size + 2 * size / GROWTH_DIVISOR);
         PooledBuffer(buffer, self.clone())
+    }
+
+    /// Adds a buffer whose first `size` bytes are faulted in, unless one suits that size.
+    pub(super) fn prepare_buffer(self: &Arc<Self>, size: usize) {
+        let is_pooled =
+            size >= POOLED_BYTES_MIN && size + size / GROWTH_DIVISOR <= self.capacity_bytes;
+        if is_pooled && find_buffer(&self.buffers.lock(), size).is_none() {
+            // Threads that fault in the same page table wait for its lock.
+            let mut buffer = self.take_buffer(size);
+            buffer.0[..size].par_chunks_mut(POOLED_BYTES_MIN).for_each(|part| {
+                part.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
+            });
+        }
     }
 
     /// Returns a loader that keeps the bytes if `keeps_bytes` and the reservations allow it.
@@ -139,9 +174,9 @@ impl BufferPool {
             |sum| Some(sum + size).filter(|&sum| keeps_bytes && sum <= self.capacity_bytes);
         let added =
             self.reserved_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_size);
-        let _reservation = added.ok().map(|_| Reservation(size, self.clone()));
+        let reservation = added.ok().map(|_| Reservation(size, self.clone()));
         let buffer = added.ok().map(|_| self.take_buffer(size));
-        ContentLoader { buffer, _reservation, signature, ..Default::default() }
+        ContentLoader { buffer, reservation, signature, ..Default::default() }
     }
 
     /// Reads `source` into memory and hashes it.
@@ -155,7 +190,7 @@ impl BufferPool {
         let buffer = Some(self.take_buffer(size));
         let mut loader = ContentLoader { buffer, ..Default::default() };
         loader.load_parts(source, size as u64)?;
-        let RebuiltSnapshot { hash, bytes, .. } = loader.finish();
+        let LoadedContent { hash, bytes, .. } = loader.finish();
         Ok((bytes.expect("the loader has a buffer"), hash))
     }
 }
@@ -164,17 +199,21 @@ impl ContentStore {
     /// Prepares a content as the base of an insert. Plain links are only read, since the insert folds
     /// them in the pass that it makes anyway. Token links take long to convert, so their content is cached.
     pub fn prepare_base(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
-        if self.caches.items.get_item::<Part>(((key, hash), CacheItem::Whole)).is_some() {
+        let Some(ContentInfo { content, .. }) = self.get_info(key, hash)? else { return Ok(()) };
+        let is_cold = !self.caches.has_whole(key, hash);
+        let chain = if is_cold { self.load_base_chain(key, hash)? } else { None };
+        if !self.caches.keeps_head(content.size) {
             return Ok(());
         }
-        let chain = self.load_base_chain(key, hash)?;
-        match chain.filter(|chain| self.caches.keeps_head(chain.get_content(0).size)) {
+        match chain {
             Some(chain) if chain.encodings.iter().any(|link| link.is_token_delta()) => {
-                self.preload_base(key, hash)
+                self.preload_base(key, hash)?
             }
-            Some(chain) if !chain.is_checked() => self.check_links(&chain),
-            _ => Ok(()),
+            Some(chain) if !chain.is_checked() => self.check_links(&chain)?,
+            _ => {}
         }
+        self.caches.prepare_buffer(content.size);
+        Ok(())
     }
 
     /// Rebuilds a content for the cache, if that keeps it.

@@ -1,27 +1,14 @@
 //! An encoding that arrives in chunks, ahead of the insert that stores it.
 //!
-//! A raw content is encoded part by part. A snapshot is read back from its file, rebuilt and hashed
-//! window by window, so its insert only has to sync it. See `journal/one-stream.md`.
-
-use std::sync::Arc;
+//! A raw content is encoded part by part. `incoming_rebuild` verifies the result meanwhile.
 
 use bytes::Bytes;
-use deltastore_delta::{Chain, Encoding, IncrementalEncoder, PART_BYTES, SignatureBuilder};
-use deltastore_model::limits::CONTENT_BYTES_MAX;
+use deltastore_delta::{IncrementalEncoder, PART_BYTES};
 use deltastore_model::{ContentHash, StorageKey};
 
 use super::ContentStore;
-use super::head::ContentLoader;
 use super::spool::Spool;
 use crate::{Blob, Result, StoreError};
-
-/// The result of rebuilding a snapshot from the file that will be stored.
-pub(super) struct RebuiltSnapshot {
-    pub hash: ContentHash,
-    /// For the cache, if its memory allowed that.
-    pub bytes: Option<Bytes>,
-    pub signature: Option<SignatureBuilder>,
-}
 
 /// Encodes the parts of a raw content.
 struct PartEncoder {
@@ -50,10 +37,6 @@ impl PartEncoder {
 pub struct IncomingEncoding {
     spool: Spool,
     encoder: Option<PartEncoder>,
-    /// False for a delta, and after a failure, which the insert will meet again and report.
-    is_rebuilt: bool,
-    /// The windows that were rebuilt.
-    rebuild: Option<(Arc<Encoding>, ContentLoader)>,
 }
 
 impl IncomingEncoding {
@@ -66,31 +49,6 @@ impl IncomingEncoding {
         self.spool.get_prefix()
     }
 
-    /// Rebuilds and hashes the windows of a snapshot that have reached the file since the last call.
-    /// Returns the length of the content that has been rebuilt.
-    pub fn rebuild_windows(&mut self, store: &ContentStore) -> u64 {
-        self.is_rebuilt = self.is_rebuilt && self.extend_rebuild(store).is_ok();
-        self.rebuild.as_ref().map_or(0, |(_, loader)| loader.length)
-    }
-
-    fn extend_rebuild(&mut self, store: &ContentStore) -> Result<()> {
-        let prefix = self.spool.get_prefix()?;
-        if prefix.get_length() <= store.options.inline_bytes_max as u64 {
-            return Ok(());
-        }
-        let (earlier, loader) = self.rebuild.take().unzip();
-        let (windows, end) = Encoding::open_prefix(Arc::new(prefix), earlier.as_deref())?;
-        let (size, windows) = (windows.get_target_size(), Arc::new(windows));
-        if !(PART_BYTES + 1..=CONTENT_BYTES_MAX).contains(&size) {
-            return Err(StoreError::NotFound);
-        }
-        let view = Chain::new(vec![windows.clone()], None)?;
-        let mut loader = loader.unwrap_or_else(|| store.caches.create_loader(size));
-        loader.load_parts(&view, end)?;
-        self.rebuild = Some((windows, loader));
-        Ok(())
-    }
-
     /// Returns the encoding, and the hash of the chunks if they were raw.
     pub fn finish(mut self, store: &ContentStore) -> Result<(Blob, Option<ContentHash>)> {
         let mut raw_hash = None;
@@ -99,14 +57,7 @@ impl IncomingEncoding {
             self.spool.append_bytes(store, &table)?;
             raw_hash = Some(hash.into());
         }
-        self.rebuild_windows(store);
-        let complete = Arc::new(self.spool.get_prefix()?);
-        // A read finds the windows by the table at the end, and the rebuild found them by their heads.
-        let is_whole = |windows: &Encoding| {
-            Encoding::open(complete).is_ok_and(|encoding| encoding.has_windows_of(windows))
-        };
-        let rebuild = self.rebuild.filter(|(windows, _)| self.is_rebuilt && is_whole(windows));
-        Ok((self.spool.finish(rebuild.map(|(_, loader)| loader.finish()))?, raw_hash))
+        Ok((self.spool.finish()?, raw_hash))
     }
 }
 
@@ -132,8 +83,6 @@ impl ContentStore {
         Ok(IncomingEncoding {
             spool: Spool::new(if uses_memory { self.options.inline_bytes_max } else { 0 }),
             encoder: raw_size.map(create_encoder).transpose()?,
-            is_rebuilt: base.is_none(),
-            rebuild: None,
         })
     }
 

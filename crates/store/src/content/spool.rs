@@ -7,7 +7,6 @@ use deltastore_runtime::Disk;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::ContentStore;
-use super::incoming::RebuiltSnapshot;
 use crate::blob::GrowingBuffer;
 use crate::log::AttachmentWriter;
 use crate::{Blob, Result, StoreError};
@@ -24,8 +23,6 @@ pub(crate) struct Attachment {
     pub(super) checksum: [u8; 8],
     /// A recovery starts a new epoch, and removes the file.
     pub(super) epoch: u64,
-    /// What was rebuilt from the file while it was written.
-    pub(super) rebuilt: Option<RebuiltSnapshot>,
 }
 
 /// The file of an encoding, which an insert takes over instead of copying it.
@@ -67,13 +64,13 @@ impl SpoolFile {
         Ok(Blob::from_file(self.writer.flush_to_file()?, 0, self.get_length(), None))
     }
 
-    fn finish(mut self, rebuilt: Option<RebuiltSnapshot>) -> Result<Blob> {
+    fn finish(mut self) -> Result<Blob> {
         let (blob, checksum) = (self.get_prefix()?, self.hasher.digest().to_le_bytes());
         // The rest is written while the insert verifies. A shorter spool is copied into the log.
         if blob.get_length() > WRITEBACK_BYTES {
             self.writer.flush_to_file()?.start_writeback(self.writeback_length..blob.get_length());
         }
-        let attachment = Attachment { writer: self.writer, checksum, epoch: self.epoch, rebuilt };
+        let attachment = Attachment { writer: self.writer, checksum, epoch: self.epoch };
         Ok(blob.with_attachment(attachment))
     }
 }
@@ -116,8 +113,8 @@ impl Spool {
         self.file.as_mut().map_or_else(|| Ok(self.buffer.get_prefix()), SpoolFile::get_prefix)
     }
 
-    pub fn finish(mut self, rebuilt: Option<RebuiltSnapshot>) -> Result<Blob> {
-        self.file.map_or_else(|| Ok(self.buffer.take_bytes().into()), |file| file.finish(rebuilt))
+    pub fn finish(mut self) -> Result<Blob> {
+        self.file.map_or_else(|| Ok(self.buffer.take_bytes().into()), SpoolFile::finish)
     }
 }
 

@@ -13,7 +13,7 @@ use deltastore_model::{Content, ContentHash};
 
 use super::cache::{CacheItem, Part};
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
-use super::incoming::RebuiltSnapshot;
+use super::head::LoadedContent;
 use super::record::{ContentId, Entry, Flags, Header, IndexValue, get_hash_suffix};
 use super::spool::{Attachment, Spool, SpoolWriter};
 use super::{ContentStore, Encoded};
@@ -130,7 +130,7 @@ impl ContentStore {
         let spool = Spool::new(self.options.inline_bytes_max);
         let mut writer = SpoolWriter { store: self, spool, announce };
         let result = write(&mut writer)?;
-        let blob = writer.spool.finish(None)?;
+        let blob = writer.spool.finish()?;
         let encoding = Arc::new(Encoding::open(Arc::new(blob.clone()))?);
         Ok((StagedEncoding { base, blob, encoding, is_verified: false }, result))
     }
@@ -162,7 +162,6 @@ impl ContentStore {
         staged: &StagedEncoding,
         is_cached: bool,
     ) -> Result<Option<Bytes>> {
-        staged.check_read_work(target.work_bytes_max)?;
         let chain = staged.base.filter(|base| base.link_index == 0).map(|base| base.chain);
         if staged.is_verified {
             return self.check_links_during(chain, || Ok(target.bytes.clone()));
@@ -226,11 +225,13 @@ impl ContentStore {
             depth.max(rank.into()) <= CHAIN_DEPTH_MAX.into(),
             "a staged encoding has depth={depth} and rank={rank}"
         );
-        let (staged, mut attachment) = self.localize_encoding(staged)?;
+        let (staged, attachment) = self.localize_encoding(staged)?;
         let is_cached = !is_recompressed && self.caches.keeps_head(target.content.size);
-        let rebuilt = attachment.as_mut().and_then(|attachment| attachment.rebuilt.take());
-        let (bytes, signature) = match rebuilt {
-            Some(RebuiltSnapshot { hash, bytes, signature }) => {
+        staged.check_read_work(target.work_bytes_max)?;
+        let rebuilt = staged.blob.take_rebuilt();
+        let rebuilt = rebuilt.filter(|rebuilt| rebuilt.is_current(staged.base, precondition.epoch));
+        let (bytes, signature) = match rebuilt.map(|rebuilt| rebuilt.content) {
+            Some(LoadedContent { hash, bytes, signature, .. }) => {
                 check_rebuilt_hash(hash, target.content.hash)?;
                 (bytes.or(target.bytes.clone()), signature)
             }

@@ -166,9 +166,9 @@ fn a_synced_attachment_survives_the_loss_of_its_rename() {
 }
 
 /// The size of a content that a store with `create_head_store` caches only as a head.
-const HEAD_SIZE: usize = 17 * MIB;
+pub const HEAD_SIZE: usize = 17 * MIB;
 
-fn create_head_store() -> Fixture {
+pub fn create_head_store() -> Fixture {
     Fixture::with_options(
         0,
         ContentOptions { cache: ContentCache::new(256 * MIB), ..create_options() },
@@ -236,31 +236,4 @@ fn a_refined_delta_is_announced_while_it_is_written() {
         )
         .unwrap();
     assert!(!announced.borrow().is_empty());
-}
-
-#[test]
-fn a_snapshot_that_arrives_in_chunks_is_verified_from_its_file_before_the_insert() {
-    let content = create_history(10, HEAD_SIZE, 1).remove(0);
-    let snapshot = encode_content(None, &content).blob.read_bytes(0, usize::MAX).unwrap();
-    let mut altered = snapshot.to_vec();
-    altered[snapshot.len() / 2] ^= 1;
-    let cut = snapshot.slice(..snapshot.len() - 1);
-    for (bytes, expected, is_stored) in [
-        (&snapshot, &content[..], true),
-        (&snapshot, &content[1..], false),
-        (&altered.into(), &content, false),
-        (&cut, &content, false),
-    ] {
-        let store = create_head_store();
-        let mut incoming = store.begin_encoding(KEY, None, None, true).unwrap();
-        for (chunk, length) in bytes.chunks(300_007).zip((0..).step_by(300_007)) {
-            incoming.append_chunks(&store, &[bytes.slice_ref(chunk)]).unwrap();
-            let rebuilt_bytes = incoming.rebuild_windows(&store);
-            assert!(!is_stored || length < 4 << 20 || rebuilt_bytes + (2 << 20) > length);
-        }
-        let (blob, _) = incoming.finish(&store).unwrap();
-        let request = create_encoded_request(KEY, Encoded { base: None, blob }, expected);
-        assert_eq!(store.insert_replicated(request).is_ok(), is_stored);
-        assert_eq!(store.get_statistics().content_count, u64::from(is_stored));
-    }
 }

@@ -6,6 +6,7 @@ mod concurrency;
 mod damage;
 mod disk_faults;
 mod handoff;
+mod incoming;
 mod inputs;
 mod large_inputs;
 mod links;

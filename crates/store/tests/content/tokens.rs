@@ -17,7 +17,7 @@ fn create_noise(rng: &mut Rng, length: usize) -> Vec<u8> {
 }
 
 /// Each version has a few more bytes near the start of its stream.
-fn create_compressed_history(plain_length: usize, version_count: usize) -> Vec<Vec<u8>> {
+pub fn create_compressed_history(plain_length: usize, version_count: usize) -> Vec<Vec<u8>> {
     let mut rng = Rng::with_seed(1);
     let mut plain = create_noise(&mut rng, plain_length);
     Vec::from_iter((0..version_count).map(|_| {

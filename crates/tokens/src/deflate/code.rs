@@ -4,7 +4,7 @@ use crate::bits::{BitReader, peek_bits};
 use crate::error::{Result, TokenError, ensure_valid};
 
 pub(super) const SYMBOL_COUNT_MAX: usize = 288;
-const CODE_BITS_MAX: usize = 15;
+pub(super) const CODE_BITS_MAX: usize = 15;
 
 #[derive(Clone, Copy)]
 pub(super) struct Codeword {

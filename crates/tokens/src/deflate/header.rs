@@ -1,7 +1,7 @@
 //! Block headers.
 
 use super::END_OF_BLOCK;
-use super::code::{Code, SYMBOL_COUNT_MAX};
+use super::code::{CODE_BITS_MAX, Code, SYMBOL_COUNT_MAX};
 use super::{FIRST_LENGTH_SYMBOL, LAST_LENGTH_SYMBOL};
 use crate::bits::{BitReader, keep_low_bits, peek_bits, take_bytes};
 use crate::error::{Result, TokenError, ensure_valid};
@@ -38,6 +38,7 @@ impl Codes {
         }
         let code = Code::new(&header_lengths)?;
         let (mut lengths, mut index) = ([0; SYMBOL_COUNT_MAX + DISTANCE_CODE_COUNT_MAX], 0);
+        let mut used_space = 0;
         while index < total_count {
             let (length, count) = match code.read_symbol(reader)? {
                 16 if index == 0 => {
@@ -49,6 +50,10 @@ impl Codes {
                 length => (length as u8, 1),
             };
             ensure_valid(index + count <= total_count, "a header has too many code lengths")?;
+            // Most false headers exceed the space of both codes within a few lengths.
+            used_space +=
+                if length == 0 { 0 } else { count << (CODE_BITS_MAX - usize::from(length)) };
+            ensure_valid(used_space <= 2 << CODE_BITS_MAX, "a Huffman code is not complete")?;
             lengths[index..index + count].fill(length);
             index += count;
         }
