@@ -64,6 +64,10 @@ pub fn report_activity(activity: Activity) {
                 format!("Hashed {} so far", format_bytes(total))
             });
         }
+        Activity::Encoded => {
+            #[cfg(target_os = "linux")]
+            crate::allocator::release_free_pages();
+        }
         Activity::Listed(count) => {
             report_count("list", Some(count), |total| format!("Listed {total} files so far"));
         }

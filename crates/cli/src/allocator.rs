@@ -5,6 +5,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_char;
+use std::ptr::null_mut;
 
 use tikv_jemallocator::Jemalloc;
 
@@ -53,6 +54,15 @@ unsafe impl GlobalAlloc for Allocator {
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
+
+/// Returns the free pages of all arenas to the kernel. Otherwise the exit of the process does, while
+/// the user waits. See `journal/one-stream.md`.
+pub fn release_free_pages() {
+    // 4096 is `MALLCTL_ARENAS_ALL`.
+    let name = c"arena.4096.purge".as_ptr();
+    // SAFETY: `name` is a C string, and this control neither reads nor writes a value.
+    unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+}
 
 #[repr(transparent)]
 struct Options(*const c_char);

@@ -16,6 +16,8 @@ pub enum Activity<'a> {
     Hashed(u64),
     /// This many more files of a listing were received.
     Listed(u64),
+    /// The only file of a save is encoded, and the buffers for that are free. The save now waits.
+    Encoded,
 }
 
 static OBSERVER: OnceLock<fn(Activity)> = OnceLock::new();

@@ -17,9 +17,9 @@ use deltastore_system::remove_oldest_files;
 use tempfile::{NamedTempFile, TempPath};
 
 use super::{Form, Transfer};
-use crate::Client;
 use crate::source::Source;
 use crate::transport::BodyWriter;
+use crate::{Activity, Client};
 
 const DIRECTORY_NAME: &str = "bases";
 const FILE_BYTES_MAX: u64 = 256 << 20;
@@ -71,6 +71,7 @@ impl Client {
         }
         let base_hash = base_hash.filter(|&hash| has_copy(&directory, hash) && plain.is_none());
         let (mut writer, body) = BodyWriter::create((size / EARLY_SIZE_DIVISOR) as usize);
+        let is_only_entry = transfer.is_only_entry;
         let task = tokio::task::spawn_blocking(move || {
             let base_path = base_hash.map(|hash| get_copy_path(&directory, hash));
             let target = source.open_unguarded()?;
@@ -83,6 +84,9 @@ impl Client {
                 writer.finish()
             } else {
                 drop(writer)
+            }
+            if is_token_delta && is_only_entry {
+                Activity::Encoded.notify_observer();
             }
             let old_copy = base_path.map(TempPath::try_from_path).transpose()?;
             if is_token_delta || has_compressed_streams(&target)? {

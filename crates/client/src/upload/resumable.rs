@@ -22,6 +22,7 @@ use hyper::Method;
 use hyper::body::Frame;
 use tokio::sync::mpsc;
 
+use super::BODY_BYTES_MAX;
 use crate::client::run_blocking;
 use crate::endpoint::Endpoint;
 use crate::source::Source;
@@ -29,7 +30,7 @@ use crate::transport::{Body, Request, RequestBody};
 use crate::{Client, Error, Progress, Result};
 
 /// A node receives a body of this size in memory, and it is not worth resuming.
-const SHORT_DELTA_BYTES_MAX: u64 = 4 << 20;
+const SHORT_BYTES_MAX: u64 = 4 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
 const QUEUED_CHUNK_COUNT: usize = 4;
 const RESUME_DELAY: Duration = Duration::from_millis(20);
@@ -197,7 +198,7 @@ impl UploadBody {
 }
 
 impl UploadStream {
-    fn write_to(&self, writer: SkippingWriter) -> Result<()> {
+    fn write_to(&self, writer: impl Write) -> Result<()> {
         let (options, mut output) =
             (EncodeOptions::default(), BufWriter::with_capacity(64 << 10, writer));
         if let Some(body) = self.form.get_body() {
@@ -220,13 +221,18 @@ impl UploadStream {
     }
 
     /// Returns the position of a first request.
-    fn get_start(&self) -> Position {
+    async fn prepare_start(self: Arc<Self>) -> Result<Position> {
+        if self.form.get_body().is_none() && self.source.get_size() <= BODY_BYTES_MAX {
+            let mut bytes = Vec::new();
+            let encode = move || self.write_to(&mut bytes).map(|()| Position::Short(bytes.into()));
+            return run_blocking(encode).await;
+        }
         let is_short = |body: &RequestBody| {
-            body.get_bytes().is_none_or(|bytes| bytes.len() as u64 <= SHORT_DELTA_BYTES_MAX)
+            body.get_bytes().is_none_or(|bytes| bytes.len() as u64 <= SHORT_BYTES_MAX)
         };
         let body = self.form.get_body();
         body.iter().for_each(|_| self.tracker.report_offset(self.source.get_size()));
-        body.filter(is_short).map_or(Position::Offset(0), Position::Short)
+        Ok(body.filter(is_short).map_or(Position::Offset(0), Position::Short))
     }
 }
 
@@ -255,8 +261,9 @@ impl Client {
         send: impl Fn(Arc<Endpoint>, UploadBody) -> F,
     ) -> Result<T> {
         let state_request = Request::for_path(Method::GET, "uploads", &stream.id);
+        let mut position = stream.clone().prepare_start().await?;
         // The highest offset that the node has reported, and the first cut since then.
-        let (mut position, mut highest_offset, mut first_cut_time) = (stream.get_start(), 0, None);
+        let (mut highest_offset, mut first_cut_time) = (0, None);
         loop {
             let (end, has_stream) =
                 (Arc::new(OnceLock::new()), matches!(position, Position::Offset(_)));

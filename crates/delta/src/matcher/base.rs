@@ -3,11 +3,15 @@
 use super::compare::{count_common_prefix, count_common_suffix};
 use crate::error::Result;
 use crate::source::{ReadAt, read_range};
+use crate::window::WINDOW_BYTES;
+use rayon::prelude::*;
 use std::borrow::Cow;
+use std::io;
 use std::ops::Range;
 
 /// A base up to this size is read into memory once.
 pub(super) const LOADED_BYTES_MAX: u64 = 16 << 20;
+const SERIAL_BYTES_MAX: u64 = 2 << 20;
 const BLOCK_BYTES: u64 = 32 << 10;
 const CACHED_BLOCK_COUNT: usize = 8;
 
@@ -17,11 +21,25 @@ pub(super) struct Base<'a> {
     pub size: u64,
 }
 
+/// Reads the windows in parallel, since faulting in their pages takes longer than matching one.
+fn load_source(source: &dyn ReadAt) -> io::Result<Cow<'_, [u8]>> {
+    let size = source.get_length();
+    if size <= SERIAL_BYTES_MAX || source.as_slice().is_some() {
+        return read_range(source, 0..size);
+    }
+    let mut bytes = vec![0; size as usize];
+    let windows = bytes.par_chunks_mut(WINDOW_BYTES).enumerate();
+    windows.try_for_each(|(index, window)| {
+        source.read_exact_at(window, (index * WINDOW_BYTES) as u64)
+    })?;
+    Ok(bytes.into())
+}
+
 impl<'a> Base<'a> {
     pub fn load(source: &'a dyn ReadAt) -> Result<Self> {
         let size = source.get_length();
         let is_loaded = size <= LOADED_BYTES_MAX || source.as_slice().is_some();
-        let bytes = is_loaded.then(|| read_range(source, 0..size)).transpose()?;
+        let bytes = is_loaded.then(|| load_source(source)).transpose()?;
         Ok(Self { source, bytes, size })
     }
 

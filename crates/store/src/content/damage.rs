@@ -124,10 +124,18 @@ impl ContentStore {
     /// Returns the encoding of `entry` after checking every byte of its record and attachment.
     /// The attachment of a small content is read once, with one call.
     pub(super) fn read_checked_encoding(&self, entry: &Entry) -> Result<Blob> {
+        self.check_encoding(
+            entry,
+            self.caches.is_whole(entry.header.size) && self.fits_in_memory(entry),
+        )
+    }
+
+    /// Like `read_checked_encoding`. An attachment stays in its file unless it `is_loaded`.
+    pub(super) fn check_encoding(&self, entry: &Entry, is_loaded: bool) -> Result<Blob> {
         let body = self.storage.read_body(entry)?;
         let Some(attachment) = entry.header.attachment else { return Ok(body.into()) };
         let mut blob = self.storage.open_body(entry)?;
-        if self.caches.is_whole(entry.header.size) && self.fits_in_memory(entry) {
+        if is_loaded {
             blob = blob.read_bytes(0, usize::MAX)?.into();
         }
         if compute_checksum(&blob)? != attachment.checksum {

@@ -232,7 +232,7 @@ impl ContentStore {
     }
 
     fn check_links(&self, chain: &StoredChain) -> Result<()> {
-        chain.entries.iter().try_for_each(|entry| self.read_checked_encoding(entry).map(drop))
+        chain.entries.iter().try_for_each(|entry| self.check_encoding(entry, false).map(drop))
     }
 
     /// Runs `rebuild`, which may use the cached head of `chain`, and meanwhile reads and checksums

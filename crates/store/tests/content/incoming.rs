@@ -88,7 +88,9 @@ fn plain_and_token_deltas_on_a_cached_head_are_verified_while_they_arrive() {
 
 #[test]
 fn an_arriving_delta_checks_the_links_of_its_cached_base_once() {
-    let versions = create_history(12, HEAD_SIZE, 2);
+    let mut versions = vec![create_history(12, HEAD_SIZE, 1).remove(0); 2];
+    // So short a delta stays in memory. One that moves to a file is rebuilt again from there.
+    versions[1][MIB] ^= 1;
     let (base, delta) = (&versions[0][..], encode_bytes(Some(&versions[0]), &versions[1]));
     for is_damaged in [false, true] {
         let store = create_head_store();
