@@ -152,11 +152,9 @@ fn two_full_replicas_that_each_lack_a_change_block_no_read() {
 
 #[test]
 fn three_full_replicas_that_each_lack_a_change_block_no_read() {
-    let report = run_scenario(0, &[1, 1, 3], async |world| {
-        world.wait_until_settled().await;
-        check_unequal_replicas(&world, &["c1", "c2", "c3"]).await;
+    check_scenario(&[1, 1, 3], async |world| {
+        check_unequal_replicas(world, &["c1", "c2", "c3"]).await;
     });
-    assert_eq!(report.violation, None);
 }
 
 /// A purge drops the pushes that a node has received, which has the same effect as their loss.
