@@ -389,6 +389,23 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
             )
         ],
     ),
+    "restart-the-timeout-for-a-lock-check": (
+        [
+            "lock_check_that_stalls_after_a_slow_lookup_fails_in_time",
+            "lock_check_that_stalls_after_a_slow_upload_fails_in_time",
+        ],
+        [
+            (
+                "cluster/src/depot_log/save_check.rs",
+                "retry_until(deadline,",
+                "retry_until(deadline.max(Instant::now() + crate::rpc::REQUEST_TIMEOUT),",
+            )
+        ],
+    ),
+    "count-an-upload-twice": (
+        ["stalled_upload_with_a_large_body_or_parent_fails_in_time"],
+        [("cluster/src/save/prepare.rs", "size.max(blob.get_length())", "2 * size")],
+    ),
     "unbounded-feed-page": (
         ["feed_request_whose_steps_stall_in_turn_fails_in_time"],
         [

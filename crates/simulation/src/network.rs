@@ -42,6 +42,7 @@ pub mod request_kind {
     pub const LEARN_LOG: u8 = 23;
     pub const FETCH_LOG_ENTRIES: u8 = 24;
     pub const SUBMIT_COMMAND: u8 = 25;
+    pub const FIND_BLOCKING_LOCKS: u8 = 29;
     pub const STORE_CONTENT: u8 = 30;
     pub const SCAN_CONTENTS: u8 = 38;
     pub const REPLICATE: u8 = 40;

@@ -14,7 +14,7 @@ use super::cursor::{Pin, create_expiry_error};
 use super::lookup::omit_long_messages;
 use super::state::CatalogReader;
 use crate::api::FeedPage;
-use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, View, retry_until};
+use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, View, retry_until, run_until};
 
 /// Keeps a page of the largest versions within one message.
 const FEED_PAGE_COUNT_MAX: usize = 2000;
@@ -91,7 +91,7 @@ impl CatalogReader {
             let Ok((mut files, sequence)) = outcome.map_err(|_| Failure::from_timeout())? else {
                 continue;
             };
-            self.restore_messages(&mut files).await?;
+            run_until(deadline, self.restore_messages(&mut files)).await?;
             let has_more = sequence < as_of.sequence;
             equals.retain(|_| !has_more);
             let after = Pin::new(&after.node, LogPosition { sequence, ..as_of });

@@ -10,9 +10,7 @@ use tokio::time::Instant;
 
 use super::state::DepotLog;
 use crate::replication::{ENTRY_WORK_BYTES, SHORT_ENTRY_COUNT};
-use crate::rpc::{
-    FanOut, Outcome, REQUEST_TIMEOUT, Request, View, compute_transfer_timeout, retry_until,
-};
+use crate::rpc::{FanOut, Outcome, Request, View, retry_until};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindBlockingLocks {
@@ -66,6 +64,7 @@ impl DepotLog {
         partition: Partition,
         check: Arc<LockCheck>,
         change_id: Option<ChangeId>,
+        deadline: Instant,
     ) -> Result<Vec<Lock>> {
         let request = FindBlockingLocks { partition, check, change_id };
         let confirm = |_| async {
@@ -73,8 +72,7 @@ impl DepotLog {
             let find = |peer| self.rpc.call_peer(&view, &peer, request.clone());
             self.rpc.gather_quorum(&view, (view.get_site(), partition), FanOut::Minimal, find).await
         };
-        let timeout = REQUEST_TIMEOUT + compute_transfer_timeout(request.get_work_bytes());
-        let replies = retry_until(Instant::now() + timeout, confirm).await?;
+        let replies = retry_until(deadline, confirm).await?;
         let releases =
             Vec::from_iter(replies.iter().flat_map(|(_, reply)| &reply.pending_releases));
         let replies = replies.iter().map(|(_, reply)| reply);

@@ -5,9 +5,11 @@ use std::ops::RangeInclusive;
 
 use deltastore_model::{ChangeId, ChangeNumber, NumberQuery, NumberedChange, PathRange, Result};
 use deltastore_store::{ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery};
+use tokio::time::Instant;
 
 use super::Node;
 use crate::api::{ListPage, ListRequest};
+use crate::rpc::{REQUEST_TIMEOUT, run_until};
 use crate::trees::{CompareTrees, ListChangeVersions, SearchChanges, SelectNumbered};
 
 impl Node {
@@ -19,8 +21,9 @@ impl Node {
     pub async fn compare_trees(&self, query: ComparisonQuery) -> Result<ComparisonPage> {
         let depot = query.prefix.get_depot().unwrap_or_default().to_owned();
         let number = NumberQuery::Number(query.numbers[0].max(query.numbers[1]));
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut page = self.trees.call_replica(&depot, number, CompareTrees(query)).await?;
-        self.catalog_reader.restore_change_messages(&mut page).await?;
+        run_until(deadline, self.catalog_reader.restore_change_messages(&mut page)).await?;
         Ok(page)
     }
 
@@ -50,7 +53,8 @@ impl Node {
         number: ChangeNumber,
         ids: Vec<ChangeId>,
     ) -> Result<Vec<ChangeId>> {
-        self.trees.select_numbered(SelectNumbered { depot, number, ids }).await
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        run_until(deadline, self.trees.select_numbered(SelectNumbered { depot, number, ids })).await
     }
 
     /// Returns the only change whose id is in `ids`, and numbers it if necessary.
@@ -59,12 +63,14 @@ impl Node {
         depot: &str,
         ids: RangeInclusive<ChangeId>,
     ) -> Result<NumberedChange> {
-        self.trees.find_change_by_id_prefix(depot, ids).await
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        run_until(deadline, self.trees.find_change_by_id_prefix(depot, ids)).await
     }
 
     /// Returns a last number, and whether it may omit saves that this site has acknowledged because
     /// the other sites did not answer soon. It asks them only if a change here has no number.
     pub async fn find_recent_number(&self, depot: &str) -> Result<(NumberedChange, bool)> {
-        self.trees.find_recent_number(depot).await
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        run_until(deadline, self.trees.find_recent_number(depot)).await
     }
 }

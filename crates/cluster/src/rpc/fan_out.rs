@@ -218,3 +218,11 @@ pub(crate) async fn retry_until<T, F: Future<Output = Outcome<T>>>(
         index += 1;
     }
 }
+
+/// Runs `steps`, each of which may start a timeout of its own, and fails at `deadline`.
+pub(crate) async fn run_until<T, E: From<Failure>>(
+    deadline: Instant,
+    steps: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
+    timeout_at(deadline, steps).await.map_err(|_| Failure::from_timeout())?
+}

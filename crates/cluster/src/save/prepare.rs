@@ -22,6 +22,7 @@ use crate::api::{
     UploadPlan,
 };
 use crate::content::{ContentName, PushPlan, PushedUpload, Transfer, UploadStream};
+use crate::replication::ENTRY_WORK_BYTES;
 use crate::rpc::{REQUEST_TIMEOUT, compute_transfer_timeout, retry_until};
 use crate::terms::Receipt;
 
@@ -30,6 +31,9 @@ const STORE_CONCURRENCY: usize = 256;
 
 /// The lookup of an upload's parent adds at most this to the time within which its save must answer.
 const PLAN_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A holder reads an upload's parent at least this many times as fast as the slowest transfer.
+const PARENT_READ_RATE_FACTOR: u64 = 16;
 
 /// What a new version inherits from its base or its copy source, or else from its first parent.
 #[derive(Clone, Copy)]
@@ -70,6 +74,11 @@ impl EntrySource {
 /// uploads is part of a request that has progressed.
 fn select_start_time(request_start_time: Instant, index: usize) -> Instant {
     if index < STORE_CONCURRENCY { request_start_time } else { Instant::now() }
+}
+
+/// Returns the deadline of every step of a request that has `work_bytes` to transfer.
+fn compute_deadline(start_time: Instant, work_bytes: u64) -> Instant {
+    start_time + REQUEST_TIMEOUT + compute_transfer_timeout(work_bytes)
 }
 
 fn refuse<T>(message: String) -> Result<T> {
@@ -157,9 +166,14 @@ impl SaveCoordinator {
         let prefetch = self.prefetch_generations(&entries[0].path).map(Ok);
         let hold = self.hold_contents(sources.collect(), start_time);
         let (partition, lock_check) = (lineages[0].partition, lock_check.map(Arc::new));
+        let entry_bytes = entries.len() as u64 * ENTRY_WORK_BYTES;
         let find_violation = async {
             let Some(check) = lock_check else { return Ok(None) };
-            let locks = self.depot_log.find_blocking_locks(partition, check.clone(), None).await?;
+            let deadline = compute_deadline(start_time, entry_bytes);
+            let locks = self
+                .depot_log
+                .find_blocking_locks(partition, check.clone(), None, deadline)
+                .await?;
             Ok((!locks.is_empty()).then_some(check))
         };
         let ((), held_contents, violated_check) =
@@ -180,16 +194,22 @@ impl SaveCoordinator {
         };
         let header = self.conceal_storage_keys(header, &entries);
         let change = Change::new(header, entries)?.with_directives(directives)?;
+        let content_bytes: u64 = contents.iter().map(|held| held.name.content.size).sum();
+        let deadline = compute_deadline(start_time, content_bytes + entry_bytes);
         if let Some(check) = violated_check {
-            let confirm =
-                self.depot_log.find_blocking_locks(partition, check, Some(change.get_id()));
+            let confirm = self.depot_log.find_blocking_locks(
+                partition,
+                check,
+                Some(change.get_id()),
+                deadline,
+            );
             let locks = Box::pin(confirm).await?;
             if !locks.is_empty() {
                 return Ok(Err(locks));
             }
         }
         let record = ChangeRecord { change: Arc::new(change), stamp };
-        self.commit_change(record, contents, start_time).await.map(Ok)
+        self.commit_change(record, contents, deadline).await.map(Ok)
     }
 
     /// Starts to pass a large upload to its holder, and from there to the other sites, ahead of its
@@ -373,9 +393,8 @@ impl SaveCoordinator {
                 "base={base} is not the content of the first parent or named base; encode against that"
             ));
         }
-        let transfer_timeout = compute_transfer_timeout(
-            size + blob.get_length() + parent.map_or(0, |parent| parent.size),
-        );
+        let work_bytes = size.max(blob.get_length())
+            + parent.map_or(0, |parent| parent.size / PARENT_READ_RATE_FACTOR);
         let (payload, _lease) = match upload.stream.and_then(|stream| stream.finish_upload(&blob)) {
             Some(pushed) => pushed,
             None => {
@@ -403,7 +422,7 @@ impl SaveCoordinator {
             })
         };
 
-        let stored = retry_until(start_time + REQUEST_TIMEOUT + transfer_timeout, store).await?;
+        let stored = retry_until(compute_deadline(start_time, work_bytes), store).await?;
         Ok((ContentName { key, content: stored.content, parent: parent_hash }, stored))
     }
 }

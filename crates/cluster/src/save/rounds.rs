@@ -16,8 +16,8 @@ use super::delivery::{CommitTracker, Delivery};
 use super::participant::{Replicate, is_reachable};
 use crate::api::SavedVersion;
 use crate::content::ContentId;
-use crate::replication::{ENTRY_WORK_BYTES, GENERATION_AGE_MAX, Vote};
-use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, View, compute_transfer_timeout, retry_until};
+use crate::replication::{GENERATION_AGE_MAX, Vote};
+use crate::rpc::{Failure, Outcome, View, retry_until};
 use crate::terms::Receipt;
 
 const HOLD_CONCURRENCY: usize = 256;
@@ -59,12 +59,8 @@ impl SaveCoordinator {
         self: &Arc<Self>,
         record: ChangeRecord,
         contents: Vec<HeldContent>,
-        start_time: Instant,
+        deadline: Instant,
     ) -> Result<Vec<SavedVersion>> {
-        let entry_bytes = record.change.get_entries().len() as u64 * ENTRY_WORK_BYTES;
-        let work_bytes =
-            contents.iter().map(|held| held.name.content.size).sum::<u64>() + entry_bytes;
-        let deadline = start_time + REQUEST_TIMEOUT + compute_transfer_timeout(work_bytes);
         let (contents, tracker) = (Mutex::new(Arc::new(contents)), CommitTracker::default());
         let run_round = |index| self.run_round(&record, &contents, &tracker, index > 0);
         let outcome = retry_until(deadline, run_round).await;

@@ -4,6 +4,7 @@
 mod availability;
 mod compressed;
 mod dead_node;
+mod deadlines;
 mod depot_log;
 mod disks;
 mod membership;
@@ -16,10 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deltastore_model::{ErrorCode, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in, draw_ms};
-use deltastore_simulation::request_kind::{
-    COMMIT, FETCH_CHANGES, FIND_VERSIONS, GET_GENERATION, GET_SNAPSHOT, LIST_CHANGES, REPLICATE,
-    SCAN_CONTENTS,
-};
+use deltastore_simulation::request_kind::{COMMIT, FETCH_CHANGES, REPLICATE};
 use deltastore_simulation::{Envelope, IntentEntry, NetworkFaults, World};
 use tokio::time::sleep;
 
@@ -340,45 +338,6 @@ fn version_that_cannot_be_replicated_blocks_no_other() {
             [2, 3]
         );
         disk.set_capacity(None);
-    });
-}
-
-/// The lookup of the parent is slow, and then the replicas do not report their generations.
-#[test]
-fn save_whose_steps_stall_in_turn_fails_in_time() {
-    check_scenario(&[5, 1], async |world| {
-        let origins = list_other_than_replicas(world, "a");
-        let (versions, _) = save_history(world, "b1", 1).await;
-        // Without its caches, the origin must ask for both.
-        let _scans = world.block_messages(|message| {
-            matches!(message.request_kind, GET_GENERATION | SCAN_CONTENTS)
-        });
-        origins[0].disk.crash();
-        sleep_ms(2000).await;
-        let intent = create_intent(world, versions.last(), draw_bytes(100));
-        let stall = intercept_messages(
-            world,
-            |message| message.request_kind == FIND_VERSIONS,
-            sleep_ms(7000),
-        );
-        let (result, ()) =
-            tokio::join!(biased; attempt_save(world, &origins[0].name, &intent), stall);
-        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
-    });
-}
-
-/// Pinning the replica is slow, and then it does not return the page.
-#[test]
-fn feed_request_whose_steps_stall_in_turn_fails_in_time() {
-    check_scenario(&[5, 1], async |world| {
-        let origin = list_other_than_replicas(world, "a").remove(0);
-        save_history(world, "a1", 1).await;
-        let checkout = world.list_files(&origin, "depot/").await.unwrap();
-        let _pages = world.delay_messages(|message| message.request_kind == LIST_CHANGES);
-        let is_pin = |message: &Envelope| message.request_kind == GET_SNAPSHOT;
-        let stall = intercept_messages(world, is_pin, sleep_ms(6500));
-        let (result, ()) = tokio::join!(biased; world.follow_feed(&origin, checkout), stall);
-        assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::Unavailable));
     });
 }
 

@@ -1,0 +1,117 @@
+//! A request whose steps stall gets its error in time, which the `Deadline` checker verifies.
+
+use std::sync::Arc;
+
+use deltastore_model::{ErrorCode, LockAction, LockOwner, LockRequest, LockRequestId, Version};
+use deltastore_simulation::random::draw_bytes;
+use deltastore_simulation::request_kind::{
+    FIND_BLOCKING_LOCKS, FIND_VERSIONS, GET_GENERATION, GET_SNAPSHOT, LIST_CHANGES, SCAN_CONTENTS,
+    STORE_CONTENT,
+};
+use deltastore_simulation::{Envelope, Intent, IntentEntry, IntentOptions, Saver, World};
+
+use crate::support::*;
+
+fn create_owner(user: &str) -> LockOwner {
+    LockOwner { user: user.into(), workspace: "workspace".into() }
+}
+
+/// Returns a save that nodes check against the locks.
+fn create_checked_intent(world: &World, parent: Option<&Version>) -> Arc<Intent> {
+    let saver = Some(Saver { owner: create_owner("bob"), grant: None, releases: false });
+    let (parents, content) =
+        (Vec::from_iter(parent.map(|parent| parent.id)), Some(draw_bytes(100).into()));
+    let entry = IntentEntry { path: get_path(), parents, content, copied_from: None };
+    world.create_intent_with(vec![entry], IntentOptions { saver, ..Default::default() })
+}
+
+/// The lookup of the parent is slow, and then the replicas do not report their generations.
+#[test]
+fn save_whose_steps_stall_in_turn_fails_in_time() {
+    check_scenario(&[5, 1], async |world| {
+        let origins = list_other_than_replicas(world, "a");
+        let (versions, _) = save_history(world, "b1", 1).await;
+        // Without its caches, the origin must ask for both.
+        let _scans = world.block_messages(|message| {
+            matches!(message.request_kind, GET_GENERATION | SCAN_CONTENTS)
+        });
+        origins[0].disk.crash();
+        sleep_ms(2000).await;
+        let intent = create_intent(world, versions.last(), draw_bytes(100));
+        let stall = intercept_messages(
+            world,
+            |message| message.request_kind == FIND_VERSIONS,
+            sleep_ms(7000),
+        );
+        let (result, ()) =
+            tokio::join!(biased; attempt_save(world, &origins[0].name, &intent), stall);
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+    });
+}
+
+/// Pinning the replica is slow, and then it does not return the page.
+#[test]
+fn feed_request_whose_steps_stall_in_turn_fails_in_time() {
+    check_scenario(&[5, 1], async |world| {
+        let origin = list_other_than_replicas(world, "a").remove(0);
+        save_history(world, "a1", 1).await;
+        let checkout = world.list_files(&origin, "depot/").await.unwrap();
+        let _pages = world.delay_messages(|message| message.request_kind == LIST_CHANGES);
+        let is_pin = |message: &Envelope| message.request_kind == GET_SNAPSHOT;
+        let stall = intercept_messages(world, is_pin, sleep_ms(6500));
+        let (result, ()) = tokio::join!(biased; world.follow_feed(&origin, checkout), stall);
+        assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::Unavailable));
+    });
+}
+
+#[test]
+fn lock_check_that_stalls_after_a_slow_lookup_fails_in_time() {
+    check_scenario(&[5, 1], async |world| {
+        let origin = list_other_than_replicas(world, "a").remove(0);
+        let (versions, _) = save_history(world, "b1", 1).await;
+        // Without its cache, the origin must ask for the parent.
+        origin.disk.crash();
+        sleep_ms(2000).await;
+        let _checks = world.delay_messages(|message| message.request_kind == FIND_BLOCKING_LOCKS);
+        let is_lookup = |message: &Envelope| message.request_kind == FIND_VERSIONS;
+        let stall = intercept_messages(world, is_lookup, sleep_ms(3500));
+        let intent = create_checked_intent(world, versions.last());
+        let ((), result) = tokio::join!(biased; stall, attempt_save(world, &origin.name, &intent));
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+    });
+}
+
+/// The first check finds a lock. The second, which asks whether the save is a retry, gets no reply.
+#[test]
+fn lock_check_that_stalls_after_a_slow_upload_fails_in_time() {
+    check_scenario(&[5, 1], async |world| {
+        let origin = list_holders(world, "a").pop().unwrap();
+        let (id, action) = (LockRequestId([1; 16]), LockAction::Acquire(vec![get_path()]));
+        let request = LockRequest { id, owner: create_owner("ann"), action };
+        world.send_lock_request(&origin, &request).await.unwrap();
+        let stall = async {
+            let _uploads = world.delay_messages(|message| message.request_kind == STORE_CONTENT);
+            sleep_ms(3500).await;
+            world.delay_messages(|message| message.request_kind == FIND_BLOCKING_LOCKS)
+        };
+        let intent = create_checked_intent(world, None);
+        let (_checks, result) =
+            tokio::join!(biased; stall, attempt_save(world, &origin.name, &intent));
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+    });
+}
+
+#[test]
+fn stalled_upload_with_a_large_body_or_parent_fails_in_time() {
+    for (parent_size, size) in [(100, 1 << 20), (1 << 20, 100)] {
+        check_scenario(&[5, 1], async |world| {
+            let origin = list_holders(world, "a").pop().unwrap();
+            let intent = create_intent(world, None, draw_bytes(parent_size));
+            let parent = retry_save(world, &origin.name, &intent).await;
+            let _uploads = world.delay_messages(|message| message.request_kind == STORE_CONTENT);
+            let intent = create_intent(world, Some(&parent), draw_bytes(size));
+            let result = attempt_save(world, &origin.name, &intent).await;
+            assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+        });
+    }
+}
