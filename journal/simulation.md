@@ -127,3 +127,17 @@ deliveries of a chain are inserted in turn. A purge then dropped the idle pushes
 came, and asked for the released payload for another 1.1 s. A handler outlives its caller, so dozens of them kept repair, and any new save of
 that file, from this site for minutes. Now the waits for pushes overlap with those for parents, and a released payload is asked for once. A timeout
 on the turn was rejected: the child would then cross the WAN without its base.
+
+## Ten late answers at 4d49220
+
+Nine saves (such as seed 3011255) and one stage (3019891) got no answer in time. The first guess was the streamed upload of `4816038`, but its lookup adds at most 250 ms.
+Four of the seeds also failed on a later build that logged the time of each step, and showed two other causes:
+
+- **Each lock check began a timeout of its own.** After a lookup of 5.5 or 7.5 s, or an upload of 3.8 s, it could take 8 s more. Every step's deadline now counts from the start of the request.
+- **An upload was counted up to three times**, as content, body and parent, so 801,518 bytes got 6 s instead of 3. Now the larger of content and body counts.
+  The parent counts with a sixteenth, an estimate: without it, a holder would have 8 s to read a parent of gigabytes for a small child.
+
+Three scenarios in `deadlines.rs` fail without these fixes. Reading the code found consecutive timeouts in five more requests, which now have one deadline but no scenario: the long messages of a feed and of a
+comparison, `find_recent_number` (3 s and then 8 s), `select_numbered` and the search by id prefix. An HTTP handler that calls the node several times, and the search for purged hashes, still have one timeout for each step.
+
+With the fixes, 15,000 seeds from 5,000,000 had no violation.
