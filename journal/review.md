@@ -11,7 +11,7 @@ ended. It only read: no test was run, no finding was reproduced, and no code was
 | `cluster` | pending releases of locks; the receiver and window of a push; deadlines; the repeated restore | the participant, holder and sender of `4816038` |
 | `store`, `delta`, `tokens` | the rebuild of an arriving delta, buffers, prefixes of token deltas, coalesced reads, inversion | the callers of most changed functions |
 | `client`, `backup` | overlapped downloads, short uploads, the repeated restore | the uploads of `4816038` |
-| `workspace` | the changes up to `0938d9f` | the final form of `d839647` and `f08832c` |
+| `workspace` | the changes up to `f08832c` | the code around them |
 | tests | that of the hung data disk | the others; see [independent-check.md](independent-check.md) |
 
 The arriving delta, the deadlines and the repeated restore were read before they were merged, so later edits to them are not covered.
@@ -20,21 +20,22 @@ The arriving delta, the deadlines and the repeated restore were read before they
 
 | finding | action |
 |---|---|
-| `IncomingRebuild::finish` did not compare the rebuilt length with the target's size. A token delta with fewer tokens than its layout needs could reach `PartHasher::finalize` without a part, whose panic aborts the node. | Reported to the author, with a guard of one line. |
-| A disk that is only slow pauses its node: one probe of over 4 s suffices, even while other syncs complete. Replicas get the same writes, so all can pause together, reads included. No setting disables that. | The manual now says so. |
+| A disk that was only slow paused its node: one probe of over 4 s sufficed, even while other syncs completed. Replicas get the same writes, so all could pause together. | `9aa47a6` counts every sync. |
 | A paused node handles no SIGTERM, because signals need a worker thread. | The manual now says so. |
 
 ## Checked without a finding
 
-- A probe that fails counts as completed, so it cannot pause a node. A pause ends with the probe's sync.
+- A probe that fails counts as completed, so it cannot pause a node. A pause ends with any sync.
+- A token delta with fewer tokens than its layout needs was first reported as a panic in `IncomingRebuild::finish`. That was wrong: `Chain::assemble` refuses it earlier.
 - An insert uses an earlier rebuild only for the same links of the base and the same epoch, and still compares the hash and checks the read work.
 - A download that is rebuilt while it arrives cannot deadlock: filling its spool needs neither the thread pool nor a rebuild's permit.
 - A listing that hides released locks asks for as many more, so it does not end early.
-- Up to `4089182`, the changes add no run of six duplicated lines to the product.
+- Up to `f75ac0b`, the changes add no run of six duplicated lines to the product.
 
 ## Left as it is
 
 - A single download now waits for the network on the shared thread pool at any size above one chunk. A stalled one delays other rebuilds in its process.
+- Storage that completes no sync for 5 s pauses all nodes that share it, reads included. No setting disables that.
 - If the probe's file cannot be created, the monitor detects nothing and logs nothing.
 - A save that meets `OUTCOME_LOCK_COUNT_MAX` locks can still be refused for locks that a save has released, until the replica catches up.
 - `settle_pending_save` takes its message and `is_forced` as one tuple, although they are unrelated.
