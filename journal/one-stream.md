@@ -17,7 +17,7 @@ checksums the base's links with its first windows, and the insert takes its resu
 |---|--:|---|
 | ways to upload | 14 | 3 ways for the bytes: a short body, a batch of frames, a spooled upload. The client still chooses among 5 encodings. |
 | ways to the second site | 6 | 4: in the message, pushed, pulled, negotiated |
-| caches | 18 | not recounted; 4816038 removed none. Heads, parts, tokens, signatures and deltas share one budget. |
+| caches | 18 | about 16, of which 4 are the client's; 4816038 removed none. Heads, parts, tokens, signatures and deltas share one budget. |
 | admission mechanisms | 10 | at least 8: request budgets, scheduling delay, uploads, deliveries, job queues, scan memory, pushes, preloads |
 
 The list behind the first column was not kept, so the columns may count differently. The aim of less code is missed: both steps added lines.
@@ -76,6 +76,8 @@ Failed, as mean client CPU ms against 279: huge pages 315, no decay of free page
 | all nodes' CPU ms; 0.2.0 with its background work | 1,357 | 225 | 250 |
 | after that restart | | 711 | |
 | the client's CPU ms | 486 | 206 | half |
+| background CPU s, recompression plus first rebuild; eight versions | | 0.05 + 0.43 | 0.75 |
+| stored; WAN kB, from `assets` with three edits | 534; 539 | 475; 478 | 5% more |
 | three changes of 78 files, all on 16 cores, s | | 4.7, 4.0, 3.9 **miss** | 3.5 |
 | their nodes' CPU s | | 60, 46, 46 **miss** | 25 |
 | one entry of a 1.93 GB zip, nodes' CPU s, at a load of 70 | | 8.5, 7.4, 6.3 **miss** | 6 |
