@@ -98,6 +98,23 @@ What remains is preemption: a priority for short jobs on the cores and in the li
 **The machines limit what can be learned.** In the next run, at 46 saves/s, one node lost 4.2 of its 8 cores to other tenants, and the others 0.1 to 0.9. The ratios were then 7.7 and 8.1, worse than at 115 saves/s,
 and nearly all of the slowest saves came from that node's site. A difference of less than a factor of two between single runs means nothing.
 
+## The whole table, at f75ac0b
+
+The binary lacked only that commit's two fixes of renames. `docs/performance.md` has the rows. Three clusters ran side by side on 88 machines; nodes lost 0.1 to 0.6 cores to other tenants.
+The 2 GB file was left out, because it would have filled the nodes' disks, so the mean size was 19 to 30 MB in a period instead of 31.
+
+- **Ten minutes on 3 × 3.** Faults lasted 45 s in periods of 100 s. A node used 2 cores. Only site c had errors, while it was cut off; its workspace generator then ended with status 1, and saved little in the last period.
+  The p99 wait of saves was 1.5 times the healthy one with a hung node or a cut site, and 3 times with a killed one. The power loss dropped no unsynced writes.
+- **3 × 12.** 464 and 438 saves/s were done of 522 offered; 731 changes found no idle file. A node used 4.8 cores for 39 saves/s of 23 MB, against 4.4 for 38 of 18 MB on nine nodes, so the earlier doubling of CPU time is gone.
+  Three of 23,000 replayed saves, which do not retry, failed: two timeouts and one expired receipt. With a node killed, the replayed saves' ratio went from 8.5 to 9.3; the workspaces' 25.8 is the second worst of 172 samples.
+- **The morning sync** moved 240 GB in 43 s, or 2.1 Gbit/s for each of 21 generators. The capacity of their links was not measured in this run, so there is no roofline. The replayed saves' p99 went from 695 to 2,426 ms, which misses the goal of twice;
+  they share those links. That of the workspaces, on other machines, rose by 13%.
+- **3 × 100**, eight or nine nodes on a machine, 20 s: no error. Workspaces beside that load locked in 208 / 254 ms. With 33 nodes on a machine, three of six generators were overloaded.
+  On one busy machine an idle node used 1.5% of a core at 3 × 3, and 0.6% at 3 × 100.
+- **Four saves a second** of 10 MB from one machine, at 200 Mbit/s, still gave ratios of 2.1 for saves and 2.6 for syncs, and 4.2 for polls. So bursts explain the tail above 2, but not the rest.
+  That is in the command or its machine, where the generator also writes and hashes files: in the 3 × 12 run at 45 saves/s, replayed saves had 1.2 and reads 0.5. It is the next thing to profile.
+- The alternating runs of `run studio`, and the tiny saves of the new code, were cut off by time slots that were too short. They gave no figure.
+
 ## Wrong guesses
 
 - The three catalog replicas of the busy depot were expected to be next. From an idle client at 50 saves/s, heads, listings, feeds and locks took
