@@ -45,9 +45,39 @@ Of 243 saves over a lock, 240 got 423 and three no reply. The restored clusters 
 | reports | cause | state |
 |---|---|---|
 | 5 of `workspace_locks` | At the full site, `lock --accept-update` exited with 3 and called the file outdated, because the site could not store the previous holder's save. | `8122755` exits with 1 and names the cause |
-| 3 of `availability` | A large save with an acknowledged parent got 503 "no reachable node holds the requested data". Two were resumed uploads that failed after 6.06 s, while one other site's holder was silent and the third site was healthy. One repeated an acknowledged delta of 16 MB at the site between the ends of the cut link. | a fault of the product |
+| 3 of `availability` | A large save with an acknowledged parent got 503 "no reachable node holds the requested data". Two were resumed uploads, and one repeated an acknowledged delta of 16 MB. | see the final run |
 
 In a trial on one machine, a `backup restore` that was killed after its last step was repeated, and exited with 1: "the cluster already holds versions". The cluster was complete.
+
+### Final run, on `d0798c4`
+
+The run was made once, with the same checks and faults, and one more: the disk of one node's `data_directory` hung for 19 s, and the node paused itself. That disk lost nothing in the power loss of all nodes. The load lasted 398 s.
+
+306,104 requests and commands saved 46,906 versions, and 281 purges were confirmed. **38 of the 39 checks found no violation. No content was lost, and no answer was wrong. `availability` found four.**
+Of 259 saves over a lock, 249 got 423, four 503 and six no reply. The restored clusters had 16,882 and 49,042 versions.
+
+The four are the first run's 503. **A purge of any content can fail an unrelated large upload that is in progress.** In all, 8 of the 44 saves of a resumable upload got it, each after about 6 s.
+Nothing is stored. It was open when this was written. The trials on one machine ran only `LargeSaves.send_upload`:
+
+| guess | trial | saves with 503 |
+|---|---|---|
+| a wrong hint of the size or the parent | each combination, with uncut appends | 0 of 108 |
+| a cut append | no fault | 0 of 201 |
+| a silent holder at another site | one site paused | 0 of 383 |
+| a purge drops the upload's push | `PurgeLoad` beside it, with one purge a second | 11 of 149; without it, 0 of 185 |
+
+**Simulation seeds 4,000,000 to 4,099,999 had four violations**, all of `Locks`: a site stored an unforced save over a lock that it had granted less than 2 s before.
+They were open when this was written. The checker had [just been made as strict as before](test-audit.md) in this respect.
+
+| seeds | the granting site |
+|---|---|
+| 4032323, 4070585 | The node that answered was still catching up after its start. |
+| 4083937 | A crash in a write was injected at that node at the moment of the grant. |
+| 4024406 | One of its nodes was cut off for 0.1 s just after the grant, and later stored the save. |
+
+A guess: a node returns a grant that a majority of other sites has decided before its own site's replicas have learned it.
+
+Not covered in either run: old or corrupt disks, a destroyed site, `site add`, `mark-lost` and `rejoin`, `force=true`, and workspaces after a restore. No `blocked_audit` was recorded, so `pending` had nothing to check.
 
 ## Purges, restores, merges and locked saves
 
