@@ -57,7 +57,7 @@ pub(crate) trait Request:
     ) -> impl Future<Output = Outcome<Self::Reply>> + Send;
 }
 
-pub(super) const PROTOCOL_VERSION: u8 = 4;
+pub(super) const PROTOCOL_VERSION: u8 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header<'a> {
