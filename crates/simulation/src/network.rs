@@ -37,6 +37,7 @@ pub mod request_kind {
     pub const GET_SNAPSHOT: u8 = 15;
     pub const LIST_CHANGES: u8 = 18;
     pub const GET_ROOTS: u8 = 19;
+    pub const COMPARE_RANGES: u8 = 20;
     pub const FETCH_CHANGES: u8 = 21;
     pub const CAST_LOG_VOTE: u8 = 22;
     pub const LEARN_LOG: u8 = 23;

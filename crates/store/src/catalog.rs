@@ -14,6 +14,7 @@ mod numbering_order;
 mod numbers;
 mod record;
 mod recovery;
+mod restamps;
 mod tables;
 mod timeline;
 pub mod trees;
@@ -43,6 +44,7 @@ pub use listing::{ContentReference, ListQuery};
 pub use locks::{LockCheck, LockQuery};
 pub use numbering_order::{Dependency, NumberingPlan, NumberingQuery};
 use record::Payload;
+use restamps::RecentRestamps;
 use tables::{StoredVersion, Tables};
 use timeline::Timeline;
 pub use timeline::{ChangeKey, Summary};
@@ -93,6 +95,7 @@ pub struct Catalog {
     /// The lock of `Writer`.
     unlogged_session: Mutex<Option<u64>>,
     timelines: Vec<Mutex<Timeline>>,
+    recent_restamps: Mutex<RecentRestamps>,
     tables: Tables,
     closed_times: ClosedTimeFile,
     /// By session and address. Every save reports the ids of all other heads of its file.
@@ -129,6 +132,7 @@ impl Catalog {
             timelines: (0..partition_count)
                 .map(|partition| Mutex::new(Timeline::new(partition)))
                 .collect(),
+            recent_restamps: Mutex::default(),
             closed_times: ClosedTimeFile::open(disk)?,
             head_ids: create_cache(cache_bytes / 8, 1 << 20),
             tables: Tables {

@@ -41,7 +41,7 @@ impl Request for GetHeads {
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Heads> {
         let partition = view.layout.get_partition(self.path.get_depot());
         let start_id = reader.replica.check_ready(view, partition)?;
-        reader.run_deferred_repair(view, partition).await?;
+        reader.run_deferred_repairs(view, partition).await?;
         let Self { path, mut required_ids, includes_versions } = self;
         let read_ids = || reader.catalog.access_store(|catalog| catalog.get_head_ids(&path));
         let mut ids = read_ids()?;
@@ -158,8 +158,9 @@ impl CatalogReader {
             if heads.position.session != pin.position.session {
                 return Err(Failure::NotReady);
             }
+            let pin = Pin::new(&pin.node, heads.position);
             match ask_quorum(heads.ids.clone()).await {
-                Err(Failure::Storage(_)) if self.defer_repairs(view, target, &pin.node).await => {}
+                Err(Failure::Storage(_)) if self.defer_repairs(view, target, &pin).await => {}
                 outcome => drop(outcome?),
             }
             Ok((peer, heads))

@@ -1,6 +1,7 @@
 //! Reading the replicated catalog.
 
 mod cursor;
+mod deferred_repair;
 mod feed;
 mod hash_search;
 mod heads;

@@ -9,6 +9,7 @@ use futures::future::{TryFutureExt, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::cursor::Pin;
+use super::deferred_repair::DeferredRepair;
 use super::state::CatalogReader;
 use crate::replication::ALL_TIMES_US;
 use crate::rpc::{Failure, Health, Outcome, Peer, Replies, Request, View};
@@ -22,6 +23,7 @@ pub(crate) struct Snapshot {
     /// The ready partitions, with their summaries at `position` unless they were changing or
     /// need a repair.
     summaries: BTreeMap<Partition, Option<Summary>>,
+    deferred_repairs: Vec<DeferredRepair>,
 }
 
 impl Request for GetSnapshot {
@@ -36,13 +38,16 @@ impl Request for GetSnapshot {
         let position = reader.catalog.get_position();
         let after = BTreeMap::from_iter(reader.replicator.summarize_partitions(&self.0)?);
         reader.replica.check_start(start_id)?;
+        let deferred_repairs: Vec<_> =
+            self.0.iter().flat_map(|&partition| reader.list_deferred_repairs(partition)).collect();
         let summarize = |partition| {
             let summary = after.get(&partition);
             let is_valid = before.get(&partition) == summary
-                && !reader.leading_replicas.lock().contains_key(&partition);
+                && deferred_repairs.iter().all(|repair| repair.partition != partition);
             (partition, is_valid.then(|| summary.copied().unwrap_or_default()))
         };
-        Ok(Snapshot { position, summaries: self.0.into_iter().map(summarize).collect() })
+        let summaries = self.0.into_iter().map(summarize).collect();
+        Ok(Snapshot { position, summaries, deferred_repairs })
     }
 }
 
@@ -51,7 +56,9 @@ impl Request for GetSnapshot {
 pub(crate) struct RepairFrom {
     sources: Vec<Name>,
     partitions: Vec<Partition>,
-    /// The replica only promises to pull before it answers its next read.
+    /// The states to pull besides `sources`.
+    repairs: Vec<DeferredRepair>,
+    /// The replica only promises to pull `repairs` before it answers its next read.
     is_deferred: bool,
 }
 
@@ -65,24 +72,17 @@ impl Request for RepairFrom {
         for &partition in &self.partitions {
             reader.replica.check_ready(view, partition)?;
         }
-        if let (true, [source], &[partition]) =
-            (self.is_deferred, &self.sources[..], &self.partitions[..])
-        {
-            // A replica at another site has not copied the one that readers have seen so far.
-            let previous = reader.leading_replicas.lock().get(&partition).cloned();
-            if previous.is_some_and(|(name, _)| name != *source)
-                && view.find_peer(source).is_some_and(|peer| peer.is_remote)
-            {
-                reader.run_deferred_repair(view, partition).await?;
-            }
-            let leader = (source.clone(), reader.executor.generate_random());
-            reader.leading_replicas.lock().insert(partition, leader);
+        if self.is_deferred {
+            self.repairs.into_iter().for_each(|repair| reader.add_deferred_repair(repair));
         } else {
+            for repair in &self.repairs {
+                Box::pin(reader.pull_pinned_state(view, repair)).await?;
+            }
             for name in &self.sources {
                 reader.pull_partitions(view, name, &self.partitions).await?;
             }
             for &partition in &self.partitions {
-                reader.run_deferred_repair(view, partition).await?;
+                reader.run_deferred_repairs(view, partition).await?;
             }
         }
         let position = reader.catalog.get_position();
@@ -112,7 +112,7 @@ fn select_quorum(
 }
 
 impl CatalogReader {
-    async fn pull_partitions(
+    pub(super) async fn pull_partitions(
         &self,
         view: &Arc<View>,
         source: &Name,
@@ -128,37 +128,26 @@ impl CatalogReader {
         pull.await.map(drop).map_err(Failure::into_read_failure)
     }
 
-    /// Fails while this replica cannot store what readers have seen of `partition`. If the replica
-    /// that showed it has failed, that is lost to this site as in a crash, until it returns.
-    pub(super) async fn run_deferred_repair(
-        &self,
-        view: &Arc<View>,
-        partition: Partition,
-    ) -> Outcome<()> {
-        let Some(leader) = self.leading_replicas.lock().get(&partition).cloned() else {
-            return Ok(());
-        };
-        if let Err(failure) = Box::pin(self.pull_partitions(view, &leader.0, &[partition])).await {
-            let is_gone =
-                view.find_peer(&leader.0).is_none_or(|peer| peer.get_health() == Health::Down);
-            if !is_gone && !matches!(failure, Failure::NotReady | Failure::Absent) {
-                return Err(failure);
-            }
-        }
-        self.leading_replicas.lock().retain(|_, other| *other != leader);
-        Ok(())
-    }
-
-    /// Returns whether a quorum has the state of the replica `name`, or answers no read without it.
+    /// Returns whether a quorum has the state `pin`, or answers no read without it.
     pub(super) async fn defer_repairs(
         &self,
         view: &Arc<View>,
         (site, partition): (&Site, Partition),
-        name: &Name,
+        pin: &Pin,
     ) -> bool {
+        let name = &pin.node;
         let defer = |peer: Arc<Peer>| {
-            let (sources, partitions) = (vec![name.clone()], vec![partition]);
-            self.rpc.call_peer(view, &peer, RepairFrom { sources, partitions, is_deferred: true })
+            let request = RepairFrom {
+                sources: Vec::new(),
+                partitions: vec![partition],
+                repairs: vec![DeferredRepair {
+                    partition,
+                    site: site.name.clone(),
+                    pin: pin.clone(),
+                }],
+                is_deferred: true,
+            };
+            self.rpc.call_peer(view, &peer, request)
         };
         let is_quorum = |replies: &Replies<LogPosition>| {
             site.has_quorum(partition, |other| {
@@ -167,7 +156,7 @@ impl CatalogReader {
         };
         let mut peers = view.get_replicas(site, partition);
         peers.retain(|peer| peer.name != *name);
-        is_quorum(&self.rpc.gather_replies(peers, defer, is_quorum).await)
+        self.rpc.gather_replies(peers, defer, is_quorum).await.is_ok()
     }
 
     /// Returns for each of `partitions` a state that includes every acknowledged save and is on a
@@ -218,13 +207,16 @@ impl CatalogReader {
         partition: Partition,
     ) -> Option<Pin> {
         let peers = view.get_replicas(site, partition);
-        let repair = |peer: &Arc<Peer>, source: &Arc<Peer>| {
+        let repair = async |peer: &Arc<Peer>, source: &Arc<Peer>| {
+            // A source stands for the states that it has yet to copy, too.
+            let snapshot = self.rpc.call_peer(view, source, GetSnapshot(vec![partition])).await?;
             let request = RepairFrom {
                 sources: vec![source.name.clone()],
                 partitions: vec![partition],
+                repairs: snapshot.deferred_repairs,
                 is_deferred: false,
             };
-            self.rpc.call_peer(view, peer, request)
+            self.rpc.call_peer(view, peer, request).await
         };
         let is_quorum = |candidate: &Peer, names: &[Name]| {
             site.has_quorum(partition, |name| *name == candidate.name || names.contains(name))
@@ -253,12 +245,12 @@ impl CatalogReader {
             leading_pin.get_or_insert(pin);
         }
         if let Some(pin) = leading_pin {
-            return self.defer_repairs(view, (site, partition), &pin.node).await.then_some(pin);
+            return self.defer_repairs(view, (site, partition), &pin).await.then_some(pin);
         }
         let other_sites = view.get_active_sites().filter(|other| other.name != site.name);
         for candidate in other_sites.flat_map(|other| view.get_replicas(other, partition)) {
             if let Some(pin) = merge_quorum(&candidate).await
-                && self.defer_repairs(view, (site, partition), &pin.node).await
+                && self.defer_repairs(view, (site, partition), &pin).await
             {
                 return Some(pin);
             }
@@ -294,8 +286,10 @@ impl CatalogReader {
             (preferred.is_none() || replies.iter().any(|(peer, _)| is_preferred(peer)))
                 && partitions.iter().all(|&index| select_quorum(site, index, replies).is_some())
         };
-        let mut replies =
+        let replies =
             self.rpc.gather_replies(view.get_peers(groups.keys()), ask, is_sufficient).await;
+        // A quorum without the preferred replica will do, and `select_quorum` checks for one.
+        let mut replies = replies.unwrap_or_else(|insufficient| insufficient.0);
         replies.sort_by_key(|(peer, _)| !is_preferred(peer));
 
         let (mut pins, mut repairs) = (BTreeMap::new(), BTreeMap::<_, Vec<Partition>>::new());
@@ -330,8 +324,12 @@ impl CatalogReader {
     ) -> Result<Vec<(Partition, Pin)>, RepairFailure> {
         let repair = |peer: &Arc<Peer>, sources: &[Arc<Peer>]| {
             let sources = sources.iter().map(|source| source.name.clone()).collect();
-            let request =
-                RepairFrom { sources, partitions: partitions.clone(), is_deferred: false };
+            let request = RepairFrom {
+                sources,
+                partitions: partitions.clone(),
+                repairs: Vec::new(),
+                is_deferred: false,
+            };
             let name = peer.name.clone();
             self.rpc.call_peer(view, peer, request).map_err(|failure| (name, failure))
         };

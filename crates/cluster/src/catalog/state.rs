@@ -8,6 +8,7 @@ use deltastore_store::Catalog;
 use derive_new::new;
 use parking_lot::Mutex;
 
+use super::deferred_repair::DeferredRepair;
 use crate::executor::Executor;
 use crate::replica::Replica;
 use crate::replication::{Replicator, VersionCache};
@@ -25,8 +26,7 @@ pub(crate) struct CatalogReader {
     pub(super) replicator: Arc<Replicator>,
     /// Authenticates cursors; the same on all nodes.
     pub(super) cursor_key: [u8; 32],
-    /// By partition: a replica whose state readers have seen, and which this one was too full to
-    /// copy. The number is unique to each such event.
+    /// By partition and pinned node.
     #[new(default)]
-    pub(super) leading_replicas: Mutex<BTreeMap<Partition, (Name, u64)>>,
+    pub(super) deferred_repairs: Mutex<BTreeMap<Partition, BTreeMap<Name, DeferredRepair>>>,
 }

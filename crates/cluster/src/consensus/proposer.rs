@@ -123,16 +123,15 @@ impl Proposer {
             let request_vote = |peer| self.request_vote(view, peer, request.clone());
             let is_decided = |votes: &Replies<Vote<S>>| is_met(votes, None) || has_objection(votes);
             let voters = view.get_peers(groups.keys());
-            let votes = self.rpc.gather_replies(voters, request_vote, is_decided).await;
+            let Ok(votes) = self.rpc.gather_replies(voters, request_vote, is_decided).await else {
+                self.rpc.check_epoch(view)?;
+                return Err(Failure::NoReply("too few sites have a quorum that votes".into()));
+            };
             if is_met(&votes, Some(&generations)) {
                 return Ok(votes);
             }
             if has_objection(&votes) {
                 break;
-            }
-            if !is_met(&votes, None) {
-                self.rpc.check_epoch(view)?;
-                return Err(Failure::NoReply("too few sites have a quorum that votes".into()));
             }
         }
         Err(Failure::Restarted)

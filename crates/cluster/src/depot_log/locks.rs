@@ -147,7 +147,7 @@ impl DepotLog {
         };
         let is_sufficient = |replies: &_| select_replicas(view, &partitions, replies).is_some();
         let peers = view.get_peers(groups.keys());
-        let replies = self.rpc.gather_replies(peers, get_lengths, is_sufficient).await;
+        let replies = self.rpc.gather_replies(peers, get_lengths, is_sufficient).await?;
         let groups = select_replicas(view, &partitions, &replies).ok_or(Failure::NotReady)?;
         let releases = replies.iter().flat_map(|(_, reply)| &reply.pending_releases);
         let releases = Vec::from_iter(releases.filter(|_| !query.lists_broken));

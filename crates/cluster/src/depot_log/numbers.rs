@@ -191,7 +191,7 @@ impl DepotLog {
             })
         };
         let gather = self.rpc.gather_replies(view.get_replicas(site, partition), ask, is_quorum);
-        timeout(QUORUM_APPLY_TIMEOUT, gather).await.is_ok_and(|replies| is_quorum(&replies))
+        timeout(QUORUM_APPLY_TIMEOUT, gather).await.is_ok_and(|replies| replies.is_ok())
     }
 
     /// Returns a recent number that a whole quorum of this site has applied, so that every later

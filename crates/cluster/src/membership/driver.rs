@@ -270,11 +270,8 @@ impl Membership {
         let merge = |peer: Arc<Peer>| async move {
             self.audit.run_pass_at(view, &peer, PassKind::Catalog).await
         };
-        if is_sufficient(&self.rpc.gather_replies(peers, merge, is_sufficient).await) {
-            Ok(())
-        } else {
-            Err(Failure::NotReady)
-        }
+        self.rpc.gather_replies(peers, merge, is_sufficient).await?;
+        Ok(())
     }
 
     /// Fails unless every node of `site` answers.

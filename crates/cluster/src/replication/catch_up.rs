@@ -7,6 +7,7 @@ use std::time::Duration;
 use deltastore_model::{Name, Partition, Site, SiteState};
 use deltastore_runtime::watch;
 use derive_new::new;
+use futures::future::join_all;
 
 use super::copy::Sources;
 use super::reconcile::Roots;
@@ -134,7 +135,7 @@ impl Replicator {
             let partitions = &groups[&peer.name];
             async move { self.pull_partitions(view, &peer, partitions).await }
         };
-        self.rpc.gather_replies(view.get_peers(groups.keys()), pull, |_| false).await;
+        join_all(view.get_peers(groups.keys()).into_iter().map(pull)).await;
     }
 
     /// Durably reconciles those of `partitions` for which `rule` can be met, and returns them.
@@ -158,6 +159,8 @@ impl Replicator {
         };
         let replies =
             self.rpc.gather_replies(view.get_peers(groups.keys()), open, is_sufficient).await;
+        // Insufficient replies may still cover some of the partitions.
+        let replies = replies.unwrap_or_else(|insufficient| insufficient.0);
         for (peer, roots) in &replies {
             if !rule.needs_ready || roots.unready_partitions.is_empty() {
                 groups.remove(&peer.name);

@@ -2,7 +2,8 @@
 //!
 //! Changes are ordered by stamp time, so recent differences fall into a few small ranges, and
 //! parents usually arrive before their children. After a clock went back they do not, and the
-//! children wait in memory.
+//! children wait in memory. A retry can lower a change's time, into a range that is already
+//! compared, so each reply also names the changes that were restamped since the previous one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -112,6 +113,8 @@ struct SummarizedRange {
 pub(crate) struct CompareRanges {
     start_id: u64,
     ranges: Vec<SummarizedRange>,
+    /// That of the previous `Difference` of this pull.
+    restamp_count: Option<u64>,
     is_background: bool,
 }
 
@@ -120,6 +123,18 @@ pub(crate) struct CompareRanges {
 pub(crate) struct Difference {
     keys: Vec<ChangeKey>,
     subranges: Vec<SummarizedRange>,
+    /// The restamps, of all partitions, since the previous reply or the start of the first request.
+    restamps: Vec<(Partition, ChangeKey)>,
+    /// The number of restamps up to the last of `restamps`.
+    restamp_count: u64,
+}
+
+/// What a pull has yet to compare.
+struct Comparison<'a> {
+    partitions: &'a [Partition],
+    /// A stack with the earliest range on top.
+    pending: Vec<(Partition, Range<u64>)>,
+    restamp_count: Option<u64>,
 }
 
 impl Request for CompareRanges {
@@ -137,6 +152,8 @@ impl Request for CompareRanges {
     async fn serve(self, replicator: &Arc<Replicator>, _: &Arc<View>) -> Outcome<Difference> {
         let mut ranges = VecDeque::from_iter(self.ranges.into_iter().take(RANGE_COUNT_PER_REQUEST));
         let mut difference = Difference::default();
+        let skipped_count =
+            self.restamp_count.unwrap_or_else(|| replicator.catalog.get_restamp_count());
         while !ranges.is_empty() {
             let compare = move |replicator: &Replicator| {
                 let key_count_max = difference.keys.len() + STEP_KEY_COUNT;
@@ -150,6 +167,9 @@ impl Request for CompareRanges {
             (ranges, difference) =
                 replicator.executor.run_index_job(replicator, self.is_background, compare).await?;
         }
+        difference.restamps =
+            replicator.catalog.list_restamps(skipped_count).ok_or(Failure::Restarted)?;
+        difference.restamp_count = skipped_count + difference.restamps.len() as u64;
         replicator.replica.check_start(self.start_id)?;
         Ok(difference)
     }
@@ -274,7 +294,6 @@ impl Replicator {
         time_ranges_us: &[Range<u64>],
         is_background: bool,
     ) -> Outcome<()> {
-        // A stack with the earliest range on top.
         let mut pending = Vec::new();
         for &(partition, summary) in &roots.summaries {
             if partitions.contains(&partition)
@@ -285,10 +304,11 @@ impl Replicator {
         }
         let (mut keys, mut window) = (Vec::new(), INITIAL_FETCH_WINDOW);
         let mut orphans = Orphans::default();
+        let mut comparison = Comparison { partitions, pending, restamp_count: None };
         // The next ranges are compared while the changes of the last ones arrive.
-        while !pending.is_empty() || !keys.is_empty() {
+        while !comparison.pending.is_empty() || !keys.is_empty() {
             (keys, window) = try_join(
-                self.compare_next_ranges(view, (peer, roots), &mut pending, is_background),
+                self.compare_next_ranges(view, (peer, roots), &mut comparison, is_background),
                 self.pull_keys(view, peer, keys, window, &mut orphans, is_background),
             )
             .await?;
@@ -302,7 +322,7 @@ impl Replicator {
         self: &Arc<Self>,
         view: &Arc<View>,
         (peer, roots): (&Arc<Peer>, &Roots),
-        pending: &mut Vec<(Partition, Range<u64>)>,
+        Comparison { partitions, pending, restamp_count }: &mut Comparison<'_>,
         is_background: bool,
     ) -> Outcome<Vec<ChangeKey>> {
         let batch = pending.split_off(pending.len().saturating_sub(RANGE_COUNT_PER_REQUEST));
@@ -316,8 +336,17 @@ impl Replicator {
                 .collect::<Outcome<_>>()
         };
         let ranges = self.executor.run_job(self, false, summarize).await?;
-        let request = CompareRanges { start_id: roots.start_id, ranges, is_background };
-        let Difference { keys, subranges } = self.rpc.call_peer(view, peer, request).await?;
+        let request = CompareRanges {
+            start_id: roots.start_id,
+            ranges,
+            restamp_count: *restamp_count,
+            is_background,
+        };
+        let Difference { mut keys, subranges, restamps, restamp_count: next_count } =
+            self.rpc.call_peer(view, peer, request).await?;
+        *restamp_count = Some(next_count);
+        let restamps = restamps.into_iter().filter(|(index, _)| partitions.contains(index));
+        keys.extend(restamps.map(|(_, key)| key));
         let subranges = self
             .executor
             .run_job(self, false, |replicator| replicator.select_differing(subranges))

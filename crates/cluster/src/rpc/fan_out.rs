@@ -21,6 +21,15 @@ const WAN_GRACE_BYTES_PER_MS: u64 = 4_000;
 
 pub(crate) type Replies<T> = Vec<(Arc<Peer>, T)>;
 
+/// The successes of a fan-out that ended without enough of them. They prove no absence.
+pub(crate) struct InsufficientReplies<T>(pub Replies<T>);
+
+impl<T> From<InsufficientReplies<T>> for Failure {
+    fn from(_: InsufficientReplies<T>) -> Self {
+        Self::NotReady
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FanOut {
     /// Asks as few replicas as possible, and the others when one fails or is suspected.
@@ -166,14 +175,14 @@ impl Rpc {
         Ok(replies)
     }
 
-    /// Runs `attempt` on all `peers` and returns the successes once they satisfy `is_sufficient`,
-    /// or when every attempt has ended.
+    /// Runs `attempt` on all `peers` and returns the successes once they satisfy `is_sufficient`.
+    /// Fails if every attempt has ended before that.
     pub(crate) async fn gather_replies<T, F: Future<Output = Outcome<T>>>(
         &self,
         peers: Peers,
         attempt: impl Fn(Arc<Peer>) -> F,
         is_sufficient: impl Fn(&Replies<T>) -> bool,
-    ) -> Replies<T> {
+    ) -> Result<Replies<T>, InsufficientReplies<T>> {
         let start_attempt = |peer: Arc<Peer>| {
             let future = attempt(peer.clone());
             async move { (peer, future.await) }
@@ -184,11 +193,11 @@ impl Rpc {
             if let Ok(reply) = outcome {
                 replies.push((peer, reply));
                 if is_sufficient(&replies) {
-                    break;
+                    return Ok(replies);
                 }
             }
         }
-        replies
+        if is_sufficient(&replies) { Ok(replies) } else { Err(InsufficientReplies(replies)) }
     }
 }
 

@@ -157,6 +157,34 @@ fn three_full_replicas_that_each_lack_a_change_block_no_read() {
     });
 }
 
+#[test]
+fn head_that_full_replicas_lack_outlives_the_replica_that_showed_it() {
+    check_scenario(&[1, 1, 3], async |world| {
+        fill_unequal_replicas(world, &["c1", "c2"]).await;
+        // Both full replicas have the same heads of this file, so only they are asked.
+        let create_entry = |index| IntentEntry {
+            path: FilePath::parse(&format!("depot/new/{index:01000}")).unwrap(),
+            parents: Vec::new(),
+            content: None,
+            copied_from: None,
+        };
+        let intent = world.create_intent((0..150).map(create_entry).collect());
+        let version = retry_save(world, "a1", &intent).await;
+        sleep_ms(10_000).await;
+        let machines = world.list_site_machines("c");
+        let checkout = world.list_files(&machines[2], "depot/new/").await.unwrap();
+        assert_eq!(checkout.list_heads().len(), 150);
+        machines[2].switch_off();
+        sleep_ms(5000).await;
+        for machine in machines[..2].iter().chain(&machines[..2]) {
+            assert_eq!(world.read_heads(machine, &version.entry.path).await.unwrap().len(), 1);
+            sleep_ms(5000).await;
+        }
+        machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+        machines[2].switch_on();
+    });
+}
+
 /// A purge drops the pushes that a node has received, which has the same effect as their loss.
 #[test]
 fn site_that_lost_the_pushes_of_a_chain_waits_for_them_only_once() {

@@ -9,6 +9,7 @@ mod depot_log;
 mod disks;
 mod membership;
 mod purges;
+mod quorums;
 mod repair;
 mod support;
 

@@ -13,7 +13,7 @@ use super::file_state::{FileState, Head, OlderHeads};
 use super::record::{ChangeLocation, encode_stamp};
 use super::tables::{Lookup, StoredVersion, Tables};
 use super::timeline::{Item, Timeline};
-use super::{Applied, Catalog, keys};
+use super::{Applied, Catalog, ChangeKey, keys};
 use crate::index::{IndexBatch, IndexBytes};
 use crate::log::Appended;
 use crate::{Result, StoreError};
@@ -177,9 +177,9 @@ impl Writer<'_> {
         let (tables, mut timeline) = (self.get_tables(), self.lock_timeline(&change.path));
         let mut batch =
             timeline.plan_removal(tables, Item::new(change.address, change.id, &change.stamp))?;
+        let partition = self.catalog.get_partition(change.path.get_depot());
         // A change of the backlog may move to a time that its cursor has passed.
         if tables.get_change_number(change.address)?.is_none() {
-            let partition = self.catalog.get_partition(change.path.get_depot());
             tables.enqueue_change(partition, change.address, &mut batch);
         }
         let log_end = append()?;
@@ -189,6 +189,8 @@ impl Writer<'_> {
         tables.has_restamps.store(true, Ordering::Release);
         tables.index.write(batch, log_end);
         timeline.push_item(Item::new(change.address, change.id, stamp));
+        let key = ChangeKey { id: change.id, stamp: stamp.clone() };
+        self.catalog.recent_restamps.lock().push_key(partition, key);
         Ok(Applied::Stored(stamp.clone()))
     }
 

@@ -1,0 +1,52 @@
+//! What a quorum of one site answers while its replicas differ.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use deltastore_simulation::random::draw_bytes;
+use deltastore_simulation::request_kind::{
+    CAST_LOG_VOTE, COMMIT, COMPARE_RANGES, FETCH_CHANGES, LEARN_LOG,
+};
+
+use crate::support::*;
+
+/// a3 lacks a change, and a retry moves it to an earlier time between two steps of a3's pull.
+#[test]
+fn listing_includes_a_change_that_is_restamped_during_the_repair() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let (versions, _) = save_history(world, "a1", 60).await;
+        world.set_clock_offset(&world.get_machine("c1"), -600_000_000);
+        sleep_ms(5000).await;
+        let _isolation = world.block_messages(|message| {
+            let names = [&*message.sender.name, &*message.receiver.name];
+            names.contains(&"a3")
+                && (!names.contains(&"a1")
+                    || [COMMIT, CAST_LOG_VOTE, LEARN_LOG].contains(&message.request_kind))
+        });
+        let no_fetches = world.block_messages(|message| {
+            message.request_kind == FETCH_CHANGES && *message.sender.name == *"a3"
+        });
+        let intent = create_intent(world, versions.last(), draw_bytes(50));
+        let version = retry_save(world, "a1", &intent).await;
+        drop(no_fetches);
+        let has_compared = Arc::new(AtomicBool::new(false));
+        let restamp = intercept_messages(
+            world,
+            move |message| match message.is_reply {
+                _ if message.request_kind != COMPARE_RANGES => false,
+                true => {
+                    has_compared.fetch_or(*message.receiver.name == *"a3", Ordering::Relaxed);
+                    false
+                }
+                false => *message.sender.name == *"a3" && has_compared.load(Ordering::Relaxed),
+            },
+            async {
+                retry_save(world, "c1", &intent).await;
+                sleep_ms(500).await;
+            },
+        );
+        let reader = world.get_machine("a3");
+        let (checkout, ()) = tokio::join!(world.list_files(&reader, "depot/"), restamp);
+        assert_eq!(checkout.unwrap().list_heads()[0].id, version.id);
+    });
+}
