@@ -6,10 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
 use deltastore_model::api::{
-    RestoreRequest, RestoreStep, RestoredContent, VersionReference, parse_purge_path,
+    RestoreRequest, RestoreStatus, RestoreStep, RestoredContent, VersionReference, parse_purge_path,
 };
 use deltastore_model::{
-    ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Partition, StorageKey, Version,
+    ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Partition, RestoreId, StorageKey,
+    Version,
 };
 use deltastore_store::StoreError;
 use deltastore_system::run_blocking;
@@ -44,6 +45,8 @@ pub struct RestoreReport {
     pub time: Timestamp,
     /// The versions that this call sent, which excludes those of an interrupted one.
     pub version_count: u64,
+    /// Whether an earlier call had finished the restore, so that this one changed nothing.
+    pub was_finished: bool,
     pub has_lost_records: bool,
     /// The versions that were restored without their contents.
     pub damaged_versions: Vec<VersionReference>,
@@ -54,15 +57,19 @@ struct Restore<'a> {
     remote: Remote<'a>,
     options: &'a RestoreOptions,
     snapshot: Snapshot,
-    id: [u8; 16],
+    id: RestoreId,
     purged_ids: BTreeSet<ContentId>,
     /// The contents that only the versions of an interrupted run name.
     later_ids: BTreeSet<ContentId>,
+    /// If set, nothing is sent, and the backup is read only to report its damage again.
+    was_finished: bool,
 }
 
 impl Restore<'_> {
-    /// Returns the progress that the cluster has stored.
-    async fn run_step(&self, step: RestoreStep) -> Result<u64> {
+    async fn run_step(&self, step: RestoreStep) -> Result<RestoreStatus> {
+        if self.was_finished {
+            return Ok(RestoreStatus { progress: 0, is_finished: true });
+        }
         self.remote.fetch_value("/v1/restore", &RestoreRequest { id: self.id, step }).await
     }
 
@@ -91,7 +98,9 @@ impl Restore<'_> {
                     let encoded = result?;
                     let content =
                         RestoredContent { storage_key: key, hash, size, base: encoded.base };
-                    self.remote.send_content(content, encoded.blob).await?;
+                    if !self.was_finished {
+                        self.remote.send_content(content, encoded.blob).await?;
+                    }
                     sent_hashes.insert(hash);
                     last_hash = Some(hash);
                 }
@@ -213,7 +222,7 @@ impl Backup {
     ) -> Result<RestoreReport> {
         let mut snapshot = self.read_snapshot()?;
         let identity = (&snapshot, BTreeSet::from_iter(&options.undone_purges));
-        let id = ChangeId::from(blake3::hash(&postcard::to_stdvec(&identity)?)).0;
+        let id = RestoreId::from(blake3::hash(&postcard::to_stdvec(&identity)?));
         self.check_catalog()?;
         let (time, has_lost_records) = (snapshot.time, !self.has_all_records(&snapshot));
         if has_lost_records {
@@ -226,9 +235,20 @@ impl Backup {
         let purged_ids = self.select_purged_ids(&options.undone_purges)?;
         let (remote, end) = (Remote { client, backup: self }, snapshot.position.sequence);
         let (later_purges, later_ids) = self.scan_interrupted_run(end)?;
-        let restore =
-            Restore { backup: self, remote, options, snapshot, id, purged_ids, later_ids };
-        let progress = restore.run_step(RestoreStep::Begin).await?;
+        let mut restore = Restore {
+            backup: self,
+            remote,
+            options,
+            snapshot,
+            id,
+            purged_ids,
+            later_ids,
+            was_finished: false,
+        };
+        let keeps_tokens = options.keeps_tokens;
+        let RestoreStatus { progress, is_finished: was_finished } =
+            restore.run_step(RestoreStep::Begin { keeps_tokens }).await?;
+        restore.was_finished = was_finished;
         let damaged_ids = restore.send_contents(progress, report).await?;
 
         let (mut version_count, mut damaged_versions) = (0, Vec::new());
@@ -248,14 +268,14 @@ impl Backup {
             let is_intact = damaged_ids.is_empty() && damaged_versions.is_empty();
             let progress = if is_intact { CHANGES_PROGRESS + sequences.start } else { 0 };
             restore.send_changes(&versions, progress).await?;
-            version_count += count_user_versions(&versions);
+            version_count += if was_finished { 0 } else { count_user_versions(&versions) };
             report(format!("sent {version_count} versions"));
         }
         restore.send_changes(&later_purges, 0).await?;
         for partition in PARTITIONS {
             restore.send_log(partition).await?;
         }
-        restore.run_step(RestoreStep::Finish { keeps_tokens: options.keeps_tokens }).await?;
-        Ok(RestoreReport { time, version_count, has_lost_records, damaged_versions })
+        restore.run_step(RestoreStep::Finish { keeps_tokens }).await?;
+        Ok(RestoreReport { time, version_count, was_finished, has_lost_records, damaged_versions })
     }
 }

@@ -13,6 +13,7 @@ mod content;
 mod depot_log;
 mod disks;
 mod executor;
+mod history;
 mod inspect;
 mod membership;
 mod node;

@@ -1,13 +1,16 @@
 //! Restores a backup into an empty cluster: contents, then changes, then the chosen log entries.
 //!
-//! The entries are applied without a vote, so nothing else may be numbered meanwhile. Every node
-//! stores a mark first, and while it has one, it refuses saves and casts no vote in a depot log.
+//! The entries are applied without a vote, so nothing else may be numbered meanwhile. The layout
+//! records the restore first, so that an emptied or added node knows of it too. Every node then stores
+//! a mark with its progress. Until both have ended, it refuses users and casts no vote in a depot log.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use deltastore_model::api::{RestoreRequest, RestoreStep, RestoredContent};
-use deltastore_model::{ChangeRecord, Error, ErrorCode, LogEntry, Partition, Result, Site};
+use deltastore_model::api::{RestoreRequest, RestoreStatus, RestoreStep, RestoredContent};
+use deltastore_model::{
+    ChangeRecord, ClosedTimes, Error, ErrorCode, HistoryId, Layout, LogEntry, Partition, Restore,
+    RestoreCompletion, RestoreId, Result, Site,
+};
 use deltastore_runtime::Priority;
 use deltastore_store::{Applied, AppliedEntry, Blob, Catalog, Encoded};
 use derive_new::new;
@@ -16,6 +19,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::content::{ContentName, Exporter, Fetcher, Holder, Payloads, Transfer};
+use crate::executor::Executor;
+use crate::history::is_catalog_empty;
 use crate::purged_contents::PurgedContents;
 use crate::replication::{ENTRY_WORK_BYTES, Replicator};
 use crate::rpc::{
@@ -29,7 +34,7 @@ const METADATA_NAME: &str = "restore.1";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Mark {
-    id: [u8; 16],
+    id: RestoreId,
     progress: u64,
 }
 
@@ -42,6 +47,7 @@ enum Action {
         entries: Vec<(Partition, LogEntry)>,
         progress: u64,
     },
+    CloseTimes(Vec<(Partition, ClosedTimes)>),
     /// Ends the leaders, whose logs predate the restore, as a restart would.
     Restart,
     Unmark,
@@ -49,7 +55,7 @@ enum Action {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RunRestoreAction {
-    id: [u8; 16],
+    id: RestoreId,
     action: Action,
 }
 
@@ -57,6 +63,7 @@ pub(crate) struct RunRestoreAction {
 pub(crate) struct NodeState {
     mark: Option<Mark>,
     is_empty: bool,
+    change_count: u64,
 }
 
 impl Request for RunRestoreAction {
@@ -91,7 +98,15 @@ impl Request for RunRestoreAction {
                     .store_mark(Some(Mark { id, progress: progress.max(mark.progress) }))
                     .await?
             }
-            (Action::Apply { .. }, _) => {
+            (Action::CloseTimes(times), Some(mark)) if mark.id == id => {
+                let merge = move |catalog: &Catalog| {
+                    times
+                        .iter()
+                        .try_for_each(|(index, times)| catalog.merge_closed_times(*index, times))
+                };
+                restorer.catalog.run_job(false, merge).await?
+            }
+            (Action::Apply { .. } | Action::CloseTimes(_), _) => {
                 let message = format!("node={} is not in this restore; run it again", view.name);
                 return Err(ErrorCode::InvalidRequest.with_message(message).into());
             }
@@ -163,6 +178,7 @@ impl Request for RestoreContent {
 #[derive(new)]
 #[allow(clippy::too_many_arguments)]
 pub(crate) struct Restorer {
+    executor: Arc<Executor>,
     rpc: Arc<Rpc>,
     catalog: Arc<Storage<Catalog>>,
     purged: Arc<PurgedContents>,
@@ -179,11 +195,16 @@ fn refuse<T>(message: &str) -> Result<T> {
     Err(ErrorCode::InvalidRequest.with_message(message))
 }
 
+fn create_completion(states: &[NodeState], keeps_tokens: bool) -> RestoreCompletion {
+    let change_count = states.iter().map(|state| state.change_count).sum();
+    RestoreCompletion { keeps_tokens, change_count }
+}
+
 impl Restorer {
     /// Continues to refuse saves and votes after a restart during a restore.
     pub fn load_mark(&self) {
-        let is_restoring = matches!(self.read_mark(), Ok(Some(_)));
-        self.replicator.logs.is_restoring.store(is_restoring, Ordering::SeqCst);
+        // If the mark cannot be read, the layout still records the restore.
+        self.rpc.history.set_restore_mark(matches!(self.read_mark(), Ok(Some(_))));
     }
 
     fn read_mark(&self) -> Outcome<Option<Mark>> {
@@ -194,25 +215,40 @@ impl Restorer {
     async fn store_mark(&self, mark: Option<Mark>) -> Outcome<()> {
         let bytes = mark.map(|mark| encode_value(&mark)).unwrap_or_default();
         self.catalog.access_store(|catalog| catalog.put_metadata(METADATA_NAME, &bytes))?;
-        self.replicator.logs.is_restoring.store(mark.is_some(), Ordering::SeqCst);
+        self.rpc.history.set_restore_mark(mark.is_some());
         self.catalog.sync_store().await
     }
 
     fn read_state(&self, view: &View) -> Outcome<NodeState> {
-        let mut is_empty = true;
-        for partition in view.get_own_partitions() {
-            is_empty &= self.catalog.access_store(|catalog| {
-                Ok(catalog.get_log_head(partition)?.length == 0
-                    && catalog.count_unnumbered_changes(partition)? == 0)
-            })?;
-        }
-        Ok(NodeState { mark: self.read_mark()?, is_empty })
+        let (is_empty, change_count) = self.catalog.access_store(|catalog| {
+            let mut change_count = 0;
+            for partition in view.get_own_partitions() {
+                change_count += catalog.summarize(partition, 0..u64::MAX)?.count;
+            }
+            Ok((is_catalog_empty(catalog, view.get_all_partitions())?, change_count))
+        })?;
+        Ok(NodeState { mark: self.read_mark()?, is_empty, change_count })
+    }
+
+    /// Agrees on an epoch in which `update` has changed the restores, unless it changes nothing.
+    async fn update_restores(&self, update: impl Fn(&mut Vec<Restore>)) -> Result<()> {
+        let agree = |_| async {
+            let view = self.rpc.get_view();
+            let mut next = Layout { epoch: view.get_epoch() + 1, ..Layout::clone(&view.layout) };
+            update(&mut next.restores);
+            if next.restores == view.layout.restores {
+                return Ok(());
+            }
+            let agreed = self.replicator.consensus.agree_on_epoch(&view, next.clone()).await?;
+            (*agreed == next).then_some(()).ok_or(Failure::NewerLayout(agreed))
+        };
+        Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, agree).await?)
     }
 
     /// Runs an action on every node of the active sites, all of which must answer.
     async fn run_actions(
         &self,
-        id: [u8; 16],
+        id: RestoreId,
         create_action: impl Fn(&View, &Site, &Peer) -> Action,
     ) -> Result<Vec<NodeState>> {
         let (view, mut calls) = (self.rpc.get_view(), Vec::new());
@@ -233,37 +269,81 @@ impl Restorer {
         try_join_all(calls).await
     }
 
-    async fn begin_restore(&self, id: [u8; 16]) -> Result<Vec<NodeState>> {
+    async fn begin_restore(&self, id: RestoreId, keeps_tokens: bool) -> Result<Vec<NodeState>> {
         let states = self.run_actions(id, |_, _, _| Action::Inspect).await?;
         let marks = Vec::from_iter(states.iter().filter_map(|state| state.mark));
-        if marks.iter().any(|mark| mark.id != id) {
+        let is_empty = states.iter().all(|state| state.is_empty);
+        let last = self.rpc.get_view().layout.restores.last().copied();
+        let is_other_unfinished =
+            last.is_some_and(|last| last.id != id && last.completion.is_none());
+        if marks.iter().any(|mark| mark.id != id) || (is_other_unfinished && !is_empty) {
             return refuse(
                 "the cluster holds a part of another restore; repeat that one with the same backup \
                  and options, or empty the data directories",
             );
         }
-        if marks.is_empty() && states.iter().any(|state| !state.is_empty) {
-            return refuse(
-                "the cluster already holds versions, tags, tokens or locks; restore into a new \
-                 cluster, or one whose data directories are all empty",
-            );
+        if marks.is_empty() && is_empty {
+            let history_id = HistoryId(self.executor.generate_random().to_le_bytes());
+            self.update_restores(|restores| {
+                if !restores.last().is_some_and(|last| last.id == id && last.completion.is_none()) {
+                    restores.push(Restore { id, history_id, completion: None });
+                }
+            })
+            .await?;
+        } else if marks.is_empty() {
+            let unchanged = create_completion(&states, keeps_tokens);
+            match last.filter(|last| last.id == id).map(|last| last.completion) {
+                Some(None) => {}
+                Some(Some(completion)) if completion == unchanged => return Ok(states),
+                Some(Some(_)) => {
+                    return refuse(
+                        "this backup is restored already, and the cluster has changed since, or \
+                         --keep-tokens differs; to discard all that it holds, empty every data \
+                         directory and restore again",
+                    );
+                }
+                None => {
+                    return refuse(
+                        "the cluster already holds versions, tags, tokens or locks; restore into a \
+                         new cluster, or one whose data directories are all empty",
+                    );
+                }
+            }
         }
         self.run_actions(id, |_, _, _| Action::Mark).await
     }
 
-    /// Returns the progress that every node has stored.
+    async fn finish_restore(&self, id: RestoreId, keeps_tokens: bool) -> Result<Vec<NodeState>> {
+        let states = self.run_actions(id, |_, _, _| Action::Inspect).await?;
+        let is_unfinished = |restore: &Restore| restore.id == id && restore.completion.is_none();
+        if self.rpc.get_view().layout.restores.last().is_some_and(is_unfinished)
+            && states.iter().any(|state| state.mark.is_none())
+        {
+            return refuse("a node was emptied or added during this restore; run it again");
+        }
+        self.update_restores(|restores| {
+            if let Some(last) = restores.last_mut().filter(|last| is_unfinished(last)) {
+                last.completion = Some(create_completion(&states, keeps_tokens));
+            }
+        })
+        .await?;
+        self.run_actions(id, |_, _, _| Action::Restart).await?;
+        self.run_actions(id, |_, _, _| Action::Unmark).await
+    }
+
     pub async fn run_restore_step(
         &self,
         RestoreRequest { id, step }: RestoreRequest,
-    ) -> Result<u64> {
+    ) -> Result<RestoreStatus> {
+        let is_replica = |view: &View, site: &Site, peer: &Peer, partition: Partition| {
+            usize::from(partition) < view.layout.get_partition_count()
+                && site.is_replica(partition, &peer.name)
+        };
         let states = match step {
-            RestoreStep::Begin => self.begin_restore(id).await?,
+            RestoreStep::Begin { keeps_tokens } => self.begin_restore(id, keeps_tokens).await?,
             RestoreStep::Apply { changes, entries, progress } => {
                 let create_action = |view: &View, site: &Site, peer: &Peer| {
-                    let is_replica = |partition: Partition| {
-                        usize::from(partition) < view.layout.get_partition_count()
-                            && site.is_replica(partition, &peer.name)
-                    };
+                    let is_replica = |partition| is_replica(view, site, peer, partition);
                     let (mut changes, mut entries) = (changes.clone(), entries.clone());
                     changes.retain(|r| is_replica(view.layout.get_partition(r.change.get_depot())));
                     entries.retain(|&(partition, _)| is_replica(partition));
@@ -271,12 +351,19 @@ impl Restorer {
                 };
                 self.run_actions(id, create_action).await?
             }
-            RestoreStep::Finish { .. } => {
-                self.run_actions(id, |_, _, _| Action::Restart).await?;
-                self.run_actions(id, |_, _, _| Action::Unmark).await?
+            RestoreStep::CloseTimes(times) => {
+                let create_action = |view: &View, site: &Site, peer: &Peer| {
+                    let times =
+                        times.iter().filter(|(index, _)| is_replica(view, site, peer, *index));
+                    Action::CloseTimes(times.cloned().collect())
+                };
+                self.run_actions(id, create_action).await?
             }
+            RestoreStep::Finish { keeps_tokens } => self.finish_restore(id, keeps_tokens).await?,
         };
-        Ok(states.iter().map(|state| state.mark.map_or(0, |mark| mark.progress)).min().unwrap_or(0))
+        let progress = states.iter().map(|state| state.mark.map_or(0, |mark| mark.progress)).min();
+        let is_finished = states.iter().all(|state| state.mark.is_none());
+        Ok(RestoreStatus { progress: progress.unwrap_or(0), is_finished })
     }
 
     /// Returns once every active site has verified and synced a content.

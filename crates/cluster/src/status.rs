@@ -32,6 +32,7 @@ pub(crate) struct GetStatus;
 impl Request for GetStatus {
     type Handler = StatusReporter;
     type Reply = StatusReply;
+    const IS_HISTORY_NEUTRAL: bool = true;
 
     async fn serve(self, reporter: &Arc<StatusReporter>, _: &Arc<View>) -> Outcome<StatusReply> {
         Ok(reporter.get_status())
@@ -67,7 +68,9 @@ impl StatusReporter {
             let state = self.replica.read_state();
             (state.view.clone(), state.get_unready_partitions().len() as u64)
         };
-        let is_ready = unready_count == 0 && view.get_site().state != SiteState::Lost;
+        let is_abandoned = self.rpc.history.is_abandoned();
+        let is_ready =
+            unready_count == 0 && !is_abandoned && view.get_site().state != SiteState::Lost;
         // A disk is reported as failed only together with the audit that follows.
         let disks = self.store.list_statuses();
         // The checks are read before the queues that they fill.
@@ -75,7 +78,8 @@ impl StatusReporter {
         let awaits_purges = !self.purged.is_settled() && view.get_active_sites().count() > 1;
         let check_count = u64::from(self.audit.is_pending())
             + u64::from(self.follower.is_behind(&view))
-            + u64::from(awaits_purges);
+            + u64::from(awaits_purges)
+            + u64::from(is_abandoned);
         let erased_count = self.eraser.get_erased_count() as u64;
         let purged_count = self.purged.get_durable_count() as u64;
         let (set, missing) = (self.store.get_set(), &self.missing);
@@ -131,7 +135,8 @@ impl StatusReporter {
             purged_count,
             erased_count,
             unnamed_bytes: self.unnamed.get_stored_bytes(),
-            is_restoring: self.replicator.logs.is_restoring(),
+            is_restoring: self.rpc.history.is_restoring(),
+            is_abandoned,
             uptime_ms: self.start_time.elapsed().as_millis() as u64,
         }
     }

@@ -104,6 +104,14 @@ define_id!(
     /// Identifies a lock request, its retries, and the grant that it receives.
     LockRequestId, 16, "grant"
 );
+define_id!(
+    /// Identifies the history that one restore began. The default value is a cluster's first history.
+    HistoryId, 8, "history"
+);
+define_id!(
+    /// Identifies what is restored, so that only the same restore continues an interrupted one.
+    RestoreId, 16, "restore"
+);
 
 impl ContentHash {
     pub fn compute(content: &[u8]) -> Self {

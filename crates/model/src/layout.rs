@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{ErrorCode, Result, StorageKey};
+use crate::{ErrorCode, HistoryId, RestoreId, Result, StorageKey};
 
 /// The name of a site or a node. Node names are unique in the cluster.
 pub type Name = Arc<str>;
@@ -81,10 +81,30 @@ pub struct Site {
     pub overrides: Overrides,
 }
 
+/// The state in which a restore left the cluster, by which a repeated command recognizes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreCompletion {
+    pub keeps_tokens: bool,
+    /// The sum over all catalog replicas.
+    pub change_count: u64,
+}
+
+/// A restore of a backup, which began another history of the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    pub id: RestoreId,
+    pub history_id: HistoryId,
+    /// `None` until the restore has finished.
+    pub completion: Option<RestoreCompletion>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub epoch: u64,
     pub sites: Vec<Site>,
+    /// Oldest first. Each abandoned the history before it.
+    #[serde(default)]
+    pub restores: Vec<Restore>,
 }
 
 impl NodeEntry {
@@ -246,7 +266,7 @@ impl Layout {
 
     /// Returns the first epoch of a cluster.
     pub fn new(sites: Vec<Site>) -> Result<Self> {
-        let layout = Self { epoch: 1, sites };
+        let layout = Self { epoch: 1, sites, restores: Vec::new() };
         layout.validate()?;
         Ok(layout)
     }
@@ -255,6 +275,16 @@ impl Layout {
     /// then is not a successor of `earlier`.
     pub fn find_missing_site<'a>(&self, earlier: &'a Self) -> Option<&'a Name> {
         earlier.sites.iter().map(|site| &site.name).find(|name| self.find_site(name).is_none())
+    }
+
+    pub fn get_history_id(&self) -> HistoryId {
+        self.restores.last().map(|restore| restore.history_id).unwrap_or_default()
+    }
+
+    /// Returns whether this layout has every restore of `earlier`, as each successor of that does.
+    pub fn includes_restores(&self, earlier: &Self) -> bool {
+        let id = earlier.get_history_id();
+        earlier.restores.is_empty() || self.restores.iter().any(|restore| restore.history_id == id)
     }
 
     /// Checks what the other methods assume.

@@ -23,10 +23,13 @@ pub use depot_log::{
 pub use error::{Error, ErrorCode, Result};
 pub use file_mode::{FileMode, has_conflict};
 pub use id::{
-    ChangeId, ContentHash, IdempotencyKey, LockRequestId, LogDigest, ParseIdError, StorageKey,
-    VersionId,
+    ChangeId, ContentHash, HistoryId, IdempotencyKey, LockRequestId, LogDigest, ParseIdError,
+    RestoreId, StorageKey, VersionId,
 };
-pub use layout::{Layout, Name, NodeEntry, NodeState, Overrides, Partition, Site, SiteState};
+pub use layout::{
+    Layout, Name, NodeEntry, NodeState, Overrides, Partition, Restore, RestoreCompletion, Site,
+    SiteState,
+};
 pub use lock::{Lock, LockAction, LockBreak, LockOutcome, LockOwner, LockRequest};
 pub use message::{PageBudget, intern_message};
 pub use path::{FilePath, PathPrefix, fold_path};

@@ -165,7 +165,10 @@ async fn restore_backup(
     let is_intact = report.damaged_versions.is_empty() && !report.has_lost_records;
     context.print(&report, |text| {
         write_damage(&report.damaged_versions, text);
-        *text += &format!("Restored the backup of {:.0}.\n", report.time);
+        *text += &match report.was_finished {
+            true => format!("The backup of {:.0} is restored already.\n", report.time),
+            false => format!("Restored the backup of {:.0}.\n", report.time),
+        };
         *text += match options.keeps_tokens {
             true => "Repeat the purges and revocations that were made since then.\n",
             false => "Every token but this one is revoked. Repeat the purges that were made since then, before you create tokens.\n",

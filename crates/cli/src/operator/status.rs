@@ -54,6 +54,11 @@ fn describe_disk_problem(disk: &DiskStatus, is_node_full: bool) -> Option<String
     }
 }
 
+const ABANDONED_PROBLEM: &str = "holds data from before the cluster's last restore, and answers no \
+    user. To keep the versions that only its site has, run `deltastore backup create NEW_DIR` with \
+    that site's URL; then stop every node that has this line, empty its data_directory and content \
+    disks, and start it";
+
 fn describe_divergence(reply: &ClusterReply, status: &StatusReply) -> String {
     let is_ready = |name: &Name| reply.find_status(name).is_some_and(StatusReply::is_ready);
     let remedy = if status.diverged_from.iter().any(is_ready) {
@@ -70,6 +75,9 @@ fn describe_divergence(reply: &ClusterReply, status: &StatusReply) -> String {
 }
 
 fn list_status_problems(reply: &ClusterReply, status: &StatusReply) -> Vec<String> {
+    if status.is_abandoned {
+        return vec![ABANDONED_PROBLEM.into()];
+    }
     let mut problems = Vec::new();
     if let Some(error) = &status.layout_file_error {
         problems.push(format!(
@@ -135,7 +143,14 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
     let mut problems = Vec::new();
     for site in &reply.layout.sites {
         match site.state {
-            SiteState::Lost => continue,
+            SiteState::Lost => {
+                let is_abandoned = |node: &&NodeEntry| {
+                    reply.find_status(&node.name).is_some_and(|status| status.is_abandoned)
+                };
+                let nodes = site.nodes.iter().filter(is_abandoned);
+                problems.extend(nodes.flat_map(|node| list_node_problems(reply, node)));
+                continue;
+            }
             SiteState::Joining => problems.push(format!("site {} is joining", site.name)),
             SiteState::Leaving => problems.push(format!("site {} is being marked lost", site.name)),
             SiteState::Active => {}
@@ -166,6 +181,7 @@ fn describe_node(node: &NodeEntry, status: Option<&StatusReply>, now: Timestamp)
     let state = match (node.state, status.map(|status| status.state)) {
         (NodeState::Dead, _) => "dead",
         (_, None) => "unreachable",
+        _ if status.is_some_and(|status| status.is_abandoned) => "abandoned",
         (NodeState::Draining, _) => "draining",
         (_, Some(Readiness::Ready)) => "ready",
         (_, Some(Readiness::CatchingUp)) => "catching_up",

@@ -38,14 +38,24 @@ impl Request for ExportLog {
 
     async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<LogExport> {
         let LogExportRequest { partition, start_index } = self.request;
+        let history_id = reader.rpc.history.get_id();
         let read = move |catalog: &Catalog| {
+            let closed_times = catalog.get_closed_times(partition);
             // In this order, a change that gets its number meanwhile is in the entries.
             let unnumbered_ids =
                 catalog.list_unnumbered_changes(partition, None, UNNUMBERED_COUNT_MAX)?;
             let head = catalog.get_log_head(partition)?;
             let mut entries = catalog.list_log_entries(partition, start_index, PAGE_BYTES)?;
             entries.retain(|entry| entry.previous.length < head.length);
-            Ok(LogExport { entries, head, unnumbered_ids, unreachable_sites: Vec::new() })
+            let unreachable_sites = Vec::new();
+            Ok(LogExport {
+                entries,
+                head,
+                unnumbered_ids,
+                unreachable_sites,
+                history_id,
+                closed_times,
+            })
         };
         let export = reader.read_at_positions(vec![self.position], read).await?;
         if export.unnumbered_ids.len() >= UNNUMBERED_COUNT_MAX {
@@ -81,6 +91,7 @@ impl CatalogReader {
     /// Reads this site's log, and at its end what the other sites have beyond it.
     pub async fn export_log(self: &Arc<Self>, request: LogExportRequest) -> Result<LogExport> {
         check_partition(&self.rpc.get_view(), request.partition)?;
+        self.rpc.history.check_complete()?;
         let read_locally = |_| async {
             let view = self.rpc.get_view();
             self.export_site_log(&view, view.get_site(), request).await
@@ -103,6 +114,7 @@ impl CatalogReader {
                 continue;
             };
             export.unnumbered_ids.extend(remote.unnumbered_ids);
+            export.closed_times.merge_times(&remote.closed_times);
             if remote.head.length > export.head.length {
                 (export.head, later_entries) = (remote.head, remote.entries);
             }

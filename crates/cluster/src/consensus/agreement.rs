@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
-use deltastore_model::Layout;
+use deltastore_model::{Layout, Site};
 use deltastore_store::{Catalog, StoreError};
 use derive_new::new;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::acceptor::{Acceptor, Ballot, Motion, StoredMembership};
+use super::format_1::{self, StoredSite, decode_membership};
 use super::layout_file::LayoutFile;
 use super::proposer::{Proposer, Vote};
 use super::rule::VotingRule;
@@ -23,16 +24,19 @@ use crate::rpc::{
 use crate::storage::{Storage, StoreObserver};
 
 /// The name includes the format version of the value.
-const METADATA_NAME: &str = "membership.2";
+const METADATA_NAME: &str = "membership.3";
 
 impl StoredMembership {
     /// Returns the later of the stored epoch and `initial_layout`. Catch-up replaces what is lost.
     pub fn load(catalog: &Catalog, initial_layout: Layout) -> Self {
         let read_value = |name| catalog.get_metadata(name).ok().flatten();
-        let stored = match read_value(METADATA_NAME) {
-            Some(bytes) => decode_value::<Self>(&bytes).ok(),
-            None => read_value(super::format_1::METADATA_NAME)
-                .and_then(|bytes| super::format_1::decode_membership(&bytes)),
+        let stored = if let Some(bytes) = read_value(METADATA_NAME) {
+            decode_value::<Self>(&bytes).ok()
+        } else if let Some(bytes) = read_value(format_1::FORMAT_2_METADATA_NAME) {
+            decode_membership::<Site>(&bytes)
+        } else {
+            read_value(format_1::METADATA_NAME)
+                .and_then(|bytes| decode_membership::<StoredSite>(&bytes))
         };
         stored
             .filter(|stored| {

@@ -1,39 +1,48 @@
-//! The first format of the stored membership, whose sites have no overrides.
+//! The earlier formats of the stored membership. Their layouts have no restores, and the sites of
+//! the first have no overrides.
 
 use std::sync::Arc;
 
 use deltastore_model::{Layout, Name, NodeEntry, Site, SiteState};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use super::acceptor::{Acceptor, Ballot, StoredMembership};
 use crate::rpc::decode_value;
 
 pub(super) const METADATA_NAME: &str = "membership.1";
+pub(super) const FORMAT_2_METADATA_NAME: &str = "membership.2";
 
 type Replicas = Vec<Vec<u16>>;
-type StoredSite = (Name, SiteState, Vec<NodeEntry>, Replicas, Option<Replicas>);
+type Accepted<S> = Option<(Ballot, StoredLayout<S>)>;
 
 #[derive(Deserialize)]
-struct StoredLayout {
-    epoch: u64,
-    sites: Vec<StoredSite>,
-}
+pub(super) struct StoredSite(Name, SiteState, Vec<NodeEntry>, Replicas, Option<Replicas>);
 
-impl StoredLayout {
-    fn into_layout(self) -> Arc<Layout> {
-        let convert_site = |(name, state, nodes, replicas, next_replicas)| {
-            let overrides = Default::default();
-            Site { name, state, nodes, replicas, next_replicas, overrides }
-        };
-        Arc::new(Layout {
-            epoch: self.epoch,
-            sites: self.sites.into_iter().map(convert_site).collect(),
-        })
+impl From<StoredSite> for Site {
+    fn from(StoredSite(name, state, nodes, replicas, next_replicas): StoredSite) -> Self {
+        Self { name, state, nodes, replicas, next_replicas, overrides: Default::default() }
     }
 }
 
-pub(super) fn decode_membership(bytes: &[u8]) -> Option<StoredMembership> {
-    let (layout, promised, accepted): (StoredLayout, Ballot, Option<(Ballot, StoredLayout)>) =
+#[derive(Deserialize)]
+struct StoredLayout<S> {
+    epoch: u64,
+    sites: Vec<S>,
+}
+
+impl<S: Into<Site>> StoredLayout<S> {
+    fn into_layout(self) -> Arc<Layout> {
+        let sites = self.sites.into_iter().map(S::into).collect();
+        Arc::new(Layout { epoch: self.epoch, sites, restores: Vec::new() })
+    }
+}
+
+/// `S` is `StoredSite` for format 1, and `Site` for format 2.
+pub(super) fn decode_membership<S: Into<Site> + DeserializeOwned>(
+    bytes: &[u8],
+) -> Option<StoredMembership> {
+    let (layout, promised, accepted): (StoredLayout<S>, Ballot, Accepted<S>) =
         decode_value(bytes).ok()?;
     let accepted = accepted.map(|(ballot, layout)| (ballot, layout.into_layout()));
     Some(StoredMembership {
@@ -52,10 +61,23 @@ mod tests {
     #[test]
     fn layout_and_votes_are_decoded_and_a_truncated_value_is_rejected() {
         let bytes = [LAYOUT_BYTES, b"\x03\x04\x01\x02\x09", LAYOUT_BYTES].concat();
-        let StoredMembership { layout, acceptor } = decode_membership(&bytes).unwrap();
+        let StoredMembership { layout, acceptor } =
+            decode_membership::<StoredSite>(&bytes).unwrap();
         assert_eq!((layout.epoch, layout.sites[0].nodes[0].capacity), (7, 100));
         assert!(layout.sites[0].is_replica(0, "n"));
         assert_eq!((acceptor.promised, acceptor.accepted), ((3, 4), Some(((2, 9), layout))));
-        assert!((0..bytes.len()).all(|length| decode_membership(&bytes[..length]).is_none()));
+        assert!(
+            (0..bytes.len())
+                .all(|length| decode_membership::<StoredSite>(&bytes[..length]).is_none())
+        );
+    }
+
+    #[test]
+    fn format_2_keeps_its_overrides_and_votes() {
+        let layout_bytes = &[LAYOUT_BYTES, b"\x01\x05\x01n\x00"].concat()[..];
+        let bytes = [layout_bytes, b"\x03\x04\x01\x02\x09", layout_bytes].concat();
+        let StoredMembership { layout, acceptor } = decode_membership::<Site>(&bytes).unwrap();
+        assert_eq!((layout.epoch, &*layout.sites[0].overrides.owners[&5]), (7, "n"));
+        assert_eq!((acceptor.promised, acceptor.accepted), ((3, 4), Some(((2, 9), layout))));
     }
 }

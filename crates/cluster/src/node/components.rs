@@ -19,6 +19,7 @@ use crate::content::{
 use crate::depot_log::DepotLog;
 use crate::disks::{ContentDirectory, ContentDisk, ContentDisks, DiskSupervisor};
 use crate::executor::{Executor, JobQueues};
+use crate::history::History;
 use crate::inspect::Inspector;
 use crate::membership::Membership;
 use crate::purge::{Eraser, Purges, UnnamedContents};
@@ -92,7 +93,8 @@ define_components! {
         executor: Executor = [], host, JobQueues::new(settings.job_memory_bytes as u64);
         catalog: Storage<Catalog> = [executor, name], stores.catalog;
         store: ContentDisks = [name], create_data_disk(&executor, options, &disk, stores.content);
-        rpc: Rpc = [executor], network, name.clone(), stores.site_name, stores.view.clone();
+        history: History = [catalog], stores.view.layout.clone();
+        rpc: Rpc = [executor, history], network, name.clone(), stores.site_name, stores.view.clone();
         replica: Replica = [executor, catalog], stores.view;
         proposer: Proposer = [executor, rpc];
         file: LayoutFile = [executor], options.write_layout.clone();
@@ -145,7 +147,7 @@ define_components! {
         eraser: Eraser = [executor, store, purged, holder],
             ExpiryWorker::new(executor.clone(), payloads.clone(), push_receiver.clone());
         unnamed: UnnamedContents = [executor, rpc, store];
-        restorer: Restorer = [rpc, catalog, purged, replicator, holder, payloads, exporter,
+        restorer: Restorer = [executor, rpc, catalog, purged, replicator, holder, payloads, exporter,
             fetcher];
         reporter: StatusReporter = [rpc, catalog, store, missing, replica, audit, replicator,
             depot_log, follower, handoff, damage, coordinator, purged, eraser, unnamed];

@@ -2,7 +2,7 @@
 
 use deltastore_model::api::{
     ChangeExportRequest, LogExport, LogExportRequest, PurgeDocument, PurgePreview, RestoreRequest,
-    RestoredContent, UnconfirmedNodes,
+    RestoreStatus, RestoredContent, UnconfirmedNodes,
 };
 use deltastore_model::{ChangeRecord, ContentHash, FilePath, Result, StorageKey};
 use deltastore_store::{Blob, ContentInfo};
@@ -19,9 +19,9 @@ impl Node {
         self.purged.wait_until_loaded().await
     }
 
-    /// Fails while a restore is unfinished, because the history is incomplete until then.
+    /// Fails while a restore is unfinished, or if one has abandoned this node's history.
     pub fn check_restore(&self) -> Result<()> {
-        self.replicator.logs.check_restore()
+        self.history.check_current()
     }
 
     /// Increases with each purge that this node learns.
@@ -91,8 +91,7 @@ impl Node {
         self.catalog_reader.export_changes(request).await
     }
 
-    /// Returns the progress that every node has stored.
-    pub async fn run_restore_step(&self, request: RestoreRequest) -> Result<u64> {
+    pub async fn run_restore_step(&self, request: RestoreRequest) -> Result<RestoreStatus> {
         self.restorer.run_restore_step(request).await
     }
 

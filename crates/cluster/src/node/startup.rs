@@ -50,13 +50,15 @@ impl Node {
         let (replica, consensus, audit) =
             (Arc::downgrade(replica), Arc::downgrade(consensus), Arc::downgrade(audit));
         let (follower, holder) = (Arc::downgrade(&self.follower), Arc::downgrade(&self.holder));
+        let history = Arc::downgrade(&self.history);
         rpc.set_observers(vec![
+            history.clone() as _,
             audit.clone() as _,
             follower as _,
             consensus.clone() as _,
             replica.clone() as _,
         ]);
-        catalog.set_observers(vec![replica as _, consensus as _, audit.clone() as _]);
+        catalog.set_observers(vec![history as _, replica as _, consensus as _, audit.clone() as _]);
         store.set_observers(vec![holder as _, audit as _]);
     }
 

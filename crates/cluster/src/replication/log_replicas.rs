@@ -1,9 +1,8 @@
 //! The volatile state of this node's replicas of the depot log.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use deltastore_model::{ErrorCode, Layout, Partition, Result};
+use deltastore_model::{Layout, Partition};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -25,24 +24,13 @@ pub(crate) struct LogReplicas {
     /// The partitions that may have new unnumbered changes or undecided entries.
     changed_partitions: Mutex<BTreeSet<Partition>>,
     trigger: Notify,
-    /// Set while a restore applies chosen entries, during which this node casts no vote.
-    pub is_restoring: AtomicBool,
 }
 
 impl LogReplicas {
     pub fn new(partition_count: usize) -> Self {
         let replicas = std::iter::repeat_with(LogReplica::default).take(partition_count).collect();
-        let (changed_partitions, trigger, is_restoring) = Default::default();
-        Self { replicas, changed_partitions, trigger, is_restoring }
-    }
-
-    pub fn is_restoring(&self) -> bool {
-        self.is_restoring.load(Ordering::SeqCst)
-    }
-
-    pub fn check_restore(&self) -> Result<()> {
-        let message = "a backup is being restored; retry when `deltastore backup restore` is done";
-        if self.is_restoring() { Err(ErrorCode::Unavailable.with_message(message)) } else { Ok(()) }
+        let (changed_partitions, trigger) = Default::default();
+        Self { replicas, changed_partitions, trigger }
     }
 
     pub(super) fn get_replica(&self, partition: Partition) -> Outcome<&LogReplica> {

@@ -51,7 +51,7 @@ impl Request for CastLogVote {
     async fn serve(self, replicator: &Arc<Replicator>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let Self { partition, leader, motion, closed_times } = self;
         let start_id = replicator.replica.check_ready(view, partition)?;
-        if replicator.logs.is_restoring() {
+        if replicator.rpc.history.check_current().is_err() {
             return Err(Failure::NotReady);
         }
         let reports_state = matches!(motion, Motion::Prepare(_));

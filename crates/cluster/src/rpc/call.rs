@@ -23,6 +23,7 @@ use super::request::{
 };
 use super::view::View;
 use crate::executor::Executor;
+use crate::history::History;
 
 /// Nobody waits for a background call, and some are long polls, so a slow one causes no probe soon.
 const BACKGROUND_PROBE_DELAY: Duration = Duration::from_millis(2500);
@@ -42,6 +43,7 @@ pub(crate) struct Ping;
 impl Request for Ping {
     type Handler = Rpc;
     type Reply = ();
+    const IS_HISTORY_NEUTRAL: bool = true;
 
     async fn serve(self, _: &Arc<Rpc>, _: &Arc<View>) -> Outcome<()> {
         Ok(())
@@ -55,6 +57,7 @@ pub(crate) struct InstallLayout(pub Arc<Layout>);
 impl Request for InstallLayout {
     type Handler = Rpc;
     type Reply = ();
+    const IS_HISTORY_NEUTRAL: bool = true;
 
     async fn serve(self, rpc: &Arc<Rpc>, _: &Arc<View>) -> Outcome<()> {
         rpc.adopt_layout(self.0)
@@ -65,6 +68,7 @@ impl Request for InstallLayout {
 #[derive(new)]
 pub(crate) struct Rpc {
     pub(super) executor: Arc<Executor>,
+    pub history: Arc<History>,
     network: Arc<dyn Network>,
     pub name: Name,
     pub site_name: Name,
@@ -102,7 +106,8 @@ impl Rpc {
         layout.validate().map_err(|error| Failure::Malformed(error.message))?;
         // A site that was marked lost may have forced epochs of its own since.
         let is_same_cluster = layout.get_partition_count() == current.layout.get_partition_count()
-            && layout.find_missing_site(&current.layout).is_none();
+            && layout.find_missing_site(&current.layout).is_none()
+            && layout.includes_restores(&current.layout);
         let next = View::new(layout, &self.name, &self.site_name, Some(&current))
             .filter(|_| is_same_cluster)
             .map(Arc::new)
@@ -150,6 +155,9 @@ impl Rpc {
             Ordering::Less => return Err(Failure::NewerLayout(view.layout.clone())),
             Ordering::Greater => return Err(Failure::OlderLayout),
             Ordering::Equal => {}
+        }
+        if header.history_id.is_some_and(|id| id != self.history.get_id()) {
+            return Err(Failure::OtherHistory(self.name.to_string()));
         }
         Ok((header.kind, body, view))
     }
@@ -246,7 +254,9 @@ impl Rpc {
     }
 
     fn encode_request<R: Request>(&self, view: &View, request: &R) -> Bytes {
-        encode_value(&(Header::new(R::KIND, view.get_epoch(), &self.name), request)).into()
+        let history_id = (!R::IS_HISTORY_NEUTRAL).then(|| self.history.get_id());
+        encode_value(&(Header::new(R::KIND, view.get_epoch(), &self.name, history_id), request))
+            .into()
     }
 
     async fn send_message<R: Request>(

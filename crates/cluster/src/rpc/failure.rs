@@ -43,6 +43,8 @@ pub(crate) enum Failure {
     /// A final answer, which another node or a later attempt would repeat.
     #[error("{0}")]
     Refused(Error),
+    #[error("node={0} holds another history, from before or after a restore")]
+    OtherHistory(String),
 }
 
 impl Failure {

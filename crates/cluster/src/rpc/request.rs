@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_model::HistoryId;
 use deltastore_runtime::Priority;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,9 @@ pub(crate) trait Request:
     /// repeated in the newer epoch.
     const IS_EPOCH_BOUND: bool = false;
 
+    /// Whether the request carries no stored data, so that a node of another history serves it too.
+    const IS_HISTORY_NEUTRAL: bool = false;
+
     fn get_priority(&self) -> Priority {
         Priority::Interactive
     }
@@ -65,10 +69,12 @@ pub(super) struct Header<'a> {
     pub kind: u8,
     pub epoch: u64,
     pub sender: &'a str,
+    /// `None` for a request that `IS_HISTORY_NEUTRAL`.
+    pub history_id: Option<HistoryId>,
 }
 
 impl<'a> Header<'a> {
-    pub fn new(kind: u8, epoch: u64, sender: &'a str) -> Self {
-        Self { version: PROTOCOL_VERSION, kind, epoch, sender }
+    pub fn new(kind: u8, epoch: u64, sender: &'a str, history_id: Option<HistoryId>) -> Self {
+        Self { version: PROTOCOL_VERSION, kind, epoch, sender, history_id }
     }
 }

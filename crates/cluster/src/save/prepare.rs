@@ -139,7 +139,7 @@ impl SaveCoordinator {
     ) -> Result<SaveOutcome> {
         let start_time = Instant::now();
         let mut entries = check_requests(&header, &requests)?;
-        self.replicator.logs.check_restore()?;
+        self.rpc.history.check_current()?;
         self.check_writable(&entries[0].path)?;
         let create_references = |index: usize| {
             let EntryRequest { path, parents, source, .. } = &requests[index];

@@ -107,6 +107,9 @@ pub struct StatusReply {
     /// Whether an unfinished restore of a backup makes the node refuse saves.
     #[serde(default)]
     pub is_restoring: bool,
+    /// Whether the node holds data from before the cluster's last restore, and so serves only backups.
+    #[serde(default)]
+    pub is_abandoned: bool,
     pub uptime_ms: u64,
 }
 

@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChangeId, ChangeRecord, Content, ContentHash, LogEntry, LogHead, Name, Partition, StorageKey,
-    Version, VersionId,
+    ChangeId, ChangeRecord, ClosedTimes, Content, ContentHash, HistoryId, LogEntry, LogHead, Name,
+    Partition, RestoreId, StorageKey, Version, VersionId,
 };
 
 /// The body of `POST /v1/backup/log`. The reply is a `LogExport`.
@@ -24,6 +24,9 @@ pub struct LogExport {
     pub head: LogHead,
     pub unnumbered_ids: Vec<ChangeId>,
     pub unreachable_sites: Vec<Name>,
+    pub history_id: HistoryId,
+    /// Only the last page has them.
+    pub closed_times: ClosedTimes,
 }
 
 /// The body of `POST /v1/backup/changes`. The reply is the `ChangeRecord`s of some of the versions,
@@ -58,20 +61,29 @@ impl RestoredContent {
     }
 }
 
-/// The body of `POST /v1/restore`. The reply is the `progress` that every node has stored.
+/// The body of `POST /v1/restore`. The reply is a `RestoreStatus`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreRequest {
-    /// Identifies what is restored, so that only the same restore continues an interrupted one.
-    pub id: [u8; 16],
+    pub id: RestoreId,
     pub step: RestoreStep,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RestoreStatus {
+    /// The `progress` that every node has stored.
+    pub progress: u64,
+    /// Whether the restore has finished, and the cluster has had no change since.
+    pub is_finished: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RestoreStep {
     /// Makes an empty cluster refuse saves and stop numbering, until `Finish`.
-    Begin,
+    Begin { keeps_tokens: bool },
     /// Stores changes, parents first, and then entries that name only stored changes.
     Apply { changes: Vec<ChangeRecord>, entries: Vec<(Partition, LogEntry)>, progress: u64 },
+    /// Raises the closed times of partitions.
+    CloseTimes(Vec<(Partition, ClosedTimes)>),
     /// Unless `keeps_tokens`, it first revokes every earlier token but that of the request.
     Finish { keeps_tokens: bool },
 }
