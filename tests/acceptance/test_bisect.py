@@ -50,8 +50,8 @@ async def test_bisect_finds_the_planted_commit(tmp_path: Path) -> None:
         await run_cli(client, "clone", "game", workspace)
         variables = {"DELTASTORE_URL": client.url, "DELTASTORE_TOKEN": client.token or ""}
 
-        def run_script() -> subprocess.CompletedProcess[bytes]:
-            command = [SCRIPT, "1", "40", "sh", "-c", CHECK]
+        def run_script(*options: str) -> subprocess.CompletedProcess[bytes]:
+            command = [SCRIPT, *options, "1", "40", "sh", "-c", CHECK]
             environment = os.environ | variables | {"DELTASTORE_BIN": find_binary()}
             return subprocess.run(
                 command, cwd=workspace, env=environment, capture_output=True, check=False
@@ -66,7 +66,16 @@ async def test_bisect_finds_the_planted_commit(tmp_path: Path) -> None:
         assert b"unsaved changes" in (await asyncio.to_thread(run_script)).stderr
         assert (workspace / "unsaved").exists()
         await run_cli(client, "sync", cwd=workspace)
-        (workspace / ".deltastoreignore").write_text("unsaved")
+        (workspace / ".deltastoreignore").write_text("unsaved\nbroken\nsdk")
         await run_cli(client, "save", "-m", "ignore", cwd=workspace)
+        # The second path was saved in the past.
+        for old_name, name in [("unsaved", "unsaved"), ("unsaved", "broken")]:
+            (workspace / old_name).rename(workspace / name)
+            assert b"--clean" in (await asyncio.to_thread(run_script)).stderr
+            assert (workspace / name).read_text() == "work"
+        (workspace / "broken").unlink()
+        (workspace / "sdk").symlink_to(tmp_path / "repository")
         assert b"--clean" in (await asyncio.to_thread(run_script)).stderr
-        assert (workspace / "unsaved").exists()
+        assert (workspace / "sdk").is_symlink()
+        result = await asyncio.to_thread(run_script, "--clean")
+        assert json.loads(result.stdout)["changes"] == changes

@@ -46,7 +46,7 @@ pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitSt
         Command::Init { prefix, templates } => run_init(&prefix, &templates, context),
         Command::Locks { prefix } => locks::list_locks(prefix, context),
         Command::Clone(arguments) => run_clone(arguments, context),
-        Command::Status { paths, remote } => run_status(&paths, remote, context),
+        Command::Status { paths, remote, ignored } => run_status(&paths, remote, ignored, context),
         Command::Unlock { paths, force } => locks::run_unlock(&paths, force, context),
         Command::Inner(command) => run_inner(Session::open(context)?, command),
         Command::Import(command) => import::run_import(command, context),
@@ -142,15 +142,23 @@ fn run_save(
     session.printer.print_save(&report)
 }
 
-fn run_status(paths: &[PathBuf], is_remote: bool, context: &Context) -> anyhow::Result<ExitStatus> {
+fn run_status(
+    paths: &[PathBuf],
+    is_remote: bool,
+    lists_ignored: bool,
+    context: &Context,
+) -> anyhow::Result<ExitStatus> {
     let mut session = Session::open_for_reading(context)?;
     let selection = session.select_paths(paths)?;
-    let report = match is_remote {
+    let mut report = match is_remote {
         true => session.run_online("status", async |workspace, depot| {
             commands::fetch_status(workspace, depot, &selection).await
         })?,
         false => commands::get_status(&mut session.workspace, &selection)?,
     };
+    if lists_ignored {
+        report.ignored = Some(commands::list_ignored_paths(&session.workspace, &selection)?);
+    }
     session.printer.print_status(&report)
 }
 
@@ -160,10 +168,12 @@ fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<Exit
             let options = create_save_options(&arguments, session.context);
             return run_save(&mut session, &arguments.paths, options);
         }
-        InnerCommand::Sync { paths, target, exact } => {
+        InnerCommand::Sync { paths, target, exact, force } => {
             let options = convert_target(&session.workspace, &session.current_directory, target)?;
-            let (selection, options) =
-                (session.select_paths(&paths)?, SyncOptions { is_exact: exact, ..options });
+            let (selection, options) = (
+                session.select_paths(&paths)?,
+                SyncOptions { is_exact: exact, is_forced: force, ..options },
+            );
             let report = session.run_online("sync", async |workspace, depot| {
                 commands::sync_files(workspace, depot, &selection, &options).await
             })?;

@@ -24,7 +24,7 @@ pub use self::pick::{pick_change, undo_change};
 pub use self::resolve::{MergeInputs, MergeTool, ResolveOptions, resolve_file};
 pub use self::restore::{restore_file, restore_tree, revert_files};
 pub use self::save::{SaveOptions, StalePolicy, save_files};
-pub use self::status::{fetch_status, get_status};
+pub use self::status::{fetch_status, get_status, list_ignored_paths};
 pub use self::sync::target::SyncTarget;
 pub use self::sync::{SyncOptions, sync_files};
 pub use self::tag::{create_tag_request, list_versions};

@@ -98,6 +98,8 @@ pub enum DifferenceKind {
     Modified,
     Missing,
     Untracked,
+    /// It has no version and was ignored, but the target does not ignore it or has a file at its path.
+    Ignored,
     /// An unsaved file has the path of one of its directories, or is below its path.
     Blocked,
     /// Another program has it open for writing.
@@ -228,6 +230,9 @@ pub struct StatusReport {
     pub files: Vec<FileChange>,
     /// Those of them that `save` leaves out, because the workspace does not include them.
     pub excluded: Vec<String>,
+    /// The ignored files and outermost ignored directories, if they were asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ignored: Option<Vec<String>>,
     /// The files marked by `edit`.
     pub open: Vec<String>,
     pub conflicts: Vec<Conflict>,

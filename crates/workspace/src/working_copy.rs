@@ -11,7 +11,7 @@ pub(crate) mod scan;
 pub(crate) mod wildcards;
 
 use std::collections::HashSet;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{DirEntry, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -150,6 +150,12 @@ pub trait WorkingCopy: Send + Sync {
         expected: Option<&LocalFile>,
     ) -> Result<()>;
     fn remove_file(&self, expected: &LocalFile) -> Result<()>;
+    /// Removes the entry `name` of `directory`, which cannot be a `LocalFile`: it is `Kind::Special`, or
+    /// its name is not UTF-8, or differs from another only in case.
+    fn remove_entry(&self, directory: &str, name: &OsStr) -> Result<()> {
+        let path = self.get_path(directory).join(name);
+        std::fs::remove_file(&path).map_err(|error| Error::from_io(&path, error))
+    }
     /// Returns the new metadata, if the permission had to change.
     fn set_read_only(&self, location: &str, is_read_only: bool) -> io::Result<Option<FileStat>>;
 

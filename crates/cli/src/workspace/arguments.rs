@@ -28,6 +28,9 @@ pub enum Command {
         /// Also ask the server who else has locked or opened the files
         #[arg(long)]
         remote: bool,
+        /// Also list the ignored files and directories
+        #[arg(long)]
+        ignored: bool,
     },
     #[command(flatten)]
     Inner(InnerCommand),
@@ -64,6 +67,9 @@ pub enum InnerCommand {
         /// Also discard unsaved changes, and untracked files that are not ignored
         #[arg(long)]
         exact: bool,
+        /// Let --exact discard the files that were ignored, and that the new tree does not ignore
+        #[arg(long, requires = "exact")]
+        force: bool,
     },
     /// Mark files as open in an editor, so that `sync` leaves them alone; lock the lockable ones
     Edit {

@@ -27,6 +27,10 @@ fn describe_difference(kind: DifferenceKind) -> (&'static str, &'static str) {
         DifferenceKind::Untracked => {
             ("untracked", "List new files in .deltastoreignore, or remove them with --exact.")
         }
+        DifferenceKind::Ignored => (
+            "ignored",
+            "It was ignored, and this tree does not ignore it or has that path. Move it away, or discard it with `--exact --force`.",
+        ),
         DifferenceKind::Blocked => {
             ("blocked", "An unsaved file or directory is in its way; save or move that.")
         }
@@ -236,6 +240,7 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
             if text.is_empty() && report.failures.is_empty() {
                 write_line(text, "No unsaved changes.");
             }
+            self.write_labeled(text, "ignored", report.ignored.as_deref().unwrap_or_default());
             self.write_labeled(text, "locked", &report.locked);
             self.write_lock_notices(text, &report.locks);
             write_number(text, report.number);

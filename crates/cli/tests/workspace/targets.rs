@@ -1,8 +1,11 @@
 //! Syncs to fixed trees and to parts of a tree, where status 0 means exactly that tree.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use crate::user::{User, list_differences, start_pair};
+use crate::common::proxy::{Proxy, Verdict};
+use crate::common::wait_until;
+use crate::user::{User, list_differences, list_fields, start_pair};
 
 #[test]
 fn local_differences_from_a_tag_are_named_or_discarded() {
@@ -129,12 +132,132 @@ fn ignore_files_above_a_partial_workspace_apply() {
 }
 
 #[test]
-fn one_exact_sync_keeps_only_the_files_that_its_target_ignores() {
+fn an_exact_sync_keeps_the_files_that_are_ignored_before_or_after_it() {
     let (_cluster, ann, _) = start_pair(&[(".deltastoreignore", "after")]);
     ann.save_file(".deltastoreignore", "before", 0);
     ["after", "before/a", "never"].iter().for_each(|path| ann.write_file(path, "local"));
+    let list_paths = || Vec::from_iter(ann.take_snapshot().into_keys());
+    assert_eq!(ann.run_json(&["status", "--ignored"], 0)["ignored"], serde_json::json!(["before"]));
+    for _ in 0..2 {
+        let report = ann.run_json(&["sync", "--exact", "--change", "1"], 3);
+        assert_eq!(list_differences(&report), ["ignored before/a"]);
+        assert_eq!(list_paths(), [".deltastoreignore", "after", "before/a"]);
+    }
+    ann.run_json(&["sync", "--exact", "--force", "--change", "1"], 0);
+    assert_eq!(list_paths(), [".deltastoreignore", "after"]);
+    ann.write_file("before/a", "output");
     ann.run_json(&["sync", "--exact", "--change", "1"], 0);
-    assert_eq!(Vec::from_iter(ann.take_snapshot().into_keys()), [".deltastoreignore", "after"]);
+}
+
+#[test]
+fn an_exact_sync_keeps_an_ignored_file_at_a_saved_path_or_under_an_unsaved_pattern() {
+    let (_cluster, ann, _) = start_pair(&[(".deltastoreignore", ""), ("local.cfg", "default")]);
+    ann.run_json(&["rm", "local.cfg"], 0);
+    ann.write_file(".deltastoreignore", "local.cfg");
+    ann.run_json(&["save", "-m", "ignore"], 0);
+    ann.write_file("art/.deltastoreignore", "key");
+    ["local.cfg", "art/key"].iter().for_each(|path| ann.write_file(path, "private"));
+    for _ in 0..2 {
+        let report = ann.run_json(&["sync", "--exact", "--change", "1"], 3);
+        assert_eq!(list_differences(&report), ["ignored art/key", "ignored local.cfg"]);
+        assert_eq!(["local.cfg", "art/key"].map(|path| ann.read_text(path)), ["private"; 2]);
+    }
+    ann.run_json(&["sync", "--exact", "--force", "--change", "1"], 0);
+    assert_eq!(ann.read_text("local.cfg"), "default");
+}
+
+#[test]
+fn an_exact_sync_changes_nothing_outside_its_tag() {
+    let (cluster, ann, bob) = start_pair(&[("art/a", "1"), ("code/b", "1")]);
+    ann.run_json(&["tag", "create", "directory", "--prefix", "game/art"], 0);
+    let artist = User::new(&cluster, "a");
+    artist.run_json(&["clone", "game", ".", "--include", "art"], 0);
+    artist.run_json(&["tag", "create", "partial"], 0);
+    ["code/b", "code/new"].iter().for_each(|path| bob.write_file(path, "unsaved"));
+    let expected = bob.take_snapshot();
+    for tag in ["directory", "partial"] {
+        bob.write_file("art/a", "unsaved");
+        let report = bob.run_json(&["sync", "--exact", "--tag", tag], 3);
+        assert_eq!(list_differences(&report), ["outside_tag code/b", "outside_tag code/new"]);
+        assert_eq!(bob.take_snapshot(), expected);
+    }
+}
+
+#[test]
+fn an_exact_sync_restores_a_respelled_directory_that_has_an_ignore_file() {
+    let files = [("Art/.deltastoreignore", "*.tmp"), ("Art/wall", "1"), ("main.c", "1")];
+    let (_cluster, ann, farm) = start_pair(&files);
+    for is_emptied in [false, true] {
+        fs::rename(farm.root.join("Art"), farm.root.join("art")).unwrap();
+        if is_emptied {
+            fs::remove_dir_all(farm.root.join("art")).unwrap();
+        }
+        ["main.c", "stale.o", "art/a.o"].iter().for_each(|path| farm.write_file(path, "output"));
+        farm.run_json(&["sync", "--exact", "--change", "1"], 0);
+        assert_eq!(farm.take_snapshot(), ann.take_snapshot());
+    }
+}
+
+#[test]
+fn a_new_file_that_equals_an_old_version_survives_a_sync() {
+    let (_cluster, ann, bob) = start_pair(&[("readme", "1")]);
+    for path in ["deleted", "edited"] {
+        ann.save_file(path, "", 0);
+        bob.write_file(path, "");
+    }
+    ann.run_json(&["rm", "deleted"], 0);
+    ann.write_file("edited", "2");
+    ann.run_json(&["save", "-m", "second"], 0);
+    assert_eq!(list_fields(&bob.run_json(&["sync"], 3)["unsaved"], "path"), ["edited"]);
+    assert_eq!(bob.list_unsaved(), ["added deleted", "added edited"]);
+}
+
+#[test]
+fn a_sync_does_not_split_a_move_by_another_program() {
+    let (_cluster, ann, bob) = start_pair(&[("hero", "content")]);
+    let moves = [(&ann, "knight", "paladin", 0), (&bob, "paladin", "knight", 3)];
+    for (user, own_path, _, status) in moves {
+        user.run_json(&["mv", "hero", own_path], 0);
+        user.run_json(&["save", "-m", "rename"], status);
+    }
+    for (user, own_path, other_path, _) in moves {
+        fs::rename(user.root.join(own_path), user.root.join(other_path)).unwrap();
+        assert_eq!(list_fields(&user.run_json(&["sync"], 3)["unsaved"], "path"), [other_path]);
+        assert!(user.list_unsaved().contains(&format!("added {other_path}")));
+    }
+}
+
+#[test]
+fn included_directories_are_listed_again_if_their_feeds_cannot_be_read() {
+    static IS_LISTING: AtomicBool = AtomicBool::new(false);
+    static HAS_CURSOR: AtomicBool = AtomicBool::new(false);
+    let (cluster, ann, _) = start_pair(&[("a/f", "1"), ("b/f", "1")]);
+    let (url, listing_count) = (cluster.get_urls("a"), AtomicUsize::new(0));
+    // The save arrives between the two listings, and a damaged cursor stands for an expired one.
+    let save_between_listings = move |line: &str| {
+        if line.starts_with("GET /v1/list") && listing_count.fetch_add(1, Ordering::SeqCst) == 1 {
+            wait_until("the first listing is answered", || HAS_CURSOR.load(Ordering::SeqCst));
+            ["a/f", "b/f"].iter().for_each(|path| ann.write_file(path, "2"));
+            ann.run_json(&["save", "-m", "both"], 0);
+        }
+        Verdict::Forward
+    };
+    let damage_cursor = |_, chunk: &mut [u8]| {
+        let name = b"\"cursor\":\"";
+        HAS_CURSOR.fetch_or(
+            chunk.starts_with(b"HTTP/1.1 200") && IS_LISTING.load(Ordering::SeqCst),
+            Ordering::SeqCst,
+        );
+        IS_LISTING.fetch_or(chunk.starts_with(b"GET /v1/list"), Ordering::SeqCst);
+        if let Some(index) = chunk.windows(name.len()).position(|window| window == name) {
+            chunk[index + name.len()] = b'!';
+        }
+        true
+    };
+    let proxy = Proxy::start_with_filter(&url, save_between_listings, damage_cursor);
+    let farm = User::new(&cluster, "a").use_proxy(&proxy);
+    farm.run_json(&["clone", "game", ".", "--include", "a", "--include", "b"], 0);
+    assert_eq!(["a/f", "b/f"].map(|path| farm.read_text(path)), ["2"; 2]);
 }
 
 #[test]

@@ -283,3 +283,83 @@ fn heads_that_differ_only_in_mode_stop_a_tag_and_a_branch() {
         ann.run_json(&[command, &["--on-conflict", "newest"]].concat(), 0);
     }
 }
+
+#[test]
+fn a_file_that_a_sync_failed_to_unlink_is_no_deletion() {
+    let (_cluster, ann, _) = start_pair(&[("wall", "1")]);
+    ann.save_file("door", "1", 0);
+    run_with_injection(&ann, "unlink,unlinkat:error=EIO", &["sync", "--change", "1"]);
+    ann.run_json(&["sync"], 0);
+    assert_eq!((ann.read_text("door"), ann.list_unsaved()), ("1".into(), vec![]));
+}
+
+#[test]
+fn a_failed_probe_of_the_volume_drops_no_executable_bit() {
+    let (_cluster, ann, bob) = start_pair(&[]);
+    ann.write_file("build.sh", "1");
+    fs::set_permissions(ann.root.join("build.sh"), fs::Permissions::from_mode(0o755)).unwrap();
+    ann.run_json(&["save", "-m", "script"], 0);
+    run_with_injection(&bob, "fchmod:error=EIO:when=1", &["sync"]);
+    bob.run_json(&["sync"], 0);
+    assert_eq!(bob.take_snapshot(), ann.take_snapshot());
+}
+
+#[test]
+fn a_copy_of_a_workspace_repeats_a_killed_replacement() {
+    let (_cluster, ann, mut bob) = start_pair(&[("wall", "1")]);
+    for (content, edit) in [("2", None), ("3", Some("discarded"))] {
+        ann.save_file("wall", content, 0);
+        edit.iter().for_each(|edit| bob.write_file("wall", edit));
+        let output = run_with_injection(&bob, "renameat2:signal=KILL", &["sync", "--exact"]);
+        assert!(!output.status.success());
+        let copy = bob.root.with_extension(content);
+        assert!(Command::new("cp").arg("-a").args([&bob.root, &copy]).status().unwrap().success());
+        bob.root = copy;
+        bob.run_json(&["sync"], if edit.is_some() { 3 } else { 0 });
+        assert_eq!(bob.read_text("wall"), edit.unwrap_or(content));
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_change_of_case_that_another_entry_blocks_hides_no_file() {
+    let (_cluster, ann, bob) = start_pair(&[("build", "1"), (".deltastoreignore", "build/")]);
+    bob.write_file("Build/game.o", "object");
+    let expected = bob.take_snapshot();
+    ann.run_json(&["mv", "build", "Build"], 0);
+    ann.run_json(&["save", "-m", "case"], 0);
+    assert!(bob.run_text(&["sync"], 1).contains("which another entry has"));
+    assert_eq!((bob.take_snapshot(), bob.list_unsaved()), (expected, vec![]));
+    fs::remove_dir_all(bob.root.join("Build")).unwrap();
+    bob.run_json(&["sync"], 0);
+    assert_eq!(bob.take_snapshot(), ann.take_snapshot());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_exact_sync_removes_outputs_that_cannot_be_saved() {
+    use std::os::unix::ffi::OsStrExt;
+    let (_cluster, ann, farm) = start_pair(&[("main.c", "1")]);
+    let names = ["test-05:07:11.log", "out/aux.o", "back\\slash", "tab\t", "case", "CASE"];
+    names.iter().for_each(|name| farm.write_file(name, "output"));
+    fs::write(farm.root.join(std::ffi::OsStr::from_bytes(b"caf\xe9")), "output").unwrap();
+    assert!(Command::new("mkfifo").arg(farm.root.join("out/pipe")).status().unwrap().success());
+    farm.run_json(&["sync", "--exact", "--change", "1"], 0);
+    assert_eq!(list_entries(&farm.root), list_entries(&ann.root));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_directory_that_is_nested_too_deeply_is_a_failure() {
+    let (_cluster, ann, _) = start_pair(&[("main.c", "1")]);
+    let run_tool = |arguments: &[&str]| {
+        let status =
+            Command::new(arguments[0]).args(&arguments[1..]).current_dir(&ann.root).status();
+        assert!(status.unwrap().success());
+    };
+    run_tool(&["mkdir", "-p", &"a/".repeat(2100)]);
+    for arguments in [&["status"][..], &["save", "-m", "deep"], &["sync", "--exact"]] {
+        assert!(ann.run_text(arguments, 1).contains("more than 1024 bytes"));
+    }
+    run_tool(&["rm", "-r", "a"]);
+}

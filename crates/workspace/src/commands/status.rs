@@ -15,7 +15,7 @@ use crate::report::{ChangeKind, Conflict, Failure, FileChange, StatusReport};
 use crate::selection::Selection;
 use crate::state::file::{HeadsByKey, is_conflict};
 use crate::state::{State, Update, setting};
-use crate::working_copy::scan::{Candidate, scan_files};
+use crate::working_copy::scan::{Candidate, scan_all_entries, scan_files};
 use crate::working_copy::{LocalFile, WorkingCopy, get_local_value};
 use crate::workspace::Workspace;
 
@@ -45,6 +45,13 @@ pub fn get_status(workspace: &mut Workspace, selection: &Selection) -> Result<St
     );
     report.failures.extend(find_unmatched_paths(&workspace.state, selection, keys.iter()));
     Ok(report)
+}
+
+/// Returns the selected untracked files and outermost directories that are ignored.
+pub fn list_ignored_paths(workspace: &Workspace, selection: &Selection) -> Result<Vec<String>> {
+    let mut paths = scan_all_entries(workspace, selection)?.1.ignored;
+    paths.sort();
+    Ok(paths)
 }
 
 pub fn collect_status(workspace: &mut Workspace, selection: &Selection) -> Result<StatusReport> {

@@ -1,6 +1,7 @@
 //! `sync`: bringing working files to a target, and naming every file that still differs from it.
 
 pub(crate) mod leftovers;
+mod moves;
 pub(crate) mod target;
 pub(crate) mod verify;
 
@@ -15,8 +16,9 @@ use crate::commands::resolve::conflicts::{find_moves, record_shown_texts};
 use crate::commands::resolve::renames::{check_deletions, record_deletions, report_renames};
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::leftovers::{
-    discard_changes, report_blocked_files, report_local_changes,
+    discard_changes, protect_ignored_files, report_blocked_files, report_local_changes,
 };
+use crate::commands::sync::moves::{find_unrecorded_moves, may_be_moved};
 use crate::commands::sync::target::{Scope, SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::verify::verify_target;
 use crate::plan::collision::{Collisions, find_collisions, report_collisions};
@@ -27,11 +29,14 @@ use crate::remote::map_concurrently;
 use crate::report::{Conflict, Difference, DifferenceKind, SyncReport};
 use crate::selection::Selection;
 use crate::state::file::{FileState, HeadsByKey, has_content};
-use crate::state::numbering::{Checkpoint, Numbering, collect_changes};
+use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::{State, Update, setting};
 use crate::working_copy::inspect_files;
 use crate::working_copy::locator::Locator;
 use crate::workspace::Workspace;
+
+/// An exact sync discards at most this often, since another program may keep writing files.
+const DISCARD_ROUND_COUNT_MAX: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct SyncOptions {
@@ -39,8 +44,20 @@ pub struct SyncOptions {
     pub on_conflict: ConflictPolicy,
     /// Discards unsaved changes, and untracked files that are not ignored.
     pub is_exact: bool,
+    /// Lets `is_exact` discard the files that were ignored, and that the target does not ignore.
+    pub is_forced: bool,
     /// Replaces the stored list of the directories that the workspace holds.
     pub included: Option<Selection>,
+}
+
+impl SyncOptions {
+    /// Returns the paths whose untracked files `is_exact` keeps.
+    fn get_protected_paths(&self, state: &State) -> Result<Selection> {
+        match self.is_forced {
+            true => Ok(Selection::default()),
+            false => state.get_or_default(setting::PROTECTED_PATHS),
+        }
+    }
 }
 
 /// Brings the selected files to the target. Files that hold unsaved work, that are open, that
@@ -91,11 +108,21 @@ pub async fn update_files(
     if inherited != known {
         update.put_setting(setting::INHERITED_PATTERNS, &inherited);
     }
-    let is_restored = target.is_restored;
+    let (is_restored, has_tag_scope) = (target.is_restored, target.tag_scope.is_some());
+    let covered = &target.select_covered(selection);
+    if options.is_exact && !options.is_forced {
+        protect_ignored_files(workspace, covered)?;
+    }
     let mut report = apply_target(workspace, depot, &request, target, options, update).await?;
     // Only now are the ignore files those of the target. What is discarded may have blocked a file,
     // or hidden others.
-    while options.is_exact && discard_changes(workspace, depot, selection, &mut report).await? {
+    let mut is_verified = false;
+    for _ in (0..DISCARD_ROUND_COUNT_MAX).filter(|_| options.is_exact) {
+        let protected = &options.get_protected_paths(&workspace.state)?;
+        if !discard_changes(workspace, depot, covered, protected, &mut report).await? {
+            is_verified = !has_tag_scope;
+            break;
+        }
         let (files, target) =
             (report.files, fetch_target(&workspace.state, depot, &request).await?);
         report =
@@ -103,8 +130,8 @@ pub async fn update_files(
         report.files.splice(..0, files);
     }
     report_blocked_files(workspace, &mut report)?;
-    if report.pin.is_some() && !options.is_exact {
-        report_local_changes(workspace, selection, &mut report)?;
+    if (report.pin.is_some() || options.is_exact) && !is_verified {
+        report_local_changes(workspace, [selection, covered], &mut report)?;
     }
     (report.is_cluster_restored, report.number) = (is_restored, workspace.state.get_number()?);
     report.differences.sort();
@@ -170,16 +197,28 @@ fn plan_files(
     let mut planner = SyncPlanner {
         policy: options.on_conflict,
         is_exact: options.is_exact,
+        protected: options.get_protected_paths(state)?,
         renamed_keys: Default::default(),
         plan: Plan { update, writes: Vec::new() },
         report,
     };
     let advances = planner.list_advances(state, heads, collisions, colliding)?;
     let may_be_renamed = |file: &FileState| file.is_removed || file.source.is_some();
-    if !options.is_exact && advances.iter().any(|advance| may_be_renamed(&advance.file)) {
+    let locals =
+        inspect_files(&**files, advances.iter().map(|advance| (advance.key, &advance.file)));
+    let mut renames = Vec::new();
+    if !options.is_exact {
+        if advances.iter().any(|advance| may_be_renamed(&advance.file)) {
+            renames = find_unsaved_renames(workspace)?;
+        }
+        if advances.iter().zip(&locals).any(|(advance, local)| may_be_moved(&advance.file, local)) {
+            renames.extend(find_unrecorded_moves(workspace)?);
+        }
+    }
+    if !renames.is_empty() {
         let closed = advances.iter().filter(|advance| !advance.file.is_open);
         let advancing_keys = BTreeSet::from_iter(closed.map(|advance| advance.key));
-        for (old, new) in find_unsaved_renames(workspace)? {
+        for (old, new) in renames {
             // Someone may have saved the same rename. Its paths take their heads together or not at all.
             let is_saved = heads.get(&old).is_some_and(|heads| !has_content(heads))
                 && advancing_keys.contains(&*new)
@@ -193,8 +232,6 @@ fn plan_files(
             }
         }
     }
-    let locals =
-        inspect_files(&**files, advances.iter().map(|advance| (advance.key, &advance.file)));
     for (advance, local) in advances.into_iter().zip(locals) {
         let is_busy =
             matches!(&local, Ok(Some(local)) if files.is_open_for_writing(&local.location));
@@ -225,8 +262,9 @@ async fn apply_target(
     let mut plan = plan_files(workspace, &target.heads, &collisions, options, update, &mut report)?;
     if is_behind {
         // This site lacks changes of the workspace, so it cannot tell which have numbers.
+        let known = workspace.state.get_numbering()?;
         target.numbering =
-            workspace.state.get_numbering()?.add_changes(&collect_changes(&target.heads), None);
+            workspace.state.add_changes(known, &target.heads, &Default::default(), None)?;
     }
     if let Some(included) = &options.included {
         plan.update.put_setting(setting::INCLUDED, included);
@@ -248,8 +286,7 @@ fn record_start(
     target: &Target,
 ) -> Result<()> {
     if target.pin.is_some() {
-        let covered = target.tag_scope.as_ref().unwrap_or(scope.selection);
-        let pinned = covered.intersect(scope.selection);
+        let pinned = target.select_covered(scope.selection);
         workspace.state.change_setting(update, setting::PINS, |pins| {
             pins.set_pin(&pinned, target.pin.as_ref())
         })?;
@@ -279,6 +316,14 @@ fn record_end(
     if *numbering != workspace.state.get_numbering()? {
         update.put_setting(setting::NUMBERING, numbering);
     }
+    let mut synced = workspace.state.get_synced_paths()?;
+    if target.pin.is_none() {
+        synced = synced.add_keys(scope.selection.list_roots().map(String::from));
+    }
+    let synced = synced.intersect(&scope.get_visible());
+    if workspace.state.get_setting(setting::SYNCED_PATHS)?.as_ref() != Some(&synced) {
+        update.put_setting(setting::SYNCED_PATHS, &synced);
+    }
     let is_at_number = target.has_number && !numbering.number.has_later_changes;
     let mut checkpoint = Checkpoint {
         cursors: target.cursors.clone(),
@@ -290,7 +335,9 @@ fn record_end(
     for (key, _) in target.heads.iter().filter(|(_, heads)| heads.is_empty()) {
         checkpoint.moved_keys.extend(workspace.state.find_file(key, "")?.base.map(|_| key.clone()));
     }
-    if scope.selection.is_all()
+    if scope.selection.is_all() && target.may_omit_changes() {
+        update.remove_setting(setting::CHECKPOINT);
+    } else if scope.selection.is_all()
         && !is_behind
         && workspace.state.get_checkpoint()?.as_ref() != Some(&checkpoint)
     {

@@ -4,9 +4,11 @@ use std::collections::HashSet;
 
 use deltastore_client::Result;
 
+use crate::names::is_marker;
 use crate::plan::collision::Collisions;
 use crate::plan::{Plan, WorkingFile};
 use crate::report::{Conflict, Difference, DifferenceKind, Failure, SyncReport};
+use crate::selection::Selection;
 use crate::state::State;
 use crate::state::file::{FileState, FileValue, Head, HeadsByKey, is_conflict};
 use crate::working_copy::{LocalFile, get_local_value};
@@ -82,6 +84,8 @@ enum Action {
     KeepOpen,
     /// Another program has the file open for writing.
     KeepBusy,
+    /// The untracked working file is among `SyncPlanner::protected`.
+    KeepIgnored,
 }
 
 /// Decides how a working file with the value `local` gets from `file` to `target`.
@@ -115,6 +119,8 @@ pub struct SyncPlanner<'a> {
     pub policy: ConflictPolicy,
     /// Discards unsaved work.
     pub is_exact: bool,
+    /// The paths whose untracked files `is_exact` does not discard.
+    pub protected: Selection,
     /// Both paths of unsaved renames. Adopting someone else's deletion of the old path would make one a
     /// copy, and adopting an equal file at the new path would make it a deletion.
     pub renamed_keys: HashSet<String>,
@@ -195,7 +201,16 @@ impl SyncPlanner<'_> {
             }
             action @ (Action::Write | Action::Adopt) => action,
             _ if self.is_exact && value == advance.target.get_base_value() => Action::Adopt,
-            _ if self.is_exact => Action::Write,
+            _ if self.is_exact => {
+                let is_untracked = value.is_some() && !advance.file.is_tracked();
+                match is_untracked
+                    && !is_marker(advance.key)
+                    && self.protected.contains(advance.key)
+                {
+                    true => Action::KeepIgnored,
+                    false => Action::Write,
+                }
+            }
             // The new version may be a rename back to this path, which the deletion would undo.
             Action::Rebase if value.is_none() && !self.renamed_keys.contains(advance.key) => {
                 Action::KeepUnsaved
@@ -226,6 +241,9 @@ impl SyncPlanner<'_> {
             Ok(Action::KeepBusy) => {
                 let path = file.path.clone();
                 self.report.differences.push(Difference { path, kind: DifferenceKind::Busy });
+            }
+            Ok(Action::KeepIgnored) => {
+                self.report.add_differences(DifferenceKind::Ignored, [file.path.clone()])
             }
             Ok(Action::Adopt) => {
                 let stat = local.ok().flatten().and_then(|local| local.get_reliable_stat());

@@ -37,44 +37,71 @@ pub struct Numbering {
     /// The last position that was seen, by which a restored cluster is noticed.
     pub position: Option<DepotPosition>,
     pub number: WorkspaceNumber,
-    /// The changes that were saved or synced and may have no number yet, the latest last.
+    /// The changes that were saved or synced and may have no number yet, the latest last. A full
+    /// list may be truncated.
     pub unnumbered: Vec<ChangeId>,
 }
 
-/// The end of this site's log, read before its heads, which therefore include that tree.
-pub struct LogEnd {
-    pub position: DepotPosition,
-    /// Some of the changes up to `position`.
-    pub numbered_ids: HashSet<ChangeId>,
-}
-
-/// The time of each change that a sync has fetched.
-pub type FetchedChanges = HashMap<ChangeId, i64>;
-
-pub fn collect_changes(heads: &HeadsByKey) -> FetchedChanges {
+/// Returns the time of each change that has one of `heads`.
+pub fn collect_changes(heads: &HeadsByKey) -> HashMap<ChangeId, i64> {
     heads.values().flatten().filter_map(|head| Some((head.change?, head.time_us))).collect()
 }
 
-impl Numbering {
-    /// Adds `fetched`, which was read after `end`. Without `end`, the number stays.
-    pub fn add_changes(mut self, fetched: &FetchedChanges, end: Option<LogEnd>) -> Self {
-        let mut times = fetched.clone();
-        times.extend(self.unnumbered.iter().map(|id| (*id, i64::MAX)));
-        if let Some(LogEnd { position, numbered_ids }) = end {
-            numbered_ids.iter().for_each(|id| _ = times.remove(id));
-            self.number =
-                WorkspaceNumber { number: Some(position.number), has_later_changes: false };
-            self.position = Some(position);
-        }
-        let mut ids = Vec::from_iter(times.keys().copied());
-        ids.sort_by_key(|id| (times[id], *id));
-        self.unnumbered = ids.split_off(ids.len().saturating_sub(PREDECESSOR_COUNT_MAX));
-        self.number.has_later_changes |= !self.unnumbered.is_empty();
-        self
-    }
+/// How much the next save needs a change among its predecessors, the least first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    /// It has a number, or an earlier sync has dropped it from the list.
+    Obsolete,
+    /// By its index in the list.
+    Listed(usize),
+    /// By its time.
+    Fetched(i64),
+    Saved,
 }
 
 impl State {
+    /// Returns `known` with the changes of `heads`, of which `numbered_ids` have numbers. With
+    /// `position`, those are up to it, and `heads` complete its tree; without it, the number stays.
+    pub fn add_changes(
+        &self,
+        mut known: Numbering,
+        heads: &HeadsByKey,
+        numbered_ids: &HashSet<ChangeId>,
+        position: Option<DepotPosition>,
+    ) -> Result<Numbering> {
+        let fetched = collect_changes(heads).into_iter();
+        let mut priorities: HashMap<_, _> =
+            fetched.map(|(id, time_us)| (id, Priority::Fetched(time_us))).collect();
+        if let Some(position) = position {
+            priorities.retain(|id, _| !numbered_ids.contains(id));
+            known.unnumbered.retain(|id| !numbered_ids.contains(id));
+            known.number =
+                WorkspaceNumber { number: Some(position.number), has_later_changes: false };
+            known.position = Some(position);
+        }
+        if priorities.len() + known.unnumbered.len() > PREDECESSOR_COUNT_MAX {
+            for (key, heads) in heads {
+                let base_id = self.find_file(key, "")?.get_base_id();
+                let change = heads.iter().find(|head| Some(head.base.id) == base_id);
+                let priority = change.and_then(|head| priorities.get_mut(&head.change?));
+                priority.into_iter().for_each(|priority| *priority = Priority::Obsolete);
+            }
+        }
+        let saved_id = self.get_locks()?.saved_change;
+        for (index, &id) in known.unnumbered.iter().enumerate() {
+            let is_saved = Some(id) == saved_id;
+            priorities.insert(id, if is_saved { Priority::Saved } else { Priority::Listed(index) });
+        }
+        for id in numbered_ids {
+            priorities.entry(*id).and_modify(|priority| *priority = Priority::Obsolete);
+        }
+        let mut ids = Vec::from_iter(priorities.keys().copied());
+        ids.sort_by_key(|id| (&priorities[id], *id));
+        known.unnumbered = ids.split_off(ids.len().saturating_sub(PREDECESSOR_COUNT_MAX));
+        known.number.has_later_changes |= !known.unnumbered.is_empty();
+        Ok(known)
+    }
+
     pub fn get_numbering(&self) -> Result<Numbering> {
         self.get_or_default(setting::NUMBERING)
     }
@@ -110,6 +137,17 @@ impl State {
 
     pub fn get_checkpoint(&self) -> Result<Option<Checkpoint>> {
         self.get_setting(setting::CHECKPOINT)
+    }
+
+    /// Returns the paths where a working file without a parent is new, and not an old version.
+    pub fn get_synced_paths(&self) -> Result<Selection> {
+        match self.get_setting(setting::SYNCED_PATHS)? {
+            Some(paths) => Ok(paths),
+            None => {
+                let of_heads = self.get_checkpoint()?.filter(|known| !known.cursors.is_empty());
+                Ok(of_heads.map(|checkpoint| checkpoint.scope).unwrap_or_default())
+            }
+        }
     }
 
     /// Records that `update` changes the versions of `keys`. Call it once for an update.

@@ -36,6 +36,10 @@ pub const OBSOLETE_DIRECTORIES: Setting<ObsoleteDirectories> =
     Setting::new("\0obsolete_directories");
 pub const CHECKPOINT: Setting<Checkpoint> = Setting::new("\0checkpoint");
 pub const INCLUDED: Setting<Selection> = Setting::new("\0included");
+/// The paths that a sync has brought to the heads.
+pub const SYNCED_PATHS: Setting<Selection> = Setting::new("\0synced_paths");
+/// The untracked entries that were ignored before a command replaced the ignore files.
+pub const PROTECTED_PATHS: Setting<Selection> = Setting::new("\0protected_paths");
 pub const LOCKS: Setting<HeldLocks> = Setting::new("\0locks");
 pub const INHERITED_PATTERNS: Setting<InheritedFiles> = Setting::new("\0inherited_patterns");
 /// The lockable patterns that the permissions of the working files follow.

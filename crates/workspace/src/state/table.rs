@@ -22,7 +22,7 @@ use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::state::StateFile;
-use crate::working_copy::disk::platform::Directory;
+use crate::working_copy::disk::platform::{Directory, count_hard_links};
 
 const MAGIC: &[u8; 4] = b"DSWS";
 /// The format of the values. All formats have the same frames and records. Format 3 adds settings
@@ -115,6 +115,13 @@ impl StateFile for DiskStateFile {
             return Ok(());
         }
         let mut file = File::options().write(true).open(&self.path)?;
+        if count_hard_links(&file)? > 1 {
+            // A copy of the workspace shares the file, and its working files do not change.
+            drop(file);
+            let mut shared_bytes = fs::read(&self.path)?;
+            shared_bytes.truncate(offset);
+            return self.replace_bytes(&[&shared_bytes, bytes].concat());
+        }
         if file.seek(SeekFrom::End(0))? != offset as u64 {
             // Removes a torn frame.
             file.set_len(offset as u64)?;
@@ -129,6 +136,8 @@ impl StateFile for DiskStateFile {
             return Ok(());
         }
         let temporary_path = self.path.with_extension("new");
+        // A copy of the workspace may share one that an interrupted command left.
+        let _ = fs::remove_file(&temporary_path);
         let mut file = File::create(&temporary_path)?;
         file.write_all(bytes)?;
         file.sync_data()?;
@@ -384,6 +393,20 @@ mod tests {
         let history = commit_batches(&path, 30, 50_000);
         assert!(history.windows(2).any(|pair| pair[1].0 < pair[0].0));
         assert_eq!(read_model(&Table::open(open_file(&path)).unwrap()), history[30].1);
+    }
+
+    #[test]
+    fn an_update_does_not_reach_a_hard_link_of_the_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link] = ["state", "link"].map(|name| directory.path().join(name));
+        let (_, mut expected) = commit_batches(&path, 2, 3).pop().unwrap();
+        fs::hard_link(&path, &link).unwrap();
+        let mut batch = Batch::default();
+        batch.put_value("after", b"copy");
+        Table::open(open_file(&path)).unwrap().commit_batch(batch).unwrap();
+        assert_eq!(read_model(&Table::open(open_file(&link)).unwrap()), expected);
+        expected.insert("after".into(), "copy".into());
+        assert_eq!(read_model(&Table::open(open_file(&path)).unwrap()), expected);
     }
 
     #[test]

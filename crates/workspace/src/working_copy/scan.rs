@@ -1,11 +1,12 @@
 //! The parallel walk that finds every file whose metadata or spelling differs from the state.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_client::{Activity, Error, FileStat, Result};
 use deltastore_model::fold_path;
+use deltastore_model::limits::PATH_BYTES_MAX;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -46,6 +47,15 @@ pub struct Scan {
     pub failures: Vec<Failure>,
 }
 
+/// The entries that no save stores.
+#[derive(Default)]
+pub struct Unversioned {
+    /// The locations of the untracked files and of the outermost directories that are ignored.
+    pub ignored: Vec<String>,
+    /// The directory and the name of each entry for `WorkingCopy::remove_entry`.
+    pub unsupported: Vec<(String, OsString)>,
+}
+
 struct DirectoryScope<'a> {
     location: &'a str,
     key: &'a str,
@@ -67,6 +77,8 @@ struct Scanner<'a> {
     /// By state index: whether the walk found a working file.
     is_seen: Vec<AtomicBool>,
     scan: Mutex<Scan>,
+    /// Set for `scan_all_entries`.
+    unversioned: Option<&'a Mutex<Unversioned>>,
 }
 
 fn check_encoding(name: &OsStr) -> Result<()> {
@@ -108,9 +120,14 @@ impl Scanner<'_> {
         self.scan.lock().failures.push(Failure::new(location, error));
     }
 
-    fn is_ignored(&self, scope: &DirectoryScope, key: &str, is_directory: bool) -> bool {
-        scope.rules.is_some()
-            && is_ignored(scope.rules, &[&self.prefix, key].concat(), is_directory)
+    /// Returns whether the entry `name`, whose key is `key`, is ignored, and records it if so.
+    fn skip_ignored(&self, scope: &DirectoryScope, name: &str, key: &str, kind: Kind) -> bool {
+        let is_ignored = scope.rules.is_some()
+            && is_ignored(scope.rules, &[&self.prefix, key].concat(), kind == Kind::Directory);
+        if let Some(unversioned) = self.unversioned.filter(|_| is_ignored) {
+            unversioned.lock().ignored.push(join_path(scope.location, name));
+        }
+        is_ignored
     }
 
     /// Scans the workspace with `rules`, followed by those of `files` that are above its root.
@@ -182,14 +199,22 @@ impl Scanner<'_> {
         let key = join_path(scope.key, &fold_path(&text));
         if is_reserved(split_path(&key).1)
             || !self.selection.intersects(&key)
-            || self.is_ignored(scope, &key, true)
+            || self.skip_ignored(scope, &text, &key, Kind::Directory)
             || (name == LOST_AND_FOUND
                 && self.workspace.files.is_root_or_mount_point(scope.location))
         {
             return Ok(());
         }
         check_encoding(name)?;
-        self.scan_directory(&join_path(scope.location, &text), &key, scope.rules)
+        let location = join_path(scope.location, &text);
+        // This also bounds the recursion.
+        if location.len() > PATH_BYTES_MAX {
+            return Err(Error::Workspace(format!(
+                "the path has more than {PATH_BYTES_MAX} bytes; remove the directory or list it in \
+                 {IGNORE_FILE}"
+            )));
+        }
+        self.scan_directory(&location, &key, scope.rules)
     }
 
     /// Visits the file `name`. A directory's marker has no `entry`.
@@ -203,10 +228,16 @@ impl Scanner<'_> {
         let index = state.find_index(&key, scope.range.clone());
         let summary = index.map(|index| state.get_summary(index)).transpose()?;
         let get_location = || join_path(scope.location, &text);
-        if !summary.is_some_and(|summary| summary.is_tracked) {
-            if entry.is_some() && self.is_ignored(scope, &key, false) {
+        let is_tracked = summary.is_some_and(|summary| summary.is_tracked);
+        if !is_tracked && entry.is_some() && self.skip_ignored(scope, &text, &key, Kind::File) {
+            return Ok(());
+        }
+        if let Some(unversioned) = self.unversioned {
+            if name.to_str().is_none() || entry.is_some_and(|entry| entry.kind == Kind::Special) {
+                unversioned.lock().unsupported.push((scope.location.into(), name.into()));
                 return Ok(());
             }
+        } else if !is_tracked {
             check_encoding(name)?;
             self.workspace.prefix.get_server_path(&get_location())?;
             check_portable_path(&get_location())?;
@@ -267,6 +298,25 @@ impl Scanner<'_> {
 }
 
 pub fn scan_files(workspace: &Workspace, selection: &Selection) -> Result<Scan> {
+    run_scanner(workspace, selection, None)
+}
+
+/// Like `scan_files`, for a command that saves nothing: a new file whose name `save` would refuse is
+/// a candidate like any other.
+pub fn scan_all_entries(
+    workspace: &Workspace,
+    selection: &Selection,
+) -> Result<(Scan, Unversioned)> {
+    let unversioned = Mutex::default();
+    let scan = run_scanner(workspace, selection, Some(&unversioned))?;
+    Ok((scan, unversioned.into_inner()))
+}
+
+fn run_scanner(
+    workspace: &Workspace,
+    selection: &Selection,
+    unversioned: Option<&Mutex<Unversioned>>,
+) -> Result<Scan> {
     let state = &workspace.state;
     let scanner = Scanner {
         workspace,
@@ -277,17 +327,25 @@ pub fn scan_files(workspace: &Workspace, selection: &Selection) -> Result<Scan> 
         obsolete_directories: state.get_or_default(setting::OBSOLETE_DIRECTORIES)?,
         is_seen: (0..state.find_range("").end).map(|_| AtomicBool::new(false)).collect(),
         scan: Mutex::default(),
+        unversioned,
     };
     scanner.scan_root(&scanner.inherited_files, None)?;
     scanner.add_unseen_files()?;
     let mut scan = scanner.scan.into_inner();
     scan.candidates.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
     scan.candidates.dedup_by(|second, first| {
-        if first.key == second.key {
+        if first.key != second.key {
+            return false;
+        }
+        if let Some(unversioned) = unversioned.filter(|_| !second.file.is_tracked())
+            && let Some((directory, name)) = second.location.as_deref().map(split_path)
+        {
+            unversioned.lock().unsupported.push((directory.into(), name.into()));
+        } else {
             let error = create_collision_error([&first.file.path, &second.file.path]);
             scan.failures.push(Failure::new(&second.file.path, &error));
         }
-        first.key == second.key
+        true
     });
     scan.failures.sort();
     Ok(scan)

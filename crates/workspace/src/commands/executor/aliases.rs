@@ -122,6 +122,8 @@ pub fn rename_aliases(
             let error = result.err().unwrap_or(Error::Workspace(cause));
             applied.failures.push(Failure::new(location, &error));
             aliases.insert(key.clone(), Some(get_name(location).into()));
+        } else if let Some(error) = result.err().filter(|_| locations.is_empty()) {
+            applied.failures.push(Failure::new(key.trim_end_matches('/'), &error));
         } else if let Some(location) = locations.first().filter(|_| !written_keys.contains(key)) {
             let path = if key.ends_with('/') { join_path(location, "") } else { location.clone() };
             let kind = ChangeKind::Modified;

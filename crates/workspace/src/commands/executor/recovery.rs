@@ -65,12 +65,14 @@ fn find_written_files(
         workspace.files.read_write_log().iter().map(|location| fold_path(location)).collect();
     let mut written = HashMap::new();
     for ((key, _, value), working) in pending.iter().zip(observed) {
-        let Ok(WorkingFile { local, .. }) = working else { continue };
+        let Ok(WorkingFile { file, local, .. }) = working else { continue };
         // Removing a marker changes only the state.
         let local = local.filter(|local| value.is_some() || !local.is_directory());
         if get_local_value(&local) == *value {
             written.insert(key.clone(), local);
-        } else if local.is_some() && logged.contains(key) {
+        } else if logged.contains(key)
+            && local.is_some_and(|local| Some(local.value) != file.get_base_value())
+        {
             written.insert(key.clone(), None);
         }
     }

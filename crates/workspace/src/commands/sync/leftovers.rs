@@ -1,22 +1,22 @@
 //! The unsaved work that remains after a sync has written its target: naming it, or discarding it.
 
-use std::collections::HashSet;
-
 use deltastore_client::Result;
 use deltastore_model::fold_path;
 
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::find_unsaved_files;
 use crate::commands::status::collect_status;
-use crate::names::IGNORE_FILE;
-use crate::paths::split_path;
+use crate::names::{IGNORE_FILE, is_marker};
+use crate::paths::{join_path, split_path};
 use crate::plan::restore::create_reverted_state;
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
-use crate::report::{ChangeKind, Difference, DifferenceKind, Failure, SaveReport, SyncReport};
+use crate::report::{
+    ChangeKind, Difference, DifferenceKind, Failure, FileChange, SaveReport, SyncReport,
+};
 use crate::selection::Selection;
-use crate::state::Update;
-use crate::working_copy::scan::scan_files;
+use crate::state::{Update, setting};
+use crate::working_copy::scan::{Candidate, scan_all_entries};
 use crate::workspace::Workspace;
 
 /// Turns the failures that unsaved work has caused into differences, since they need a decision.
@@ -38,15 +38,17 @@ pub fn report_blocked_files(workspace: &mut Workspace, report: &mut SyncReport) 
 }
 
 /// Names the selected working files that differ from their versions, unless `report` has them.
+/// The target has the paths `covered`.
 pub fn report_local_changes(
     workspace: &mut Workspace,
-    selection: &Selection,
+    [selection, covered]: [&Selection; 2],
     report: &mut SyncReport,
 ) -> Result<()> {
     let status = collect_status(workspace, selection)?;
     let named = report.collect_named_paths();
     for change in status.files.into_iter().filter(|change| !named.contains(&change.path)) {
         let kind = match change.kind {
+            _ if !covered.contains(&fold_path(&change.path)) => DifferenceKind::OutsideTag,
             ChangeKind::Added => DifferenceKind::Untracked,
             ChangeKind::Modified => DifferenceKind::Modified,
             ChangeKind::Deleted => DifferenceKind::Missing,
@@ -57,25 +59,71 @@ pub fn report_local_changes(
     Ok(())
 }
 
-/// Gives the selected files the values of their versions, and removes those that have none.
-/// Returns whether that changed a file for the first time.
+/// Adds the selected entries that are ignored to `setting::PROTECTED_PATHS`, before a sync replaces
+/// the ignore files.
+pub fn protect_ignored_files(workspace: &mut Workspace, selection: &Selection) -> Result<()> {
+    // Anything may be ignored where the ignore files cannot be read, and the sync may repair those.
+    let ignored = match scan_all_entries(workspace, selection) {
+        Ok((scan, unversioned)) => {
+            let failed = scan.failures.iter().map(|failure| &failure.path);
+            let keys = unversioned.ignored.iter().chain(failed).map(|path| fold_path(path));
+            Selection::from_iter(keys).intersect(selection)
+        }
+        Err(_) => selection.clone(),
+    };
+    let mut update = Update::default();
+    workspace.state.change_setting(&mut update, setting::PROTECTED_PATHS, |protected| {
+        *protected = protected.add_keys(ignored.list_roots().map(String::from))
+    })?;
+    workspace.state.commit_update(update)
+}
+
+/// Replaces the selected part of `setting::PROTECTED_PATHS` with `keys`.
+fn limit_protection(
+    workspace: &mut Workspace,
+    selection: &Selection,
+    keys: Vec<String>,
+) -> Result<()> {
+    let mut update = Update::default();
+    workspace.state.change_setting(&mut update, setting::PROTECTED_PATHS, |protected| {
+        let others = protected.list_roots().filter(|key| !selection.contains(key));
+        *protected = others.map(String::from).chain(keys).collect()
+    })?;
+    workspace.state.commit_update(update)
+}
+
+/// Gives the selected files the values of their versions, and removes those that have none and are
+/// not protected. Returns whether that changed a file.
 pub async fn discard_changes(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
-
+    protected: &Selection,
     report: &mut SyncReport,
 ) -> Result<bool> {
-    let (mut update, scan) = (Update::default(), scan_files(workspace, selection)?);
+    let (mut scan, mut unversioned) = scan_all_entries(workspace, selection)?;
+    let is_kept = |Candidate { key, file, location, .. }: &mut Candidate| {
+        location.is_some() && !file.is_tracked() && !is_marker(key) && protected.contains(key)
+    };
+    let mut kept_paths =
+        Vec::from_iter(scan.candidates.extract_if(.., is_kept).map(|kept| kept.file.path));
+    // An unreadable directory may have more of them.
+    let unread = Selection::from_iter(scan.failures.iter().map(|failure| fold_path(&failure.path)));
     let mut inspected = SaveReport { failures: scan.failures, ..SaveReport::default() };
+    let mut update = Update::default();
     let mut unsaved =
         find_unsaved_files(workspace, scan.candidates, None, &mut update, &mut inspected);
     report.add_differences(DifferenceKind::Busy, inspected.skipped);
 
     // An edited or missing ignore file must not expose the files that the saved one ignores.
-    let is_ignore_file = |unsaved: &WorkingFile| split_path(&unsaved.key).1 == IGNORE_FILE;
-    if unsaved.iter().any(is_ignore_file) {
-        unsaved.retain(is_ignore_file);
+    let changes_rules = |unsaved: &WorkingFile| {
+        split_path(&unsaved.key).1 == IGNORE_FILE
+            && unsaved.get_value() != unsaved.file.get_base_value()
+    };
+    let has_saved_rules = !unsaved.iter().any(changes_rules);
+    if !has_saved_rules {
+        unsaved.retain(changes_rules);
+        unversioned.unsupported.clear();
     }
     // A change of case is undone only if the state has it.
     unsaved.iter().for_each(|unsaved| update.put_file(&unsaved.key, &unsaved.file));
@@ -85,12 +133,28 @@ pub async fn discard_changes(
         unsaved.create_write(target)
     });
     let plan = Plan { writes: writes.collect(), ..Plan::default() };
-    let discarded = execute_plan(workspace, Some(depot), plan).await?;
+    let mut discarded = execute_plan(workspace, Some(depot), plan).await?;
+    for (directory, name) in unversioned.unsupported {
+        let (path, kind) = (join_path(&directory, &name.to_string_lossy()), ChangeKind::Deleted);
+        if protected.contains(&fold_path(&path)) {
+            kept_paths.push(path);
+        } else if let Err(error) = workspace.files.remove_entry(&directory, &name) {
+            discarded.failures.push(Failure::new(&path, &error));
+        } else {
+            discarded.files.push(FileChange { path, kind, id: None, copied_from: None });
+        }
+    }
     let named = report.collect_named_paths();
     let is_new = |failure: &Failure| !named.contains(&failure.path);
     report.failures.extend(inspected.failures.into_iter().chain(discarded.failures).filter(is_new));
-    let written: HashSet<_> = report.files.iter().map(|file| &file.path).collect();
-    let has_progress = discarded.files.iter().any(|file| !written.contains(&file.path));
+    let has_progress = !discarded.files.is_empty();
+    if has_saved_rules && !has_progress {
+        let mut keys = Vec::from_iter(kept_paths.iter().map(|path| fold_path(path)));
+        keys.extend(protected.intersect(&unread).list_roots().map(String::from));
+        limit_protection(workspace, selection, keys)?;
+    }
+    kept_paths.retain(|path| !named.contains(path));
+    report.add_differences(DifferenceKind::Ignored, kept_paths);
     report.files.extend(discarded.files);
     Ok(has_progress)
 }

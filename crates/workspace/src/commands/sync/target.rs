@@ -7,6 +7,7 @@ use std::collections::HashSet;
 
 use deltastore_client::{ChangeSelector, DepotPosition, DepotState, Error, Result, Tag, Version};
 use deltastore_model::api::{Continuity, FeedPosition, PollRequest};
+use deltastore_model::limits::PREDECESSOR_COUNT_MAX;
 use deltastore_model::{ChangeId, ErrorCode, fold_path};
 use futures::future::try_join_all;
 use jiff::Timestamp;
@@ -19,7 +20,7 @@ use crate::report::WorkspaceNumber;
 use crate::selection::Selection;
 use crate::state::State;
 use crate::state::file::{Base, FileValue, Head, HeadsByKey};
-use crate::state::numbering::{Checkpoint, LogEnd, Numbering, collect_changes};
+use crate::state::numbering::{Checkpoint, Numbering, collect_changes};
 use crate::state::pins::Pin;
 
 /// Separate directories are read again until none changes, at most this often.
@@ -78,7 +79,7 @@ pub struct Target {
     pub is_tag_ambiguous: bool,
     pub is_tag_partial: bool,
     pub pin: Option<Pin>,
-    /// The part of the workspace that a tag of a subdirectory covers.
+    /// The part of the workspace that a partial tag, or one of a subdirectory, covers.
     pub tag_scope: Option<Selection>,
     /// Whether the token's rights hide, or may hide, selected files.
     pub is_partial: bool,
@@ -88,6 +89,19 @@ pub struct Target {
     pub is_restored: bool,
     /// The `heads` of a poll of `Depot::list_inherited_paths`.
     pub inherited_heads: Vec<Option<Vec<Version>>>,
+}
+
+impl Target {
+    /// Returns whether the heads may have unnumbered changes that `numbering` has no room for. Only a
+    /// complete listing finds those again, so there must be no checkpoint.
+    pub fn may_omit_changes(&self) -> bool {
+        self.pin.is_none() && self.numbering.unnumbered.len() == PREDECESSOR_COUNT_MAX
+    }
+
+    /// Returns the part of `selection` that this target describes.
+    pub fn select_covered(&self, selection: &Selection) -> Selection {
+        self.tag_scope.as_ref().unwrap_or(selection).intersect(selection)
+    }
 }
 
 fn create_poll(
@@ -169,7 +183,7 @@ pub async fn fetch_target(
         known.number = Default::default();
     }
     let fetched = match resolved {
-        Resolved::Heads => fetch_heads(depot, scope, known, checkpoint, polled).await?,
+        Resolved::Heads => fetch_heads(state, depot, scope, known, checkpoint, polled).await?,
         Resolved::Tag(name, tag) => convert_tag(&depot.prefix, scope, known, name, *tag)?,
         Resolved::Position(position) => {
             let is_intact = |checkpoint: &Checkpoint| {
@@ -234,6 +248,12 @@ async fn fetch_tree(
     Ok(Target { heads, checkpoint, numbering, has_number: true, pin, ..Target::default() })
 }
 
+fn create_inconsistency_error() -> Error {
+    let message = "the included directories changed during every attempt to read them together; \
+                   run the command again, or use --change";
+    ErrorCode::Unavailable.with_message(message).into()
+}
+
 /// The heads that a sync has read so far, and which of their changes are numbered up to `position`.
 struct HeadReader<'a> {
     depot: &'a Depot<'a>,
@@ -275,42 +295,56 @@ impl HeadReader<'_> {
             }
             polled = self.poll_again(&cursors, Vec::new()).await?;
         }
-        let message = "the included directories changed during every attempt to read them \
-                       together; run the command again, or use --change";
-        Err(ErrorCode::Unavailable.with_message(message).into())
+        Err(create_inconsistency_error())
     }
 
-    /// Replaces the heads with a listing of each root, and returns their feed cursors.
-    async fn list_roots(&mut self) -> Result<Vec<String>> {
-        let listings =
-            try_join_all(self.roots.iter().map(|root| self.depot.list_heads(root))).await?;
-        let cursors = Vec::from_iter(listings.iter().filter_map(|(_, cursor)| cursor.clone()));
-        self.heads = listings.into_iter().flat_map(|(heads, _)| heads).collect();
-        let ids = Vec::from_iter(
-            collect_changes(&self.heads).into_keys().filter(|_| self.position.is_some()),
-        );
-        if self.roots.len() > 1 {
-            let polled = self.poll_again(&cursors, ids).await?;
-            return Ok(self.read_feeds(polled).await?.unwrap_or_default());
-        }
+    fn list_change_ids(&self) -> Vec<ChangeId> {
+        collect_changes(&self.heads).into_keys().filter(|_| self.position.is_some()).collect()
+    }
+
+    /// Asks which changes of the heads are numbered. After a failure, they count as later ones.
+    async fn find_numbered_changes(&mut self) {
+        let ids = self.list_change_ids();
         if !ids.is_empty() {
-            // After a failure, the changes count as later ones.
             let polled = self.poll_again(&[], ids).await;
             self.numbered_ids.extend(polled.into_iter().flat_map(|polled| polled.numbered));
         }
-        Ok(cursors)
+    }
+
+    /// Replaces the heads with a listing of each root, and returns their feed cursors, if any are valid.
+    async fn list_roots(&mut self) -> Result<Vec<String>> {
+        for round in 0..FEED_ROUND_COUNT_MAX {
+            let listings =
+                try_join_all(self.roots.iter().map(|root| self.depot.list_heads(root))).await?;
+            let cursors = Vec::from_iter(listings.iter().filter_map(|(_, cursor)| cursor.clone()));
+            let heads = listings.into_iter().flat_map(|(heads, _)| heads).collect();
+            let is_unchanged = std::mem::replace(&mut self.heads, heads) == self.heads && round > 0;
+            if self.roots.len() == 1 {
+                self.find_numbered_changes().await;
+                return Ok(cursors);
+            }
+            let polled = self.poll_again(&cursors, self.list_change_ids()).await?;
+            match self.read_feeds(polled).await? {
+                Some(cursors) => return Ok(cursors),
+                // Two equal rounds show that no change arrived between the listings.
+                None if is_unchanged => return Ok(Vec::new()),
+                None => {}
+            }
+        }
+        Err(create_inconsistency_error())
     }
 }
 
 /// Returns at least the selected files whose heads changed since `checkpoint`, whose feeds `polled` has.
 async fn fetch_heads(
+    state: &State,
     depot: &Depot<'_>,
     scope: &Scope<'_>,
     mut known: Numbering,
     checkpoint: Option<Checkpoint>,
     polled: DepotState,
 ) -> Result<Target> {
-    let position = polled.position.clone().filter(|_| scope.selection.is_all());
+    let position = polled.position.clone();
     let included_number = polled.position.as_ref().map(|position| position.number);
     let numbered_ids = polled.numbered.iter().copied().collect();
     let mut reader = HeadReader {
@@ -330,10 +364,15 @@ async fn fetch_heads(
         None if scope.selection.is_all() => (None, reader.list_roots().await?),
         None => {
             reader.heads = depot.list_heads(scope.selection.get_common_prefix()).await?.0;
+            let change_count = collect_changes(&reader.heads).len() + known.unnumbered.len();
+            if change_count > PREDECESSOR_COUNT_MAX {
+                reader.find_numbered_changes().await;
+            }
             (None, Vec::new())
         }
     };
     let HeadReader { position, heads, numbered_ids, .. } = reader;
+    let position = position.filter(|_| scope.selection.is_all());
     let (fetched, has_number) = (collect_changes(&heads), position.is_some());
     // A listing may predate the number of a tag, of `--change`, or of a sync at another site.
     if checkpoint.is_none() && included_number < known.number.number {
@@ -341,8 +380,7 @@ async fn fetch_heads(
     }
     // A change that has no head left precedes one that has.
     known.unnumbered.retain(|id| !has_number || checkpoint.is_some() || fetched.contains_key(id));
-    let numbering =
-        known.add_changes(&fetched, position.map(|position| LogEnd { position, numbered_ids }));
+    let numbering = state.add_changes(known, &heads, &numbered_ids, position)?;
     Ok(Target { heads, checkpoint, cursors, numbering, has_number, ..Target::default() })
 }
 
@@ -391,9 +429,12 @@ fn convert_tag(
         tag.is_partial && !selected.list_roots().all(|root| covered.contains(root));
     let is_whole_tree =
         tag.difference_count == 0 && directory.is_none() && scope.selection.is_all();
-    let number = tag.number.filter(|_| is_whole_tree);
+    let number = tag.number.filter(|_| is_whole_tree && !is_tag_partial);
     Ok(Target {
-        tag_scope: directory.map(select_directory),
+        tag_scope: match is_tag_partial {
+            true => Some(covered.add_keys(heads.keys().cloned())),
+            false => directory.map(select_directory),
+        },
         heads,
         pin: Some(Pin::Tag(name.into())),
         is_partial: reply.hidden_count > 0,

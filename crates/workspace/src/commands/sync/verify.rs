@@ -106,7 +106,7 @@ async fn verify_bases(
     commit_files(workspace, lost).map(|()| verdicts)
 }
 
-/// Gives a parent to each working file in `heads` that has none, such as after `init`.
+/// Gives a parent to each working file in `heads` that has none, unless it is known to be new.
 async fn identify_untracked_files(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -114,8 +114,10 @@ async fn identify_untracked_files(
 ) -> Result<()> {
     let has_history =
         |heads: &[Head]| heads.len() > 1 || heads.iter().any(|h| !h.parents.is_empty());
-    let mut files = Vec::new();
-    for (key, heads) in heads.iter().filter(|(_, heads)| has_history(heads)) {
+    let (mut files, synced) = (Vec::new(), workspace.state.get_synced_paths()?);
+    for (key, heads) in
+        heads.iter().filter(|(key, heads)| has_history(heads) && !synced.contains(key))
+    {
         let file = workspace.state.find_file(key, &heads[0].path)?;
         if file.base.is_none() && file.source.is_none() {
             files.push((key, FileState { shown_heads: heads.clone(), ..file }));

@@ -196,7 +196,12 @@ impl Disk {
     /// Removes what an interrupted `install_file` of `location` left in its directory.
     pub fn remove_staged_siblings(&self, location: &str) {
         let path = self.get_sibling_path(location);
-        let _ = (fs::remove_file(path.with_extension("staged")), fs::remove_file(path));
+        for path in [path.with_extension("staged"), path] {
+            if path.symlink_metadata().is_ok() {
+                self.write_log.record_abandonment(&path);
+                let _ = fs::remove_file(path);
+            }
+        }
     }
 
     /// Moves the synced file `staged` to `location`, where there must be the file `expected`, or
@@ -239,7 +244,8 @@ impl Disk {
             if crosses_volumes(&result) {
                 return directory.remove_file(name);
             }
-            result.and_then(|()| fs::remove_file(moved_path))
+            // The file has left the tree. After an error, the state would take it for deleted by the user.
+            result.inspect(|()| _ = fs::remove_file(moved_path))
         })
     }
 }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::{fs, io};
 
-use deltastore_client::Result;
+use deltastore_client::{Error, Result};
 
 use crate::names::create_temporary_name;
 use crate::paths::{join_path, split_path};
@@ -29,12 +29,24 @@ impl Disk {
                 continue;
             }
             match self.get_path(&destination).symlink_metadata() {
+                Ok(_) if self.has_exact_name(&destination)? => {
+                    return Err(Error::Workspace(format!(
+                        "it cannot get the spelling {destination:?}, which another entry has; move or \
+                         remove that"
+                    )));
+                }
                 Ok(_) => self.rename_in_two_steps(source, &destination)?,
                 Err(_) => self.move_entry(source, &destination)?,
             }
             existing.push(destination);
         }
         Ok(())
+    }
+
+    /// Returns whether an entry is spelled `location`, and not only found by that name.
+    fn has_exact_name(&self, location: &str) -> Result<bool> {
+        let (directory, name) = split_path(location);
+        Ok(self.list_directory(directory)?.iter().any(|entry| entry.name == name))
     }
 
     fn merge_directory(&self, source: &str, destination: &str) -> Result<()> {
@@ -78,6 +90,12 @@ impl Disk {
         };
         let source = get_intermediate_location(&destination);
         if self.get_path(&source).symlink_metadata().is_ok() {
+            if self.has_entry(&destination) {
+                return Err(Error::Workspace(format!(
+                    "an interrupted rename has left the files of path={destination:?} at {source:?}, and \
+                     another entry has that path; move that entry away, and run the command again"
+                )));
+            }
             self.move_entry(&source, &destination)?;
             self.sync_parent(&destination)?;
         }

@@ -1,8 +1,9 @@
 //! Which working files a command has written or removed. After a kill, that tells whether a file
 //! with neither its old nor its new content is an edit of the new version.
 //!
-//! The log is not synced. So after a restart of the machine, or where a restart cannot be detected,
-//! a record counts only if the working file still has the inode that was put there.
+//! The log is not synced. So after a restart of the machine, where a restart cannot be detected, or
+//! in a copy of the workspace, a record counts only if the working file still has the inode that was
+//! put there.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -38,7 +39,7 @@ enum Record {
     Failure {
         location: String,
     },
-    /// The following records were written in this boot of the machine.
+    /// The following records were written with this result of `WriteLog::get_origin_id`.
     Boot {
         id: Option<String>,
     },
@@ -66,13 +67,20 @@ impl WriteLog {
         self.root.join(STATE_DIRECTORY).join("writes")
     }
 
+    /// Returns a value that differs after a restart of the machine, and in a copy of the workspace.
+    fn get_origin_id(&self) -> Option<String> {
+        let inode = FileStat::from_path(&self.root.join(STATE_DIRECTORY)).ok()?.inode;
+        let volume_id = platform::get_volume_id(&self.root).ok()?;
+        Some(format!("{} {volume_id} {inode}", platform::get_boot_id()?))
+    }
+
     fn open_file(&self) -> io::Result<Arc<File>> {
         let mut guard = self.file.lock();
         if let Some(file) = &*guard {
             return Ok(file.clone());
         }
         let mut file = File::options().create(true).append(true).open(self.get_path())?;
-        file.write_all(&encode_record(&Record::Boot { id: platform::get_boot_id() }))?;
+        file.write_all(&encode_record(&Record::Boot { id: self.get_origin_id() }))?;
         Ok(guard.insert(file.into()).clone())
     }
 
@@ -135,19 +143,41 @@ impl WriteLog {
         self.append_record(Record::Completion { location: location.into() });
     }
 
+    /// Records that the staged file `source` is about to be removed, so that its absence does not count
+    /// as its rename.
+    pub fn record_abandonment(&self, source: &Path) {
+        let relative_source = self.get_relative_path(source);
+        for record in self.read_records() {
+            if let Record::Move { location, source: recorded_source, inode } = record
+                && recorded_source == relative_source
+                && has_inode(source, inode)
+            {
+                self.append_record(Record::Failure { location });
+            }
+        }
+    }
+
     pub fn clear_records(&self) {
         *self.file.lock() = None;
         let _ = fs::remove_file(self.get_path());
     }
 
-    pub fn list_written_locations(&self) -> HashSet<String> {
+    fn read_records(&self) -> Vec<Record> {
         let bytes = fs::read(self.get_path()).unwrap_or_default();
-        let (mut rest, mut locations, mut is_same_boot) = (&bytes[..], HashSet::new(), false);
+        let (mut rest, mut records) = (&bytes[..], Vec::new());
         while let Ok((record, tail)) = postcard::take_from_bytes(rest) {
             rest = tail;
+            records.push(record);
+        }
+        records
+    }
+
+    pub fn list_written_locations(&self) -> HashSet<String> {
+        let (mut locations, mut is_same_boot) = (HashSet::new(), false);
+        for record in self.read_records() {
             let (is_written, location) = match record {
                 Record::Boot { id } => {
-                    is_same_boot = id.is_some() && id == platform::get_boot_id();
+                    is_same_boot = id.is_some() && id == self.get_origin_id();
                     continue;
                 }
                 Record::Move { location, source, inode } => {
@@ -182,6 +212,18 @@ impl WriteLog {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+    use crate::WorkingCopy;
+
+    #[test]
+    fn a_staged_sibling_that_the_recovery_removes_is_no_rename() {
+        let (_directory, tree) = super::super::tests::create_tree();
+        let source = tree.get_path(&crate::names::create_temporary_name("wall"));
+        fs::write(&source, "new").unwrap();
+        let inode = FileStat::from_path(&source).unwrap().inode;
+        tree.write_log.record_move("wall", &source, inode, || io::Result::Ok(())).unwrap();
+        tree.recover_files(&["wall".into()]).unwrap();
+        assert!(!source.exists() && tree.read_write_log().is_empty());
+    }
 
     #[test]
     fn only_a_rename_that_happened_counts_even_if_an_editor_replaced_the_file() {

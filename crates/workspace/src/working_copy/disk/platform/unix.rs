@@ -45,19 +45,32 @@ pub fn probe_volume(temporary_path: &Path) -> io::Result<Capabilities> {
     let _ = fs::remove_file(temporary_path);
     let file = File::create_new(temporary_path)?;
     let write_bits = file.metadata()?.mode() & 0o222;
-    let keeps_mode = |mode: u32| {
-        file.set_permissions(Permissions::from_mode(mode)).is_ok()
-            && file.metadata().is_ok_and(|metadata| metadata.mode() & 0o100 == mode & 0o100)
+    let keeps_mode = |mode: Mode| {
+        let is_set = check_support(rustix::fs::fchmod(&file, mode))?;
+        io::Result::Ok(is_set && is_executable(&file.metadata()?) == mode.contains(Mode::XUSR))
     };
-    let has_executable_bit = keeps_mode(0o700) && keeps_mode(0o600);
+    let results = [Mode::RWXU, Mode::RUSR | Mode::WUSR].map(keeps_mode);
     drop(file);
     fs::remove_file(temporary_path)?;
-    let has_symbolic_links = match rustix::fs::symlink("target", temporary_path) {
-        Ok(()) => fs::remove_file(temporary_path).map(|()| true)?,
-        Err(Errno::PERM | Errno::NOTSUP | Errno::NOSYS | Errno::ACCESS) => false,
-        Err(error) => return Err(error.into()),
-    };
+    let [keeps_set_bit, keeps_cleared_bit] = results;
+    let has_executable_bit = keeps_set_bit? && keeps_cleared_bit?;
+    let has_symbolic_links = check_support(rustix::fs::symlink("target", temporary_path))?;
+    if has_symbolic_links {
+        fs::remove_file(temporary_path)?;
+    }
     Ok(Capabilities { has_executable_bit, has_symbolic_links, write_bits })
+}
+
+/// Returns whether the volume supports the call that gave `result`. Any other error is returned.
+fn check_support(result: rustix::io::Result<()>) -> io::Result<bool> {
+    match result {
+        Err(Errno::PERM | Errno::NOTSUP | Errno::NOSYS | Errno::ACCESS) => Ok(false),
+        result => Ok(result.map(|()| true)?),
+    }
+}
+
+pub fn count_hard_links(file: &File) -> io::Result<u64> {
+    Ok(file.metadata()?.nlink())
 }
 
 /// An open directory. Its operations never follow a symbolic link, even one that appears

@@ -3,13 +3,14 @@
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::windows::fs::OpenOptionsExt;
+use std::os::windows::io::AsRawHandle;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use windows_sys::Win32::Foundation::{ERROR_ACCESS_DENIED, ERROR_SHARING_VIOLATION};
 use windows_sys::Win32::Storage::FileSystem::{
     FILE_FLAG_BACKUP_SEMANTICS, FILE_FLAG_OPEN_REPARSE_POINT, FILE_SHARE_DELETE, FILE_SHARE_READ,
-    FILE_SHARE_WRITE,
+    FILE_SHARE_WRITE, GetFileInformationByHandle,
 };
 
 use super::Capabilities;
@@ -40,6 +41,17 @@ pub fn get_volume_id(_directory: &Path) -> io::Result<u64> {
 /// Windows has no executable bit, and creating a symbolic link needs a privilege.
 pub fn probe_volume(_temporary_path: &Path) -> io::Result<Capabilities> {
     Ok(Capabilities::default())
+}
+
+pub fn count_hard_links(file: &File) -> io::Result<u64> {
+    // SAFETY: the handle is open, and `information` consists of integers, for which zero is valid.
+    unsafe {
+        let mut information = std::mem::zeroed();
+        match GetFileInformationByHandle(file.as_raw_handle(), &mut information) {
+            0 => Err(io::Error::last_os_error()),
+            _ => Ok(information.nNumberOfLinks.into()),
+        }
+    }
 }
 
 /// Returns whether a handle of `path` has access that `share_mode` does not permit.
