@@ -54,6 +54,7 @@ impl Settings {
             segment_bytes: self.segment_bytes,
             inline_bytes_max: self.inline_bytes_max,
             reserved_free_bytes: self.get_reserved_free_bytes(),
+            stores_damage_marks: true,
             ..ContentOptions::default()
         }
     }

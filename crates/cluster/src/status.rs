@@ -73,19 +73,24 @@ impl StatusReporter {
             unready_count == 0 && !is_abandoned && view.get_site().state != SiteState::Lost;
         // A disk is reported as failed only together with the audit that follows.
         let disks = self.store.list_statuses();
+        // Damage is read before the audit that its dismissal requests.
+        let (set, missing) = (self.store.get_set(), &self.missing);
+        let statistics: ContentStatistics =
+            set.disks.iter().map(|disk| disk.store.get_statistics()).sum();
+        // A joining site may hold the only copy of a version. The audit follows once it is active.
+        let awaits_site = view.layout.sites.iter().any(|site| site.state == SiteState::Joining);
         // The checks are read before the queues that they fill.
+        let was_audit_pending = self.audit.is_pending();
         // One site alone cannot confirm a purge.
         let awaits_purges = !self.purged.is_settled() && view.get_active_sites().count() > 1;
-        let check_count = u64::from(self.audit.is_pending())
+        let check_count = u64::from(awaits_site)
             + u64::from(self.follower.is_behind(&view))
             + u64::from(awaits_purges)
             + u64::from(is_abandoned);
         let erased_count = self.eraser.get_erased_count() as u64;
         let purged_count = self.purged.get_durable_count() as u64;
-        let (set, missing) = (self.store.get_set(), &self.missing);
-        let statistics: ContentStatistics =
-            set.disks.iter().map(|disk| disk.store.get_statistics()).sum();
         let missing_count = missing.get_length() as u64;
+        let damaged_count = statistics.damaged_count + self.damage.count_needed_dismissed();
         let scrub_times_us =
             set.disks.iter().map(|disk| disk.last_scrub_time_us.load(Ordering::Relaxed));
         let last_scrub_time_us = scrub_times_us.min().unwrap_or(0);
@@ -110,14 +115,16 @@ impl StatusReporter {
             wan_bytes_sent: self.rpc.get_wan_bytes_sent(),
             pending_replication: check_count
                 + unready_count
-                + missing_count.max(statistics.damaged_count)
+                + missing_count.max(damaged_count)
                 + self.replicator.get_missing_record_count()
                 + self.damage.get_requeue_count()
+                // A content that has left the queue since then has caused another audit.
+                + u64::from(was_audit_pending || self.audit.is_pending())
                 + self.coordinator.get_background_count()
                 + (purged_count - erased_count)
                 + self.handoff.get_pending_count(&view),
             epoch: view.get_epoch(),
-            damaged_count: statistics.damaged_count,
+            damaged_count,
             damage_detection_count: self.damage.get_detected_count(),
             missing_count,
             fetched_count: missing.get_fetched_count(),
@@ -164,6 +171,13 @@ impl StatusReporter {
             let call = self.rpc.call_peer(&view, &peer, GetStatus);
             calls.push(async move { (peer.name.clone(), call.await.map_err(Error::from)) });
         }
-        join_all(calls).await
+        let mut replies = join_all(calls).await;
+        // A node with an older layout has not begun the work that the latest one causes.
+        let statuses = Vec::from_iter(replies.iter_mut().flat_map(|(_, reply)| reply));
+        let epoch = statuses.iter().map(|status| status.epoch).fold(view.get_epoch(), u64::max);
+        for status in statuses {
+            status.pending_replication += u64::from(status.epoch < epoch);
+        }
+        replies
     }
 }

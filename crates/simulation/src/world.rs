@@ -140,7 +140,7 @@ pub struct World {
     machines: Mutex<BTreeMap<Name, Arc<Machine>>>,
     /// Every layout that a node has adopted, by epoch.
     layouts: Mutex<BTreeMap<u64, Arc<Layout>>>,
-    settings: Settings,
+    settings: Mutex<Settings>,
 }
 
 fn draw_settings() -> Settings {
@@ -170,7 +170,7 @@ impl World {
             inspection_probability: draw_item(&[0.05, 0.05, 0.2, 1.0]),
             machines: Mutex::default(),
             layouts: Mutex::default(),
-            settings: draw_settings(),
+            settings: draw_settings().into(),
         };
         world.links.lock().wan_delay_ms = draw_item(&[2, 15, 40]);
         let create_site = |(index, &node_count)| {
@@ -180,7 +180,7 @@ impl World {
         };
         let layout = Layout::new(node_counts.iter().enumerate().map(create_site).collect());
         let layout = layout.expect("the initial layout is valid");
-        tracing::info!(?node_counts, settings = ?world.settings);
+        tracing::info!(?node_counts, settings = ?world.settings.lock());
         world.machines.lock().values().for_each(|machine| machine.install_node(&layout));
         world.record_layout(Arc::new(layout));
         Arc::new(world)
@@ -202,6 +202,11 @@ impl World {
         });
         machines.insert(machine.name.clone(), machine.clone());
         machine
+    }
+
+    /// Changes the settings of the nodes that start from now on.
+    pub fn update_settings(&self, update: impl FnOnce(&mut Settings)) {
+        update(&mut self.settings.lock());
     }
 
     /// Sets the least delay of a message between two sites.
@@ -286,7 +291,7 @@ impl World {
         let name = machine.name.clone();
         let process = Process::new(&name, machine.disk.clone(), machine.clock_offset_us.clone());
         let host = Arc::new(SimulatedHost(process.clone()));
-        let (world, settings) = (Arc::downgrade(self), self.settings.clone());
+        let (world, settings) = (Arc::downgrade(self), self.settings.lock().clone());
         let network =
             Arc::new(SimulatedNetwork { world, name: name.clone(), process: process.clone() });
         let (file, writer) = (machine.layout_file.clone(), process.clone());

@@ -8,6 +8,7 @@ mod cached_base;
 mod chain;
 mod compaction;
 mod damage;
+mod damage_marks;
 mod drop_registry;
 mod export;
 mod head;
@@ -46,6 +47,7 @@ use self::cache::Caches;
 pub use self::cache::{CacheItem, CacheKey, ContentCache};
 use self::compaction::Compaction;
 use self::damage::DamageSet;
+use self::damage_marks::StoredMarks;
 use self::drop_registry::DropRegistry;
 pub use self::drop_registry::DropTicket;
 pub use self::incoming::IncomingEncoding;
@@ -61,8 +63,8 @@ pub use self::slots::SlotSummary;
 pub(crate) use self::spool::Attachment;
 use self::storage::{FILE_PREFIX, Storage};
 pub use self::types::*;
-use crate::Result;
 use crate::replay::flush_index;
+use crate::{Result, StoreError};
 
 /// Synchronous and thread-safe. A write is durable after the next `sync`.
 pub struct ContentStore {
@@ -72,6 +74,7 @@ pub struct ContentStore {
     caches: Caches,
     read_ahead: Arc<BlockPool>,
     damage: DamageSet,
+    damage_marks: StoredMarks,
     drops: Arc<DropRegistry>,
     /// Also serializes `maintain` and `recover`.
     compaction: Mutex<Compaction>,
@@ -93,19 +96,25 @@ impl ContentStore {
         index_prefix: &str,
         options: ContentOptions,
     ) -> Result<Self> {
-        Ok(Self {
+        let store = Self {
             storage: Storage::open(disk.clone(), index_disk, index_prefix, &options)?,
             caches: Caches::new(&options.cache),
             read_ahead: Arc::default(),
             disk,
             options,
             damage: DamageSet::default(),
+            damage_marks: StoredMarks::default(),
             drops: Arc::default(),
             compaction: Mutex::default(),
             recompression: Mutex::default(),
             rewritten_bytes: AtomicU64::new(0),
             rebuilt_bytes: AtomicU64::new(0),
-        })
+        };
+        match store.load_damage_marks() {
+            Err(StoreError::NeedsRecovery(_)) => store.recover()?,
+            result => result?,
+        }
+        Ok(store)
     }
 
     /// Returns the node's cache, of which this store uses a scope.
@@ -132,8 +141,7 @@ impl ContentStore {
         *compaction = Compaction::default();
         let result = self.storage.recover();
         self.caches.clear();
-        self.damage.clear();
-        result
+        result.and_then(|()| self.load_damage_marks())
     }
 
     /// Stores a small value, ordered with the contents in the log.
@@ -146,7 +154,8 @@ impl ContentStore {
         Ok(self.storage.get_metadata(name)?.map(|metadata| metadata.value))
     }
 
-    /// Looks a content up in the index. Returns `None` if it is absent or known to be damaged.
+    /// Looks a content up in the index. Returns `None` if it is absent, or if a link of its chain is
+    /// known to be damaged or lost.
     ///
     /// `depth` is the content's rank. A repair or a recompression may have left its chain shorter.
     pub fn get_info(&self, key: StorageKey, hash: ContentHash) -> Result<Option<ContentInfo>> {
@@ -154,8 +163,19 @@ impl ContentStore {
         let entry = self.storage.get_entry(id)?.filter(|entry| entry.get_content().hash == hash);
         let Some(entry) = entry.filter(|_| !self.damage.contains(id)) else { return Ok(None) };
         let Some(base_id) = entry.get_base_id() else { return Ok(Some(entry.get_info(None, 0))) };
-        let base = self.storage.get_entry(base_id)?.filter(|_| !self.damage.contains(base_id));
+        let may_lack_link = self.damage.contains_key(key) || self.get_loss_count() > 0;
+        if may_lack_link && self.find_damaged_base(key, hash)?.is_some() {
+            return Ok(None);
+        }
+        let base = self.storage.get_entry(base_id)?;
         Ok(base.map(|base| entry.get_info(Some(base.get_content().hash), entry.header.rank)))
+    }
+
+    /// Returns whether a rebuild of a content is worth trying: it is stored, and has not failed. It
+    /// may need none of the damaged bytes of its bases.
+    pub fn may_rebuild(&self, key: StorageKey, hash: ContentHash) -> Result<bool> {
+        let id = ContentId::new(key, hash);
+        Ok(!self.damage.contains(id) && self.storage.get_entry(id)?.is_some())
     }
 
     /// Returns whether the index names a content, which may be damaged or lost.
@@ -227,6 +247,11 @@ impl ContentStore {
     /// `recover`. Its bytes stay, it still counts as absent, and `insert` still repairs it.
     pub fn dismiss_damage(&self, key: StorageKey, hash: ContentHash) {
         self.damage.dismiss_content(ContentId::new(key, hash));
+    }
+
+    /// Returns the storage key of each content that was passed to `dismiss_damage`.
+    pub fn list_dismissed_keys(&self) -> Vec<StorageKey> {
+        self.damage.list_dismissed_keys()
     }
 
     pub fn is_damage_dismissed(&self, key: StorageKey, hash: ContentHash) -> bool {

@@ -104,7 +104,8 @@ impl Request for ReadChunk {
         let read_stored = move |reader: &ContentReader| {
             reader.store.access_content(name.get_id(), |store| {
                 let (base, links) = self.open_stored_links(store)?;
-                Ok((base, links.map(|links| read_chunk(links, index)).transpose()?))
+                let read = || links.map(|links| read_chunk(links, index)).transpose();
+                Ok((base, store.read_and_diagnose(name.key, name.content.hash, read)?))
             })
         };
         let is_short = reader.executor.is_short_content(name.content.size);

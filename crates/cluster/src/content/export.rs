@@ -184,7 +184,8 @@ impl Exporter {
 
     fn export_item(&self, item: &ExportItem) -> Outcome<Transfer> {
         let (key, hash) = item.name.get_id();
-        if !self.holder.has_content((key, hash)) {
+        let may_rebuild = |store: &ContentStore| store.may_rebuild(key, hash);
+        if !self.store.access_content((key, hash), may_rebuild).unwrap_or(false) {
             return Err(Failure::Absent);
         }
         if !item.accepts_snapshot

@@ -13,5 +13,6 @@ mod watchdog;
 pub(crate) use disk::ContentDisk;
 pub use label::is_disk_label;
 pub(crate) use registry::ContentDisks;
+pub(crate) use set::DiskSet;
 pub use supervisor::ContentDirectory;
 pub(crate) use supervisor::DiskSupervisor;

@@ -132,7 +132,7 @@ define_components! {
         handoff: Handoff = [executor, rpc, store, foreign_slots, terms, holder, fetcher, follower];
         inventory: Inventory = [executor, rpc, store, missing, holder],
             settings.inventory_page_length;
-        damage: DamageRepair = [store, missing, audit, terms, follower];
+        damage: DamageRepair = [executor, store, missing, audit, terms, follower];
 
         // Saves, and the operations of operators.
         participant: SaveParticipant = [executor, rpc, store, replicator, holder, payloads,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use deltastore_store::ContentStore;
 use derive_new::new;
 use tokio::time::{Instant, sleep};
 
@@ -12,8 +13,8 @@ use super::follower::Follower;
 use super::missing::MissingContents;
 use crate::audit::Audit;
 use crate::content::{ContentId, ContentName};
-use crate::disks::ContentDisks;
-use crate::executor::Gauge;
+use crate::disks::{ContentDisks, DiskSet};
+use crate::executor::{Executor, Gauge};
 use crate::rpc::Outcome;
 use crate::terms::Terms;
 use crate::worker::{Worker, WorkerState};
@@ -28,6 +29,7 @@ const DAMAGE_BATCH_LENGTH: usize = 1024;
 /// Moves contents into and out of `MissingContents` after damage.
 #[derive(new)]
 pub(crate) struct DamageRepair {
+    executor: Arc<Executor>,
     store: Arc<ContentDisks>,
     missing: Arc<MissingContents>,
     audit: Arc<Audit>,
@@ -47,6 +49,45 @@ impl DamageRepair {
 
     pub fn get_requeue_count(&self) -> u64 {
         self.requeue_count.get_sum()
+    }
+
+    /// Returns the number of dismissed damaged contents that a version needs, or may need.
+    pub fn count_needed_dismissed(&self) -> u64 {
+        let is_undecided = self.get_requeue_count() > 0 || self.audit.is_pending();
+        let set = self.store.get_set();
+        let keys = set.disks.iter().flat_map(|disk| disk.store.list_dismissed_keys());
+        keys.filter(|&key| is_undecided || self.missing.contains_key(key)).count() as u64
+    }
+
+    /// Rebuilds some contents that were damaged before a restart, and may be intact.
+    async fn confirm_damage(&self) {
+        for disk in &self.store.get_set().disks {
+            let start_time = Instant::now();
+            for (key, content) in disk.store.list_unconfirmed_damage(DAMAGE_BATCH_LENGTH) {
+                let confirm = move |store: &ContentStore| store.confirm_damage(key, content.hash);
+                // After a failure, the content still counts as damaged.
+                let _ = disk.store.run_job(false, confirm).await;
+                if start_time.elapsed() > DAMAGE_POLL_INTERVAL {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Queues the dependants of a damaged content that is intact on another disk. They still rely
+    /// on the damaged copy, and the catalog does not name those of failed saves.
+    async fn queue_dependants(&self, (key, hash): ContentId) -> Outcome<()> {
+        let list = move |set: &DiskSet| {
+            let is_intact = |hash| set.disks.iter().any(|disk| disk.has_content(key, hash));
+            let mut contents = if is_intact(hash) { set.list_contents(key)? } else { Vec::new() };
+            contents.retain(|info| !is_intact(info.content.hash));
+            Outcome::Ok(contents)
+        };
+        for info in self.executor.run_job(&self.store.get_set(), false, list).await? {
+            let name = ContentName { key, content: info.content, parent: None };
+            self.missing.add_content(name, None);
+        }
+        Ok(())
     }
 
     /// The content of a failed save may have no other copy, and would be pending forever. The
@@ -80,6 +121,7 @@ impl Worker for DamageWorker {
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
+        self.damage.confirm_damage().await;
         let earlier_times = std::mem::take(&mut self.queue_times);
         for (key, content) in self.damage.store.get_set().list_damaged(DAMAGE_BATCH_LENGTH) {
             let name = ContentName { key, content, parent: None };
@@ -90,6 +132,7 @@ impl Worker for DamageWorker {
                 self.queue_times.insert(name.get_id(), time);
                 self.damage.missing.add_content(name, None);
             } else {
+                self.damage.queue_dependants(name.get_id()).await?;
                 self.damage.dismiss_damage(name.get_id());
             }
         }

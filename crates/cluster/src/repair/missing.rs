@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use deltastore_model::{StorageKey, VersionId};
+use deltastore_model::{ContentHash, StorageKey, VersionId};
 use deltastore_store::DamagedBase;
 use derive_new::new;
 use parking_lot::Mutex;
@@ -128,6 +128,11 @@ impl MissingContents {
         let items = queue.shards.values().flat_map(|shard| shard.items.values());
         let failing = items.filter(|item| item.failure_count >= failure_count);
         failing.map(|item| item.name.get_id()).collect()
+    }
+
+    pub(super) fn contains_key(&self, key: StorageKey) -> bool {
+        let ids = (key, ContentHash([0; _]))..=(key, ContentHash([u8::MAX; _]));
+        self.queue.lock().ids.range(ids).next().is_some()
     }
 
     pub fn get_fetched_count(&self) -> u64 {
@@ -368,7 +373,7 @@ impl Worker for RepairWorker {
 
 #[cfg(test)]
 mod tests {
-    use deltastore_model::{Content, ContentHash, StorageKey};
+    use deltastore_model::Content;
 
     use super::*;
 

@@ -123,8 +123,8 @@ struct ScrubWorker {
     scrubber: Arc<Scrubber>,
     interval: Duration,
     progress: ScrubProgress,
-    /// The latest position at which no damage awaited repair. A restart forgets which contents are
-    /// damaged, so it continues from here.
+    /// The latest position at which no damage awaited repair. The store remembers a bounded number
+    /// of damaged contents, so a restart continues from here.
     checkpoint: ScrubProgress,
     store_time: Instant,
     /// The pause that is due before the next step.
@@ -138,7 +138,7 @@ impl ScrubWorker {
         let outcome = scrubber.check_items(self.progress).await;
         match &outcome {
             Ok(_) => self.failure_count = 0,
-            // A recovery forgets the damaged contents too.
+            // A recovery counts as a restart.
             Err(_) if scrubber.disk.store.needs_recovery() => self.progress = self.checkpoint,
             Err(_) if scrubber.catalog.needs_recovery() => {}
             Err(failure) if self.failure_count == FAILURE_COUNT_MAX => {

@@ -7,6 +7,7 @@ mod dead_node;
 mod deadlines;
 mod depot_log;
 mod disks;
+mod found_damage;
 mod membership;
 mod purges;
 mod quorums;

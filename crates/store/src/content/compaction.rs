@@ -43,6 +43,7 @@ impl ContentStore {
             self.storage.has_new_garbage.store(true, Ordering::SeqCst);
         }
         let has_index_work = index.maintain(&self.storage.log)?;
+        self.update_damage_marks()?;
         Ok(result? | has_index_work | self.storage.log.shard_attachments()?)
     }
 

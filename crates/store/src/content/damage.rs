@@ -5,7 +5,7 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use deltastore_delta::ReadAt;
-use deltastore_model::{Content, StorageKey};
+use deltastore_model::{Content, ContentHash, StorageKey};
 use parking_lot::RwLock;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -20,10 +20,17 @@ const DAMAGE_COUNT_MAX: usize = 100_000;
 struct Damage {
     content: Content,
     rank: u8,
-    /// The content whose repair also repairs this one: itself or a link of its chain.
-    cause: ContentId,
+    /// The content whose repair also repairs this one: itself or a link of its chain. `None` for
+    /// damage from before a restart, until a rebuild confirms it.
+    cause: Option<ContentId>,
     /// Whether it is left out of lists and counts; see `ContentStore::dismiss_damage`.
     is_dismissed: bool,
+}
+
+impl Damage {
+    fn new(entry: &Entry, cause: Option<ContentId>) -> Self {
+        Self { content: entry.get_content(), rank: entry.header.rank, cause, is_dismissed: false }
+    }
 }
 
 #[derive(Default)]
@@ -36,7 +43,23 @@ impl DamageSet {
 
     /// Returns whether the record or attachment of `id` itself is known to be damaged.
     pub fn contains_cause(&self, id: ContentId) -> bool {
-        self.0.read().get(&id).is_some_and(|damage| damage.cause == id)
+        self.0.read().get(&id).is_some_and(|damage| damage.cause == Some(id))
+    }
+
+    pub fn contains_key(&self, key: StorageKey) -> bool {
+        self.0.read().range(get_key_range(key)).next().is_some()
+    }
+
+    pub fn list_unconfirmed(&self, limit: usize) -> Vec<(StorageKey, Content)> {
+        let damages = self.0.read();
+        let unconfirmed = damages.iter().filter(|(_, damage)| damage.cause.is_none());
+        unconfirmed.take(limit).map(|(id, damage)| (id.key, damage.content)).collect()
+    }
+
+    /// Returns the storage key of each dismissed content.
+    pub fn list_dismissed_keys(&self) -> Vec<StorageKey> {
+        let damages = self.0.read();
+        damages.iter().filter(|(_, damage)| damage.is_dismissed).map(|(id, _)| id.key).collect()
     }
 
     pub fn list_ids(&self) -> Vec<ContentId> {
@@ -59,29 +82,24 @@ impl DamageSet {
         let damages = self.0.read();
         let mut sorted: Vec<_> =
             damages.iter().filter(|(_, damage)| !damage.is_dismissed).collect();
-        sorted.sort_by_key(|(id, damage)| (damage.cause != **id, damage.rank));
+        sorted.sort_by_key(|(id, damage)| (damage.cause != Some(**id), damage.rank));
         sorted.iter().take(limit).map(|(id, damage)| (id.key, damage.content)).collect()
     }
 
     fn insert(&self, entry: &Entry, cause: ContentId) {
         let mut damages = self.0.write();
-        if damages.len() < DAMAGE_COUNT_MAX {
-            let is_dismissed = damages.get(&entry.id).is_some_and(|damage| damage.is_dismissed);
-            let damage = Damage {
-                content: entry.get_content(),
-                rank: entry.header.rank,
-                cause,
-                is_dismissed,
-            };
-            damages.insert(entry.id, damage);
+        let previous = damages.get(&entry.id);
+        if previous.is_some() || damages.len() < DAMAGE_COUNT_MAX {
+            let is_dismissed = previous.is_some_and(|damage| damage.is_dismissed);
+            damages.insert(entry.id, Damage { is_dismissed, ..Damage::new(entry, Some(cause)) });
         }
     }
 
     /// Removes `id`, and the contents that were damaged because of it.
     pub fn remove_repaired(&self, id: ContentId) {
-        if self.0.read().range(get_key_range(id.key)).next().is_some() {
+        if self.contains_key(id.key) {
             let is_repaired =
-                |other: &ContentId, damage: &mut Damage| *other == id || damage.cause == id;
+                |other: &ContentId, damage: &mut Damage| *other == id || damage.cause == Some(id);
             self.0.write().extract_if(get_key_range(id.key), is_repaired).for_each(drop);
         }
     }
@@ -90,8 +108,9 @@ impl DamageSet {
         self.0.write().extract_if(get_key_range(key), |_, _| true).for_each(drop);
     }
 
-    pub fn clear(&self) {
-        self.0.write().clear();
+    pub fn replace_with_unconfirmed(&self, entries: &[Entry]) {
+        let damages = entries.iter().map(|entry| (entry.id, Damage::new(entry, None)));
+        *self.0.write() = damages.collect();
     }
 }
 
@@ -167,7 +186,7 @@ impl ContentStore {
     pub(super) fn record_damage(&self, entries: &[Entry], epoch: u64) -> Result<bool> {
         let link_indexes = self.find_damaged_links(entries)?;
         // The lock keeps a repair from running between the comparison and the marks.
-        let _writer = self.storage.lock_writer()?;
+        let writer = self.storage.lock_writer()?;
         if self.storage.get_epoch() != epoch {
             return Ok(false);
         }
@@ -185,9 +204,31 @@ impl ContentStore {
         };
         let first_damaged = link_indexes.first().map(|index| entries[*index].id);
         self.damage.insert(target, first_damaged.or(missing_base).unwrap_or(target.id));
+        let mut ids = vec![target.id];
         for entry in link_indexes.iter().map(|index| &entries[*index]) {
             self.damage.insert(entry, entry.id);
+            ids.push(entry.id);
+        }
+        drop(writer);
+        ids.retain(|&id| self.damage.contains(id));
+        if let Err(error) = self.store_damage_marks(&ids) {
+            tracing::warn!(%error, "a damage mark was not stored; maintenance retries that");
         }
         Ok(true)
+    }
+
+    /// Runs `read`, which reads stored links of a content outside `use_chain`, and records the damage
+    /// that it meets.
+    pub fn read_and_diagnose<T>(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+        read: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let result = read();
+        if result.as_ref().is_err_and(is_damage) {
+            self.use_chain(key, hash, |chain| self.check_links(chain))?;
+        }
+        result
     }
 }

@@ -73,7 +73,7 @@ impl ContentStore {
     }
 
     /// Returns the stored encoding if it is intact, has `base` and is of `kinds`. Without `is_checked`,
-    /// only one that is known to be damaged is verified. Reads no other link of the chain.
+    /// only known damage counts. Reads no other link of the chain.
     pub fn export_stored_form(
         &self,
         key: StorageKey,
@@ -84,10 +84,12 @@ impl ContentStore {
     ) -> Result<Option<Encoded>> {
         let base_id = base.map(|base| ContentId::new(key, base));
         let entry = self.storage.get_entry(ContentId::new(key, hash))?;
-        let entry = entry.filter(|entry| entry.get_base_id() == base_id);
-        let info = self.get_info(key, hash)?.filter(|info| info.base == base);
+        let entry = entry.filter(|entry| {
+            (entry.get_content().hash, entry.get_base_id()) == (hash, base_id)
+                && !self.damage.contains(entry.id)
+        });
         let open = |entry| {
-            let blob = match is_checked || self.damage.contains(ContentId::new(key, hash)) {
+            let blob = match is_checked {
                 true => self.read_checked_encoding(&entry)?,
                 false => self.storage.open_body(&entry)?,
             };
@@ -95,7 +97,7 @@ impl ContentStore {
                 kinds == DeltaKinds::PlainOrToken || kinds.includes(&open_encoding(&blob)?);
             Ok(is_usable.then_some(Encoded { base, blob }))
         };
-        match info.and(entry).map_or(Ok(None), open) {
+        match entry.map_or(Ok(None), open) {
             Err(error) if is_damage(&error) => Ok(None),
             result => result,
         }

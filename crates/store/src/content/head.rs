@@ -231,7 +231,7 @@ impl ContentStore {
         self.caches.items.get_or_compute(cache_key, || self.use_chain(key, hash, load)).map(drop)
     }
 
-    fn check_links(&self, chain: &StoredChain) -> Result<()> {
+    pub(super) fn check_links(&self, chain: &StoredChain) -> Result<()> {
         chain.entries.iter().try_for_each(|entry| self.check_encoding(entry, false).map(drop))
     }
 

@@ -64,7 +64,8 @@ impl ContentStore {
         Ok(self.storage.get_entry(ContentId::new(key, hash))?.and_then(|entry| entry.get_base_id()))
     }
 
-    /// Returns whether the index value `previous` is a stored form of `target` that rebuilds.
+    /// Returns whether the index value `previous` is a stored form of `target` that rebuilds, from
+    /// links without known damage.
     pub(super) fn is_intact(&self, target: &Target, previous: IndexValue) -> Result<bool> {
         let Some(entry) = previous.into_entry(target.id) else { return Ok(false) };
         let (stored_hash, hash) = (entry.get_content().hash, target.content.hash);
@@ -73,7 +74,7 @@ impl ContentStore {
             return Err(StoreError::InvalidInput(message));
         }
         match self.verify_stored(target.id.key, hash) {
-            Ok(_) => Ok(true),
+            Ok(_) => Ok(self.get_info(target.id.key, hash)?.is_some()),
             Err(StoreError::Corrupt(_) | StoreError::NotFound) => Ok(false),
             Err(error) => Err(error),
         }

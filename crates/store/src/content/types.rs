@@ -23,6 +23,8 @@ pub struct ContentOptions {
     pub inline_bytes_max: usize,
     /// An encoding over `inline_bytes_max` is refused if it would leave less free space.
     pub reserved_free_bytes: u64,
+    /// Whether found damage outlasts `open` and `recover`. The caller then runs `confirm_damage`.
+    pub stores_damage_marks: bool,
     /// A content up to this size is encoded again when it comes from a client or takes a base other
     /// than its parent. For a larger one the existing deltas are refined or composed, which reads
     /// only the ranges that changed.
@@ -45,6 +47,7 @@ impl Default for ContentOptions {
             padding_bytes_max: crate::log::PADDING_BYTES_MAX,
             inline_bytes_max: 4 << 20,
             reserved_free_bytes: 64 << 20,
+            stores_damage_marks: false,
             reencode_size_max: 16 << 20,
             makes_token_deltas: true,
             compression_level: EncodeOptions::default().compression_level,

@@ -146,7 +146,7 @@ impl Log {
         self.remove_if_present(&self.get_sharded_name(id))
     }
 
-    fn remove_if_present(&self, name: &str) -> Result<()> {
+    pub(crate) fn remove_if_present(&self, name: &str) -> Result<()> {
         match self.disk.remove_file(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),

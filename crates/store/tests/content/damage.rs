@@ -289,3 +289,46 @@ fn reads_start_from_a_shared_link_and_report_damage_below_it_when_it_is_not_cach
     assert!(matches!(store.read_content(KEY, &versions[99]), Err(StoreError::Corrupt(_))));
     assert!(store.get_statistics().damaged_count > 0);
 }
+
+fn confirm_all_damage(store: &Fixture) {
+    for (key, content) in store.list_unconfirmed_damage(99) {
+        store.confirm_damage(key, content.hash).unwrap();
+    }
+    assert_eq!(store.list_unconfirmed_damage(99), []);
+}
+
+#[test]
+fn found_damage_is_durable_until_its_repair_is() {
+    for size in SIZES {
+        let options = ContentOptions { stores_damage_marks: true, ..create_options() };
+        let (mut store, versions) = create_full_chain(size, options);
+        store.write_checkpoint().unwrap();
+        store.flip_stored_byte(&versions[0][..16]);
+        store.disk.set_capacity(Some(store.disk.get_used_bytes()));
+        assert!(store.read_content(KEY, &versions[9]).is_err());
+        store.crash_and_reopen();
+        assert_eq!(list_damaged_indexes(&store, &versions), [0, 9]);
+        store.disk.set_capacity(None);
+        store.recover().unwrap();
+        confirm_all_damage(&store);
+        assert_eq!(list_damaged_indexes(&store, &versions), [0, 9]);
+
+        store.insert_raw(None, &versions[0]);
+        store.sync().unwrap();
+        store.crash_and_reopen();
+        confirm_all_damage(&store);
+        store.run_maintenance();
+        assert_eq!((store.list_damaged(9).len(), store.list_files(".damaged").len()), (0, 0));
+    }
+}
+
+#[test]
+fn every_descendant_of_a_damaged_link_counts_as_absent() {
+    let (store, versions) = create_full_chain(20_000, create_options());
+    store.flip_stored_byte(find_edit(&versions, 3));
+    assert!(store.read_content(KEY, &versions[3]).is_err());
+    let is_present = |bytes: &&Vec<u8>| store.get_info(KEY, compute_hash(bytes)).unwrap().is_some();
+    assert_eq!(versions.iter().filter(is_present).count(), 3);
+    let delta = store.export(KEY, compute_hash(&versions[9]), &[compute_hash(&versions[8])]);
+    assert_eq!(decode_content(&delta.unwrap().blob, Some(&versions[8])), versions[9]);
+}

@@ -152,7 +152,8 @@ impl Fixture {
 }
 
 pub fn is_index_file(name: &str) -> bool {
-    ![".log", ".large", ".part", ".synced"].iter().any(|extension| name.ends_with(extension))
+    let extensions = [".log", ".large", ".part", ".synced", ".damaged"];
+    !extensions.iter().any(|extension| name.ends_with(extension))
 }
 
 pub fn compute_hash(bytes: &[u8]) -> ContentHash {
