@@ -1,4 +1,8 @@
 //! Chooses the changes of the next log entry: each after its dependencies, otherwise by time.
+//!
+//! Named predecessors can form cycles. Tarjan's search finds the strongly connected components and
+//! reads each change once. Within a component only ancestors bind the order: they are part of the
+//! change id, and so form no cycle.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
@@ -31,9 +35,14 @@ pub struct NumberingPlan {
     pub has_more: bool,
 }
 
+/// The number of versions that a release counts as in the limit of a plan. A round has room for few
+/// releases, and the next plan reads the remaining changes again.
+const RELEASE_WEIGHT: usize = 16;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Visit {
-    OnStack,
+    /// The component is incomplete. The value is the change's `Frame::low_index`.
+    Open(usize),
     Planned,
     /// The change follows one of `missing_dependencies`.
     Blocked,
@@ -44,11 +53,15 @@ struct Frame {
     address: u64,
     id: ChangeId,
     time_us: i64,
-    /// Whether the frame below names this change only as a predecessor.
-    is_predecessor: bool,
+    /// The number of changes that were visited earlier.
+    index: usize,
+    /// The lowest `index` of an open change that this one is known to reach.
+    low_index: usize,
     is_blocked: bool,
-    /// The addresses of the unnumbered dependencies left to visit, each with its `is_predecessor`.
-    dependencies: BTreeMap<u64, bool>,
+    /// The addresses of the unnumbered dependencies left to visit.
+    dependencies: BTreeSet<u64>,
+    /// The addresses of the unnumbered parents and copy sources.
+    ancestors: BTreeSet<u64>,
 }
 
 struct Planner<'a> {
@@ -73,21 +86,26 @@ fn list_dependencies(record: &ChangeRecord) -> impl Iterator<Item = (VersionId, 
 
 impl Planner<'_> {
     /// Returns `None` for a change that is already proposed.
-    fn open_frame(&mut self, address: u64, is_predecessor: bool) -> Result<Option<Frame>> {
+    fn open_frame(&mut self, address: u64) -> Result<Option<Frame>> {
         let record = self.catalog.tables.visit_version(address, |version| {
             let is_proposed = self.query.proposed_ids.contains(&version.header.id);
             (!is_proposed).then(|| self.catalog.read_change(&version)).transpose()
         })?;
-        self.visits.insert(address, if record.is_some() { Visit::OnStack } else { Visit::Planned });
+        let index = self.visits.len();
+        let visit = if record.is_some() { Visit::Open(index) } else { Visit::Planned };
+        self.visits.insert(address, visit);
         let Some(record) = record else { return Ok(None) };
-        self.version_count += record.change.get_entries().len();
+        self.version_count += record.change.get_entries().len()
+            + RELEASE_WEIGHT * record.change.get_directives().releases.len();
         let mut frame = Frame {
             address,
             id: record.change.get_id(),
             time_us: record.get_log_time_us(),
-            is_predecessor,
+            index,
+            low_index: index,
             is_blocked: false,
-            dependencies: BTreeMap::new(),
+            dependencies: BTreeSet::new(),
+            ancestors: BTreeSet::new(),
         };
         for dependency in list_dependencies(&record) {
             self.add_dependency(&mut frame, record.change.get_depot(), dependency)?;
@@ -109,7 +127,8 @@ impl Planner<'_> {
         })?;
         match lookup.into_option() {
             Some(Some(address)) => {
-                *frame.dependencies.entry(address).or_insert(true) &= is_predecessor
+                frame.dependencies.insert(address);
+                frame.ancestors.extend((!is_predecessor).then_some(address));
             }
             None if !self.query.absent_dependencies.contains(&(frame.id, id)) => {
                 self.plan.missing_dependencies.insert((frame.id, id));
@@ -120,47 +139,59 @@ impl Planner<'_> {
         Ok(())
     }
 
-    fn close_frame(&mut self, frame: &Frame) {
-        if frame.is_blocked {
-            self.visits.insert(frame.address, Visit::Blocked);
+    /// Plans the changes of `component` in its order, but each after its ancestors.
+    fn plan_component(&mut self, component: Vec<Frame>) {
+        let is_blocked = component.iter().any(|frame| frame.is_blocked);
+        let visit = if is_blocked { Visit::Blocked } else { Visit::Planned };
+        let addresses = Vec::from_iter(component.iter().map(|frame| frame.address));
+        self.visits.extend(addresses.iter().map(|&address| (address, visit)));
+        if is_blocked {
             return;
         }
-        self.visits.insert(frame.address, Visit::Planned);
-        self.plan.changes.push((frame.id, frame.time_us));
-        self.plan.has_more = self.plan.changes.len() >= self.query.limit;
+        let mut frames = BTreeMap::from_iter(addresses.iter().copied().zip(component));
+        for address in addresses {
+            let mut stack = Vec::from_iter(frames.remove(&address));
+            while let Some(frame) = stack.last_mut().filter(|_| !self.plan.has_more) {
+                if let Some(ancestor) = frame.ancestors.pop_first() {
+                    stack.extend(frames.remove(&ancestor));
+                    continue;
+                }
+                self.plan.changes.push((frame.id, frame.time_us));
+                self.plan.has_more = self.plan.changes.len() >= self.query.limit;
+                stack.pop();
+            }
+        }
     }
 
     /// Plans the change at `address` after its dependencies.
     fn visit_change(&mut self, address: u64) -> Result<()> {
-        let mut stack = Vec::from_iter(self.open_frame(address, false)?);
-        while let Some(frame) = stack.last_mut().filter(|_| !self.plan.has_more) {
-            let Some((&address, &is_predecessor)) = frame.dependencies.first_key_value() else {
-                self.close_frame(frame);
-                stack.pop();
+        let mut stack = Vec::from_iter(self.open_frame(address)?);
+        // The frames that have left `stack`, in that order, and whose component is incomplete.
+        let mut finished = Vec::<Frame>::new();
+        while let Some(mut frame) = stack.pop().filter(|_| !self.plan.has_more) {
+            let Some(&address) = frame.dependencies.first() else {
+                let (index, low_index) = (frame.index, frame.low_index);
+                self.visits.insert(frame.address, Visit::Open(low_index));
+                finished.push(frame);
+                if low_index == index {
+                    let earlier = finished.iter().rposition(|other| other.index < index);
+                    self.plan_component(finished.split_off(earlier.map_or(0, |last| last + 1)));
+                }
                 continue;
             };
-            match self.visits.get(&address) {
-                None => stack.extend(self.open_frame(address, is_predecessor)?),
-                Some(Visit::OnStack) if !is_predecessor => self.break_cycle(&mut stack),
-                Some(&visit) => {
-                    frame.is_blocked |= visit == Visit::Blocked;
-                    frame.dependencies.pop_first();
-                }
+            let Some(&visit) = self.visits.get(&address) else {
+                stack.push(frame);
+                stack.extend(self.open_frame(address)?);
+                continue;
+            };
+            if let Visit::Open(low_index) = visit {
+                frame.low_index = frame.low_index.min(low_index);
             }
+            frame.is_blocked |= visit == Visit::Blocked;
+            frame.dependencies.pop_first();
+            stack.push(frame);
         }
         Ok(())
-    }
-
-    /// Drops the last predecessor edge on `stack`. Every cycle has one, because the other edges
-    /// are part of the change id.
-    fn break_cycle(&mut self, stack: &mut Vec<Frame>) {
-        while let Some(frame) = stack.pop() {
-            self.visits.remove(&frame.address);
-            if let Some(dependant) = stack.last_mut().filter(|_| frame.is_predecessor) {
-                dependant.dependencies.remove(&frame.address);
-                return;
-            }
-        }
     }
 
     /// Visits `addresses`: the backlog first, then by stamp time.

@@ -44,6 +44,34 @@ fn save_after(catalog: &Catalog, mut record: ChangeRecord, predecessors: &[Chang
     record.get_version(0)
 }
 
+/// Every path from the root leads back to it, and there are 2^40 of them.
+#[test]
+fn dense_cycles_of_predecessors_are_numbered_after_their_parents() {
+    for limit in [1, 7, 100] {
+        let catalog = open_catalog(&MemoryDisk::new(0), 1);
+        let create_child = |time_us, parent: &ChangeRecord| {
+            create_record(time_us, vec![create_entry("d/a", &[parent.get_version(0).id])])
+        };
+        let root = create_record(1, vec![create_entry("d/a", &[])]);
+        let parents = Vec::from_iter((100..140).map(|time_us| create_child(time_us, &root)));
+        let children = Vec::from_iter(parents.iter().map(|parent| create_child(200, parent)));
+        let child_ids = Vec::from_iter(children.iter().map(|child| child.change.get_id()));
+        let root_id = save_after(&catalog, root, &child_ids[39..]).change_id;
+        let follower = create_record(0, vec![create_entry("d/b", &[])]);
+        let follower_id = save_after(&catalog, follower, &child_ids[..1]).change_id;
+        let mut edges = vec![(child_ids[0], follower_id)];
+        for (index, (parent, child)) in parents.into_iter().zip(children).enumerate() {
+            let parent_id = save_after(&catalog, parent, &[]).change_id;
+            save_after(&catalog, child, &child_ids[..index]);
+            edges.extend([(root_id, parent_id), (parent_id, child_ids[index])]);
+        }
+        let ids = number_changes(&catalog, limit);
+        assert_eq!(ids.len(), 82);
+        let find_index = |id| ids.iter().position(|other| *other == id).unwrap();
+        assert!(edges.into_iter().all(|(first, second)| find_index(first) < find_index(second)));
+    }
+}
+
 #[test]
 fn change_follows_its_parent_copy_source_and_predecessor_whatever_their_times() {
     for limit in [1, 2, 100] {
