@@ -11,6 +11,7 @@ mod memory_file;
 mod network;
 #[cfg(target_os = "linux")]
 mod ordered_reads;
+pub mod progress;
 mod system_disk;
 mod system_host;
 mod tcp;

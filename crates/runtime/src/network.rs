@@ -40,7 +40,10 @@ pub enum NetworkError {
 /// The sending side. Messages may be lost, repeated or reordered, but never altered.
 pub trait Network: Send + Sync + 'static {
     /// Sends `request` and waits for the reply, without a timeout. Dropping the future discards
-    /// the reply; the request may still be delivered.
+    /// the reply and ends a slow transfer; the request may still be delivered.
+    ///
+    /// The future reports [progress](crate::progress) while a slow transfer moves, and when the
+    /// peer's handler does. Each report shows that the peer is running.
     fn call_peer<'a>(
         &'a self,
         peer: PeerAddress<'a>,

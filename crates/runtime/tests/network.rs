@@ -1,9 +1,11 @@
 //! `TcpNetwork` on loopback.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use deltastore_runtime::progress::{observe_progress, report_progress};
 use deltastore_runtime::{
     CertificateAuthority, MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority,
     RequestHandler, TcpNetwork, TlsIdentity, TransportOptions,
@@ -14,7 +16,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
-/// Echoes every request except `hold`, which it never answers.
+/// Echoes every request except `hold`, which it never answers, `work`, for which it also reports
+/// progress, and `large`, which gets the largest reply.
 #[derive(Default)]
 struct EchoHandler {
     held: Notify,
@@ -23,7 +26,13 @@ struct EchoHandler {
 impl RequestHandler for EchoHandler {
     fn handle_request(self: Arc<Self>, request: Bytes) -> BoxFuture<'static, Bytes> {
         Box::pin(async move {
-            if request == "hold" {
+            if request == "large" {
+                return vec![0; MESSAGE_BYTES_MAX].into();
+            }
+            if request == "work" {
+                report_progress();
+            }
+            if request == "hold" || request == "work" {
                 self.held.notify_one();
                 std::future::pending::<()>().await;
             }
@@ -81,6 +90,16 @@ impl Fixture {
     async fn send_text(&self, text: &'static str) -> Result<Bytes, NetworkError> {
         self.send_request(false, Priority::Interactive, text.into()).await
     }
+
+    /// Sends `request` to another site, and abandons the call at its first progress.
+    async fn abandon_call(&self, request: Bytes) {
+        let (progress, call) =
+            (Notify::new(), pin!(self.send_request(true, Priority::Background, request)));
+        tokio::select! {
+            _ = observe_progress(call, || progress.notify_one()) => panic!("the call has no progress"),
+            () = progress.notified() => {}
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -116,6 +135,27 @@ async fn remote_calls_are_counted_and_delayed() {
     for network in [&fixture.caller, &fixture.callee] {
         assert!((100_000..101_000).contains(&network.get_wan_bytes_sent()));
     }
+}
+
+#[tokio::test]
+async fn progress_of_a_handler_reaches_its_caller() {
+    let fixture = Fixture::start(TransportOptions::default()).await;
+    let call = fixture.abandon_call("work".into());
+    tokio::time::timeout(Duration::from_secs(60), call).await.unwrap();
+}
+
+#[tokio::test]
+async fn slow_request_and_reply_report_progress_and_end_when_abandoned() {
+    let options = TransportOptions { emulated_wan_mbit_s: 8, ..Default::default() };
+    let fixture = Fixture::start(options).await;
+    fixture.abandon_call(vec![0; 16 << 20].into()).await;
+    fixture.abandon_call("large".into()).await;
+    // This echo takes a second in each direction, in which each transfer is cancelled.
+    fixture.send_request(true, Priority::Background, vec![0; 1 << 20].into()).await.unwrap();
+    let count_bytes = || fixture.caller.get_wan_bytes_sent() + fixture.callee.get_wan_bytes_sent();
+    let initial_bytes = count_bytes();
+    fixture.send_request(true, Priority::Background, vec![0; 1 << 18].into()).await.unwrap();
+    assert!(count_bytes() - initial_bytes < (2 << 18) + 10_000);
 }
 
 #[tokio::test]

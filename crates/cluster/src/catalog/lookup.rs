@@ -131,12 +131,10 @@ impl CatalogReader {
         }
         let mut batches = Vec::new();
         for (&partition, indexes) in &groups {
-            for indexes in indexes.chunks(ID_COUNT_PER_REQUEST) {
-                batches.push(async move {
-                    let ids: Vec<_> = indexes.iter().map(|&index| requests[index].1).collect();
-                    (indexes, self.find_versions(partition, &ids).await)
-                });
-            }
+            batches.push(async move {
+                let ids: Vec<_> = indexes.iter().map(|&index| requests[index].1).collect();
+                (indexes, self.find_versions_in_batches(partition, &ids).await)
+            });
         }
         let mut results = Vec::with_capacity(requests.len());
         let mut batches = stream::iter(batches).buffer_unordered(REQUEST_CONCURRENCY);
@@ -226,6 +224,31 @@ impl CatalogReader {
             );
         }
         hashes
+    }
+
+    /// Like `find_versions`, for any number of `ids`. It starts no batch after one has failed, since
+    /// each would take as long to fail.
+    pub(crate) async fn find_versions_in_batches(
+        self: &Arc<Self>,
+        partition: Partition,
+        ids: &[VersionId],
+    ) -> (VersionMap, Outcome<()>) {
+        let (mut found, mut outcome) = (VersionMap::new(), Ok(()));
+        let (mut batches, mut searches) =
+            (ids.chunks(ID_COUNT_PER_REQUEST), FuturesUnordered::new());
+        loop {
+            while outcome.is_ok()
+                && searches.len() < REQUEST_CONCURRENCY
+                && let Some(batch) = batches.next()
+            {
+                searches.push(self.find_versions(partition, batch));
+            }
+            let Some((versions, batch_outcome)) = searches.next().await else {
+                return (found, outcome);
+            };
+            found.extend(versions);
+            outcome = outcome.and(batch_outcome);
+        }
     }
 
     /// Returns the versions that were found, and `Ok` if the others certainly do not exist.

@@ -1,6 +1,7 @@
 //! Commands: what a node asks of the leader of a log. A replica that receives one leads.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,21 +10,25 @@ use deltastore_model::{
     ChangeId, ClosedTimes, ErrorCode, LockAction, LockOutcome, LockRequest, LogHead, LogOperation,
     Name, NumberQuery, Partition, Site, SiteState, VersionId,
 };
+use deltastore_runtime::progress::run_until_stalled;
 use deltastore_store::Catalog;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::state::{DepotLog, Leadership, Submission, list_candidates};
 use crate::consensus::{Vote, VotingRule};
 use crate::replication::{LearnLog, SHORT_ENTRY_COUNT};
-use crate::rpc::{Failure, FanOut, Health, Outcome, Peer, Request, View, compute_encoded_size};
+use crate::rpc::{
+    Failure, FanOut, Health, Outcome, Peer, Request, View, compute_encoded_size,
+    compute_transfer_timeout,
+};
 
 /// A replica with more unnumbered changes than this does not list them.
 const LISTED_CHANGE_COUNT_MAX: usize = 16_384;
-/// A submission that takes longer waits for changes, and another leader would wait too.
+/// A submission without progress for this long waits for changes, as it would at another leader.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a suspected leader is awaited: about what it costs to replace one that was only slow.
 const LEADER_GRACE: Duration = Duration::from_millis(400);
@@ -286,16 +291,18 @@ impl DepotLog {
         operation: Option<LogOperation>,
         closed_times: ClosedTimes,
     ) -> Outcome<LogHead> {
+        let timeout =
+            SUBMISSION_TIMEOUT + compute_transfer_timeout(compute_encoded_size(&operation) as u64);
         for ballot_index in 0..BALLOT_COUNT_MAX {
             let (reply, receiver) = oneshot::channel();
             let (required_ids, operation) = (required_ids.clone(), operation.clone());
             let closed_times = closed_times.clone();
-            self.send_to_leader(
+            let progress = self.send_to_leader(
                 partition,
                 Some(Submission { start_id, required_ids, operation, closed_times, reply }),
             );
-            let reply = timeout(SUBMISSION_TIMEOUT, receiver).await;
-            if let Ok(head) = reply.map_err(|_| create_backlog_failure())? {
+            let reply = run_until_stalled(timeout, pin!(progress.receive_progress(receiver))).await;
+            if let Ok(head) = reply.ok_or_else(create_backlog_failure)? {
                 return Ok(head);
             }
             if let Some(Leadership::Ended { failure, .. }) = self.leaderships.lock().get(&partition)
@@ -365,7 +372,8 @@ impl DepotLog {
         partition: Partition,
         ids: &[VersionId],
     ) -> Outcome<Vec<VersionId>> {
-        let (mut found, outcome) = self.catalog_reader.find_versions(partition, ids).await;
+        let (mut found, outcome) =
+            self.catalog_reader.find_versions_in_batches(partition, ids).await;
         found.retain(|_, version| {
             view.layout.get_partition(version.entry.path.get_depot()) == partition
         });

@@ -1,13 +1,16 @@
 //! The leader of one partition's log, for one ballot and one epoch.
 //!
 //! It prepares once. Each round then proposes all undecided entries, so rounds can overlap and
-//! arrive in any order. It sends nothing while it has nothing to propose.
+//! arrive in any order. Their size is bounded, so that a round fits into a message. It sends
+//! nothing while it has nothing to propose.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{ChangeId, ClosedTimes, LogHead, LogOperation, Partition};
+use deltastore_model::{ChangeId, ClosedTimes, LockRequestId, LogHead, LogOperation, Partition};
+use deltastore_runtime::progress::{ProgressRelay, report_progress};
 use deltastore_store::{Catalog, Dependency, NumberingQuery, StoreError};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -17,14 +20,17 @@ use tokio::time::{Instant, sleep};
 use super::state::{DepotLog, Leadership, Submission};
 use crate::consensus::{Ballot, LogSuffix, Motion, Vote, VotingRule};
 use crate::replication::{CastLogVote, LearnLog, LogState};
-use crate::rpc::{Failure, Outcome, Replies, View};
+use crate::rpc::{Failure, Outcome, Replies, View, compute_encoded_size};
 
 const OVERLAPPING_ROUND_COUNT_MAX: usize = 32;
+/// The encoded size of the numbers with their releases that a round adds, and that of its lock
+/// requests, each without one item of any size. It also bounds what overlapping rounds repeat.
+const ROUND_BYTES_MAX: usize = 1 << 20;
 /// The changes that one round adds. It adds none while as many are undecided.
 const ROUND_CHANGE_COUNT_MAX: usize = 4096;
 /// Applying an entry blocks the catalog's commits, for about a millisecond at this length.
 const ENTRY_OPERATION_COUNT_MAX: usize = 256;
-const SEARCH_LENGTH_MAX: usize = 512;
+const SEARCH_LENGTH_MAX: usize = 65_536;
 const SEARCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A change whose time is further ahead of the cluster's than this has a wrong time.
 const CLOCK_SKEW_MAX_US: i64 = 1_000_000;
@@ -52,6 +58,12 @@ fn find_open_time_us(
     let version = catalog.get_version(id.get_version_id(0))?.ok_or(StoreError::NotFound)?;
     let is_imported = version.authored_time_us.is_some();
     Ok(closed_times.get_open_time_us(version.entry.path.get_depot(), is_imported))
+}
+
+/// Returns the depot and the id that identify the lock request in `operation`.
+fn get_request_key(operation: &LogOperation) -> Option<(String, LockRequestId)> {
+    let LogOperation::Lock { request, .. } = operation else { return None };
+    Some((request.list_paths().first()?.get_depot().into(), request.id))
 }
 
 /// What all rounds of one leader share.
@@ -129,7 +141,7 @@ impl LeaderContext {
         if outcome.is_err() {
             sleep(SEARCH_RETRY_INTERVAL).await;
         }
-        let absent_ids = outcome.unwrap_or_default();
+        let absent_ids = BTreeSet::from_iter(outcome.unwrap_or_default());
         dependencies.retain(|(_, id)| absent_ids.contains(id));
         dependencies
     }
@@ -182,10 +194,15 @@ impl Leader {
                 }
             }
             leader.context.check_validity()?;
-            if leader.rounds.len() < OVERLAPPING_ROUND_COUNT_MAX {
+            if leader.can_start_round() {
                 leader.propose_operations().await?;
             }
         }
+    }
+
+    fn can_start_round(&self) -> bool {
+        self.rounds.len() < OVERLAPPING_ROUND_COUNT_MAX
+            && self.rounds.len() * compute_encoded_size(&self.suffix) <= ROUND_BYTES_MAX
     }
 
     fn receive_message(&mut self, message: Option<Submission>) {
@@ -219,11 +236,34 @@ impl Leader {
             operations.extend(submission.operation);
             replies.push(submission.reply);
         }
+        let operations = self.remove_repeated_requests(operations)?;
         self.push_operations(&operations);
         if self.suffix.entries.len() > entry_count || !replies.is_empty() || needs_clocks {
             self.start_round(closed_times, replies);
         }
         Ok(())
+    }
+
+    /// Returns `operations` without the lock requests that are already proposed or decided.
+    fn remove_repeated_requests(
+        &self,
+        operations: Vec<LogOperation>,
+    ) -> Outcome<Vec<LogOperation>> {
+        let proposed = self.suffix.entries.iter().flat_map(|entry| &entry.operations);
+        let mut keys = BTreeSet::from_iter(proposed.filter_map(get_request_key));
+        let mut new_operations = Vec::new();
+        for operation in operations {
+            if let Some((depot, id)) = get_request_key(&operation) {
+                let get_outcome = |catalog: &Catalog| catalog.get_lock_outcome(&depot, id);
+                if self.context.log.catalog.access_store(get_outcome)?.is_some()
+                    || !keys.insert((depot, id))
+                {
+                    continue;
+                }
+            }
+            new_operations.push(operation);
+        }
+        Ok(new_operations)
     }
 
     /// Appends entries that number the waiting changes. Returns false if the cluster's time is not
@@ -240,12 +280,18 @@ impl Leader {
         }
         let closed_times = self.closed_times.clone();
         let plan_numbers = move |catalog: &Catalog| {
-            let plan = catalog.plan_numbering(partition, &query)?;
-            let ids = plan.changes.iter().map(|(id, _)| *id);
-            let read_effects = |id| {
-                Ok((find_open_time_us(catalog, &closed_times, id)?, catalog.create_release(id)?))
-            };
-            Ok((ids.map(read_effects).collect::<Result<Vec<_>, StoreError>>()?, plan))
+            let mut plan = catalog.plan_numbering(partition, &query)?;
+            let (mut effects, mut byte_count) = (Vec::new(), 0);
+            for &(id, _) in &plan.changes {
+                if byte_count >= ROUND_BYTES_MAX {
+                    plan.has_more = true;
+                    break;
+                }
+                let release = catalog.create_release(id)?;
+                byte_count += compute_encoded_size(&(id, &release));
+                effects.push((find_open_time_us(catalog, &closed_times, id)?, release));
+            }
+            Ok((effects, plan))
         };
         let (effects, plan) = log.catalog.run_job(false, plan_numbers).await?;
         let Some(now_us) = log.proposer.estimate_time_us(&view) else { return Ok(false) };
@@ -268,7 +314,8 @@ impl Leader {
         Ok(true)
     }
 
-    /// Removes and returns the submissions whose required changes are numbered or proposed.
+    /// Removes and returns the submissions whose required changes are numbered or proposed: the
+    /// first, and those that fit into the round with it.
     fn take_ready_submissions(&mut self) -> Outcome<Vec<Submission>> {
         self.submissions.retain(|submission| {
             !submission.reply.is_closed() && submission.start_id == self.context.start_id
@@ -288,33 +335,53 @@ impl Leader {
                 required_ids.pop();
             }
         }
-        Ok(self.submissions.extract_if(.., |waiting| waiting.required_ids.is_empty()).collect())
+        let mut remaining_bytes = None;
+        let reserve_space = |waiting: &mut Submission| {
+            let size = compute_encoded_size(&waiting.operation);
+            if !waiting.required_ids.is_empty() || remaining_bytes.is_some_and(|bytes| bytes < size)
+            {
+                return false;
+            }
+            remaining_bytes = Some(remaining_bytes.map_or(ROUND_BYTES_MAX, |bytes| bytes - size));
+            true
+        };
+        let ready = self.submissions.extract_if(.., reserve_space).collect();
+        // Those that did not fit have advanced in the queue.
+        if self.submissions.iter().any(|waiting| waiting.required_ids.is_empty()) {
+            report_progress();
+        }
+        Ok(ready)
     }
 }
 
 impl DepotLog {
     /// Passes `message` to this node's leader of `partition`, which it starts if there is none.
+    /// Returns the progress of that leader.
     pub(super) fn send_to_leader(
         self: &Arc<Self>,
         partition: Partition,
         message: Option<Submission>,
-    ) {
+    ) -> Arc<ProgressRelay> {
         let mut leaderships = self.leaderships.lock();
-        if let Some(Leadership::Running(sender)) = leaderships.get(&partition) {
-            return drop(sender.send(message));
+        if let Some(Leadership::Running(sender, progress)) = leaderships.get(&partition) {
+            drop(sender.send(message));
+            return progress.clone();
         }
         let (log, (sender, mut queue)) = (self.clone(), mpsc::unbounded_channel());
         drop(sender.send(message));
-        leaderships.insert(partition, Leadership::Running(sender));
+        let progress = Arc::<ProgressRelay>::default();
+        leaderships.insert(partition, Leadership::Running(sender, progress.clone()));
+        let leader_progress = progress.clone();
         self.executor.spawn_task(async move {
             let lead = async {
                 Leader::run_rounds(log.create_leader_context(partition)?, &mut queue).await
             };
-            let Err(failure) = lead.await;
+            let Err(failure) = leader_progress.publish_progress(pin!(lead)).await;
             tracing::debug!(partition, %failure, "this node no longer leads a depot log");
             let ended = Leadership::Ended { time: Instant::now(), failure };
             log.leaderships.lock().insert(partition, ended);
         });
+        progress
     }
 
     fn create_leader_context(self: &Arc<Self>, partition: Partition) -> Outcome<LeaderContext> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ChangeId, ClosedTimes, LogHead, LogOperation, Partition};
+use deltastore_runtime::progress::ProgressRelay;
 use deltastore_store::Catalog;
 use derive_new::new;
 use parking_lot::Mutex;
@@ -32,8 +33,9 @@ pub(super) struct Submission {
 }
 
 pub(super) enum Leadership {
-    /// The queue of the running leader. `None` asks it to number the waiting changes.
-    Running(mpsc::UnboundedSender<Option<Submission>>),
+    /// The queue of the running leader, in which `None` asks it to number the waiting changes, and
+    /// the progress of its rounds.
+    Running(mpsc::UnboundedSender<Option<Submission>>, Arc<ProgressRelay>),
     Ended {
         time: Instant,
         failure: Failure,

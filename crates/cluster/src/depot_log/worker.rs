@@ -57,7 +57,7 @@ impl DepotLog {
 
     fn should_lead(&self, view: &View, partition: Partition) -> bool {
         match self.leaderships.lock().get(&partition) {
-            Some(Leadership::Running(_)) => return true,
+            Some(Leadership::Running(..)) => return true,
             Some(Leadership::Ended { time, .. }) if time.elapsed() < RETRY_INTERVAL => {
                 return false;
             }

@@ -1,10 +1,12 @@
 //! Runs a node's tasks and store jobs. A job gets its `target`, which it keeps alive.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltastore_runtime::Host;
+use deltastore_runtime::progress::ProgressRelay;
 use derive_new::new;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -64,14 +66,19 @@ impl Executor {
         self.host.spawn_task(Box::pin(task));
     }
 
-    /// Starts `task` now, in parallel with the caller. Dropping the result does not cancel it.
+    /// Starts `task` now, in parallel with the caller. The result reports the progress of `task`,
+    /// and dropping it does not cancel `task`.
     pub(crate) fn run_parallel<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
         task: F,
     ) -> impl Future<Output = T> + use<T, F> {
         let (sender, receiver) = oneshot::channel();
-        self.spawn_task(async move { drop(sender.send(task.await)) });
-        receive_result(receiver)
+        let relay = Arc::<ProgressRelay>::default();
+        let task_relay = relay.clone();
+        self.spawn_task(
+            async move { drop(sender.send(task_relay.publish_progress(pin!(task)).await)) },
+        );
+        async move { relay.receive_progress(pin!(receive_result(receiver))).await }
     }
 
     /// Sleeps for 0.5 to 1.5 times `mean`, so that nodes do not act in lockstep.

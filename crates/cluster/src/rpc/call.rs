@@ -3,11 +3,13 @@
 
 use std::any::Any;
 use std::cmp::Ordering;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_model::{Layout, Name};
+use deltastore_runtime::progress::{ProgressRelay, observe_progress, run_until_stalled};
 use deltastore_runtime::{Network, NetworkError, PeerAddress, Priority};
 use derive_new::new;
 use futures::future::BoxFuture;
@@ -19,7 +21,8 @@ use super::encoding::{decode_value, encode_value};
 use super::failure::{Failure, Outcome};
 use super::peer::{Health, Peer, SILENCE_MARGIN};
 use super::request::{
-    CALL_TIMEOUT, Header, PROTOCOL_VERSION, Request, RequestKind, compute_transfer_timeout,
+    CALL_TIMEOUT, Header, PROTOCOL_VERSION, REQUEST_TIMEOUT, Request, RequestKind,
+    compute_transfer_timeout,
 };
 use super::view::View;
 use crate::executor::Executor;
@@ -62,6 +65,10 @@ impl Request for InstallLayout {
     async fn serve(self, rpc: &Arc<Rpc>, _: &Arc<View>) -> Outcome<()> {
         rpc.adopt_layout(self.0)
     }
+}
+
+fn create_silence_failure(peer: &Peer) -> Failure {
+    Failure::NoReply(format!("node={} did not reply", peer.name))
 }
 
 /// Owns the current view, and calls its peers.
@@ -162,7 +169,8 @@ impl Rpc {
         Ok((header.kind, body, view))
     }
 
-    /// Sends `request` to `peer`, which may be this node. The call fails when `peer` goes down.
+    /// Sends `request` to `peer`, which may be this node. The call fails when `peer` goes down, or
+    /// when it has made no progress for its timeout.
     pub(crate) fn call_peer<R: Request>(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -170,33 +178,40 @@ impl Rpc {
         request: R,
     ) -> BoxFuture<'static, Outcome<R::Reply>> {
         let (rpc, view, peer) = (self.clone(), view.clone(), peer.clone());
+        // The timeout of a call to this node also cancels the handler, so it is longer.
+        let base_timeout = if peer.is_self { REQUEST_TIMEOUT } else { CALL_TIMEOUT };
+        let timeout = base_timeout + compute_transfer_timeout(request.get_work_bytes());
         if peer.is_self {
             return Box::pin(async move {
                 let current = rpc.get_view();
                 if R::IS_EPOCH_BOUND && current.get_epoch() != view.get_epoch() {
                     return Err(Failure::NewerLayout(current.layout.clone()));
                 }
-                request.serve(&rpc.get_handler::<R>()?, &current).await
+                let handler = rpc.get_handler::<R>()?;
+                let outcome =
+                    run_until_stalled(timeout, pin!(request.serve(&handler, &current))).await;
+                outcome.unwrap_or_else(|| Err(create_silence_failure(&peer)))
             });
         }
         Box::pin(async move {
-            let describe = |problem: &str| format!("node={} {problem}", peer.name);
             if peer.get_health() == Health::Down {
                 rpc.start_probe(&peer);
-                return Err(Failure::NotSent(describe("is unreachable")));
+                return Err(Failure::NotSent(format!("node={} is unreachable", peer.name)));
             }
-            let timeout = CALL_TIMEOUT + compute_transfer_timeout(request.get_work_bytes());
             let is_background = request.get_priority() == Priority::Background;
             let probe_delay = if is_background { BACKGROUND_PROBE_DELAY } else { SILENCE_MARGIN };
+            let progress = ProgressRelay::default();
             let watch_peer = async {
                 // A call that is answered in time sets only this timer.
                 sleep(peer.get_round_trip() + probe_delay).await;
-                tokio::time::timeout(timeout, rpc.wait_until_unhealthy(&peer, Health::Down)).await
+                let failure = pin!(rpc.wait_until_unhealthy(&peer, Health::Down));
+                run_until_stalled(timeout, pin!(progress.receive_progress(failure))).await
             };
+            let exchange = pin!(rpc.exchange_request(view, &peer, request));
             tokio::select! {
                 biased;
-                outcome = rpc.exchange_request(view, &peer, request) => outcome,
-                _ = watch_peer => Err(Failure::NoReply(describe("did not reply"))),
+                outcome = progress.publish_progress(exchange) => outcome,
+                _ = watch_peer => Err(create_silence_failure(&peer)),
             }
         })
     }
@@ -212,9 +227,7 @@ impl Rpc {
         tokio::select! {
             biased;
             outcome = self.call_peer(view, peer, request) => outcome,
-            () = self.wait_until_silent(peer, SUSPICION_GRACE) => {
-                Err(Failure::NoReply(format!("node={} did not reply", peer.name)))
-            }
+            () = self.wait_until_silent(peer, SUSPICION_GRACE) => Err(create_silence_failure(peer)),
         }
     }
 
@@ -267,7 +280,8 @@ impl Rpc {
     ) -> Outcome<R::Reply> {
         let address = PeerAddress { address: &peer.address, is_remote: peer.is_remote };
         let (send_time, request_bytes) = (Instant::now(), message.len());
-        match self.network.call_peer(address, priority, message).await {
+        let call = self.network.call_peer(address, priority, message);
+        match observe_progress(call, || peer.record_progress()).await {
             Ok(reply) => {
                 peer.record_reply(send_time.elapsed());
                 if peer.is_remote {

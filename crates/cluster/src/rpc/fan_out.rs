@@ -1,16 +1,19 @@
 //! Sending one operation to several nodes: failover, quorums and retries.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{Partition, Site};
+use deltastore_runtime::progress::{ProgressLock, run_with_deadline};
 use futures::future::{OptionFuture, select_all};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::call::Rpc;
 use super::failure::{Failure, Outcome};
 use super::peer::{Health, Peer, SILENCE_MARGIN};
+use super::request::REQUEST_TIMEOUT;
 use super::view::{Peers, View};
 
 /// The rate at which a fallback holder is assumed to take over a content.
@@ -51,7 +54,8 @@ fn select_failure(earlier: Failure, later: Failure) -> Failure {
 
 impl Rpc {
     /// Returns the first success of `attempt` on `peers`, healthy ones first. The next peer is
-    /// tried as soon as the latest fails or is suspected, while earlier attempts continue.
+    /// tried as soon as the latest fails or is suspected, while earlier attempts continue. Only
+    /// one attempt at a time makes a slow transfer.
     pub(crate) async fn try_in_order<T, F: Future<Output = Outcome<T>>>(
         self: &Arc<Self>,
         peers: Peers,
@@ -87,15 +91,17 @@ impl Rpc {
                 Health::Suspect
             })
         });
+        let (transfer_lock, attempt) = (&ProgressLock::default(), &attempt);
         let (mut attempts, mut failure) = (FuturesUnordered::new(), Failure::Absent);
         for index in 0..=peers.len() {
             let peer = peers.get(index);
             if let Some(peer) = peer {
-                let future = attempt(peer.clone());
-                attempts.push(async move { (index, future.await) });
+                attempts.push(async move {
+                    (index, transfer_lock.run_locked_if_slow(|| attempt(peer.clone())).await)
+                });
             }
             let suspicion = peer.map(|peer| self.wait_until_silent(peer, grace));
-            let mut suspicion = std::pin::pin!(OptionFuture::from(suspicion));
+            let mut suspicion = pin!(OptionFuture::from(suspicion));
             while !attempts.is_empty() {
                 tokio::select! {
                     biased;
@@ -147,7 +153,7 @@ impl Rpc {
             async move { (peer, future.await) }
         };
         let mut attempts: FuturesUnordered<_> = first.iter().cloned().map(start_attempt).collect();
-        let mut suspicion = std::pin::pin!(async {
+        let mut suspicion = pin!(async {
             let watch = |peer| Box::pin(self.wait_until_unhealthy(peer, Health::Suspect));
             select_all(first.iter().map(watch)).await;
         });
@@ -205,15 +211,15 @@ impl Rpc {
 const RETRY_DURATION: Duration = Duration::from_secs(1);
 
 /// Repeats `attempt`, which receives its index, until it succeeds, is refused, has failed for
-/// `RETRY_DURATION`, or reaches `deadline`.
+/// `RETRY_DURATION`, or reaches `deadline`, which progress extends as in `run_until`.
 pub(crate) async fn retry_until<T, F: Future<Output = Outcome<T>>>(
     deadline: Instant,
     mut attempt: impl FnMut(u32) -> F,
 ) -> Outcome<T> {
     let (mut index, mut first_failure_time) = (0, None);
     loop {
-        let outcome = timeout_at(deadline, attempt(index)).await;
-        let failure = match outcome.map_err(|_| Failure::from_timeout())? {
+        let outcome = run_with_deadline(deadline, REQUEST_TIMEOUT, pin!(attempt(index))).await;
+        let failure = match outcome.ok_or_else(Failure::from_timeout)? {
             Ok(result) => return Ok(result),
             Err(failure @ (Failure::Refused(_) | Failure::Full(_))) => return Err(failure),
             Err(failure) => failure,
@@ -228,10 +234,13 @@ pub(crate) async fn retry_until<T, F: Future<Output = Outcome<T>>>(
     }
 }
 
-/// Runs `steps`, each of which may start a timeout of its own, and fails at `deadline`.
+/// Runs `steps`, each of which may start a timeout of its own, and fails at `deadline`, or
+/// `REQUEST_TIMEOUT` after their last progress if that is later.
 pub(crate) async fn run_until<T, E: From<Failure>>(
     deadline: Instant,
     steps: impl Future<Output = Result<T, E>>,
 ) -> Result<T, E> {
-    timeout_at(deadline, steps).await.map_err(|_| Failure::from_timeout())?
+    run_with_deadline(deadline, REQUEST_TIMEOUT, pin!(steps))
+        .await
+        .ok_or_else(Failure::from_timeout)?
 }

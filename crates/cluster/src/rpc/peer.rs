@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltastore_model::{Name, NodeEntry};
+use deltastore_runtime::progress::PROGRESS_INTERVAL;
 use deltastore_runtime::watch;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -45,6 +46,8 @@ pub(crate) struct Peer {
     round_trip_us: AtomicU64,
     /// The silence margin after the last false suspicion, and the time of that suspicion.
     raised_margin: Mutex<Option<(Duration, Instant)>>,
+    /// The time of the last progress of a call.
+    progress_time: Mutex<Option<Instant>>,
     is_probing: AtomicBool,
     probe_trigger: Notify,
 }
@@ -63,6 +66,7 @@ impl Peer {
             reply_count: AtomicU64::new(0),
             round_trip_us: AtomicU64::new(round_trip_us),
             raised_margin: Mutex::new(None),
+            progress_time: Mutex::new(None),
             is_probing: AtomicBool::new(false),
             probe_trigger: Notify::new(),
         })
@@ -85,10 +89,20 @@ impl Peer {
 
     /// Any reply bounds the round trip from above, so the estimate falls at once and rises slowly.
     pub(super) fn record_reply(&self, elapsed: Duration) {
-        self.reply_count.fetch_add(1, Ordering::Relaxed);
         let estimate_us = self.round_trip_us.load(Ordering::Relaxed);
         let next_us = (elapsed.as_micros() as u64).min(estimate_us + estimate_us / 16 + 1);
         self.round_trip_us.store(next_us, Ordering::Relaxed);
+        self.mark_healthy();
+    }
+
+    /// The progress of a call counts as a reply, because its transfer may delay every probe.
+    pub(super) fn record_progress(&self) {
+        self.mark_healthy();
+        *self.progress_time.lock() = Some(Instant::now());
+    }
+
+    fn mark_healthy(&self) {
+        self.reply_count.fetch_add(1, Ordering::Relaxed);
         if self.get_health() == Health::Suspect {
             let margin = (2 * self.get_silence_margin()).min(SILENCE_MARGIN_MAX);
             *self.raised_margin.lock() = Some((margin, Instant::now()));
@@ -104,6 +118,9 @@ impl Peer {
     }
 
     fn get_silence_margin(&self) -> Duration {
+        if self.progress_time.lock().is_some_and(|time| time.elapsed() < 2 * PROGRESS_INTERVAL) {
+            return SILENCE_MARGIN_MAX;
+        }
         let Some((margin, time)) = *self.raised_margin.lock() else { return SILENCE_MARGIN };
         let halving_count = time.elapsed().as_secs() / SILENCE_MARGIN_HALF_LIFE.as_secs();
         (margin / (1 << halving_count.min(16))).max(SILENCE_MARGIN)

@@ -48,7 +48,8 @@ pub(crate) trait Request:
         Priority::Interactive
     }
 
-    /// Returns the most bytes that serving the request may process; see `compute_transfer_timeout`.
+    /// Returns the most bytes that serving the request may process without reporting progress; see
+    /// `compute_transfer_timeout`. The network reports that of the request and of its reply.
     fn get_work_bytes(&self) -> u64 {
         0
     }

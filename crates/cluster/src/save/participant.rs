@@ -212,7 +212,11 @@ impl Request for Replicate {
     const IS_EPOCH_BOUND: bool = true;
 
     fn get_priority(&self) -> Priority {
-        if self.record.is_some() && self.get_inline_bytes() <= INTERACTIVE_SAVE_BYTES_MAX {
+        let has_small_record = self
+            .record
+            .as_ref()
+            .is_some_and(|record| compute_record_bytes(record) < BULK_BYTES_MIN);
+        if has_small_record && self.get_inline_bytes() <= INTERACTIVE_SAVE_BYTES_MAX {
             Priority::Interactive
         } else {
             Priority::Bulk
@@ -220,8 +224,9 @@ impl Request for Replicate {
     }
 
     fn get_work_bytes(&self) -> u64 {
-        let queued_bytes = if self.record.is_none() { u64::from(WINDOW_KIB) << 10 } else { 0 };
-        self.name.content.size.saturating_add(queued_bytes)
+        let queued_bytes = u64::from(WINDOW_KIB) << 10;
+        let other_bytes = self.record.as_ref().map_or(queued_bytes, compute_record_bytes);
+        self.name.content.size.saturating_add(other_bytes)
     }
 
     async fn serve(self, participant: &Arc<SaveParticipant>, view: &Arc<View>) -> Outcome<Receipt> {

@@ -10,8 +10,9 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{sleep, timeout};
 
 use super::connection::{Connection, Route, buffer_socket};
-use super::frame::{FrameDecoder, Message, describe_oversize};
+use super::frame::{FrameDecoder, Incoming, Message, Outgoing, Signal, describe_oversize};
 use super::{ByteLimit, Context, HANDSHAKE_TIMEOUT, socket};
+use crate::progress::sample_progress;
 use crate::{MESSAGE_BYTES_MAX, RequestHandler};
 
 /// The connection is not read while its unanswered requests exceed this.
@@ -55,24 +56,33 @@ async fn accept_connection(context: &Arc<Context>, socket: TcpStream) -> io::Res
 async fn receive_requests(
     connection: &Connection,
     handler: Arc<dyn RequestHandler>,
-    replies: mpsc::UnboundedSender<Message>,
+    replies: mpsc::UnboundedSender<Outgoing>,
     one_way_delay: Duration,
 ) -> io::Result<()> {
     let limit = ByteLimit::new(REQUEST_BYTES_MAX);
     let (mut decoder, mut requests) = (FrameDecoder::default(), Vec::new());
     loop {
         connection.receive_messages(&mut decoder, &mut requests).await?;
-        for (call_id, request) in requests.drain(..) {
+        for (call_id, incoming) in requests.drain(..) {
+            let request = match incoming {
+                Incoming::Message(request) => request,
+                // The echo of `Progress` shows that the request moves; that of `Cancel` ends the reply.
+                Incoming::Signal(signal) => {
+                    drop(replies.send(Outgoing::Signal(call_id, signal)));
+                    continue;
+                }
+            };
             let _permit = limit.acquire_permit(request.len()).await;
             let (handler, replies) = (handler.clone(), replies.clone());
             tokio::spawn(async move {
                 emulate_delay(one_way_delay).await;
-                let bytes = handler.handle_request(request).await;
+                let signal = || drop(replies.send(Outgoing::Signal(call_id, Signal::Progress)));
+                let bytes = sample_progress(handler.handle_request(request), signal).await;
                 emulate_delay(one_way_delay).await;
                 if bytes.len() > MESSAGE_BYTES_MAX {
                     return tracing::error!("reply dropped: {}", describe_oversize(bytes.len()));
                 }
-                drop(replies.send(Message { call_id, bytes, _permit }));
+                drop(replies.send(Outgoing::Message(Message { call_id, bytes, _permit })));
             });
         }
     }

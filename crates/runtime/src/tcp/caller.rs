@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +14,9 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connection::{Connection, Route, buffer_socket};
-use super::frame::{FRAME_BYTES, FrameDecoder, Message};
+use super::frame::{FRAME_BYTES, FrameDecoder, Incoming, Message, Outgoing, Signal};
 use super::{ByteLimit, Context, HANDSHAKE_TIMEOUT, socket};
+use crate::progress::ProgressRelay;
 use crate::tls::PEER_SERVER_NAME;
 use crate::{NetworkError, PeerAddress, Priority};
 
@@ -33,10 +35,15 @@ const WARMUP_INTERVAL: Duration = Duration::from_secs(20);
 
 type Reply = Result<Bytes, NetworkError>;
 
+struct Waiter {
+    reply: oneshot::Sender<Reply>,
+    progress: Arc<ProgressRelay>,
+}
+
 #[derive(Default)]
 struct CallTable {
     last_call_id: u64,
-    waiters: HashMap<u64, oneshot::Sender<Reply>>,
+    waiters: HashMap<u64, Waiter>,
     is_idle: bool,
     /// Why the connection closed.
     failure: Option<String>,
@@ -47,11 +54,13 @@ struct Calls {
     table: Mutex<CallTable>,
     /// Signals the first call on an idle connection.
     activity: Notify,
+    /// The progress of all calls, for those that wait for room in the queue.
+    progress: ProgressRelay,
 }
 
 pub struct Caller {
     calls: Arc<Calls>,
-    queue: mpsc::UnboundedSender<Message>,
+    queue: mpsc::UnboundedSender<Outgoing>,
     /// Separate limits, so that a small request never waits behind a large one.
     small_limit: ByteLimit,
     large_limit: ByteLimit,
@@ -95,12 +104,14 @@ impl Caller {
 
     pub async fn send_request(&self, bytes: Bytes) -> Reply {
         let limit = if bytes.len() <= FRAME_BYTES { &self.small_limit } else { &self.large_limit };
-        let _permit = limit.acquire_permit(bytes.len()).await;
-        let (waiter, reply) = oneshot::channel();
-        let guard = self.calls.register_call(waiter)?;
+        let permit = pin!(limit.acquire_permit(bytes.len()));
+        let _permit = self.calls.progress.receive_progress(permit).await;
+        let ((sender, reply), progress) = (oneshot::channel(), Arc::<ProgressRelay>::default());
+        let guard =
+            self.calls.register_call(Waiter { reply: sender, progress: progress.clone() })?;
         // If the queue has closed, `fail_calls` answers the waiter.
-        drop(self.queue.send(Message { call_id: guard.1, bytes, _permit }));
-        let reply = reply.await;
+        drop(self.queue.send(Outgoing::Message(Message { call_id: guard.1, bytes, _permit })));
+        let reply = progress.receive_progress(reply).await;
         // Whoever answered has removed the waiter.
         std::mem::forget(guard);
         reply.unwrap_or_else(|error| Err(NetworkError::Disconnected(error.to_string())))
@@ -108,7 +119,7 @@ impl Caller {
 }
 
 impl Calls {
-    fn register_call(&self, waiter: oneshot::Sender<Reply>) -> Result<CallGuard<'_>, NetworkError> {
+    fn register_call(&self, waiter: Waiter) -> Result<CallGuard<'_>, NetworkError> {
         let mut table = self.table.lock();
         if let Some(failure) = &table.failure {
             return Err(NetworkError::NotSent(failure.clone()));
@@ -125,7 +136,7 @@ impl Calls {
     fn fail_calls(&self, failure: String, create_error: fn(String) -> NetworkError) {
         let mut table = self.table.lock();
         for (_, waiter) in table.waiters.drain() {
-            drop(waiter.send(Err(create_error(failure.clone()))));
+            drop(waiter.reply.send(Err(create_error(failure.clone()))));
         }
         table.failure = Some(failure);
     }
@@ -138,11 +149,11 @@ struct CallerTask {
     priority: Priority,
     calls: Arc<Calls>,
     /// Weak, so that the connection closes when the network is dropped.
-    queue: mpsc::WeakUnboundedSender<Message>,
+    queue: mpsc::WeakUnboundedSender<Outgoing>,
 }
 
 impl CallerTask {
-    async fn run(self, queue: mpsc::UnboundedReceiver<Message>) {
+    async fn run(self, queue: mpsc::UnboundedReceiver<Outgoing>) {
         let describe = |error: io::Error| format!("peer_address={}: {error}", self.address);
         let connection = match self.connect().await {
             Ok(connection) => connection,
@@ -178,10 +189,25 @@ impl CallerTask {
         let (mut decoder, mut replies) = (FrameDecoder::default(), Vec::new());
         loop {
             connection.receive_messages(&mut decoder, &mut replies).await?;
-            for (call_id, reply) in replies.drain(..) {
-                let waiter = self.calls.table.lock().waiters.remove(&call_id);
-                drop(waiter.map(|waiter| waiter.send(Ok(reply))));
+            for (call_id, incoming) in replies.drain(..) {
+                match incoming {
+                    Incoming::Message(reply) => {
+                        let waiter = self.calls.table.lock().waiters.remove(&call_id);
+                        drop(waiter.map(|waiter| waiter.reply.send(Ok(reply))));
+                    }
+                    Incoming::Signal(Signal::Progress) => self.forward_progress(call_id),
+                    Incoming::Signal(Signal::Cancel) => {}
+                }
             }
+        }
+    }
+
+    /// An abandoned call is cancelled only here, so one whose transfer is short costs no frame.
+    fn forward_progress(&self, call_id: u64) {
+        self.calls.progress.send_progress();
+        match self.calls.table.lock().waiters.get(&call_id) {
+            Some(waiter) => waiter.progress.send_progress(),
+            None => self.send_outgoing(Outgoing::Signal(call_id, Signal::Cancel)),
         }
     }
 
@@ -239,6 +265,10 @@ impl CallerTask {
     }
 
     fn send_padding(&self, length: usize) {
-        drop(self.queue.upgrade().map(|queue| queue.send(Message::create_padding(length))));
+        self.send_outgoing(Outgoing::Message(Message::create_padding(length)));
+    }
+
+    fn send_outgoing(&self, outgoing: Outgoing) {
+        drop(self.queue.upgrade().map(|queue| queue.send(outgoing)));
     }
 }

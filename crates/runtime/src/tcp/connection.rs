@@ -8,16 +8,16 @@ use std::sync::atomic::Ordering;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::frame::{FRAME_BYTES, FrameDecoder, FrameEncoder, Message};
+use super::frame::{FRAME_BYTES, FrameDecoder, FrameEncoder, Incoming, Outgoing};
 use super::pacing::{LinkSample, RateController};
 use super::{Context, socket};
+use crate::progress::PROGRESS_INTERVAL;
 
 /// rustls alone reads 4 KiB per system call.
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -87,33 +87,42 @@ impl Connection {
     }
 
     /// Writes the messages of `queue` until it closes. Messages that are queued together share
-    /// one system call; no timer delays a lone message.
+    /// one system call; no timer delays a lone message. While writes complete and messages remain,
+    /// it signals their progress.
     pub async fn send_messages(
         &self,
-        mut queue: mpsc::UnboundedReceiver<Message>,
+        mut queue: mpsc::UnboundedReceiver<Outgoing>,
     ) -> io::Result<()> {
         let mut encoder = FrameEncoder::default();
         let mut batch = Vec::new();
         let mut controller = RateController::default();
         let is_paced = self.route == Route::RemoteBulk && self.context.options.limits_queue_delay;
         let mut next_rate_update = is_paced.then(Instant::now);
+        let mut progress_time = None;
         loop {
             if encoder.is_empty() && queue.is_empty() {
                 batch.shrink_to(IDLE_BUFFER_BYTES);
                 let idle_start = is_paced.then(Instant::now);
                 let Some(message) = queue.recv().await else { return Ok(()) };
-                encoder.push_message(message);
+                encoder.push_outgoing(message);
                 if idle_start.is_some_and(|time| time.elapsed() >= TRANSFER_GAP_MIN) {
                     controller.restart_transfer();
                     next_rate_update = self.update_rate_limit(&mut controller);
                 }
             }
             while let Ok(message) = queue.try_recv() {
-                encoder.push_message(message);
+                encoder.push_outgoing(message);
             }
             encoder.write_batch(&mut batch);
             self.write_bytes(&batch).await?;
             batch.clear();
+            if encoder.is_empty() {
+                progress_time = None;
+            } else if progress_time.get_or_insert_with(Instant::now).elapsed() >= PROGRESS_INTERVAL
+            {
+                encoder.push_progress();
+                progress_time = Some(Instant::now());
+            }
             if next_rate_update.is_some_and(|time| time <= Instant::now()) {
                 next_rate_update = self.update_rate_limit(&mut controller);
             }
@@ -141,11 +150,11 @@ impl Connection {
         .await
     }
 
-    /// Waits until `messages` has at least one `(call_id, message)`.
+    /// Waits until `messages` has at least one message or signal, with its `call_id`.
     pub async fn receive_messages(
         &self,
         decoder: &mut FrameDecoder,
-        messages: &mut Vec<(u64, Bytes)>,
+        messages: &mut Vec<(u64, Incoming)>,
     ) -> io::Result<()> {
         poll_fn(|context| {
             let mut stream = self.stream.lock();

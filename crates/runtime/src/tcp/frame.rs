@@ -4,7 +4,7 @@
 //! frame = call_id: u64 LE, remaining_bytes: u32 LE, payload
 //! ```
 //! `remaining_bytes` counts this frame's payload and the rest of its message. The payload has
-//! `min(remaining_bytes, FRAME_BYTES)` bytes.
+//! `min(remaining_bytes, FRAME_BYTES)` bytes. A frame whose `remaining_bytes` is a `Signal` has none.
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,6 +21,33 @@ const HEADER_BYTES: usize = 12;
 /// The number of messages longer than one frame that may be incomplete at once.
 const PARTIAL_MESSAGE_COUNT_MAX: usize = 8;
 
+/// A frame about a call, which overtakes all messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(u32)]
+pub enum Signal {
+    /// The call's message is queued on a connection that moves, or its handler progresses.
+    Progress = u32::MAX - 1,
+    /// The sender sends no further frame of the call's large message, and needs none.
+    Cancel = u32::MAX,
+}
+
+/// What the decoder returns for a call.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Incoming {
+    Message(Bytes),
+    Signal(Signal),
+}
+
+pub enum Outgoing {
+    Message(Message),
+    Signal(u64, Signal),
+}
+
+fn write_header(call_id: u64, remaining_bytes: u32, output: &mut Vec<u8>) {
+    output.extend_from_slice(&call_id.to_le_bytes());
+    output.extend_from_slice(&remaining_bytes.to_le_bytes());
+}
+
 pub struct Message {
     pub call_id: u64,
     pub bytes: Bytes,
@@ -34,8 +61,7 @@ impl Message {
     }
 
     fn write_frame(&mut self, output: &mut Vec<u8>) {
-        output.extend_from_slice(&self.call_id.to_le_bytes());
-        output.extend_from_slice(&(self.bytes.len() as u32).to_le_bytes());
+        write_header(self.call_id, self.bytes.len() as u32, output);
         let payload_bytes = self.bytes.len().min(FRAME_BYTES);
         output.extend_from_slice(&self.bytes[..payload_bytes]);
         self.bytes.advance(payload_bytes);
@@ -44,23 +70,46 @@ impl Message {
 
 #[derive(Default)]
 pub struct FrameEncoder {
+    signal_frames: Vec<u8>,
     small: VecDeque<Message>,
     /// The first `PARTIAL_MESSAGE_COUNT_MAX` take turns; the others have not started.
     large: VecDeque<Message>,
 }
 
 impl FrameEncoder {
-    pub fn push_message(&mut self, message: Message) {
+    pub fn push_outgoing(&mut self, outgoing: Outgoing) {
+        match outgoing {
+            Outgoing::Message(message) => self.push_message(message),
+            Outgoing::Signal(call_id, signal) => {
+                if signal == Signal::Cancel {
+                    self.large.retain(|message| message.call_id != call_id);
+                }
+                write_header(call_id, signal as u32, &mut self.signal_frames);
+            }
+        }
+    }
+
+    /// Signals progress for each queued message.
+    pub fn push_progress(&mut self) {
+        let call_ids = self.small.iter().chain(&self.large).map(|message| message.call_id);
+        for call_id in call_ids.filter(|&call_id| call_id != PADDING_CALL_ID) {
+            write_header(call_id, Signal::Progress as u32, &mut self.signal_frames);
+        }
+    }
+
+    fn push_message(&mut self, message: Message) {
         let is_small = message.bytes.len() <= FRAME_BYTES;
         if is_small { &mut self.small } else { &mut self.large }.push_back(message);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.small.is_empty() && self.large.is_empty()
+        self.signal_frames.is_empty() && self.small.is_empty() && self.large.is_empty()
     }
 
-    /// Appends about one frame's worth of small messages, then one frame of a large message.
+    /// Appends the signals, about one frame's worth of small messages, then one frame of a large
+    /// message.
     pub fn write_batch(&mut self, output: &mut Vec<u8>) {
+        output.extend(std::mem::take(&mut self.signal_frames));
         let end = output.len() + FRAME_BYTES;
         while output.len() < end
             && let Some(mut message) = self.small.pop_front()
@@ -96,12 +145,19 @@ fn create_protocol_error(message: String) -> io::Error {
 }
 
 impl FrameDecoder {
-    /// Consumes `input`, and appends each completed `(call_id, message)` to `output`.
-    pub fn decode(&mut self, mut input: &[u8], output: &mut Vec<(u64, Bytes)>) -> io::Result<()> {
+    /// Consumes `input`, and appends each signal and completed message to `output`, with its `call_id`.
+    pub fn decode(
+        &mut self,
+        mut input: &[u8],
+        output: &mut Vec<(u64, Incoming)>,
+    ) -> io::Result<()> {
         loop {
             let (mut message, frame_bytes) = match self.current.take() {
                 Some(current) => current,
-                None if self.fill_header(&mut input) => self.begin_frame()?,
+                None if self.fill_header(&mut input) => match self.begin_frame(output)? {
+                    Some(current) => current,
+                    None => continue,
+                },
                 None => return Ok(()),
             };
             let (payload, rest) = input.split_at(frame_bytes.min(input.len()));
@@ -114,7 +170,7 @@ impl FrameDecoder {
             } else if message.remaining_bytes > 0 {
                 self.suspended.push(message);
             } else if message.call_id != PADDING_CALL_ID {
-                output.push((message.call_id, message.bytes.into()));
+                output.push((message.call_id, Incoming::Message(message.bytes.into())));
             }
         }
     }
@@ -127,9 +183,21 @@ impl FrameDecoder {
         end == HEADER_BYTES
     }
 
-    fn begin_frame(&mut self) -> io::Result<(PartialMessage, usize)> {
+    /// Returns `None` for a signal, which it appends to `output`.
+    fn begin_frame(
+        &mut self,
+        output: &mut Vec<(u64, Incoming)>,
+    ) -> io::Result<Option<(PartialMessage, usize)>> {
         let mut header = &self.header[..];
         let (call_id, remaining_bytes) = (header.get_u64_le(), header.get_u32_le() as usize);
+        let mut signals = [Signal::Progress, Signal::Cancel].into_iter();
+        if let Some(signal) = signals.find(|&signal| signal as usize == remaining_bytes) {
+            if signal == Signal::Cancel {
+                self.suspended.retain(|message| message.call_id != call_id);
+            }
+            output.push((call_id, Incoming::Signal(signal)));
+            return Ok(None);
+        }
         let message = match self.suspended.iter().position(|other| other.call_id == call_id) {
             Some(index) => self.suspended.swap_remove(index),
             None => self.begin_message(call_id, remaining_bytes)?,
@@ -140,7 +208,7 @@ impl FrameDecoder {
                 message.remaining_bytes
             )));
         }
-        Ok((message, remaining_bytes.min(FRAME_BYTES)))
+        Ok(Some((message, remaining_bytes.min(FRAME_BYTES))))
     }
 
     fn begin_message(&self, call_id: u64, length: usize) -> io::Result<PartialMessage> {
@@ -188,7 +256,11 @@ mod tests {
     fn decode_messages(wire: &[u8], chunk_bytes: usize) -> io::Result<Vec<(u64, Bytes)>> {
         let (mut decoder, mut output) = (FrameDecoder::default(), Vec::new());
         wire.chunks(chunk_bytes).try_for_each(|chunk| decoder.decode(chunk, &mut output))?;
-        Ok(output)
+        let select_message = |(call_id, incoming)| match incoming {
+            Incoming::Message(bytes) => Some((call_id, bytes)),
+            Incoming::Signal(_) => None,
+        };
+        Ok(output.into_iter().filter_map(select_message).collect())
     }
 
     #[test]
@@ -225,6 +297,21 @@ mod tests {
             }
         }
         assert!(error_count > 0);
+    }
+
+    #[test]
+    fn cancelled_messages_do_not_count_as_partial() {
+        let (mut encoder, mut wire) = (FrameEncoder::default(), Vec::new());
+        for call_id in 1..=20 {
+            let bytes = vec![0; 2 * FRAME_BYTES].into();
+            encoder.push_message(Message { call_id, bytes, _permit: None });
+            encoder.push_outgoing(Outgoing::Signal(call_id - 1, Signal::Cancel));
+            encoder.write_batch(&mut wire);
+        }
+        encoder.write_batch(&mut wire);
+        assert!(encoder.is_empty());
+        let messages = decode_messages(&wire, 1000).unwrap();
+        assert_eq!(messages.iter().map(|message| message.0).collect::<Vec<_>>(), [20]);
     }
 
     #[test]
