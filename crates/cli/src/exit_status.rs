@@ -44,6 +44,7 @@ pub fn report_error(error: &anyhow::Error, json: bool) -> ExitStatus {
     let status = match code {
         Some(ErrorCode::MultipleHeads | ErrorCode::Locked) => ExitStatus::UnmergedHeads,
         Some(ErrorCode::OutcomeUnknown) => ExitStatus::OutcomeUnknown,
+        _ if matches!(client_error, Some(Error::NeedsDecision(_))) => ExitStatus::UnmergedHeads,
         _ if is_usage_error => ExitStatus::Usage,
         _ => ExitStatus::Failed,
     };

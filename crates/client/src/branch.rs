@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use deltastore_model::api::{TagEntry, TreeQuery, TreeReply};
 use deltastore_model::{
-    ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey, has_conflict,
+    ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey, fold_path, has_conflict,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -121,6 +121,16 @@ impl Branch<'_> {
         let (files, is_partial) = match *revision {
             Revision::Tag(ref name) => {
                 let tag = client.get_tag_under(name, source).await?;
+                let folded_source = fold_path(source);
+                if tag.tag.is_partial
+                    && !tag.includes.iter().any(|part| folded_source.starts_with(part))
+                {
+                    return Err(Error::NeedsDecision(format!(
+                        "tag={name:?} has only {:?}, not all of source={source:?}; branch such a \
+                         directory, or use --change",
+                        tag.includes
+                    )));
+                }
                 (tag.entries, tag.hidden_count > 0)
             }
             Revision::Number(number) => {

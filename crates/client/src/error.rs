@@ -43,6 +43,9 @@ pub enum Error {
     /// A workspace refuses the operation.
     #[error("{0}")]
     Workspace(String),
+    /// Nothing was changed, because the user's intent is unknown. The message names a command that works.
+    #[error("{0}")]
+    NeedsDecision(String),
 }
 
 impl Error {
@@ -126,6 +129,7 @@ impl Clone for Error {
             Self::InvalidReply(message) => Self::InvalidReply(message.clone()),
             Self::InvalidOptions(message) => Self::InvalidOptions(message.clone()),
             Self::Workspace(message) => Self::Workspace(message.clone()),
+            Self::NeedsDecision(message) => Self::NeedsDecision(message.clone()),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use clap::Args;
-use deltastore_client::{ChangeDocument, ChangeSelector, ChangesQuery, Client};
+use deltastore_client::{ChangeDocument, ChangeSelector, ChangesQuery, Client, Error};
 use deltastore_model::api::{PAGE_ENTRY_COUNT_DEFAULT, TreeVersion};
 use jiff::Timestamp;
 use serde_json::json;
@@ -100,24 +100,34 @@ async fn print_pages(
     if context.json { print_changes(context, &changes).map(drop) } else { Ok(()) }
 }
 
+/// Returns the result of `request`. If `is_enabled`, it repeats the request after each transient error.
+async fn retry_request<T>(
+    is_enabled: bool,
+    mut request: impl AsyncFnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    loop {
+        match request().await {
+            Err(error) if is_enabled && error.downcast_ref().is_some_and(Error::is_transient) => {
+                print_warning(&format!("retrying after an error: {error}"));
+                tokio::time::sleep(FOLLOW_RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 async fn follow_changes(
     context: &Context,
     client: &Client,
     mut query: ChangesQuery,
 ) -> anyhow::Result<()> {
-    // An error in this first request, such as a wrong URL, ends the command.
-    let last_number = client.get_last_number(&query.prefix).await?;
-    query.after = query.after.or(query.since.is_none().then_some(last_number));
+    if query.after.is_none() && query.since.is_none() {
+        query.after = Some(client.get_last_number(&query.prefix).await?);
+    }
     let mut remaining_count = query.limit.take().unwrap_or(usize::MAX);
     loop {
-        let changes = match client.wait_for_changes(&mut query).await {
-            Err(error) if error.is_transient() => {
-                print_warning(&format!("retrying after an error: {error}"));
-                tokio::time::sleep(FOLLOW_RETRY_INTERVAL).await;
-                continue;
-            }
-            changes => changes?,
-        };
+        let changes =
+            retry_request(true, async || Ok(client.wait_for_changes(&mut query).await?)).await?;
         for change in changes {
             remaining_count -= 1;
             if !print_changes(context, &[change])? || remaining_count == 0 {
@@ -131,11 +141,15 @@ pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Re
     let ChangesArguments { prefix, after, follow, author, since, until, limit } = arguments;
     let (client, limit) = (context.create_client()?, limit.map(usize::from));
     let is_named = prefix.is_some();
-    let prefix =
-        match prefix.map(|path| context.block_on(locate_path(&path, &client))).transpose()? {
-            Some(path) if path.contains('/') => path,
-            depot => select_prefix(depot.as_deref())?,
-        };
+    // Without a start, waiting for the first reply would skip the changes until then.
+    let retries = follow && (after.is_some() || since.is_some());
+    let locate_prefix = |path: String| {
+        context.block_on(retry_request(retries, async || locate_path(&path, &client).await))
+    };
+    let prefix = match prefix.map(locate_prefix).transpose()? {
+        Some(path) if path.contains('/') => path,
+        depot => select_prefix(depot.as_deref())?,
+    };
     let mut query = ChangesQuery {
         prefix,
         whole_segments: true,
@@ -149,7 +163,11 @@ pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Re
         query.after = match after {
             None => None,
             Some(ChangeSelector::Number(number)) => Some(number),
-            Some(id) => Some(client.get_position(&query.prefix, id).await?.number),
+            Some(id) => {
+                let get_position =
+                    async || Ok(client.get_position(&query.prefix, id.clone()).await?);
+                Some(retry_request(retries, get_position).await?.number)
+            }
         };
         if follow {
             return follow_changes(context, &client, query).await;

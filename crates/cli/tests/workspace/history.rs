@@ -86,6 +86,26 @@ fn follow_skips_nothing_while_its_node_restarts() {
 }
 
 #[test]
+fn follow_waits_for_a_node_that_is_down_at_its_start() {
+    let (mut cluster, _, builder) = start_pair(&[("art/a", "1")]);
+    cluster.kill_node("b1");
+    let followers = [&[][..], &["game/art"]].map(|prefix| {
+        let mut command =
+            builder.create_command(&["changes", "--follow", "--after", "0", "-n", "1"]);
+        let mut child =
+            command.args(prefix).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("retrying")), "prefix={prefix:?}");
+        child
+    });
+    cluster.restart_node("b1");
+    for child in followers {
+        let output = child.wait_with_output().unwrap();
+        assert!(output.status.success() && output.stdout.starts_with(b"1 "), "{output:?}");
+    }
+}
+
+#[test]
 fn a_tag_has_the_versions_of_the_workspace() {
     let (cluster, ann, builder) = start_pair(&[("a", "1"), ("b", "1"), ("c", "1")]);
     ann.save_file("a", "saved during the build", 0);

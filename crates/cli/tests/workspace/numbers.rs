@@ -1,5 +1,8 @@
 //! Workspaces and change numbers.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use serde_json::Value;
@@ -212,4 +215,76 @@ fn a_save_prints_its_number_if_the_site_has_it() {
         ann.run_json(&["changes"], 0)["changes"][0]["number"] == 2
     });
     assert!(ann.run_text(&["save", "-m", "edit"], 0).contains(", number 2."));
+}
+
+/// Saves more changes than a workspace remembers as unnumbered, and returns the id of the last.
+fn save_many_changes(user: &User) -> String {
+    let reports = Vec::from_iter((0..70).map(|index| {
+        user.write_file(&format!("art/{index}"), "1");
+        user.run_json(&["save", "-m", "add"], 0)
+    }));
+    reports[69]["changes"][0].as_str().unwrap().into()
+}
+
+#[test]
+fn a_save_names_the_latest_change_of_a_directory_that_was_synced_after_many() {
+    let (cluster, ann, bob) = start_pair(&[]);
+    save_many_changes(&ann);
+    wait_for_numbers(&bob);
+    bob.run_json(&["sync", "art"], 0);
+    ann.write_file("art/texture", "1");
+    let report = ann.run_json(&["save", "-m", "texture"], 0);
+    bob.run_json(&["sync", "art"], 0);
+    let traffic = Arc::new(Mutex::new(String::new()));
+    let recorded = traffic.clone();
+    let record_chunk = move |_, chunk: &mut [u8]| {
+        recorded.lock().unwrap().push_str(&String::from_utf8_lossy(chunk));
+        true
+    };
+    let proxy =
+        Proxy::start_with_filter(&cluster.get_urls("b"), |_| Verdict::Forward, record_chunk);
+    bob.use_proxy(&proxy).save_file("art/scene", "2", 0);
+    let traffic = traffic.lock().unwrap();
+    let header = traffic.lines().find(|line| line.starts_with("deltastore-predecessors:")).unwrap();
+    assert!(header.contains(report["changes"][0].as_str().unwrap()));
+}
+
+#[test]
+fn a_numbered_tree_omits_an_unnumbered_change_that_preceded_many_others() {
+    let cluster = DevCluster::start(3, 1);
+    let ann = User::create_clone(&cluster, "a");
+    ann.save_file("first", "1", 0);
+    wait_for_numbers(&ann);
+    cluster.kill_node("c1");
+    // Its number waits for a predecessor that only site c might have.
+    let request = format!(
+        "PUT /v1/files/game/unnumbered HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
+         authorization: Bearer {}\r\ndeltastore-predecessors: {}\r\ncontent-length: 1\r\n\r\n1",
+        cluster.get_token(),
+        "ab".repeat(16)
+    );
+    let (url, mut reply) = (cluster.get_urls("a"), String::new());
+    let mut connection = TcpStream::connect(url.replace("http://", "")).unwrap();
+    connection.write_all(request.as_bytes()).unwrap();
+    connection.read_to_string(&mut reply).unwrap();
+    assert!(reply.starts_with("HTTP/1.1 201"), "{reply}");
+    let (id, expected) = (save_many_changes(&ann), User::new(&cluster, "a"));
+    crate::common::wait_until("the last change has a number", || {
+        let mut command = expected.create_command(&["clone", "game", ".", "--change", &id]);
+        command.output().unwrap().status.success()
+    });
+    let has_listed = AtomicBool::new(false);
+    let proxy = Proxy::start(&url, move |line| {
+        let has_listed = has_listed.fetch_or(line.starts_with("GET /v1/list"), Ordering::SeqCst);
+        if has_listed && line.contains("/v1/poll") {
+            Verdict::DropRequest
+        } else {
+            Verdict::Forward
+        }
+    });
+    let farm = User::new(&cluster, "a");
+    farm.use_failing_proxy(&proxy).run_json(&["clone", "game", "."], 0);
+    farm.run_json(&["sync"], 0);
+    farm.run_json(&["sync", "--exact", "--change", &id], 0);
+    assert_eq!(farm.take_snapshot(), expected.take_snapshot());
 }

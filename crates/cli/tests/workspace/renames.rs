@@ -195,6 +195,21 @@ fn a_copy_gets_new_guids_only_within_one_unity_project() {
 }
 
 #[test]
+fn a_copy_between_a_package_and_the_assets_of_its_project_gets_a_new_guid() {
+    let paths = [
+        "packages/one/Packages/a",
+        "packages/one/Packages/a.meta",
+        "packages/one/ProjectSettings/x",
+    ];
+    let (_cluster, ann, _) = start_pair(&paths.map(|path| (path, "guid: 1")));
+    for (project, keeps_guid) in [("one", false), ("two", true)] {
+        let destination = format!("packages/{project}/Assets/a");
+        ann.run_json(&["cp", paths[0], &destination], 0);
+        assert_eq!(ann.read_text(&format!("{destination}.meta")) == "guid: 1", keeps_guid);
+    }
+}
+
+#[test]
 fn two_renames_of_one_file_are_a_conflict_until_one_is_removed_or_both_are_kept() {
     for keeps_both in [false, true] {
         let (cluster, ann, bob) = start_pair(&[("old", "1")]);

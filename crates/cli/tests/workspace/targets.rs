@@ -270,3 +270,13 @@ fn a_tag_of_a_partial_workspace_says_that_it_is_partial() {
     ann.run_json(&["sync", "--tag", "game/part"], 0);
     bob.run_json(&["sync", "--tag", "game/part", "--include", "art", "--include", "code"], 3);
 }
+
+#[test]
+fn a_partial_tag_is_not_taken_for_the_whole_tree() {
+    let (cluster, ann, _) = start_pair(&[("Art/a", "1"), ("code/b", "1")]);
+    let artist = User::new(&cluster, "a");
+    artist.run_json(&["clone", "game", ".", "--include", "Art"], 0);
+    artist.run_json(&["tag", "create", "partial"], 0);
+    ann.run_json(&["branch", "create", "game", "release", "--tag", "partial"], 3);
+    ann.run_json(&["branch", "create", "game/Art", "release", "--tag", "partial"], 0);
+}

@@ -12,7 +12,7 @@ use crate::commands::observe::{
 };
 use crate::commands::save::submit::record_stored_save;
 use crate::names::{check_portable_path, is_marker};
-use crate::paths::{join_path, split_path};
+use crate::paths::{join_path, list_directories, split_path};
 use crate::plan::constraints::LockChanges;
 use crate::plan::text::MergedText;
 use crate::plan::transfer::{Transfer, plan_transfer};
@@ -38,7 +38,7 @@ pub(crate) fn find_guid(text: &[u8]) -> Option<Vec<u8>> {
 fn has_meta_file(workspace: &Workspace, path: &str) -> bool {
     let meta =
         observe_path(workspace, &format!("{path}{META_SUFFIX}")).ok().and_then(|file| file.local);
-    let is_asset = find_project(workspace, path).is_some() && {
+    let is_asset = infer_project(workspace, path).is_some() && {
         let mut locator = Locator::new(&*workspace.files);
         locator.is_directory("projectsettings").unwrap_or_default()
     };
@@ -48,10 +48,26 @@ fn has_meta_file(workspace: &Workspace, path: &str) -> bool {
     })
 }
 
-/// Returns the directory of the Unity project that has `path` among its assets.
+/// Returns the directory of the Unity project that has `path` among its assets or packages.
 fn find_project(workspace: &Workspace, path: &str) -> Option<String> {
+    let (key, mut locator) = (fold_path(path), Locator::new(&*workspace.files));
+    let has_settings = |directory: &&str| {
+        locator.is_directory(&join_path(directory, "projectsettings")).unwrap_or_default()
+    };
+    match [""].into_iter().chain(list_directories(&key)).filter(has_settings).max() {
+        Some(directory) => {
+            Some((fold_path(workspace.get_prefix()) + directory).trim_end_matches('/').into())
+        }
+        None => infer_project(workspace, path),
+    }
+}
+
+/// Like `find_project`, by the names in `path` alone.
+fn infer_project(workspace: &Workspace, path: &str) -> Option<String> {
     let path = fold_path(&[workspace.get_prefix(), path].concat());
-    path.split_once("/assets/").map(|(project, _)| project.into())
+    path.split_once("/assets/")
+        .or_else(|| path.split_once("/packages/"))
+        .map(|(project, _)| project.into())
 }
 
 /// Gives each `.meta` file that `plan` copies a GUID of its own. Of two files with one GUID, Unity

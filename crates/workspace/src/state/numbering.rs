@@ -50,8 +50,8 @@ pub fn collect_changes(heads: &HeadsByKey) -> HashMap<ChangeId, i64> {
 /// How much the next save needs a change among its predecessors, the least first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
-    /// It has a number, or an earlier sync has dropped it from the list.
-    Obsolete,
+    /// It has a number, or an earlier sync has dropped it from the list. By its time, if known.
+    Obsolete(Option<i64>),
     /// By its index in the list.
     Listed(usize),
     /// By its time.
@@ -69,9 +69,13 @@ impl State {
         numbered_ids: &HashSet<ChangeId>,
         position: Option<DepotPosition>,
     ) -> Result<Numbering> {
-        let fetched = collect_changes(heads).into_iter();
+        let fetched = collect_changes(heads);
+        let mark_obsolete = |priorities: &mut HashMap<_, _>, id: ChangeId| {
+            let obsolete = Priority::Obsolete(fetched.get(&id).copied());
+            priorities.entry(id).and_modify(|priority| *priority = obsolete);
+        };
         let mut priorities: HashMap<_, _> =
-            fetched.map(|(id, time_us)| (id, Priority::Fetched(time_us))).collect();
+            fetched.iter().map(|(&id, &time_us)| (id, Priority::Fetched(time_us))).collect();
         if let Some(position) = position {
             priorities.retain(|id, _| !numbered_ids.contains(id));
             known.unnumbered.retain(|id| !numbered_ids.contains(id));
@@ -82,9 +86,10 @@ impl State {
         if priorities.len() + known.unnumbered.len() > PREDECESSOR_COUNT_MAX {
             for (key, heads) in heads {
                 let base_id = self.find_file(key, "")?.get_base_id();
-                let change = heads.iter().find(|head| Some(head.base.id) == base_id);
-                let priority = change.and_then(|head| priorities.get_mut(&head.change?));
-                priority.into_iter().for_each(|priority| *priority = Priority::Obsolete);
+                let parent = heads.iter().find(|head| Some(head.base.id) == base_id);
+                if let Some(id) = parent.and_then(|head| head.change) {
+                    mark_obsolete(&mut priorities, id);
+                }
             }
         }
         let saved_id = self.get_locks()?.saved_change;
@@ -92,9 +97,7 @@ impl State {
             let is_saved = Some(id) == saved_id;
             priorities.insert(id, if is_saved { Priority::Saved } else { Priority::Listed(index) });
         }
-        for id in numbered_ids {
-            priorities.entry(*id).and_modify(|priority| *priority = Priority::Obsolete);
-        }
+        numbered_ids.iter().for_each(|&id| mark_obsolete(&mut priorities, id));
         let mut ids = Vec::from_iter(priorities.keys().copied());
         ids.sort_by_key(|id| (&priorities[id], *id));
         known.unnumbered = ids.split_off(ids.len().saturating_sub(PREDECESSOR_COUNT_MAX));

@@ -18,6 +18,8 @@ const F_SETSIG: libc::c_int = 10;
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 const OVERLAYFS_MAGIC: u32 = 0x794c_7630;
 const FS_IOC_FIEMAP: u32 = 0xc020_660b;
+/// The inode of the initial PID namespace. In any other, `/proc` may omit processes.
+const PROC_PID_INIT_INO: u64 = 0xefff_fffc;
 /// The mappings of all processes are read again after this time.
 const MAPPINGS_AGE_MAX: Duration = Duration::from_secs(1);
 /// NFS, CIFS and SMB2, which also refuse a lease that their server has not delegated.
@@ -62,7 +64,8 @@ impl Mappings {
     fn read_all() -> Self {
         let mut mappings = Self {
             files: HashSet::new(),
-            is_complete: Path::new("/proc/self/maps").exists(),
+            is_complete: fs::metadata("/proc/self/ns/pid")
+                .is_ok_and(|namespace| namespace.ino() == PROC_PID_INIT_INO),
             time: SystemTime::now(),
         };
         for entry in list_processes() {
@@ -169,4 +172,21 @@ pub fn mark_unread(file: &File) {
 pub fn start_writeback(file: &File) {
     // SAFETY: the descriptor is open, and the call takes no pointer.
     unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mappings_are_unknown_in_another_pid_namespace() {
+        let program = std::env::current_exe().unwrap();
+        if std::process::id() == 1 {
+            return assert_eq!(has_mapping(&program, &File::open(&program).unwrap()), None);
+        }
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--map-root-user", "--pid", "--fork", "--mount-proc"]).arg(program);
+        let output = command.arg("mappings_are_unknown_in_another_pid_namespace").output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
 }
