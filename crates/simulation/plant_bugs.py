@@ -39,15 +39,15 @@ RARE_BUGS: dict[str, tuple[int, list[Edit]]] = {
 BUGS: dict[str, tuple[str, list[Edit]]] = {
     "check-locks-at-the-shortest-log": (
         "Locks",
-        [("cluster/src/depot_log/save_check.rs", "replies.max_by_key(", "replies.min_by_key(")],
+        [("cluster/src/depot_log/save_check.rs", ".max_by_key(", ".min_by_key(")],
     ),
     "ignore-a-newer-grant": (
         "Locks",
         [
             (
                 "store/src/catalog/locks.rs",
-                "(&outcome_key)?.and(lock))",
-                "(&outcome_key).map(|_| lock)?)",
+                "Ok((locks, has_unknown_grant))",
+                "Ok((locks, has_unknown_grant && false))",
             )
         ],
     ),

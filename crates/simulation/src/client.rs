@@ -345,12 +345,11 @@ impl World {
             authored_time_us: intent.options.authored_time_us,
         };
         let paths = || intent.entries.iter().map(|entry| entry.path.clone());
-        let check =
-            saver.filter(|_| !intent.is_forced.load(Ordering::Relaxed)).map(|saver| LockCheck {
-                user: saver.owner.user.to_string(),
-                workspace: Some(saver.owner.workspace.to_string()),
-                files: paths().map(|path| (path, saver.grant)).collect(),
-            });
+        let check = saver.map(|saver| LockCheck {
+            user: saver.owner.user.to_string(),
+            workspace: Some(saver.owner.workspace.to_string()),
+            files: paths().map(|path| (path, saver.grant)).collect(),
+        });
         let released_grant = saver.filter(|saver| saver.releases).and_then(|saver| saver.grant);
         let directives = LogDirectives {
             predecessors: intent.options.predecessors.clone(),
@@ -364,11 +363,7 @@ impl World {
         };
         let save = async |node: Arc<Node>| {
             join_all(requests.iter_mut().map(|request| stream_upload(&node, request))).await;
-            let result = node.save_unless_locked(header, directives, requests, check.clone()).await;
-            if result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown) {
-                intent.is_forced.store(true, Ordering::Relaxed);
-            }
-            result
+            node.save_unless_locked(header, directives, requests, check.clone()).await
         };
         let outcome = machine.send_request(("save", count_content_bytes(intent)), save).await?;
         if let Some(check) = &check {

@@ -96,7 +96,6 @@ impl World {
             Fault::PowerCut | Fault::CrashInWrite | Fault::FailedSync => {
                 self.history.lock().are_records_stable = false;
             }
-            Fault::FullDisk => self.history.lock().has_filled_disk = true,
             _ => {}
         }
         let injections = targets.iter().map(|machine| inject_at_machine(machine, fault, duration));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use bytes::Bytes;
 use deltastore_model::{
@@ -65,8 +65,6 @@ pub struct Intent {
     start_time_us: i64,
     /// The true time at which the latest attempt ended.
     end_time_us: AtomicI64,
-    /// Set by a 504, after which clients force their attempts.
-    pub(crate) is_forced: AtomicBool,
 }
 
 impl Intent {
@@ -118,7 +116,6 @@ pub(crate) struct History {
     storage_keys: BTreeMap<VersionId, StorageKey>,
     /// While no written record can have been lost, a site must keep showing a change that it has shown.
     pub are_records_stable: bool,
-    pub has_filled_disk: bool,
     pub log: LogHistory,
     pub purges: PurgeHistory,
 }
@@ -137,7 +134,6 @@ impl History {
             moment: self.get_moment(),
             start_time_us: crate::get_true_time_us(),
             end_time_us: AtomicI64::new(0),
-            is_forced: AtomicBool::new(false),
         });
         let state = IntentState { intent: intent.clone(), live_attempt_count: 0, change_id: None };
         self.intents.push(state);

@@ -4,21 +4,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
-use deltastore_model::{ErrorCode, Lock, LockOutcome, LockRequest, Name, Partition, Result};
+use deltastore_model::{
+    ErrorCode, Lock, LockOutcome, LockRequest, LogHead, Name, Partition, Result,
+};
 use deltastore_store::{Catalog, LockQuery};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::commands::Command;
 use super::state::DepotLog;
 use crate::consensus::VotingRule;
+use crate::replication::LearnLog;
 use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListLocks {
     partitions: Vec<Partition>,
-    /// Without one, the reply has `pending_releases` instead of `locks`.
+    /// Without one, the reply has only `log_lengths`.
     query: Option<LockQuery>,
 }
 
@@ -27,8 +30,8 @@ pub(crate) struct ListedLocks {
     /// The length of the log of each partition that is ready.
     log_lengths: BTreeMap<Partition, u64>,
     locks: Vec<Lock>,
-    /// The replica with the longest log may lack the changes of these.
-    pending_releases: Vec<LockRequest>,
+    /// The logs after `locks` were read.
+    heads: BTreeMap<Partition, LogHead>,
 }
 
 impl Request for ListLocks {
@@ -39,15 +42,6 @@ impl Request for ListLocks {
     async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<ListedLocks> {
         let (Self { partitions, query }, start_id) = (self, log.replica.get_start_id());
         let mut listed = ListedLocks::default();
-        // A release that leaves this list before the next step lengthens the log.
-        if query.is_none() {
-            let partitions = partitions.clone();
-            let list = move |catalog: &Catalog| {
-                let lists = partitions.iter().map(|&index| catalog.list_pending_releases(index));
-                Ok(lists.collect::<std::result::Result<Vec<_>, _>>()?.concat())
-            };
-            listed.pending_releases = log.catalog.run_job(false, list).await?;
-        }
         for &partition in &partitions {
             if log.replica.check_ready(view, partition).is_ok() {
                 listed
@@ -58,9 +52,12 @@ impl Request for ListLocks {
             }
         }
         if let Some(query) = query {
-            let locks =
-                log.catalog.run_job(false, move |catalog| catalog.list_locks(&query, &partitions));
-            listed.locks = locks.await?;
+            let indexes = partitions.clone();
+            let list = move |catalog: &Catalog| catalog.list_locks(&query, &indexes);
+            listed.locks = log.catalog.run_job(false, list).await?;
+            for partition in partitions {
+                listed.heads.insert(partition, log.replicator.get_log_head(partition)?);
+            }
         }
         log.replica.check_start(start_id)?;
         Ok(listed)
@@ -103,6 +100,10 @@ impl DepotLog {
                 self.rpc.site_name
             )));
         }
+        if !VotingRule::create_site_quorum(view.get_site(), partition).is_reachable(&view) {
+            let message = format!("node={} reaches no quorum of its site", view.name);
+            return Err(Failure::NoReply(message).into());
+        }
         let submit = |_| async {
             let (view, command) = (self.rpc.get_view(), Command::Lock(request.clone()));
             let mut decision = self.submit_command(&view, partition, command).await?;
@@ -114,8 +115,17 @@ impl DepotLog {
                  repeat it with the same id"
             ))
         })?;
-        // The outcome stands even if this site's listings do not show it yet.
-        let _ = timeout_at(deadline, self.announce_locally(&self.rpc.get_view(), &decision)).await;
+        let confirm = |_| async {
+            let (view, announcement) = (self.rpc.get_view(), decision.announcement.clone());
+            self.confirm_locks(&view, announcement, Vec::new()).await
+        };
+        retry_until(deadline, confirm).await.map_err(|failure| {
+            ErrorCode::OutcomeUnknown.with_message(format!(
+                "no quorum of site={} has stored the outcome of the lock request ({failure}); \
+                 repeat it with the same id",
+                self.rpc.site_name
+            ))
+        })?;
         Ok(outcome)
     }
 
@@ -149,19 +159,44 @@ impl DepotLog {
         let peers = view.get_peers(groups.keys());
         let replies = self.rpc.gather_replies(peers, get_lengths, is_sufficient).await?;
         let groups = select_replicas(view, &partitions, &replies).ok_or(Failure::NotReady)?;
-        let releases = replies.iter().flat_map(|(_, reply)| &reply.pending_releases);
-        let releases = Vec::from_iter(releases.filter(|_| !query.lists_broken));
-        // A short page would end the listing.
-        let released_count: usize = releases.iter().map(|request| request.list_paths().len()).sum();
-        let query = LockQuery { limit: query.limit + released_count, ..query.clone() };
-        let mut calls = Vec::new();
-        for peer in view.get_peers(groups.keys()) {
-            let (partitions, query) = (groups[&peer.name].clone(), Some(query.clone()));
-            calls.push(self.rpc.call_peer(view, &peer, ListLocks { partitions, query }));
+        let read = |peer: Arc<Peer>| {
+            let partitions = groups[&peer.name].clone();
+            self.read_confirmed_locks(view, peer, partitions, query.clone())
+        };
+        Ok(try_join_all(view.get_peers(groups.keys()).into_iter().map(read)).await?.concat())
+    }
+
+    /// Returns the first locks of `partitions` at `peer` that a quorum confirms: fewer than
+    /// `query.limit` only if there are no more, since a short page ends the listing.
+    async fn read_confirmed_locks(
+        &self,
+        view: &Arc<View>,
+        peer: Arc<Peer>,
+        partitions: Vec<Partition>,
+        mut query: LockQuery,
+    ) -> Outcome<Vec<Lock>> {
+        let mut confirmed = Vec::new();
+        loop {
+            let request = ListLocks { partitions: partitions.clone(), query: Some(query.clone()) };
+            let ListedLocks { locks, heads, .. } = self.rpc.call_peer(view, &peer, request).await?;
+            let Some(last) = locks.last().filter(|_| !query.lists_broken) else {
+                return Ok([confirmed, locks].concat());
+            };
+            query.after = Some((last.path.clone(), last.grant));
+            let is_last_page = locks.len() < query.limit;
+            let mut groups = BTreeMap::<Partition, Vec<Lock>>::new();
+            for lock in locks {
+                let partition = view.layout.get_partition(lock.path.get_depot());
+                groups.entry(partition).or_default().push(lock);
+            }
+            let confirmations = heads.into_iter().filter_map(|(partition, head)| {
+                let announcement = LearnLog { partition, head, source: peer.name.clone() };
+                Some(self.confirm_locks(view, announcement, groups.remove(&partition)?))
+            });
+            confirmed.extend(try_join_all(Vec::from_iter(confirmations)).await?.concat());
+            if is_last_page || confirmed.len() >= query.limit {
+                return Ok(confirmed);
+            }
         }
-        let locks = try_join_all(calls).await?.into_iter().flat_map(|listed| listed.locks);
-        Ok(locks
-            .filter(|lock| !releases.iter().any(|request| lock.is_released_by(request)))
-            .collect())
     }
 }

@@ -3,6 +3,7 @@
 
 mod commands;
 mod leader;
+mod lock_confirmation;
 mod locks;
 mod numbers;
 mod save_check;
@@ -10,6 +11,7 @@ mod state;
 mod worker;
 
 pub(crate) use commands::{ListUnnumbered, SubmitCommand};
+pub(crate) use lock_confirmation::ConfirmLocks;
 pub(crate) use locks::ListLocks;
 pub(crate) use numbers::FindNumber;
 pub(crate) use save_check::FindBlockingLocks;

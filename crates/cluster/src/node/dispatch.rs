@@ -18,7 +18,9 @@ use crate::content::{
     CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature, PreloadBase,
     PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
 };
-use crate::depot_log::{FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand};
+use crate::depot_log::{
+    ConfirmLocks, FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand,
+};
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
 use crate::repair::{AcceptHandoff, CompareInventory, CompareSlots};
@@ -107,6 +109,7 @@ define_request_kinds! {
     50 => ListContents at inspector,
     51 => VerifyContent at inspector,
     52 => MeasureLoad at membership,
+    57 => ConfirmLocks at depot_log,
     62 => PushChunk at push_receiver,
     63 => CancelPush at push_receiver,
     64 => RelayUpload at upload_relay,

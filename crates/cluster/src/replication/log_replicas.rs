@@ -1,6 +1,7 @@
 //! The volatile state of this node's replicas of the depot log.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
 
 use deltastore_model::{Layout, Partition};
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ pub(super) struct LogReplica {
     pub acceptor: Mutex<(Option<u64>, LogAcceptor)>,
     /// Held while chosen entries are fetched and applied.
     pub transfer_lock: tokio::sync::Mutex<()>,
+    /// The length of the log, with its undecided entries, at the end of the last catch-up.
+    pub recovered_length: AtomicU64,
 }
 
 pub(crate) struct LogReplicas {

@@ -1,6 +1,7 @@
 //! Copying the depot log between replicas. An entry moves only with the changes that it names.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use deltastore_model::{ChangeId, LogEntry, LogHead, LogOperation, Name, Partition};
@@ -255,11 +256,26 @@ impl Replicator {
                         return Ok(None);
                     }
                 }
+                let suffix = self.get_log_state(partition)?.into_suffix();
+                let length = suffix.base.length + suffix.entries.len() as u64;
+                self.logs.get_replica(partition)?.recovered_length.store(length, Ordering::SeqCst);
                 Ok(Some(partition))
             });
         }
         let outcomes = stream::iter(merges).buffer_unordered(COPY_CONCURRENCY);
         outcomes.collect::<Vec<_>>().await.into_iter().filter_map(Outcome::transpose).collect()
+    }
+
+    /// Returns the entries that have been undecided since the last catch-up. This replica may have
+    /// applied them before its start.
+    pub fn list_recovered_entries(&self, partition: Partition) -> Outcome<Vec<Arc<LogEntry>>> {
+        let length = self.logs.get_replica(partition)?.recovered_length.load(Ordering::SeqCst);
+        if self.get_log_head(partition)?.length >= length {
+            return Ok(Vec::new());
+        }
+        let mut entries = self.get_log_state(partition)?.into_suffix().entries;
+        entries.retain(|entry| entry.previous.length < length);
+        Ok(entries)
     }
 
     /// Returns the heads of those logs of `partitions` that are neither empty nor diverged.

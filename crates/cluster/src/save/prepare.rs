@@ -170,11 +170,8 @@ impl SaveCoordinator {
         let find_violation = async {
             let Some(check) = lock_check else { return Ok(None) };
             let deadline = compute_deadline(start_time, entry_bytes);
-            let locks = self
-                .depot_log
-                .find_blocking_locks(partition, check.clone(), None, deadline)
-                .await?;
-            Ok((!locks.is_empty()).then_some(check))
+            let may_block = self.depot_log.may_block_save(partition, check.clone(), deadline);
+            Ok(may_block.await?.then_some(check))
         };
         let ((), held_contents, violated_check) =
             tokio::try_join!(biased; prefetch, hold, find_violation)?;
@@ -197,12 +194,8 @@ impl SaveCoordinator {
         let content_bytes: u64 = contents.iter().map(|held| held.name.content.size).sum();
         let deadline = compute_deadline(start_time, content_bytes + entry_bytes);
         if let Some(check) = violated_check {
-            let confirm = self.depot_log.find_blocking_locks(
-                partition,
-                check,
-                Some(change.get_id()),
-                deadline,
-            );
+            let confirm =
+                self.depot_log.find_blocking_locks(partition, check, change.get_id(), deadline);
             let locks = Box::pin(confirm).await?;
             if !locks.is_empty() {
                 return Ok(Err(locks));

@@ -68,7 +68,7 @@ async fn lock_takes_two_round_trips_after_a_pause_and_while_changes_are_numbered
 }
 
 #[tokio::test(start_paused = true)]
-async fn lock_check_adds_no_round_trip_and_yields_to_a_newer_grant() {
+async fn lock_check_adds_no_round_trip_to_an_allowed_save_and_refuses_an_unknown_grant() {
     let fixture = start_wan_cluster().await;
     let path = FilePath::parse("game/levels/0/0.umap").unwrap();
     let save = async |node: &str, user: &str, grant: Option<u128>| {
@@ -87,10 +87,10 @@ async fn lock_check_adds_no_round_trip_and_yields_to_a_newer_grant() {
         (outcome.await.unwrap().is_ok(), start_time.elapsed().div_duration_f64(ROUND_TRIP) as u32)
     };
     for node in ["a1", "a2", "a3", "a4", "a5"] {
-        assert_eq!(save(node, "other", None).await, (false, 0));
-        assert_eq!(save(node, "other", Some(0)).await, (false, 0));
-        assert_eq!(save(node, "other", Some(1)).await, (true, 1));
-        assert_eq!(save(node, "artist@laptop", None).await, (false, 0));
+        assert_eq!(save(node, "other", None).await, (false, 1));
+        assert_eq!(save(node, "other", Some(0)).await, (false, 1));
+        assert!(!save(node, "other", Some(1)).await.0);
+        assert_eq!(save(node, "artist@laptop", None).await, (false, 1));
         assert_eq!(save(node, "artist@laptop", Some(0)).await, (true, 1));
         assert_eq!(save(node, "artist@workspace", None).await, (true, 1));
         assert_eq!(save(node, "artist", None).await, (true, 1));
@@ -115,6 +115,73 @@ async fn replica_that_missed_a_lock_refuses_the_save_too() {
             node.save_unless_locked(create_header(), Default::default(), vec![entry], Some(check));
         assert!(outcome.await.unwrap().is_err(), "node={name}");
         sleep(Duration::from_secs(5)).await;
+    }
+}
+
+/// Deletes the first `path_count` files of `measure_lock(fixture, index, ..)` as `user`, unforced,
+/// and returns whether that passed the locks.
+async fn delete_files(
+    fixture: &Fixture,
+    (node, user): (&str, &str),
+    (index, path_count): (usize, usize),
+    released_grant: Option<u128>,
+) -> bool {
+    let create_path = |file| FilePath::parse(&format!("game/levels/{index}/{file}.umap")).unwrap();
+    let paths = || (0..path_count).map(create_path);
+    let grant = released_grant.map(|id| LockRequestId(id.to_le_bytes()));
+    let files = paths().map(|path| (path, grant)).collect();
+    let check = LockCheck { user: user.into(), workspace: None, files };
+    let releases = paths().filter_map(|path| Some((path, grant?))).collect();
+    let create_entry = |path| {
+        let source = EntrySource::Deletion;
+        EntryRequest { path, parents: vec![], attributes: Default::default(), source }
+    };
+    let header = ChangeHeader { author: user.into(), message: node.into(), ..create_header() };
+    let directives = LogDirectives { releases, ..Default::default() };
+    let (node, entries) = (fixture.get_node(node), paths().map(create_entry).collect());
+    node.save_unless_locked(header, directives, entries, Some(check)).await.unwrap().is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_saves_at_a_site_that_knows_only_the_previous_lock() {
+    let fixture = start_wan_cluster().await;
+    let path = FilePath::parse("game/levels/0/0.umap").unwrap();
+    sleep(Duration::from_secs(5)).await;
+    // Site b does not lead the depot, and gets no vote, announcement or anti-entropy.
+    let delays = ["b1", "b2", "b3", "b4", "b5"].map(|name| [22, 23].map(|kind| (kind, name)));
+    *fixture.receiver_delays.lock() =
+        delays.concat().into_iter().map(|key| (key, Duration::from_secs(3))).collect();
+    fixture.wan_delays.lock().insert(19, Duration::from_secs(3));
+    let actions = [LockAction::Break(vec![path.clone()]), LockAction::Acquire(vec![path])];
+    for (id, action) in (1u128..).zip(actions) {
+        let owner = LockOwner { user: "other".into(), workspace: "workspace".into() };
+        let request = LockRequest { id: LockRequestId(id.to_le_bytes()), owner, action };
+        fixture.get_node("a1").submit_lock_request(request).await.unwrap();
+    }
+    let query = LockQuery { limit: 1, ..Default::default() };
+    let known_locks = fixture.get_node("b1").list_locks(query).await.unwrap();
+    assert_eq!(&*known_locks[0].owner.user, "artist");
+    assert!(delete_files(&fixture, ("b1", "other"), (0, 1), Some(2)).await);
+}
+
+/// A replica that lacks the releasing change reports only the first 100 of its locks.
+#[tokio::test(start_paused = true)]
+async fn many_locks_that_an_unnumbered_change_releases_block_no_save() {
+    const COMMIT_AND_FETCH_KINDS: [u8; 2] = [11, 21];
+    const LOCAL_NODES: [&str; 5] = ["a1", "a2", "a3", "a4", "a5"];
+    for lagging_node in LOCAL_NODES {
+        let fixture = start_wan_cluster().await;
+        measure_lock(&fixture, 3, 250).await;
+        sleep(Duration::from_secs(5)).await;
+        let delay = Duration::from_secs(3);
+        fixture.wan_delays.lock().insert(22, delay);
+        *fixture.receiver_delays.lock() =
+            COMMIT_AND_FETCH_KINDS.map(|kind| ((kind, lagging_node), delay)).into();
+        assert!(delete_files(&fixture, ("a1", "artist"), (3, 250), Some(3)).await);
+        for node in LOCAL_NODES {
+            assert_eq!(count_locks(&fixture, node).await, 1);
+            assert!(delete_files(&fixture, (node, "other"), (3, 250), None).await, "node={node}");
+        }
     }
 }
 

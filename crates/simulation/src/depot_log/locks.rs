@@ -24,9 +24,7 @@ struct RequestState {
     is_released: bool,
     /// The change that its release named.
     saved_change: Option<ChangeId>,
-    /// A site may grant a lock that its replicas cannot store, or list one that a single replica has.
-    granting_sites: BTreeSet<Name>,
-    /// Those of `granting_sites` that have listed it.
+    /// The sites that have granted or listed it.
     informed_sites: BTreeSet<Name>,
     /// The paths whose locks a save may have ended, and the sites that have acknowledged that save.
     saved_paths: Vec<FilePath>,
@@ -90,7 +88,6 @@ impl LockHistory {
             may_be_broken,
             is_released: false,
             saved_change: None,
-            granting_sites: BTreeSet::new(),
             informed_sites: BTreeSet::new(),
             saved_paths: Vec::new(),
             saving_sites: BTreeSet::new(),
@@ -98,10 +95,8 @@ impl LockHistory {
         self.0.insert(request.id, state);
     }
 
-    fn record_listing(&mut self, grant: LockRequestId, site: &Name) {
-        if let Some(state) = self.0.get_mut(&grant) {
-            state.informed_sites.extend(state.granting_sites.get(site).cloned());
-        }
+    fn record_informed_site(&mut self, grant: LockRequestId, site: &Name) {
+        self.0.entry(grant).and_modify(|state| _ = state.informed_sites.insert(site.clone()));
     }
 
     /// Records that a save with `releases` is about to be sent.
@@ -119,14 +114,11 @@ impl LockHistory {
         });
     }
 
-    /// With `are_grants_stored`, a site knows every lock that it has granted.
-    fn get_knowledge(&self, site: &Name, are_grants_stored: bool) -> LockKnowledge {
+    fn get_knowledge(&self, site: &Name) -> LockKnowledge {
         let mut knowledge = LockKnowledge { held: Vec::new(), ended: Vec::new() };
         for (&grant, state) in &self.0 {
             let add_grant = |path: &FilePath| (path.clone(), grant);
-            let sites =
-                if are_grants_stored { &state.granting_sites } else { &state.informed_sites };
-            if sites.contains(site) && state.is_held() {
+            if state.informed_sites.contains(site) && state.is_held() {
                 knowledge.held.extend(state.request.list_paths().into_iter().map(add_grant));
             } else if state.saving_sites.contains(site) {
                 knowledge.ended.extend(state.saved_paths.iter().map(add_grant));
@@ -227,7 +219,7 @@ impl LockHistory {
 
 impl History {
     pub fn get_lock_knowledge(&self, site: &Name) -> LockKnowledge {
-        self.log.locks.get_knowledge(site, self.are_records_stable && !self.has_filled_disk)
+        self.log.locks.get_knowledge(site)
     }
 
     /// Checks the `outcome` of an attempt with `check`, at a site that had `knowledge` before.
@@ -287,10 +279,7 @@ impl World {
         let (outcome, log) = (result?, &mut self.history.lock().log);
         count_event("lock requests decided");
         let claim = log.locks.record_outcome(request, &outcome);
-        log.locks
-            .0
-            .entry(request.id)
-            .and_modify(|state| _ = state.granting_sites.insert(machine.site.clone()));
+        log.locks.record_informed_site(request.id, &machine.site);
         log.get_depot(request.validate()?).claims.extend(claim);
         Ok(outcome)
     }
@@ -312,7 +301,9 @@ impl World {
         let result = machine.send_request(("locks", 0), request).await;
         check_error(&result, &[]);
         let (locks, history) = (result?, &mut self.history.lock());
-        locks.iter().for_each(|lock| history.log.locks.record_listing(lock.grant, &machine.site));
+        locks
+            .iter()
+            .for_each(|lock| history.log.locks.record_informed_site(lock.grant, &machine.site));
         if let Some(lock) = locks.iter().find(|lock| !history.log.locks.was_requested(lock)) {
             report_violation(Checker::Locks, format!("{lock:?} was never granted"));
         }

@@ -1,5 +1,7 @@
 //! Scripted failures of the depot log.
 
+mod lock_enforcement;
+
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

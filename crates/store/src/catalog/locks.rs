@@ -1,11 +1,12 @@
 //! The lock table, and the outcome of each lock request.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use deltastore_model::limits::OUTCOME_LOCK_COUNT_MAX;
 use deltastore_model::{
-    ChangeId, FilePath, Lock, LockAction, LockBreak, LockOutcome, LockRequest, LockRequestId,
-    Partition, PathPrefix,
+    ChangeId, FilePath, Lock, LockAction, LockBreak, LockOutcome, LockOwner, LockRequest,
+    LockRequestId, Partition, PathPrefix,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,29 @@ pub struct LockCheck {
     /// If present, the user's locks in other workspaces block too, unless `files` names their grants.
     pub workspace: Option<String>,
     pub files: Vec<(FilePath, Option<LockRequestId>)>,
+}
+
+impl LockCheck {
+    /// Returns whether the lock `held_grant` of `owner` blocks a file that is saved under `grant`.
+    fn is_blocked_by(
+        &self,
+        owner: &LockOwner,
+        held_grant: LockRequestId,
+        grant: Option<LockRequestId>,
+    ) -> bool {
+        let is_elsewhere = self.workspace.as_ref().is_some_and(|name| *owner.workspace != *name);
+        *owner.user != self.user || is_elsewhere && grant != Some(held_grant)
+    }
+
+    /// Returns whether `request`, if it is granted, blocks the save.
+    pub fn conflicts_with(&self, request: &LockRequest) -> bool {
+        let LockAction::Acquire(paths) = &request.action else { return false };
+        let paths = BTreeSet::from_iter(paths.iter().map(FilePath::get_folded));
+        self.files.iter().any(|(path, grant)| {
+            paths.contains(path.get_folded())
+                && self.is_blocked_by(&request.owner, request.id, *grant)
+        })
+    }
 }
 
 fn truncate_locks(mut locks: Vec<Lock>) -> Vec<Lock> {
@@ -181,12 +205,6 @@ impl Catalog {
         Ok(releases)
     }
 
-    /// Returns the releases of the stored changes of `partition` that await their numbers.
-    pub fn list_pending_releases(&self, partition: Partition) -> Result<Vec<LockRequest>> {
-        let _session = self.enter_session()?;
-        Ok(self.read_pending_releases(partition)?.into_iter().map(|(_, request)| request).collect())
-    }
-
     /// Returns the request that must follow the number of the change `id`. It leaves out broken
     /// locks, which stay listed until their owner has seen them.
     pub fn create_release(&self, id: ChangeId) -> Result<Option<LockRequest>> {
@@ -225,26 +243,41 @@ impl Catalog {
         self.tables.get_value(&keys::create_outcome_key(depot, id))
     }
 
-    /// Returns the first locks of other holders on `check.files`. A grant that no applied entry holds
-    /// is newer than every known lock, and so overrides that of its file.
-    pub fn find_blocking_locks(&self, check: &LockCheck) -> Result<Vec<Lock>> {
-        let _session = self.enter_session()?;
-        let mut pending = PendingReleases::default();
-        let find_lock = |(path, grant): &(FilePath, Option<LockRequestId>)| {
-            let lock = self.read_lock(path)?.filter(|Lock { owner, grant: held_grant, .. }| {
-                let is_elsewhere =
-                    check.workspace.as_ref().is_some_and(|name| *owner.workspace != *name);
-                *owner.user != check.user || is_elsewhere && *grant != Some(*held_grant)
-            });
-            if lock.as_ref().map(|lock| pending.is_held(self, lock)).transpose()? == Some(false) {
-                return Ok(None);
+    /// Returns the indexes of those of `locks`, all granted in this log, whose owners no longer hold
+    /// their paths.
+    pub fn find_ended_locks(&self, locks: &[Lock]) -> Result<Vec<usize>> {
+        let (_session, mut pending) = (self.enter_session()?, PendingReleases::default());
+        let mut indexes = Vec::new();
+        for (index, lock) in locks.iter().enumerate() {
+            match self.read_lock(&lock.path)? {
+                Some(held) if held.owner == lock.owner && pending.is_held(self, &held)? => {}
+                _ => indexes.push(index),
             }
-            let (Some(_), Some(grant)) = (&lock, grant) else { return Ok(lock) };
-            let outcome_key = keys::create_outcome_key(path.get_depot(), *grant);
-            Ok(self.tables.get_value::<LockOutcome>(&outcome_key)?.and(lock))
-        };
-        let locks = check.files.iter().map(find_lock).filter_map(Result::transpose);
-        locks.take(OUTCOME_LOCK_COUNT_MAX).collect()
+        }
+        Ok(indexes)
+    }
+
+    /// Returns the first locks of other holders on `check.files`, and whether one of their files
+    /// names a grant that no applied entry holds.
+    pub fn find_blocking_locks(&self, check: &LockCheck) -> Result<(Vec<Lock>, bool)> {
+        let (_session, mut pending) = (self.enter_session()?, PendingReleases::default());
+        let (mut locks, mut has_unknown_grant) = (Vec::new(), false);
+        for (path, grant) in &check.files {
+            if let Some(lock) = self.read_lock(path)?
+                && check.is_blocked_by(&lock.owner, lock.grant, *grant)
+                && pending.is_held(self, &lock)?
+            {
+                if let Some(grant) = grant {
+                    let outcome_key = keys::create_outcome_key(path.get_depot(), *grant);
+                    has_unknown_grant |= self.tables.index.get(&outcome_key)?.is_none();
+                }
+                locks.push(lock);
+                if locks.len() == OUTCOME_LOCK_COUNT_MAX {
+                    break;
+                }
+            }
+        }
+        Ok((locks, has_unknown_grant))
     }
 
     /// Returns the locks of `partitions` in order of their folded paths, then of their grants.

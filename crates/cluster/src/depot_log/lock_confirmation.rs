@@ -1,0 +1,60 @@
+//! Before a site grants a lock or reports one, a quorum of that site applies it. Every later check
+//! of a save meets that quorum.
+
+use std::sync::Arc;
+
+use deltastore_model::Lock;
+use serde::{Deserialize, Serialize};
+
+use super::state::DepotLog;
+use crate::consensus::{Vote, VotingRule};
+use crate::replication::{ENTRY_WORK_BYTES, LearnLog, SHORT_ENTRY_COUNT};
+use crate::rpc::{Outcome, Request, View};
+
+/// Makes a ready replica apply `announcement`. Its vote has the indexes of the ended `locks`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ConfirmLocks {
+    announcement: LearnLog,
+    locks: Arc<Vec<Lock>>,
+}
+
+impl Request for ConfirmLocks {
+    type Handler = DepotLog;
+    type Reply = Vote<Vec<usize>>;
+    const IS_EPOCH_BOUND: bool = true;
+
+    fn get_work_bytes(&self) -> u64 {
+        self.locks.len() as u64 * ENTRY_WORK_BYTES
+    }
+
+    async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<Self::Reply> {
+        let Self { announcement, locks } = self;
+        let partition = announcement.partition;
+        let start_id = log.replica.check_ready(view, partition)?;
+        announcement.serve(&log.replicator, view).await?;
+        let is_short = locks.len() <= SHORT_ENTRY_COUNT;
+        let indexes =
+            log.catalog.run_job(is_short, move |catalog| catalog.find_ended_locks(&locks));
+        log.replicator.create_vote(view, (partition, start_id), None, indexes.await?)
+    }
+}
+
+impl DepotLog {
+    /// Makes a quorum of this site apply the log of `announcement`, which has granted `locks`.
+    /// Returns those of `locks` that no replica of that quorum knows to have ended: the replica
+    /// with the longest log may lack an unnumbered change that releases some.
+    pub(super) async fn confirm_locks(
+        &self,
+        view: &Arc<View>,
+        announcement: LearnLog,
+        locks: Vec<Lock>,
+    ) -> Outcome<Vec<Lock>> {
+        let rule = VotingRule::create_site_quorum(view.get_site(), announcement.partition);
+        let request = ConfirmLocks { announcement, locks: Arc::new(locks) };
+        let votes = self.proposer.collect_votes(view, &rule, request.clone()).await?;
+        let is_held =
+            |index: &usize| votes.iter().all(|(_, vote)| vote.state.binary_search(index).is_err());
+        let indexes = (0..request.locks.len()).filter(is_held);
+        Ok(indexes.map(|index| request.locks[index].clone()).collect())
+    }
+}
