@@ -3,6 +3,7 @@
 //! Each command has a module that says which files it changes. What holds for all of them is decided
 //! once: renames in `renames`, and includes, pins and locks in `constraints`.
 
+pub(crate) mod ancestry;
 pub(crate) mod collision;
 pub(crate) mod constraints;
 pub(crate) mod history;

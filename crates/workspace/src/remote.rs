@@ -4,6 +4,7 @@ pub(crate) mod client;
 pub(crate) mod depot;
 pub(crate) mod history;
 pub(crate) mod locks;
+mod renames;
 pub(crate) mod rights;
 
 use std::fs::File;

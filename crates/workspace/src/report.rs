@@ -59,6 +59,9 @@ pub struct Conflict {
     /// The paths that the file has now, if its heads renamed it to several.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub new_paths: Vec<String>,
+    /// Whether one change made all of `new_paths`, so that any of them may be the rename.
+    #[serde(skip)]
+    pub is_ambiguous_move: bool,
     /// Whether the file is pinned, so that it cannot be saved or resolved here.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_pinned: bool,
@@ -82,6 +85,7 @@ impl Conflict {
             nested_paths: Vec::new(),
             moved_to: None,
             new_paths: Vec::new(),
+            is_ambiguous_move: false,
             is_pinned: false,
         }
     }
@@ -274,6 +278,10 @@ pub struct SaveReport {
     pub merged: Vec<String>,
     /// The files with conflict markers. If there are any, nothing new was saved.
     pub overlapping: Vec<String>,
+    /// The files that need another command first. If there are any, nothing new was saved.
+    pub refused: Vec<Failure>,
+    /// The replaced files that are marked as open. An editor must load them again.
+    pub updated: Vec<String>,
     /// The files that were left out because the workspace does not include them.
     pub excluded: Vec<String>,
     /// The new files that were not saved because they are old versions.
@@ -290,6 +298,21 @@ pub struct SaveReport {
     pub number: WorkspaceNumber,
     /// The files that cannot be saved. If there are any, nothing new was saved.
     pub failures: Vec<Failure>,
+}
+
+impl SaveReport {
+    /// Returns whether something keeps the command from saving.
+    pub fn is_refused(&self) -> bool {
+        !(self.failures.is_empty()
+            && self.suspected.is_empty()
+            && self.overlapping.is_empty()
+            && self.refused.is_empty())
+    }
+
+    /// In `message`, `PATH` stands for `path` as the argument of a command.
+    pub(crate) fn add_refusal(&mut self, path: &str, message: &str) {
+        self.refused.push(Failure { path: path.into(), message: message.into() });
+    }
 }
 
 #[derive(Debug, Default, Serialize)]

@@ -154,6 +154,9 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
                 "It was moved. Run `deltastore resolve {argument} --into {}` to save the edit there.",
                 quote_path(&self.format_path(new_path))
             ),
+            ([], None) if file.is_ambiguous_move => format!(
+                "Run `deltastore resolve {argument} --into NEW_PATH` with one of them to save the edit there."
+            ),
             ([], None) if file.heads.iter().all(|head| head.deleted) && !file.new_paths.is_empty() => {
                 format!("Delete all but one of them with `deltastore rm` and save, or run `deltastore resolve {argument}` to keep them all.")
             }
@@ -263,9 +266,7 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
         report: &SaveReport,
         empty_summary: &str,
     ) -> anyhow::Result<ExitStatus> {
-        let is_refused = !(report.failures.is_empty()
-            && report.suspected.is_empty()
-            && report.overlapping.is_empty());
+        let is_refused = report.is_refused();
         let printed = self.context.print(report, |text| {
             self.write_files(text, &report.files, LISTED_FILE_COUNT_MAX);
             let files = format_count(report.files.len(), "file");
@@ -296,6 +297,11 @@ self.write_labeled(text, "merged", &report.merged);
 let explanation = "Edits overlap. Edit the lines between the conflict markers, or use `resolve --tool`, and \
  run the command again.";
 self.write_paths(text, "overlap", &report.overlapping, explanation);
+            for Failure { path, message } in &report.refused {
+                let message = message.replace("PATH", &quote_path(&self.format_path(path)));
+                self.write_paths(text, "refused", [path], &message);
+            }
+            self.write_updated(text, &report.updated);
 let remedy = "Your file seems to lack this change, as when an editor kept an older version loaded. If you \
  did start from it, save again with --trust-parents. If not, --save-stale keeps both as heads, or \
  `deltastore revert PATH` lets you redo your edit.";

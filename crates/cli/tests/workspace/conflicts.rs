@@ -24,6 +24,8 @@ fn a_second_head_is_reported_with_its_origin_and_the_remedy() {
     bob.write_file("my scene", "both");
     bob.run_json(&["resolve", "my scene", "--take", &ann_id], 1);
     assert_eq!(bob.read_text("my scene"), "both");
+    bob.run_json(&["resolve", "my scene"], 3);
+    bob.write_file("my scene", "both");
     bob.run_json(&["resolve", "my scene"], 0);
     assert_eq!(bob.get_heads("my scene")[0]["parents"].as_array().unwrap().len(), 2);
     ann.run_json(&["sync"], 0);
@@ -110,6 +112,7 @@ fn unsaved_work_can_be_resolved_on_top_of_the_version_that_sync_showed() {
     let ann_id = ann.save_file("a", "ann", 0);
     bob.write_file("a", "bob");
     bob.run_json(&["sync"], 3);
+    bob.run_json(&["resolve", "a"], 3);
     bob.write_file("a", "ann and bob");
     bob.run_json(&["resolve", "a"], 0);
     let [head] = &bob.get_heads("a")[..] else { panic!("expected one head") };
@@ -155,6 +158,11 @@ fn random_commands_of_two_users_lose_no_work_and_converge() {
     }
     let report = ann.run_json(&["sync", "--on-conflict", "newest"], 0);
     for path in list_fields(&report["conflicts"], "path") {
+        // An overlap is decided only after `resolve` has marked it.
+        ann.write_file(path, "overlapping edit");
+        if ann.create_command(&["resolve", path]).output().unwrap().status.success() {
+            continue;
+        }
         ann.write_file(path, "merged by hand");
         ann.run_json(&["resolve", path], 0);
     }
@@ -168,6 +176,7 @@ fn a_repeated_resolve_succeeds_without_another_version() {
     bob.run_json(&["resolve", "a"], 1);
     ann.save_file("a", "ann", 0);
     bob.save_file("a", "bob", 3);
+    bob.run_json(&["resolve", "a"], 3);
     bob.write_file("a", "ann and bob");
     for expected_count in [1, 0] {
         let report = bob.run_json(&["resolve", "a", "-m", "merge\nof both"], 0);

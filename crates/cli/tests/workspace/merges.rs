@@ -172,12 +172,15 @@ fn an_edit_from_before_the_other_head_is_no_merge_and_is_never_replaced() {
 }
 
 #[test]
-fn resolve_keeps_a_manual_merge_that_rewrites_the_overlap() {
+fn resolve_takes_no_further_edit_for_a_merge() {
     let (_cluster, ann, bob, _) = start_conflict(5);
-    let text = number_lines().replace("line 5\n", "both\n");
-    bob.write_file("a", &text);
+    edit_line(&ann, "a", 20, "unrelated");
+    ann.run_json(&["save", "-m", "ann"], 3);
     bob.run_json(&["sync"], 3);
-    bob.run_json(&["resolve", "a"], 0);
-    ann.run_json(&["sync"], 0);
-    assert_eq!(ann.read_text("a"), text);
+    bob.write_file("a", number_lines().replace("line 5\n", "both\n"));
+    assert_eq!(bob.run_json(&["resolve", "a"], 3)["overlapping"], json!(["a"]));
+    assert!(
+        ["both\n", "ann\n", "unrelated\n"].iter().all(|line| bob.read_text("a").contains(line))
+    );
+    assert_eq!(ann.get_heads("a").len(), 2);
 }

@@ -99,6 +99,7 @@ fn an_edit_of_a_moved_file_is_resolved_into_its_new_path() {
     }
     // Ann's edit after the move is still a head.
     assert_eq!(list_fields(&ann.run_json(&["sync"], 3)["conflicts"], "path"), ["new/both"]);
+    bob.run_json(&["resolve", "new/both"], 3);
     bob.write_file("new/both", "ann and bob");
     bob.run_json(&["resolve", "new/both"], 0);
     for user in [&ann, &bob] {

@@ -136,11 +136,11 @@ fn commit_intentions(
             });
             marked.extend(merges.clone());
         })?;
-        // What a command writes is no merge by the user.
-        workspace.state.change_setting(&mut update, setting::SHOWN_TEXTS, |texts| {
+        // A file that a command writes or moves is not the one that was shown.
+        workspace.state.change_setting(&mut update, setting::SHOWN_FILES, |files| {
             let written = plan.writes.iter().filter(|write| write.value.is_some());
             let moved = plan.list_renames().map(|(old, _)| old);
-            written.chain(moved).for_each(|write| _ = texts.remove(&write.key))
+            written.chain(moved).for_each(|write| _ = files.remove(&write.key))
         })?;
         workspace.files.clear_write_log();
     }

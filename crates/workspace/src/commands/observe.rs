@@ -10,7 +10,7 @@ use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
 use crate::paths::split_path;
 use crate::plan::WorkingFile;
 use crate::plan::constraints::{Constraints, LockableRules};
-use crate::plan::renames::{list_unsaved_renames, select_renames};
+use crate::plan::renames::{list_chained_renames, list_unsaved_renames, select_renames};
 use crate::plan::text::has_conflict_markers;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
@@ -153,7 +153,10 @@ pub fn find_unsaved_renames(workspace: &Workspace) -> Result<Vec<(String, String
 pub fn expand_selection(workspace: &Workspace, selection: &Selection) -> Result<Selection> {
     match selection.is_all() {
         true => Ok(selection.clone()),
-        false => Ok(select_renames(selection, &find_unsaved_renames(workspace)?)),
+        false => Ok(select_renames(
+            selection,
+            &list_chained_renames(&workspace.prefix, &workspace.state)?,
+        )),
     }
 }
 
@@ -200,13 +203,12 @@ pub fn read_local_text(workspace: &Workspace, local: &LocalFile) -> Result<Optio
     Ok(Some(bytes).filter(|bytes| is_text(bytes)))
 }
 
-/// Returns the paths of those of `files` that still have the conflict markers of a merge.
+/// Returns the paths of those of `files` that still have the conflict markers of a merge. Another
+/// program may have moved or copied them to any path.
 pub fn list_undecided_paths(workspace: &Workspace, files: &[WorkingFile]) -> Result<Vec<String>> {
     let (marked, mut paths) =
         (workspace.state.get_or_default(setting::CONFLICT_MARKERS)?, Vec::new());
-    for WorkingFile { file, local, .. } in
-        files.iter().filter(|file| marked.contains_key(&file.key))
-    {
+    for WorkingFile { file, local, .. } in files.iter().filter(|_| !marked.is_empty()) {
         let text =
             local.as_ref().map(|local| read_local_text(workspace, local)).transpose()?.flatten();
         paths.extend(text.filter(|text| has_conflict_markers(text)).map(|_| file.path.clone()));

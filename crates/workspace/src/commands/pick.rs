@@ -12,7 +12,9 @@ use crate::commands::observe::{load_constraints, observe_keys, observe_path};
 use crate::commands::resolve::merge::merge_heads;
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::transfer::respell_path;
+use crate::plan::ancestry::Ancestry;
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
+use crate::plan::history::collect_ancestors;
 use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value, plan_pick};
 use crate::plan::text::{MergedText, merge_modes, merge_texts};
 use crate::plan::{Plan, WorkingFile, Write, WriteSource};
@@ -24,6 +26,7 @@ use crate::state::file::{FileMode, FileState, has_content, is_conflict};
 use crate::workspace::Workspace;
 
 /// Returns the edits of `change` in `source`, each from the first parent to the saved version.
+/// A parent that is an ancestor of another does not count.
 async fn list_edits(
     source: &Depot<'_>,
     change: ChangeSelector,
@@ -37,7 +40,13 @@ async fn list_edits(
         )));
     }
     let create_edit = async |FileDifference { mut from, mut to, path }: FileDifference<Version>| {
-        let after = to.pop();
+        let mut after = to.pop();
+        if let Some(merge) = after.as_mut().filter(|version| version.parents.len() > 1) {
+            let log = source.fetch_log(&source.prefix.get_key(&path), None).await?;
+            let parents = log.iter().filter(|version| merge.parents.contains(&version.id));
+            let redundant = collect_ancestors(&log, parents.flat_map(|v| v.parents.clone()));
+            merge.parents.retain(|id| !redundant.contains(id));
+        }
         let before = match after.as_ref().and_then(|version| version.parents.first()) {
             None => None,
             Some(&id) => match from.iter().position(|head| head.id == id) {
@@ -135,38 +144,76 @@ pub async fn undo_change(
             Some(version) => depot.follow_renames(&current.key, Some(version.id)).await?,
             None => None,
         };
+        let is_unrelated = match (start, find_other_content(&edit, &current), &path) {
+            (Some(start), Some(id), None) => {
+                !depot.fetch_ancestry(&current.key).await?.are_related(start.id, id)
+            }
+            _ => false,
+        };
         let current = path.map_or(Ok(current), |path| observe_path(workspace, &path))?;
-        create_subject(workspace, depot, &constraints, edit, current).await
+        create_subject(workspace, depot, &constraints, edit, (current, is_unrelated)).await
     };
     let subjects = map_concurrently(combine_renames(edits), prepare_edit).await?;
     apply_subjects(workspace, depot, &constraints, change, subjects, policy).await
 }
 
-/// Returns the working file that `edit` of the branch `source` applies to. Either branch may have
-/// renamed it since they parted.
+/// Returns the parent of `working`, if it has a content that `edit` neither starts from nor leads to.
+fn find_other_content(edit: &Edit, working: &WorkingFile) -> Option<VersionId> {
+    let base = working.file.base.filter(|base| base.value.is_some())?;
+    (!edit.get_values().contains(&base.value)).then_some(base.id)
+}
+
+/// Returns the working file that `edit` of the branch `source` applies to, and whether that is another
+/// file which has reused its path. Either branch may have renamed it since they parted.
 async fn locate_file(
     workspace: &Workspace,
     depot: &Depot<'_>,
     source: &Depot<'_>,
     edit: &Edit,
-) -> Result<WorkingFile> {
+) -> Result<(WorkingFile, bool)> {
     let named = observe_path(workspace, &edit.old_path)?;
-    let Some(before) = edit.before.as_ref().filter(|version| !version.deleted && named.is_new())
-    else {
-        return Ok(named);
+    let named_id = find_other_content(edit, &named);
+    let before = edit.before.as_ref().filter(|version| !version.deleted);
+    let Some(before) = before.filter(|_| named.is_new() || named_id.is_some()) else {
+        return Ok((named, false));
     };
-    for key in
-        [named.key.clone()].into_iter().chain(source.list_former_keys(&named.key, before.id).await?)
-    {
+    let keys =
+        [vec![named.key.clone()], source.list_former_keys(&named.key, before.id).await?].concat();
+    if let Some(named_id) = named_id {
+        let (own_history, source_history) = futures::try_join!(
+            depot.fetch_history(keys.iter().cloned().collect()),
+            source.fetch_history(keys.iter().cloned().collect())
+        )?;
+        let ancestry = Ancestry::new([own_history.clone(), source_history].concat());
+        if ancestry.are_related(named_id, before.id) {
+            return Ok((named, false));
+        }
+        let mut contents = own_history.iter().filter(|version| !version.deleted);
+        // Only the path identifies a file of two branches that share no history.
+        let Some(related) = contents.rfind(|version| ancestry.are_related(version.id, before.id))
+        else {
+            return Ok((named, false));
+        };
+        let key = depot.prefix.get_key(&related.path);
+        return match depot.follow_renames(&key, Some(related.id)).await? {
+            Some(path) => Ok((observe_path(workspace, &path)?, false)),
+            None => {
+                let working = observe_keys(workspace, [&*key])?.remove(0);
+                let id = find_other_content(edit, &working);
+                Ok((working, id.is_some_and(|id| !ancestry.are_related(id, before.id))))
+            }
+        };
+    }
+    for key in keys {
         let working = observe_keys(workspace, [&*key])?.remove(0);
         if !working.is_new() {
-            return Ok(working);
+            return Ok((working, false));
         }
         if let Some(path) = depot.follow_renames(&key, None).await? {
-            return observe_path(workspace, &path);
+            return Ok((observe_path(workspace, &path)?, false));
         }
     }
-    Ok(named)
+    Ok((named, false))
 }
 
 /// Applies the part of `change` under `source`, another branch, to the working files.
@@ -231,7 +278,7 @@ async fn create_subject(
     depot: &Depot<'_>,
     constraints: &Constraints,
     edit: Edit,
-    mut current: WorkingFile,
+    (mut current, is_unrelated): (WorkingFile, bool),
 ) -> Result<Subject> {
     let mut destination =
         edit.is_rename().then(|| observe_path(workspace, &edit.new_path)).transpose()?;
@@ -256,7 +303,7 @@ async fn create_subject(
         true => merge_edit(depot, &edit, &current.file).await?,
         false => None,
     };
-    Ok(Subject { edit, current, destination, merged })
+    Ok(Subject { edit, current, is_unrelated, destination, merged })
 }
 
 async fn apply_subjects(

@@ -1,6 +1,7 @@
 //! `resolve`: saving the merges of the heads that the user was shown.
 
 mod ancestors;
+mod checks;
 pub(crate) mod conflicts;
 pub(crate) mod merge;
 pub(crate) mod renames;
@@ -16,15 +17,18 @@ use crate::commands::held_locks::check_unlocked;
 use crate::commands::observe::{
     find_unsaved_renames, load_constraints, observe_keys, observe_path,
 };
+use crate::commands::resolve::checks::{
+    check_absent_files, check_savable, check_working_files, find_displaced_keys,
+};
 use crate::commands::resolve::conflicts::show_conflicts;
 use crate::commands::resolve::merge::merge_files;
 use crate::commands::resolve::renames::plan_kept_renames;
 use crate::commands::save::finish_save;
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::status::collect_status;
+use crate::plan::ancestry::Ancestry;
 use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
-use crate::plan::history::collect_edited_contents;
 use crate::plan::resolve::{
     find_decided_heads, find_head, find_only_edit, find_uncarried_head, is_replaceable_merge,
     is_superseded, plan_merges,
@@ -54,8 +58,8 @@ pub struct ResolveOptions<'a> {
 }
 
 /// Saves one change with a version of each conflicting file at or below `path`, whose parents are the
-/// heads that `save`, `sync` or `status` last showed. Text that the user has not merged by hand is
-/// merged line by line; any other content is that of the working file, or of `options.take`. Of a
+/// heads that `save`, `sync` or `status` last showed. Text is merged line by line;
+/// any other content is that of the working file, or of `options.take`. Of a
 /// file and a directory with one path, the one that the working tree lacks is deleted. A file that
 /// was renamed to several paths keeps them all.
 ///
@@ -116,7 +120,10 @@ async fn resolve_path(
         return Ok(());
     }
     keys.iter().try_for_each(|key| check_included(&constraints.included, key, key))?;
-    check_not_renamed(workspace, &keys)?;
+    let carried = find_carried_edit(workspace, key, destination.as_deref())?;
+    if carried.is_none() {
+        check_not_renamed(workspace, &keys)?;
+    }
     let rights = depot.fetch_rights().await?;
     report.failures.extend(keys.iter().filter_map(|key| rights.find_write_failure(key, key)));
     if !report.failures.is_empty() {
@@ -129,21 +136,49 @@ async fn resolve_path(
         &rights.user,
     )
     .await?;
-    let (keys, colliding) =
-        prepare_contents(workspace, depot, &selection, shown, options, report).await?;
-    if !(report.failures.is_empty() && report.overlapping.is_empty()) {
+    let (keys, colliding) = match carried {
+        Some(_) => ([key.into()].into(), BTreeSet::new()),
+        None => prepare_contents(workspace, depot, &selection, shown, options, report).await?,
+    };
+    if !report.is_refused() && (carried.is_some() || !report.merged.is_empty()) {
+        // These contents have not been checked yet.
+        let merged = report.merged.iter().map(|path| fold_path(path));
+        let keys = merged.chain(carried.iter().map(|working| working.key.clone())).collect();
+        check_savable(workspace, depot, &keys, report).await?;
+    }
+    if report.is_refused() {
         return Ok(());
     }
-    if let Some(destination) = &options.destination {
+    if let Some(working) = carried {
+        entries.push(plan_entry(&workspace.prefix, working)?);
+    } else if let Some(destination) = &options.destination {
         entries.push(move_edit(workspace, depot, key, destination, options.is_forced).await?);
     }
     entries.extend(plan_resolved_files(workspace, &keys, &colliding, options)?);
     if entries.is_empty() {
-        let message = format!("path={key:?} is only outdated; run `deltastore sync`");
-        return options.take.as_ref().map(drop).ok_or(Error::Workspace(message));
+        if options.take.is_some() || is_resolved(workspace, depot, key, options).await? {
+            return Ok(());
+        }
+        return Err(Error::Workspace(format!(
+            "path={key:?} is only outdated; run `deltastore sync`"
+        )));
     }
     let save = PendingSave::new(&options.message, false, entries);
     submit_change(workspace, depot, save, options.is_forced, report).await
+}
+
+/// Returns the working file `destination`, if an interrupted `resolve --into` has moved `key` there.
+fn find_carried_edit(
+    workspace: &Workspace,
+    key: &str,
+    destination: Option<&str>,
+) -> Result<Option<WorkingFile>> {
+    let Some(new) = observe_keys(workspace, destination)?.pop() else { return Ok(None) };
+    let is_carried = new.local.is_some()
+        && has_content(&new.file.shown_heads)
+        && observe_keys(workspace, [key])?[0].local.is_none()
+        && find_unsaved_renames(workspace)?.contains(&(key.into(), new.key.clone()));
+    Ok(is_carried.then_some(new))
 }
 
 fn check_not_renamed(workspace: &mut Workspace, keys: &[String]) -> Result<()> {
@@ -191,23 +226,27 @@ async fn prepare_contents(
         let (key, head) = find_head(&shown, id_prefix)?;
         let colliding = list_opposing_keys(&collisions, key).cloned().collect();
         report.failures =
-            take_head(workspace, depot, key, head, &colliding, options.is_forced).await?;
+            take_head(workspace, depot, key, (head, None), &colliding, options.is_forced).await?;
         return Ok(([key.into()].into(), colliding));
     }
-    let colliding = collisions.keys().chain(collisions.values().flatten());
-    let colliding = BTreeSet::from_iter(colliding.filter(|key| selection.contains(key)).cloned());
+    let colliding = find_displaced_keys(workspace, selection, &collisions, report)?;
     let files = observe_keys(
         workspace,
         shown.keys().filter(|key| !colliding.contains(*key)).map(String::as_str),
     )?;
+    if options.destination.is_none() {
+        check_absent_files(workspace, depot, selection, &files, report).await?;
+    }
+    check_working_files(workspace, depot, &files, options, report).await?;
     match (&options.destination, &files[..]) {
+        _ if report.is_refused() => {}
         (Some(_), [working]) => {
             if let Some(head) = find_uncarried_head(working) {
                 report.failures = take_head(
                     workspace,
                     depot,
                     &working.key,
-                    head,
+                    (head, None),
                     &BTreeSet::new(),
                     options.is_forced,
                 )
@@ -222,6 +261,26 @@ async fn prepare_contents(
     Ok((shown.into_keys().collect(), colliding))
 }
 
+/// Removes the parent of the unchanged file `working` from its shown heads, if that version changed
+/// only the spelling and another head is an edit. Returns whether it did.
+async fn omit_respelled_parent(depot: &Depot<'_>, working: &mut WorkingFile) -> Result<bool> {
+    let (value, file) = (working.get_value(), &mut working.file);
+    let is_parent = |head: &Head| Some(head.base) == file.base && head.base.value == value;
+    let Some(index) = file.shown_heads.iter().position(is_parent) else { return Ok(false) };
+    let own = &file.shown_heads[index];
+    let is_edit = |head: &Head| head.base.value.is_some() && head.base.value != value;
+    let has_edit = file.shown_heads.iter().any(|head| is_edit(head) && head.path != own.path);
+    let (&[parent_id], true) = (&own.parents[..], has_edit) else { return Ok(false) };
+    let path = depot.prefix.get_key_path(&working.key)?;
+    let parent = depot.cluster.get_version(&path, parent_id).await?;
+    let is_respelled = Base::from_version(&parent).value == value
+        && depot.prefix.get_relative_path(&parent.path) != own.path;
+    if is_respelled {
+        file.shown_heads.remove(index);
+    }
+    Ok(is_respelled)
+}
+
 /// Gives each superseded working file of `shown` that was not merged the only content among its heads.
 /// With several contents it reports a failure.
 async fn update_superseded_files(
@@ -234,7 +293,12 @@ async fn update_superseded_files(
 ) -> Result<()> {
     let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     let files = observe_keys(workspace, shown.keys().map(String::as_str))?;
-    for WorkingFile { key, file, local } in files.into_iter().filter(is_superseded) {
+    for mut working in files {
+        let is_respelled = omit_respelled_parent(depot, &mut working).await?;
+        if !is_superseded(&working) && !is_respelled {
+            continue;
+        }
+        let WorkingFile { key, file, local } = working;
         // A merge may have the content of an earlier version.
         let is_merged =
             report.merged.contains(&file.path) || find_decided_heads(&marked, &key).is_some();
@@ -242,8 +306,9 @@ async fn update_superseded_files(
             continue;
         }
         if let Some(head) = find_only_edit(&file.shown_heads) {
-            let opposing = BTreeSet::new();
-            let failures = take_head(workspace, depot, &key, head, &opposing, options.is_forced);
+            let is_respelled = (is_respelled || file.source.is_some()) && head.path != file.path;
+            let (choice, opposing) = ((head, is_respelled.then_some(&*file.path)), BTreeSet::new());
+            let failures = take_head(workspace, depot, &key, choice, &opposing, options.is_forced);
             report.failures.extend(failures.await?);
         } else if file.base.is_some() {
             let message = "the working file is older than every head; choose one with --take ID";
@@ -271,12 +336,13 @@ async fn is_resolved(
     Ok(false)
 }
 
-/// Gives the working file `key` the value of `head`, and removes the files `opposing`.
+/// Gives the working file `key` the value of `head`, and removes the files `opposing`. A `spelling`
+/// replaces that of `head`, as an unsaved rename.
 async fn take_head(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     key: &str,
-    head: &Head,
+    (head, spelling): (&Head, Option<&str>),
     opposing: &BTreeSet<String>,
     is_forced: bool,
 ) -> Result<Vec<Failure>> {
@@ -288,7 +354,15 @@ async fn take_head(
             true => (FileState::create_at_head(head, &file.shown_heads), head.base.value),
             false => (FileState { is_removed: true, ..file.clone() }, None),
         };
-        let target = target.succeed_state(file, false);
+        let mut target = target.succeed_state(file, false);
+        if let Some(path) = spelling {
+            target.source = workspace.prefix.create_reference(&head.path, Some(head.base))?;
+            target.path = path.into();
+        }
+        if spelling.is_some() || !opposing.is_empty() {
+            // A repetition of an interrupted command must find the head again.
+            target.shown_heads = file.shown_heads.clone();
+        }
         if working.get_value() == value {
             plan.update.put_file(&working.key, &target);
             continue;
@@ -303,8 +377,8 @@ async fn take_head(
     Ok(execute_plan(workspace, Some(depot), plan).await?.failures)
 }
 
-/// Moves the working file `key` to `destination`. There its parent is the latest version with a
-/// content that the edit descends from, so any other edit of `destination` stays a head.
+/// Moves the working file `key` to `destination`. There its parent is the latest version all of
+/// whose edits the file has, so any other edit of `destination` stays a head.
 async fn move_edit(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -318,9 +392,9 @@ async fn move_edit(
     let Some(local) = old.local.clone() else {
         return refuse(format!("path={key:?} has no working file; choose one with --take ID"));
     };
-    let (heads, log, new_log) = futures::try_join!(
+    let (heads, history, new_log) = futures::try_join!(
         depot.fetch_heads(&new.key),
-        depot.fetch_log(key, None),
+        depot.fetch_history([key.into(), new.key.clone()].into()),
         depot.fetch_log(&new.key, None)
     )?;
     if new.key == key || !has_content(&heads) {
@@ -330,9 +404,8 @@ async fn move_edit(
         new.check_replaceable(&workspace.state.get_locks()?)?;
         depot.check_stored(&new.key, &new.file).await?;
     }
-    let hashes = collect_edited_contents(&log, old.file.get_base_id());
-    let parent =
-        new_log.iter().find(|version| version.hash.is_some_and(|hash| hashes.contains(&hash)));
+    let contained = Ancestry::new(history).collect_contained_versions(&old.file);
+    let parent = new_log.iter().find(|version| !version.deleted && contained.contains(&version.id));
     let path = if new.file.is_tracked() { &new.file.path } else { &heads[0].path };
     // A rename from `destination` to `key` is undone, or each of them would send the edit to the other.
     let mut undone_ids = Vec::new();

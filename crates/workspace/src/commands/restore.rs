@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use deltastore_client::{Error, Result};
-use deltastore_model::fold_path;
+use deltastore_model::{VersionId, fold_path};
 
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::permissions::update_permissions;
@@ -16,7 +16,7 @@ use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::update_files;
 use crate::plan::pick::get_saved_value;
-use crate::plan::renames::select_renames;
+use crate::plan::renames::{list_chained_renames, select_renames};
 use crate::plan::restore::{SavedValue, create_restore_write, create_reverted_state, plan_revert};
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
@@ -24,7 +24,7 @@ use crate::remote::map_concurrently;
 use crate::report::{EditReport, Failure, LockNotices, SyncReport};
 use crate::selection::Selection;
 use crate::state::file::{FileState, Head};
-use crate::state::setting;
+use crate::state::{Update, setting};
 use crate::workspace::Workspace;
 
 /// Gives the selected files the value of their parents again, and ends their marks and locks. A
@@ -36,7 +36,7 @@ pub async fn revert_files(
 ) -> Result<SyncReport> {
     record_stored_save(workspace, Some(depot)).await?;
     record_local_spellings(workspace, named)?;
-    let renames = find_unsaved_renames(workspace)?;
+    let renames = list_chained_renames(&workspace.prefix, &workspace.state)?;
     let (selection, held) = (select_renames(named, &renames), workspace.state.get_locks()?.held);
     let files = workspace
         .state
@@ -66,7 +66,13 @@ pub async fn revert_files(
     }
     failures.extend(applied.failures);
     let failed: Selection = failures.iter().map(|failure| fold_path(&failure.path)).collect();
-    keys.retain(|key| selection.contains(key) && !failed.contains(key));
+    let is_reverted = |key: &String| selection.contains(key) && !failed.contains(key);
+    let mut update = Update::default();
+    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
+        marked.retain(|key, _| !is_reverted(key))
+    })?;
+    workspace.state.commit_update(update)?;
+    keys.retain(is_reverted);
     workspace.state.commit_locks(|locks| keys.iter().for_each(|key| locks.start_release(key)))?;
     update_permissions(workspace, keys.iter().map(String::as_str))?;
     (report.files, report.failures) = (applied.files, failures);
@@ -242,12 +248,13 @@ async fn find_renamed_file(
     depot: &Depot<'_>,
     (selection, renames): (&Selection, &[(String, String)]),
     working: &WorkingFile,
+    id: Option<VersionId>,
 ) -> Result<Option<WorkingFile>> {
     if selection.is_all() || working.local.is_some() || working.file.base.is_none() {
         return Ok(None);
     }
     let saved_path = match working.is_new() {
-        true => depot.follow_renames(&working.key, None).await?,
+        true => depot.follow_renames(&working.key, id).await?,
         false => None,
     };
     let saved_key = saved_path.map_or_else(|| working.key.clone(), |path| fold_path(&path));
@@ -271,8 +278,10 @@ async fn restore_values(
 ) -> Result<EditReport> {
     files.retain(|(working, saved)| working.get_value() != saved.as_ref().map(|(_, value)| *value));
     let (locks, renames) = (workspace.state.get_locks()?, find_unsaved_renames(workspace)?);
-    let prepare_file = async |(working, _): &(WorkingFile, _)| {
-        let renamed = find_renamed_file(workspace, depot, (selection, &renames), working).await?;
+    let prepare_file = async |(working, saved): &(WorkingFile, Option<SavedValue>)| {
+        let id = saved.as_ref().map(|(version, _)| version.id);
+        let renamed =
+            find_renamed_file(workspace, depot, (selection, &renames), working, id).await?;
         for replaced in [working].into_iter().chain(&renamed).filter(|_| !is_forced) {
             replaced.check_replaceable(&locks)?;
             depot.check_stored(&replaced.key, &replaced.file).await?;

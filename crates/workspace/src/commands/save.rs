@@ -31,7 +31,7 @@ use crate::commands::held_locks::{
 use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
 };
-use crate::commands::resolve::conflicts::{find_moves, record_shown_texts, show_conflicts};
+use crate::commands::resolve::conflicts::{find_moves, record_shown_files, show_conflicts};
 use crate::commands::resolve::renames::report_saved_renames;
 use crate::commands::save::bases::submit_with_bases;
 use crate::commands::save::moves::{ConfirmRenames, detect_edited_renames};
@@ -176,10 +176,11 @@ pub async fn finish_save(
         Err(error) if report.changes.is_empty() => return Err(error),
         result => report.interruption = result.err().map(|error| describe_causes(&error)),
     }
+    find_moves(depot, report.conflicts.iter_mut()).await;
     let keys = Vec::from_iter(report.files.iter().map(|file| fold_path(&file.path)));
     let results = [
         update_permissions(workspace, keys.iter().map(String::as_str)),
-        record_shown_texts(workspace, report.conflicts.iter()),
+        record_shown_files(workspace, report.conflicts.iter()),
         report_saved_renames(workspace, depot, &mut report).await,
     ];
     let errors = results.into_iter().filter_map(Result::err);
@@ -204,7 +205,7 @@ async fn save_selection(
     loop {
         let unsaved =
             select_unsaved_files(workspace, depot, selection, &mut rights, options, report).await?;
-        if !(report.failures.is_empty() && report.overlapping.is_empty()) {
+        if report.is_refused() {
             return Ok(None);
         }
         let has_version =
@@ -366,8 +367,8 @@ fn hash_candidates(
 }
 
 /// Returns the files to save, unless it adds failures or overlapping edits to `report`. It fetches
-/// `rights` for a large save.
-async fn select_unsaved_files(
+/// `rights` for a large save. Every command that stores working files runs these checks.
+pub(crate) async fn select_unsaved_files(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
@@ -490,6 +491,5 @@ async fn save_unsaved(
         report.conflicts.retain(|conflict| conflict.get_key() != key);
         report.conflicts.extend(conflicts.into_iter().filter(|conflict| conflict.get_key() == key));
     }
-    find_moves(depot, report.conflicts.iter_mut()).await;
     Ok(())
 }

@@ -12,7 +12,7 @@ use deltastore_client::{Error, Result};
 use crate::commands::executor::apply_plan;
 use crate::commands::held_locks::{prefetch_locks, settle_listed_locks};
 use crate::commands::observe::{find_unmatched_paths, find_unsaved_renames};
-use crate::commands::resolve::conflicts::{find_moves, record_shown_texts};
+use crate::commands::resolve::conflicts::{find_moves, record_shown_files};
 use crate::commands::resolve::renames::{check_deletions, record_deletions, report_renames};
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::leftovers::{
@@ -142,7 +142,7 @@ pub async fn update_files(
         .chain(&mut report.unsaved)
         .for_each(|file| file.is_pinned = is_pinned);
     let shown = report.conflicts.iter().chain(&report.unsaved).chain(&report.open);
-    record_shown_texts(workspace, shown)?;
+    record_shown_files(workspace, shown)?;
     if !is_pinned {
         // A file that is gone here has no edit to carry to its new path.
         let has_edit = |file: &&mut Conflict| {

@@ -101,3 +101,19 @@ pub fn list_opposing_keys<'a>(
     let above = collisions.iter().filter(move |(_, nested)| nested.contains(key));
     above.map(|(above, _)| above).chain(collisions.get(key).into_iter().flatten())
 }
+
+/// Returns the keys to delete so that only one side of a collision remains, which is the one that
+/// the working tree has. Without either, it is a side that the user has removed.
+pub fn choose_displaced_keys<'a>(
+    file: &'a WorkingFile,
+    nested: &'a [WorkingFile],
+) -> Vec<&'a String> {
+    let sides = [std::slice::from_ref(file), nested];
+    let present_index = sides.iter().position(|side| side.iter().any(|file| file.local.is_some()));
+    let is_displaced = |(index, side): &(usize, &[WorkingFile])| match present_index {
+        Some(present_index) => *index != present_index,
+        None => !side.iter().any(WorkingFile::is_new),
+    };
+    let displaced = sides.into_iter().enumerate().filter(is_displaced);
+    displaced.flat_map(|(_, side)| side).map(|working| &working.key).collect()
+}

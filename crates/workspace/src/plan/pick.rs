@@ -84,15 +84,23 @@ impl Edit {
     }
 }
 
-/// Makes one edit of each deletion and addition that are a rename.
+/// Makes one edit of each deletion and addition that are a rename. Of several copies, none is known
+/// to be the rename.
 pub fn combine_renames(edits: Vec<Edit>) -> Vec<Edit> {
     let (deletions, mut others): (Vec<_>, Vec<_>) =
         edits.into_iter().partition(|edit| matches!(edit.get_values(), [Some(_), None]));
     let mut deletions: BTreeMap<_, _> =
         deletions.into_iter().filter_map(|edit| Some((edit.before.as_ref()?.id, edit))).collect();
+    let mut copies = BTreeMap::<_, Vec<_>>::new();
     for edit in others.iter_mut().filter(|edit| edit.get_values()[0].is_none()) {
-        let source = edit.after.as_ref().and_then(|version| version.copied_from.as_ref());
-        if let Some(deletion) = source.and_then(|source| deletions.remove(&source.id)) {
+        if let Some(source) = edit.after.as_ref().and_then(|version| version.copied_from.as_ref()) {
+            copies.entry(source.id).or_default().push(edit);
+        }
+    }
+    for (source_id, edits) in &mut copies {
+        if let [edit] = &mut edits[..]
+            && let Some(deletion) = deletions.remove(source_id)
+        {
             (edit.old_path, edit.before) = (deletion.old_path, deletion.before);
         }
     }
@@ -106,6 +114,8 @@ pub struct Subject {
     pub edit: Edit,
     /// The file under the name that it has in this workspace.
     pub current: WorkingFile,
+    /// Whether `current` is another file, which has only reused the path.
+    pub is_unrelated: bool,
     /// Where the edit moves it.
     pub destination: Option<WorkingFile>,
     /// Set if the edit needs a merge, and all sides are text.
@@ -119,9 +129,16 @@ pub fn plan_pick(
     subject: Subject,
     policy: PickPolicy,
 ) -> Result<Option<String>> {
-    let Subject { edit, current, destination, merged } = subject;
+    let Subject { edit, mut current, is_unrelated, mut destination, merged } = subject;
+    if is_unrelated {
+        match policy {
+            PickPolicy::Report => return Ok(Some(current.file.path)),
+            PickPolicy::Keep => return Ok(None),
+            PickPolicy::Take => current = destination.take().unwrap_or(current),
+        }
+    }
     let ours = current.get_value();
-    if edit.keeps_value(ours) && (destination.is_none() || ours.is_none()) {
+    if !is_unrelated && edit.keeps_value(ours) && (destination.is_none() || ours.is_none()) {
         return Ok(None);
     }
     let check_saved = |working: &WorkingFile| {
@@ -135,6 +152,10 @@ pub fn plan_pick(
         }
     };
     [&current].into_iter().chain(&destination).try_for_each(check_saved)?;
+    if is_unrelated {
+        plan.writes.push(create_restore_write(current, get_saved_value(&edit.after)));
+        return Ok(None);
+    }
     let merged = merged.filter(|(text, _)| !text.has_conflicts || policy == PickPolicy::Report);
     let occupied = destination.as_ref().filter(|destination| destination.local.is_some());
     if occupied.is_some() || (edit.needs_merge(ours) && merged.is_none()) {

@@ -1,11 +1,12 @@
 //! A rename is one operation on one file: in a plan, in the state, and in a save.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use deltastore_client::Result;
 use deltastore_model::StorageKey;
 
 use crate::names::is_marker;
+use crate::paths::split_path;
 use crate::plan::spelling::find_copy_source;
 use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
@@ -107,60 +108,158 @@ pub fn record_renames(prefix: &Prefix, plan: &mut Plan) -> Result<()> {
     Ok(())
 }
 
-/// Returns the old and the new key of each unsaved rename. `has_file` tells whether a key has a
-/// working file.
-pub fn list_unsaved_renames(
+/// Returns the old and the new key of each file with a source at another path, if `is_moved` accepts
+/// the key and the state of that path.
+fn list_renames(
     prefix: &Prefix,
     state: &State,
-    mut has_file: impl FnMut(&str) -> bool,
+    mut is_moved: impl FnMut(&str, &FileState) -> bool,
 ) -> Result<Vec<(String, String)>> {
     let mut renames = Vec::new();
     for (key, file) in state.list_files(&Selection::select_all(), |summary| summary.is_marked)? {
-        let Some(old_key) = file.source.and_then(|source| prefix.find_key(&source.path)) else {
-            continue;
-        };
+        let Some(old_key) = find_source_key(prefix, &key, &file) else { continue };
         let old = state.find_file(&old_key, "")?;
-        if old_key != key && old.is_removed && old.get_base_value().is_some() && !has_file(&old_key)
-        {
+        if old.get_base_value().is_some() && is_moved(&old_key, &old) {
             renames.push((old_key, key));
         }
     }
     Ok(renames)
 }
 
-/// Returns `selection` with both paths of each of `renames` of which it has one.
+/// Returns the key of the source of `file`, unless that is `key`.
+fn find_source_key(prefix: &Prefix, key: &str, file: &FileState) -> Option<String> {
+    prefix.find_key(&file.source.as_ref()?.path).filter(|source_key| source_key != key)
+}
+
+/// Returns the old and the new key of each unsaved rename whose old path is free. `has_file` tells
+/// whether a key has a working file.
+pub fn list_unsaved_renames(
+    prefix: &Prefix,
+    state: &State,
+    mut has_file: impl FnMut(&str) -> bool,
+) -> Result<Vec<(String, String)>> {
+    list_renames(prefix, state, |key, old| old.is_removed && !has_file(key))
+}
+
+/// Like `list_unsaved_renames`, with the renames whose old path has another file now.
+pub fn list_chained_renames(prefix: &Prefix, state: &State) -> Result<Vec<(String, String)>> {
+    list_renames(prefix, state, |key, old| {
+        old.is_removed || find_source_key(prefix, key, old).is_some()
+    })
+}
+
+/// Returns `selection` with every path that a chain of `renames` connects to it.
 pub fn select_renames(selection: &Selection, renames: &[(String, String)]) -> Selection {
-    let find_partner =
-        |(old, new): &(String, String)| match (selection.contains(old), selection.contains(new)) {
-            (true, false) => Some(new.clone()),
-            (false, true) => Some(old.clone()),
-            _ => None,
+    let mut partners = HashMap::<_, Vec<_>>::new();
+    for (key, partner) in renames.iter().flat_map(|(old, new)| [(old, new), (new, old)]) {
+        partners.entry(key).or_default().push(partner);
+    }
+    let mut pending =
+        Vec::from_iter(partners.keys().copied().filter(|key| selection.contains(key)));
+    let mut added = Vec::new();
+    while let Some(key) = pending.pop() {
+        pending.extend(partners.remove(key).into_iter().flatten());
+        added.extend((!selection.contains(key)).then(|| key.clone()));
+    }
+    selection.add_keys(added)
+}
+
+/// Returns each pair of an old and a new index that alone have their description.
+pub fn pair_unique<T: Eq + std::hash::Hash>(
+    old: impl IntoIterator<Item = (usize, T)>,
+    new: impl IntoIterator<Item = (usize, T)>,
+) -> Vec<(usize, usize)> {
+    let mut groups = HashMap::<T, [Vec<usize>; 2]>::new();
+    old.into_iter().for_each(|(index, text)| groups.entry(text).or_default()[0].push(index));
+    new.into_iter().for_each(|(index, text)| groups.entry(text).or_default()[1].push(index));
+    let is_pair = |[old, new]: &[Vec<usize>; 2]| old.len() == 1 && new.len() == 1;
+    groups.into_values().filter(is_pair).map(|[old, new]| (old[0], new[0])).collect()
+}
+
+/// Returns the last `segment_count` segments of `key`, if it has that many.
+fn get_suffix(key: &str, segment_count: usize) -> Option<&str> {
+    let starts = key.rmatch_indices('/').map(|(index, _)| index + 1);
+    starts.chain([0]).nth(segment_count - 1).map(|start| &key[start..])
+}
+
+/// Pairs the indexes `old` and `new` of `files` by file name. Where several have one name, their
+/// directories must tell them apart.
+pub fn pair_by_name(files: &[WorkingFile], old: &[usize], new: &[usize]) -> Vec<(usize, usize)> {
+    let (mut pairs, mut paired) = (Vec::new(), HashSet::new());
+    for segment_count in 1.. {
+        let describe_file = |index: &usize| {
+            let suffix = get_suffix(&files[*index].key, segment_count);
+            suffix.filter(|_| !paired.contains(index)).map(|suffix| (*index, suffix))
         };
-    selection.add_keys(renames.iter().filter_map(find_partner))
+        let described = Vec::from_iter(old.iter().filter_map(describe_file));
+        if described.is_empty() {
+            break;
+        }
+        let found = pair_unique(described, new.iter().filter_map(describe_file));
+        paired.extend(found.iter().flat_map(|&(old, new)| [old, new]));
+        pairs.extend(found);
+    }
+    pairs
+}
+
+/// Pairs the indexes `old` and `new` of equal `files` by name, and then by directory. If one old file
+/// remains, it is the source of each remaining new one.
+fn pair_equal_files(files: &[WorkingFile], [old, new]: &[Vec<usize>; 2]) -> Vec<(usize, usize)> {
+    let list_unpaired = |pairs: &[(usize, usize)]| {
+        let paired: HashSet<_> = pairs.iter().flat_map(|(old, new)| [old, new]).collect();
+        [old, new].map(|side| {
+            Vec::from_iter(side.iter().copied().filter(|index| !paired.contains(index)))
+        })
+    };
+    let mut pairs = pair_by_name(files, old, new);
+    let describe_file = |index: usize| (index, split_path(&files[index].key).0);
+    let [old, new] = list_unpaired(&pairs).map(|side| side.into_iter().map(describe_file));
+    pairs.extend(pair_unique(old, new));
+    let [old, new] = list_unpaired(&pairs);
+    if let [old] = old[..] {
+        pairs.extend(new.into_iter().map(|new| (old, new)));
+    }
+    pairs
 }
 
 /// Makes a new file that has the content of a deleted one a rename of it.
 pub fn detect_renames(prefix: &Prefix, unsaved: &mut [WorkingFile]) -> Result<()> {
     let (mut deleted, mut by_path) = (HashMap::new(), HashMap::new());
-    for WorkingFile { file, .. } in unsaved.iter().filter(|unsaved| unsaved.local.is_none()) {
-        let reference = prefix.create_reference(&file.path, file.base)?;
-        by_path.extend(
-            reference.clone().map(|reference| (reference.path.get_folded().to_owned(), reference)),
-        );
-        let reference = reference.filter(|reference| reference.content.size > 0);
-        deleted.extend(reference.map(|reference| (reference.content, reference)));
-    }
-    // A sync may have given the old path an equal version. Only the deletion's parent links a rename.
-    for source in unsaved.iter_mut().filter_map(|unsaved| unsaved.file.source.as_mut()) {
-        if let Some(parent) =
-            by_path.get(source.path.get_folded()).filter(|p| p.content == source.content)
+    for (index, WorkingFile { file, local, .. }) in unsaved.iter().enumerate() {
+        if local.is_none()
+            && let Some(reference) = prefix.create_reference(&file.path, file.base)?
         {
-            *source = parent.clone();
+            by_path.insert(reference.path.get_folded().to_owned(), index);
+            deleted.insert(index, reference);
         }
     }
-    for unsaved in unsaved.iter_mut().filter(|u| u.is_new() && u.file.source.is_none()) {
-        let value = get_local_value(&unsaved.local);
-        unsaved.file.source = value.and_then(|value| deleted.get(&value.content)).cloned();
+    // A sync may have given the old path an equal version. Only the deletion's parent links a rename.
+    let mut linked = HashSet::new();
+    for source in unsaved.iter_mut().filter_map(|unsaved| unsaved.file.source.as_mut()) {
+        if let Some(index) = by_path.get(source.path.get_folded())
+            && deleted[index].content == source.content
+        {
+            *source = deleted[index].clone();
+            linked.insert(index);
+        }
+    }
+    let mut groups = HashMap::<_, [Vec<usize>; 2]>::new();
+    for (index, reference) in &deleted {
+        if reference.content.size > 0 && !linked.contains(index) {
+            groups.entry(reference.content).or_default()[0].push(*index);
+        }
+    }
+    for (index, working) in unsaved.iter().enumerate() {
+        let value =
+            working.get_value().filter(|_| working.is_new() && working.file.source.is_none());
+        if let Some([_, new]) = value.and_then(|value| groups.get_mut(&value.content)) {
+            new.push(index);
+        }
+    }
+    for group in groups.values() {
+        for (old, new) in pair_equal_files(unsaved, group) {
+            unsaved[new].file.source = Some(deleted[&old].clone());
+        }
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use crate::plan::text::MergedText;
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::state::file::{Base, FileMode, FileState, FileValue, Head, HeadsByKey, is_conflict};
-use crate::state::pending::{MarkedMerge, PendingEntry, ShownText};
+use crate::state::pending::{MarkedMerge, PendingEntry};
 use crate::working_copy::LocalFile;
 
 /// Returns the head whose id starts with `id_prefix`, and the key of its file.
@@ -42,25 +42,20 @@ pub fn list_mergeable_heads(working: &WorkingFile) -> Option<Vec<&Head>> {
     (has_differences && heads.iter().all(is_regular) && is_untouched).then_some(heads)
 }
 
-/// Returns the version that the content of `file` derives from: the source of a rename, or its parent.
-pub fn find_origin(prefix: &Prefix, file: &FileState) -> Option<Head> {
+/// Returns the versions that the content of `file` derives from: its source at another path, and
+/// then its parent.
+pub fn list_origins(prefix: &Prefix, file: &FileState) -> Vec<Head> {
     let is_other_file = |source: &&VersionReference| {
         prefix.find_key(&source.path).is_some_and(|key| key != fold_path(&file.path))
     };
-    let (path, base) = match file.source.as_ref().filter(is_other_file) {
-        Some(VersionReference { path, id, storage_key, content }) => {
-            let value = Some(FileValue { content: *content, mode: file.get_recorded_mode() });
-            (prefix.get_relative_path(path), Base { id: *id, storage_key: *storage_key, value })
-        }
-        None => (&*file.path, file.base.filter(|base| base.value.is_some())?),
-    };
-    Some(Head { base, path: path.into(), ..Head::default() })
-}
-
-/// Returns `origin`, and then those of `heads` that have another content.
-pub fn list_sides<'a>(origin: &'a Option<Head>, heads: &[&'a Head]) -> Vec<&'a Head> {
-    let value = origin.as_ref().and_then(|origin| origin.base.value);
-    origin.iter().chain(heads.iter().copied().filter(|head| head.base.value != value)).collect()
+    let source = file.source.as_ref().filter(is_other_file).map(|source| {
+        let VersionReference { path, id, storage_key, content } = source;
+        let value = Some(FileValue { content: *content, mode: file.get_recorded_mode() });
+        (prefix.get_relative_path(path), Base { id: *id, storage_key: *storage_key, value })
+    });
+    let parent = file.base.filter(|base| base.value.is_some()).map(|base| (&*file.path, base));
+    let create_head = |(path, base): (&str, _)| Head { base, path: path.into(), ..Head::default() };
+    source.into_iter().chain(parent).map(create_head).collect()
 }
 
 pub fn collect_head_ids(heads: &[Head]) -> BTreeSet<VersionId> {
@@ -69,14 +64,14 @@ pub fn collect_head_ids(heads: &[Head]) -> BTreeSet<VersionId> {
 
 /// Refuses a file that was already missing when an edit of it was shown, because its deletion is no
 /// decision against that edit.
-pub fn check_deletion(working: &WorkingFile, shown: Option<&ShownText>) -> Result<()> {
+pub fn check_deletion(working: &WorkingFile, shown: Option<&BTreeSet<VersionId>>) -> Result<()> {
     let WorkingFile { file, local, .. } = working;
     let is_edit = |head: &Head| head.base.value != file.get_base_value();
     let is_earlier = local.is_none()
         && file.get_base_value().is_some()
         && file.shown_heads.iter().all(|head| head.base.value.is_some())
         && file.shown_heads.iter().any(is_edit)
-        && shown.is_none_or(|shown| shown.head_ids != collect_head_ids(&file.shown_heads));
+        && shown.is_none_or(|shown| *shown != collect_head_ids(&file.shown_heads));
     match is_earlier {
         false => Ok(()),
         true => Err(Error::Workspace(format!(
@@ -95,9 +90,9 @@ pub fn is_replaceable_merge(marked: &BTreeMap<String, MarkedMerge>, working: &Wo
 
 /// Returns the write that gives `working` the result of a merge, as unsaved work.
 pub fn create_merge_write(working: WorkingFile, text: MergedText, mode: FileMode) -> Write {
-    // A merge may undo a change on purpose, which `save` must not take for a stale edit.
-    let target =
-        FileState { source: None, ..working.file.clone() }.succeed_state(&working.file, true);
+    // `undo` reverses a change on purpose, which `save` must not take for a stale edit.
+    let target = FileState { source: None, ..working.file.clone() }
+        .succeed_state(&working.file, text.heads.is_empty());
     // A file without a parent would become a new one if it were renamed before it is saved.
     let target =
         FileState { base: target.base.or(text.heads.first().map(|head| head.base)), ..target };
@@ -113,13 +108,19 @@ pub fn find_uncarried_head(working: &WorkingFile) -> Option<&Head> {
     edits.next().filter(|_| !holds_edit)
 }
 
-/// Returns whether `working` is an unchanged copy of a version that its conflicting heads have replaced.
-/// Saving it as their merge would undo every one of them.
+/// Returns whether `working` has the value of a version that its heads have replaced, and would be
+/// saved because they conflict or because its spelling changed. That would undo every one of them.
 pub fn is_superseded(working: &WorkingFile) -> bool {
     let heads = &working.file.shown_heads;
-    is_conflict(heads)
-        && !working.has_unsaved_work()
+    (is_conflict(heads) || working.has_unsaved_work())
+        && working.get_value() == working.file.get_base_value()
         && heads.iter().all(|head| head.base.value != working.get_value())
+}
+
+/// Returns whether `working` is absent, and has a head with a content other than its parent's.
+pub fn is_deletion_of_edit(WorkingFile { file, local, .. }: &WorkingFile) -> bool {
+    let mut values = file.shown_heads.iter().filter_map(|head| head.base.value);
+    local.is_none() && values.any(|value| Some(value) != file.get_base_value())
 }
 
 /// Returns a head with content, if all such heads have one value.

@@ -27,6 +27,7 @@ pub fn plan_revert(
     named: &Selection,
 ) -> Result<Plan> {
     let old_keys: HashMap<_, _> = renames.iter().map(|(old, new)| (new, old)).collect();
+    let new_keys: HashMap<_, _> = renames.iter().map(|(old, new)| (old, new)).collect();
     let mut plan = Plan::default();
     for working in files {
         let (target, old_key) =
@@ -37,6 +38,16 @@ pub fn plan_revert(
             return Err(Error::Workspace(format!(
                 "path={old_key:?} was renamed to {:?} and edited there; revert that path to drop the edit \
                  too, or move it back with `deltastore mv`",
+                working.file.path
+            )));
+        }
+        if let Some(new_key) = new_keys.get(&working.key)
+            && working.has_unsaved_content()
+            && !named.contains(&working.key)
+        {
+            return Err(Error::Workspace(format!(
+                "path={:?} was renamed to {new_key:?} and has another unsaved file now; move that \
+                 away, or revert both paths to drop it",
                 working.file.path
             )));
         }

@@ -16,7 +16,7 @@ use crate::remote::rights::Rights;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
 use crate::state::State;
-use crate::state::file::{Base, FileMode};
+use crate::state::file::{Base, FileMode, FileState, FileValue};
 use crate::state::pending::PendingEntry;
 use crate::working_copy::get_local_value;
 use crate::working_copy::scan::Candidate;
@@ -178,17 +178,13 @@ pub fn list_saved_renames(prefix: &Prefix, entries: &[PendingEntry]) -> Vec<(Str
     entries.iter().filter_map(find_rename).collect()
 }
 
-/// Returns the versions, other than its parent, that `unsaved` may have been written from.
-pub fn list_loaded_versions(unsaved: &WorkingFile) -> Vec<Base> {
-    let WorkingFile { file, local, .. } = unsaved;
+/// Returns the versions of `file`, other than its parent, that `value` may have been written from.
+pub fn list_loaded_versions(file: &FileState, value: FileValue) -> Vec<Base> {
     let get_content = |base: &Base| base.value.map(|value| value.content);
     let base_content = file.base.as_ref().and_then(get_content);
-    let is_edit = local.as_ref().is_some_and(|local| {
-        local.value.mode != FileMode::SymbolicLink
-            && local.value.content.size > 0
-            && Some(local.value.content) != base_content
-            && file.source.is_none()
-    });
+    let is_edit = value.mode != FileMode::SymbolicLink
+        && value.content.size > 0
+        && Some(value.content) != base_content;
     let loaded = file.earlier_bases.iter().filter(|earlier| is_edit && earlier.may_be_loaded);
     let differs = |base: &Base| base.value.is_some() && get_content(base) != base_content;
     loaded.map(|earlier| earlier.base).filter(differs).collect()

@@ -1,9 +1,5 @@
 //! Merging text line by line.
 
-use std::collections::HashSet;
-
-use xxhash_rust::xxh3::xxh3_64;
-
 use crate::state::file::{FileMode, Head};
 
 const FIRST_MARKER: &[u8] = b"<<<<<<< ours";
@@ -48,24 +44,35 @@ pub fn merge_texts(base: &[u8], ours: &[u8], theirs: &[u8]) -> MergedText {
     MergedText { bytes, has_conflicts: true, ..MergedText::default() }
 }
 
-/// Returns a text with the hash of each line of `bytes`. Such texts merge as their originals do.
-pub fn hash_lines(bytes: &[u8]) -> Vec<u8> {
-    let hash_line = |line: &[u8]| format!("{:x}\n", xxh3_64(line.trim_ascii_end()) >> 16);
-    split_lines(bytes).map(hash_line).collect::<String>().into()
+/// Returns the base, ours and theirs of `marked`, each with all lines outside the conflict markers.
+/// Nested markers stay in their section. Returns `None` if a set of markers is incomplete.
+pub fn split_marked_text(marked: &[u8]) -> Option<[Vec<u8>; 3]> {
+    let (mut sections, mut depth, mut section_index) = (<[Vec<u8>; 3]>::default(), 0, 0);
+    for line in split_lines(marked) {
+        match (depth, MARKERS.iter().position(|marker| *marker == line.trim_ascii_end())) {
+            (0, Some(0)) => (depth, section_index) = (1, 0),
+            (1, Some(3)) if section_index == 2 => depth = 0,
+            (0 | 1, Some(3)) => return None,
+            (0, _) => sections.iter_mut().for_each(|section| section.extend(line)),
+            (1, Some(index)) if index == section_index + 1 => section_index = index,
+            (_, index) => {
+                depth += i32::from(index == Some(0)) - i32::from(index == Some(3));
+                sections[section_index].extend(line);
+            }
+        }
+    }
+    let [ours, base, theirs] = sections;
+    (depth == 0).then_some([base, ours, theirs])
 }
 
-/// Returns whether the edit from `before` to `after` can be a merge of `theirs`: it adds a line of
-/// theirs, or removes one that they removed or that overlaps with their edit. All are `hash_lines`.
-pub fn is_manual_merge(base: &[u8], theirs: &[u8], [before, after]: [&[u8]; 2]) -> bool {
-    let (merged, mut is_ours) = (merge_texts(base, before, theirs).bytes, false);
-    let is_taken = |line: &&[u8]| {
-        let index = MARKERS.iter().position(|marker| *marker == line.trim_ascii_end());
-        is_ours = index.map_or(is_ours, |index| index < 2);
-        index.is_none() && !is_ours
-    };
-    let taken: HashSet<_> = split_lines(&merged).filter(is_taken).collect();
-    let [before, after] = [before, after].map(|text| HashSet::from_iter(split_lines(text)));
-    before.symmetric_difference(&taken).any(|line| before.contains(line) != after.contains(line))
+/// Returns `marked` with every overlap decided for ours.
+pub fn select_our_sections(mut marked: Vec<u8>) -> Vec<u8> {
+    while has_conflict_markers(&marked)
+        && let Some([_, ours, _]) = split_marked_text(&marked)
+    {
+        marked = ours;
+    }
+    marked
 }
 
 /// Returns the mode of the side that changed it.
@@ -91,14 +98,13 @@ mod tests {
     }
 
     #[test]
-    fn a_manual_merge_takes_a_line_of_theirs_or_changes_a_disputed_one() {
-        let [base, theirs, before] = ["1 2 3 4 5", "1 T 3 4 5 U", "1 O 3 4 5"];
-        let convert = |text: &str| hash_lines(text.replace(' ', "\n").as_bytes());
-        let is_merge = |after| {
-            is_manual_merge(&convert(base), &convert(theirs), [&convert(before), &convert(after)])
-        };
-        assert!(["1 M 3 4 5", "1 O T 3 4 5", "1 O 3 4 5 U", "other"].into_iter().all(is_merge));
-        assert!(![before, "1 O 3 X 5", "1 O X 3 4 5 Y"].into_iter().any(is_merge));
+    fn marked_text_splits_into_its_sides() {
+        let marked = merge_texts(b"a\n=======\n", b"b\n=======\n", b"c\n=======\n").bytes;
+        let expected = ["a", "b", "c"].map(|line| format!("{line}\n=======\n").into_bytes());
+        assert_eq!(split_marked_text(&marked), Some(expected));
+        let nested = merge_texts(b"", &marked, b"d\n").bytes;
+        assert_eq!(select_our_sections(nested), b"b\n=======\n");
+        assert_eq!(split_marked_text(&marked[1..]), None);
     }
 
     #[test]

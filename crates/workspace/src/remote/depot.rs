@@ -19,7 +19,7 @@ use crate::state::setting::{InheritedFiles, PatternFile};
 use crate::working_copy::ignore::PATTERN_FILE_BYTES_MAX;
 
 /// The versions of one change that have a copy source, by the id of that source.
-pub type Copies = HashMap<VersionId, (FilePath, VersionId)>;
+pub type Copies = HashMap<VersionId, Vec<(FilePath, VersionId)>>;
 
 /// What one command asks the cluster.
 pub struct Depot<'a> {

@@ -1,21 +1,18 @@
-//! Questions about the history of a file: its ancestors, and the paths that it had and has.
-//!
-//! A rename is one change with a deletion, and with a version whose copy source is a parent of
-//! that deletion.
+//! Questions about the history of a file: its versions and their ancestors.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use deltastore_client::{Error, Result, Version, ignore_error};
-use deltastore_model::{ChangeId, ErrorCode, FilePath, VersionId, fold_path};
+use deltastore_model::{ErrorCode, FilePath, VersionId};
 
-use crate::plan::history::{collect_ancestors, has_live_head, list_later_deletions};
-use crate::remote::depot::{Copies, Depot};
+use crate::plan::history::collect_ancestors;
+use crate::remote::depot::Depot;
 use crate::state::file::{Base, EarlierBase, FileState, Head};
 use crate::working_copy::LocalFile;
 
 /// A longer chain of renames is followed only this far.
-const RENAME_COUNT_MAX: usize = 256;
+pub const RENAME_COUNT_MAX: usize = 256;
 /// Most working files are within this many versions of a head.
 const SHORT_LOG_COUNT: usize = 64;
 
@@ -145,106 +142,5 @@ impl Depot<'_> {
             index += 1;
         }
         Ok(history)
-    }
-
-    /// Returns the version of `change` that continues one of `parents` at another path.
-    async fn find_successor(
-        &self,
-        change: ChangeId,
-        parents: &[VersionId],
-    ) -> Result<Option<(FilePath, VersionId)>> {
-        let cached = self.copies_by_change.borrow().get(&change).cloned();
-        let copies = match cached {
-            Some(copies) => copies,
-            None => {
-                let details = self.cluster.get_change(self.prefix.as_str(), change.into()).await?;
-                let mut copies = Copies::new();
-                for version in details.versions {
-                    if let Some(source) = version.copied_from {
-                        copies.entry(source.id).or_insert((version.path, version.id));
-                    }
-                }
-                let mut copies_by_change = self.copies_by_change.borrow_mut();
-                copies_by_change.entry(change).or_insert(copies.into()).clone()
-            }
-        };
-        Ok(parents.iter().find_map(|id| copies.get(id)).cloned())
-    }
-
-    /// Returns the present path of the file that `deletion` of `key` renamed, if it still exists.
-    pub(crate) async fn follow_deletion(
-        &self,
-        key: &str,
-        deletion: &Head,
-    ) -> Result<Option<String>> {
-        let Some(change) = deletion.change else { return Ok(None) };
-        let Some((path, id)) = self.find_successor(change, &deletion.parents).await? else {
-            return Ok(None);
-        };
-        self.follow_version(key, Some(self.prefix.get_relative_path(&path).into()), Some(id)).await
-    }
-
-    /// Returns the path to which the version `start` of `key` was renamed since, if that is another
-    /// file which still exists. Without `start`, it follows the deletions that nothing has undone.
-    pub(crate) async fn follow_renames(
-        &self,
-        key: &str,
-        start: Option<VersionId>,
-    ) -> Result<Option<String>> {
-        self.follow_version(key, None, start).await
-    }
-
-    /// Like `follow_renames`, where `start` is a version of `current_path` if that is set.
-    async fn follow_version(
-        &self,
-        key: &str,
-        mut current_path: Option<String>,
-        mut start: Option<VersionId>,
-    ) -> Result<Option<String>> {
-        let mut current_key = current_path.as_deref().map_or(key.into(), fold_path);
-        'renames: for _ in 0..RENAME_COUNT_MAX {
-            let log = self.fetch_log(&current_key, None).await?;
-            for deletion in list_later_deletions(&log, start) {
-                if let Some((path, id)) =
-                    self.find_successor(deletion.change, &deletion.parents).await?
-                {
-                    (current_key, start) = (self.prefix.get_key(&path), Some(id));
-                    current_path = Some(self.prefix.get_relative_path(&path).into());
-                    continue 'renames;
-                }
-            }
-            return Ok(current_path.filter(|_| current_key != key && has_live_head(&log)));
-        }
-        Ok(None)
-    }
-
-    /// Returns the keys from which the version `id` of `key` was renamed, the latest first.
-    pub(crate) async fn list_former_keys(
-        &self,
-        key: &str,
-        mut id: VersionId,
-    ) -> Result<Vec<String>> {
-        let (mut keys, mut log) = (Vec::new(), self.fetch_log(key, None).await?);
-        let mut current_key = key.to_owned();
-        'renames: while keys.len() < RENAME_COUNT_MAX {
-            let ancestors = collect_ancestors(&log, [id]);
-            for version in log.iter().filter(|version| ancestors.contains(&version.id)) {
-                let Some(source) = &version.copied_from else { continue };
-                let source_key = self.prefix.find_key(&FilePath::parse(&source.path)?);
-                let Some(source_key) = source_key.filter(|key| *key != current_key) else {
-                    continue;
-                };
-                let source_log =
-                    ignore_error(self.fetch_log(&source_key, None).await, ErrorCode::Forbidden)?;
-                let is_rename = |other: &Version| other.deleted && other.change == version.change;
-                if let Some(source_log) = source_log.filter(|log| log.iter().any(is_rename)) {
-                    keys.push(source_key.clone());
-                    (current_key, id, log) = (source_key, source.id, source_log);
-                    continue 'renames;
-                }
-            }
-            break;
-        }
-        Ok(keys)
     }
 }

@@ -1,6 +1,6 @@
 //! The intentions that are durable before a command acts on them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use deltastore_client::{SaveEntry, SaveRequest, Version, VersionReference};
 use deltastore_model::limits::PARENT_COUNT_MAX;
@@ -24,12 +24,15 @@ pub struct MarkedMerge {
     pub replaceable_hash: Option<ContentHash>,
 }
 
-/// A working file as it was when its heads were first shown. Only a later edit can have merged them.
+/// What the merge of heads in a working file started from.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct ShownText {
-    pub head_ids: BTreeSet<VersionId>,
-    /// The result of `hash_lines`, which is empty for a file that is absent or not text.
-    pub line_hashes: Vec<u8>,
+pub struct MergeSource {
+    /// The versions that the text before the merge derives from.
+    pub origins: Vec<Head>,
+    /// The text before the merge, if that wrote conflict markers.
+    pub text: Option<Vec<u8>>,
+    /// The hash of the merged text, before any edit of its conflict markers.
+    pub merged_hash: ContentHash,
 }
 
 /// A file with several deletions among its heads, which may be renames to different paths.

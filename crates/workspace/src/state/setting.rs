@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use deltastore_client::Result;
-use deltastore_model::{ChangeId, LockRequestId};
+use deltastore_model::{ChangeId, LockRequestId, VersionId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +12,8 @@ use crate::selection::Selection;
 use crate::state::locks::HeldLocks;
 use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::pending::{
-    ConcurrentDeletions, MarkedMerge, PendingLock, PendingRename, PendingSave, PendingWrite,
-    ShownText,
+    ConcurrentDeletions, MarkedMerge, MergeSource, PendingLock, PendingRename, PendingSave,
+    PendingWrite,
 };
 use crate::state::pins::Pins;
 use crate::state::{State, Update};
@@ -49,8 +49,12 @@ pub const NUMBERING: Setting<Numbering> = Setting::new("\0numbering");
 /// By key.
 pub const CONFLICT_MARKERS: Setting<BTreeMap<String, MarkedMerge>> =
     Setting::new("\0conflict_markers");
-/// By key.
-pub const SHOWN_TEXTS: Setting<BTreeMap<String, ShownText>> = Setting::new("\0shown_texts");
+/// By key. An entry applies only while `CONFLICT_MARKERS` has heads for its key.
+pub const MERGE_SOURCES: Setting<BTreeMap<String, MergeSource>> = Setting::new("\0merge_sources");
+/// By key, the heads that were shown while the working file existed. Only a later removal of that
+/// file is a decision against them.
+pub const SHOWN_FILES: Setting<BTreeMap<String, BTreeSet<VersionId>>> =
+    Setting::new("\0shown_files");
 /// By key.
 pub const CONCURRENT_DELETIONS: Setting<BTreeMap<String, ConcurrentDeletions>> =
     Setting::new("\0concurrent_deletions");

@@ -1,9 +1,9 @@
 //! The base of a three-way merge.
 
-use deltastore_client::{Result, Version, ignore_error};
+use deltastore_client::{Result, ignore_error};
 use deltastore_model::{ErrorCode, VersionId, fold_path};
 
-use crate::plan::history::list_merge_bases;
+use crate::plan::ancestry::Ancestry;
 use crate::plan::text::merge_texts;
 use crate::remote::depot::Depot;
 use crate::state::file::{Base, FileMode, Head};
@@ -25,26 +25,27 @@ pub async fn read_text(depot: &Depot<'_>, path: &str, base: Base) -> Result<Opti
 
 pub struct Ancestors<'a> {
     depot: &'a Depot<'a>,
-    history: Vec<Version>,
+    ancestry: Ancestry,
 }
 
 impl<'a> Ancestors<'a> {
     pub async fn fetch(depot: &'a Depot<'a>, key: &str, heads: &[&Head]) -> Result<Self> {
         let keys = [key.into()].into_iter().chain(heads.iter().map(|head| fold_path(&head.path)));
-        Ok(Self { depot, history: depot.fetch_history(keys.collect()).await? })
+        Ok(Self { depot, ancestry: Ancestry::new(depot.fetch_history(keys.collect()).await?) })
     }
 
-    /// Returns whether each of `ids` is the first version of a file that was not copied.
-    pub fn are_unrelated(&self, ids: &[VersionId]) -> bool {
-        let mut versions = self.history.iter().filter(|version| ids.contains(&version.id));
-        versions.all(|version| version.parents.is_empty() && version.copied_from.is_none())
+    /// Returns the ids of those of `origins` that are the first or descend from it.
+    pub fn list_origin_ids(&self, origins: &[Head]) -> Vec<VersionId> {
+        let ids = origins.iter().map(|origin| origin.base.id);
+        ids.filter(|id| self.ancestry.collect_ancestors(&[*id]).contains(&origins[0].base.id))
+            .collect()
     }
 
     /// Returns the base for merging `theirs` into the merge of `ours`, if they have common ancestors.
     /// Several are merged with each other first. If they overlap, or one is purged or not text, the
     /// base is empty, so that every difference is an overlap.
     pub async fn read_base(&self, ours: &[VersionId], theirs: VersionId) -> Result<Option<Text>> {
-        let Some(first) = list_merge_bases(&self.history, ours, theirs).pop() else {
+        let Some(first) = self.ancestry.list_merge_bases(ours, theirs).pop() else {
             return Ok(None);
         };
         let mode = FileMode::from_attributes(&first.attributes);
@@ -60,7 +61,7 @@ impl<'a> Ancestors<'a> {
         read_count: &mut usize,
     ) -> Result<Option<Vec<u8>>> {
         let (mut merged, mut merged_ids) = (Vec::new(), Vec::new());
-        for ancestor in list_merge_bases(&self.history, ours, theirs) {
+        for ancestor in self.ancestry.list_merge_bases(ours, theirs) {
             *read_count += 1;
             if *read_count > READ_COUNT_MAX {
                 return Ok(None);

@@ -5,18 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltastore_client::Result;
 
 use crate::commands::executor::commit_files;
-use crate::commands::observe::{observe_each, read_local_text};
-use crate::plan::WorkingFile;
 use crate::plan::collision::{find_collisions, report_collisions};
 use crate::plan::resolve::collect_head_ids;
-use crate::plan::text::{has_conflict_markers, hash_lines};
 use crate::remote::depot::Depot;
 use crate::remote::{limit_wait, map_concurrently};
 use crate::report::Conflict;
 use crate::selection::Selection;
 use crate::state::file::{FileState, is_conflict};
-use crate::state::pending::ShownText;
 use crate::state::{Update, setting};
+use crate::working_copy::locator::Locator;
 use crate::workspace::Workspace;
 
 /// Returns the current conflicts at or below `key`, and records their heads as shown.
@@ -42,50 +39,44 @@ pub async fn show_conflicts(
     report_collisions(&workspace.state, &collisions, &all_heads, &mut conflicts).map(|()| conflicts)
 }
 
-/// Records the text that the working file of each of `conflicts` has as its heads are first shown.
-pub fn record_shown_texts<'a>(
+/// Records which of `conflicts` have a working file as their heads are shown, and drops the
+/// sources of the merges that have ended.
+pub fn record_shown_files<'a>(
     workspace: &mut Workspace,
     conflicts: impl Iterator<Item = &'a Conflict>,
 ) -> Result<()> {
-    let state = &workspace.state;
-    let recorded = state.get_or_default(setting::SHOWN_TEXTS)?;
-    let (mut texts, mut files) = (BTreeMap::new(), Vec::new());
-    for (key, text) in &recorded {
-        if text.head_ids == collect_head_ids(&state.find_file(key, key)?.shown_heads) {
-            texts.insert(key.clone(), text.clone());
+    let (state, mut locator) = (&workspace.state, Locator::new(&*workspace.files));
+    let find_head_ids =
+        |key: &str| state.find_file(key, key).map(|file| collect_head_ids(&file.shown_heads));
+    let (mut files, mut update) = (BTreeMap::new(), Update::default());
+    for (key, head_ids) in state.get_or_default(setting::SHOWN_FILES)? {
+        if head_ids == find_head_ids(&key)? {
+            files.insert(key, head_ids);
         }
     }
-    for key in conflicts.map(Conflict::get_key).filter(|key| !texts.contains_key(key)) {
-        let file = state.find_file(&key, &key)?;
-        files.extend((!file.shown_heads.is_empty()).then_some((key, file)));
-    }
-    // Without a record, no edit counts as a merge.
-    for WorkingFile { key, file, local } in observe_each(workspace, files).into_iter().flatten() {
-        let text = local.as_ref().map_or(Ok(None), |local| read_local_text(workspace, local));
-        // A missing file may come back, with all its lines.
-        let Some(text) = text.ok().filter(|_| local.is_some() || !file.is_tracked()) else {
-            continue;
-        };
-        // Removing the markers of an earlier merge is no merge of these heads.
-        if text.as_deref().is_some_and(has_conflict_markers) {
-            continue;
+    for key in conflicts.map(Conflict::get_key) {
+        let head_ids = find_head_ids(&key)?;
+        if !head_ids.is_empty() && matches!(locator.find_file(&key), Ok(Some(_))) {
+            files.insert(key, head_ids);
         }
-        let (head_ids, line_hashes) =
-            (collect_head_ids(&file.shown_heads), hash_lines(&text.unwrap_or_default()));
-        texts.insert(key, ShownText { head_ids, line_hashes });
     }
-    let mut update = Update::default();
-    if texts != recorded {
-        update.put_setting(setting::SHOWN_TEXTS, &texts);
-    }
+    state.change_setting(&mut update, setting::SHOWN_FILES, |recorded| *recorded = files)?;
+    let marked = state.get_or_default(setting::CONFLICT_MARKERS)?;
+    state.change_setting(&mut update, setting::MERGE_SOURCES, |sources| {
+        sources.retain(|key, _| marked.contains_key(key))
+    })?;
     workspace.state.commit_update(update)
 }
 
-/// Sets `moved_to` of each of `conflicts` that has a deletion which was part of a rename. That is only
-/// a hint, so a failure leaves it out.
+/// Sets `moved_to` or `new_paths` of each of `conflicts` that has a deletion which was part of a rename.
+/// That is only a hint, so a failure leaves it out.
 pub async fn find_moves(depot: &Depot<'_>, conflicts: impl Iterator<Item = &mut Conflict>) {
     let find_move = async |conflict: &mut Conflict| {
-        conflict.moved_to = depot.follow_renames(&conflict.get_key(), None).await?;
+        let found = depot.find_new_paths(&conflict.get_key(), None).await?;
+        conflict.moved_to = found.get_only_path();
+        if found.is_ambiguous && !found.paths.is_empty() {
+            (conflict.new_paths, conflict.is_ambiguous_move) = (found.paths, true);
+        }
         Ok(())
     };
     let deleted = conflicts.filter(|conflict| conflict.heads.iter().any(|head| head.deleted));

@@ -1,26 +1,26 @@
 //! Merging the heads of a text file.
 
-use deltastore_client::{Result, TEXT_BYTES_MAX, ignore_error};
-use deltastore_model::ErrorCode;
+use deltastore_client::{Result, ignore_error};
+use deltastore_model::{ContentHash, ErrorCode};
 
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::{list_undecided_paths, load_constraints, read_local_text};
 use crate::commands::resolve::ResolveOptions;
 use crate::commands::resolve::ancestors::{Ancestors, Text, read_text};
 use crate::plan::resolve::{
-    check_deletion, collect_head_ids, create_merge_write, find_decided_heads, find_origin,
-    is_replaceable_merge, list_mergeable_heads, list_sides,
+    create_merge_write, find_decided_heads, is_replaceable_merge, list_mergeable_heads,
+    list_origins,
 };
 use crate::plan::text::{
-    MergedText, has_conflict_markers, hash_lines, is_manual_merge, merge_modes, merge_texts,
+    MergedText, has_conflict_markers, merge_modes, merge_texts, select_our_sections,
+    split_marked_text,
 };
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::report::SaveReport;
 use crate::state::file::{FileMode, Head};
-use crate::state::pending::ShownText;
+use crate::state::pending::MergeSource;
 use crate::state::setting;
-use crate::working_copy::LocalFile;
 use crate::workspace::Workspace;
 
 /// The texts of a merge whose edits overlap.
@@ -56,7 +56,7 @@ fn merge_all((bytes, mode): Text, others: Vec<[Text; 2]>) -> MergedHeads {
     merged
 }
 
-/// Merges `heads` of `key`. Returns `None` unless they are text, and one has a history.
+/// Merges `heads` of `key`. Returns `None` unless they are text.
 pub async fn merge_heads(
     depot: &Depot<'_>,
     key: &str,
@@ -70,7 +70,7 @@ pub async fn merge_heads(
     for index in 1..ids.len() {
         bases.push(ancestors.read_base(&ids[..index], ids[index]).await?);
     }
-    if bases.is_empty() || ancestors.are_unrelated(&ids) {
+    if bases.is_empty() {
         return Ok(None);
     }
     let mut others = Vec::new();
@@ -81,28 +81,34 @@ pub async fn merge_heads(
     Ok(Some(merge_all(ours, others)))
 }
 
-/// Merges into the edited file `working` those of `heads` that the user cannot have merged by hand.
-/// Returns `None` if there are none, or if they are not text.
+/// Returns `None` unless the working file is a regular file with text.
+fn read_working_text(workspace: &Workspace, working: &WorkingFile) -> Result<Option<Text>> {
+    match working.local.as_ref().filter(|local| local.value.mode != FileMode::SymbolicLink) {
+        Some(local) => Ok(read_local_text(workspace, local)?.map(|text| (text, local.value.mode))),
+        None => Ok(None),
+    }
+}
+
+/// Merges `heads` of `key` into `ours`, which is an edit of `origins`. Returns `None` if no head has
+/// another value than the first origin, or if one is not text.
 async fn merge_into_edit(
-    workspace: &Workspace,
     depot: &Depot<'_>,
-    working: &WorkingFile,
-    heads: &[&Head],
-    shown: Option<&ShownText>,
+    key: &str,
+    (ours, origins): (Text, &[Head]),
+    heads: &[Head],
 ) -> Result<Option<MergedHeads>> {
-    let origin = find_origin(&workspace.prefix, &working.file);
-    let sides = list_sides(&origin, heads);
-    let heads = &sides[usize::from(origin.is_some())..];
-    let is_regular = |local: &&LocalFile| local.value.mode != FileMode::SymbolicLink;
-    let Some(local) = working.local.as_ref().filter(is_regular).filter(|_| !heads.is_empty())
-    else {
+    let origin_value = origins.first().and_then(|origin| origin.base.value);
+    let (equal, different): (Vec<_>, Vec<_>) =
+        heads.iter().partition(|head| head.base.value == origin_value);
+    if different.is_empty() {
         return Ok(None);
-    };
-    let Some(ours) = read_local_text(workspace, local)? else { return Ok(None) };
-    let (ancestors, mut others) =
-        (Ancestors::fetch(depot, &working.key, &sides).await?, Vec::new());
-    let mut merged_ids = Vec::from_iter(origin.iter().map(|origin| origin.base.id));
-    for head in heads {
+    }
+    let sides = Vec::from_iter(origins.iter().chain(heads));
+    let (ancestors, mut others) = (Ancestors::fetch(depot, key, &sides).await?, Vec::new());
+    // A head with the origin's value changes no line, but its ancestors are bases for the others.
+    let mut merged_ids = ancestors.list_origin_ids(origins);
+    merged_ids.extend(equal.iter().map(|head| head.base.id));
+    for head in different {
         // A purged head has no lines left to lose.
         match ignore_error(read_text(depot, &head.path, head.base).await, ErrorCode::Purged)? {
             Some(Some(theirs)) => {
@@ -114,18 +120,113 @@ async fn merge_into_edit(
             None => {}
         }
     }
-    let head_ids = collect_head_ids(&working.file.shown_heads);
-    if let Some(shown) = shown.filter(|shown| shown.head_ids == head_ids) {
-        let edit = [&*shown.line_hashes, &hash_lines(&ours)];
-        others.retain(|[(base, _), (theirs, _)]| {
-            !is_manual_merge(&hash_lines(base), &hash_lines(theirs), edit)
-        });
-    }
-    Ok((!others.is_empty()).then(|| merge_all((ours, local.value.mode), others)))
+    Ok((!others.is_empty()).then(|| merge_all(ours, others)))
 }
 
-/// Writes the merge of each of `files` that is text, is not lockable and was not merged by hand. Adds
-/// to `report` the files that were merged, and those whose overlapping edits need a decision.
+/// What a working file without conflict markers shows about the merge that was written into it.
+#[derive(PartialEq)]
+pub enum MergeOutcome {
+    Complete,
+    /// It lacks an edit that overlaps nothing, as when an editor wrote the text from before the merge.
+    Incomplete,
+    /// All edits overlapped, and it has ours for each: a decision, or the text from before the merge.
+    Ambiguous,
+}
+
+/// Classifies `working`, into which `heads` were merged as `source` records.
+pub async fn classify_merge(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    working: &WorkingFile,
+    heads: &[Head],
+    source: Option<&MergeSource>,
+) -> Result<MergeOutcome> {
+    let is_edited = |(bytes, _): &Text| {
+        source.is_none_or(|source| source.merged_hash != ContentHash::compute(bytes))
+    };
+    let Some((edited, mode)) = read_working_text(workspace, working)?.filter(is_edited) else {
+        return Ok(MergeOutcome::Complete);
+    };
+    let origins = list_origins(&workspace.prefix, &working.file);
+    let origins = source.map_or(&origins, |source| &source.origins);
+    let merge_into = async |bytes: &Vec<u8>| -> Result<_> {
+        let merged = merge_into_edit(depot, &working.key, ((bytes.clone(), mode), origins), heads);
+        Ok(merged.await?.map_or_else(|| bytes.clone(), |merged| merged.text.bytes))
+    };
+    // Conflict markers add a line ending to an unterminated last line.
+    let has_only_overlaps = |merged: &[u8], ours: &[u8]| {
+        select_our_sections(merged.into()).trim_ascii_end() == ours.trim_ascii_end()
+    };
+    let (remerged, is_ambiguous) = match source.and_then(|source| source.text.as_ref()) {
+        Some(before) => {
+            let marked = merge_into(before).await?;
+            let is_ambiguous = has_only_overlaps(&marked, before)
+                && !merge_texts(before, &edited, &marked).has_conflicts;
+            (merge_texts(before, &edited, &select_our_sections(marked)).bytes, is_ambiguous)
+        }
+        None => (merge_into(&edited).await?, false),
+    };
+    Ok(if !has_conflict_markers(&edited) && !has_only_overlaps(&remerged, &edited) {
+        MergeOutcome::Incomplete
+    } else if is_ambiguous {
+        MergeOutcome::Ambiguous
+    } else {
+        MergeOutcome::Complete
+    })
+}
+
+/// Returns the working file, which has the conflict markers of a merge of `heads`, with the inputs
+/// for a merge tool. Once it was edited, they are its sections, so that each has those edits.
+async fn reopen_merge(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    working: &WorkingFile,
+    heads: &[Head],
+    source: Option<&MergeSource>,
+) -> Result<Option<MergedHeads>> {
+    let Some((bytes, mode)) = read_working_text(workspace, working)? else { return Ok(None) };
+    let merged = match source.filter(|source| source.merged_hash == ContentHash::compute(&bytes)) {
+        Some(MergeSource { origins, text: Some(text), .. }) => {
+            merge_into_edit(depot, &working.key, ((text.clone(), mode), origins), heads).await?
+        }
+        _ => None,
+    };
+    let inputs = merged.map(|merged| merged.inputs).or_else(|| split_marked_text(&bytes));
+    let text = MergedText { bytes, has_conflicts: true, ..MergedText::default() };
+    Ok(inputs.map(|inputs| MergedHeads { text, mode, inputs }))
+}
+
+/// Returns the merge of `heads` for `working`, which has none yet, and what it started from.
+async fn start_merge(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    working: &WorkingFile,
+    heads: &[Head],
+) -> Result<Option<(MergedHeads, MergeSource)>> {
+    let (merged, origins, ours) = if let Some(sides) = list_mergeable_heads(working) {
+        let Some(merged) = merge_heads(depot, &working.key, &sides).await? else { return Ok(None) };
+        let ours = match merged.text.has_conflicts {
+            true => read_text(depot, &sides[0].path, sides[0].base).await?,
+            false => None,
+        };
+        (merged, vec![sides[0].clone()], ours)
+    } else if working.has_unsaved_work()
+        && let Some(ours) = read_working_text(workspace, working)?
+    {
+        let origins = list_origins(&workspace.prefix, &working.file);
+        let merged = merge_into_edit(depot, &working.key, (ours.clone(), &origins), heads);
+        let Some(mut merged) = merged.await? else { return Ok(None) };
+        merged.text.has_edits = true;
+        (merged, origins, Some(ours))
+    } else {
+        return Ok(None);
+    };
+    let merged_hash = ContentHash::compute(&merged.text.bytes);
+    Ok(Some((merged, MergeSource { origins, text: ours.map(|(bytes, _)| bytes), merged_hash })))
+}
+
+/// Writes the merge of each of `files` that is text and is not lockable. Adds to `report` the files
+/// that were merged, and those that need a decision.
 pub async fn merge_files(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -138,46 +239,48 @@ pub async fn merge_files(
         workspace.state.get_or_default(setting::CONFLICT_MARKERS)?,
         list_undecided_paths(workspace, &files)?,
     );
-    let shown_texts = workspace.state.get_or_default(setting::SHOWN_TEXTS)?;
-    files.iter().try_for_each(|working| check_deletion(working, shown_texts.get(&working.key)))?;
+    let mut sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
     for working in files.into_iter().filter(|working| !constraints.is_lockable(&working.key)) {
-        let (path, is_undecided) =
-            (working.file.path.clone(), undecided.contains(&working.file.path));
-        let (key, shown_heads) = (&working.key, &working.file.shown_heads);
-        let mut heads = Vec::from_iter(shown_heads.iter().filter(|head| head.base.value.is_some()));
-        let mut has_edits = false;
-        let merged = if is_undecided {
-            has_edits = !is_replaceable_merge(&marked, &working);
-            heads = Vec::from_iter(&marked[key].heads);
-            let origin = find_origin(&workspace.prefix, &working.file)
-                .filter(|origin| has_edits || heads.iter().any(|head| head.base == origin.base));
-            let sides = list_sides(&origin, &heads);
-            match options.tool.filter(|_| !heads.is_empty()) {
-                Some(_) => merge_heads(depot, key, &sides).await?,
-                None => None,
+        let (key, path, source) = (&working.key, &working.file.path, sources.get(&working.key));
+        let (merged, heads) = if undecided.contains(path) {
+            let heads = marked.get(key).map(|merge| merge.heads.clone()).unwrap_or_default();
+            if options.tool.is_none() || heads.is_empty() {
+                report.overlapping.extend((!options.is_forced).then(|| path.clone()));
+                continue;
             }
-        } else if find_decided_heads(&marked, key).is_some() {
-            None
-        } else if let Some(sides) = list_mergeable_heads(&working) {
-            merge_heads(depot, key, &sides).await?
-        } else if working.has_unsaved_work() {
-            has_edits = true;
-            merge_into_edit(workspace, depot, &working, &heads, shown_texts.get(key)).await?
-        } else {
-            None
-        };
-        let Some(MergedHeads { mut text, mode, inputs: [base, ours, theirs] }) = merged else {
-            report.overlapping.extend((is_undecided && !options.is_forced).then_some(path));
+            let Some(mut merged) = reopen_merge(workspace, depot, &working, &heads, source).await?
+            else {
+                report.add_refusal(
+                    path,
+                    "A set of its conflict markers is incomplete. Remove the rest of that set, and \
+                     run the command again.",
+                );
+                continue;
+            };
+            merged.text.has_edits = !is_replaceable_merge(&marked, &working);
+            (merged, heads)
+        } else if let Some(heads) = find_decided_heads(&marked, key) {
+            let outcome = classify_merge(workspace, depot, &working, heads, source);
+            if !options.is_forced && outcome.await? == MergeOutcome::Incomplete {
+                report.add_refusal(path, "It lacks merged edits that overlap nothing, as when an editor kept the earlier text \
+                     loaded. Run `deltastore save PATH -m TEXT` and resolve again to merge them, or \
+                     add --force to drop them.");
+            }
             continue;
+        } else {
+            let mut heads = working.file.shown_heads.clone();
+            heads.retain(|head| head.base.value.is_some());
+            let Some((merged, source)) = start_merge(workspace, depot, &working, &heads).await?
+            else {
+                continue;
+            };
+            sources.insert(key.clone(), source);
+            (merged, heads)
         };
-        (text.heads, text.has_edits) = (heads.into_iter().cloned().collect(), has_edits);
-        if let Some(local) = working.local.as_ref().filter(|_| is_undecided) {
-            text.has_conflicts = true;
-            text.bytes = workspace.files.read_file(&local.location, TEXT_BYTES_MAX)?;
-        }
+        let MergedHeads { mut text, mode, inputs: [base, ours, theirs] } = merged;
         if let Some(tool) = options.tool.filter(|_| text.has_conflicts)
             && let Some(bytes) = tool(MergeInputs {
-                path: &path,
+                path,
                 base: &base,
                 ours: &ours,
                 theirs: &theirs,
@@ -185,13 +288,19 @@ pub async fn merge_files(
             })?
         {
             let has_conflicts = has_conflict_markers(&bytes);
-            let has_edits = has_edits || bytes != text.bytes;
+            let has_edits = text.has_edits || bytes != text.bytes;
             text = MergedText { bytes, has_conflicts, has_edits, ..text };
         }
-        if text.has_conflicts { &mut report.overlapping } else { &mut report.merged }.push(path);
-        plan.writes.push(create_merge_write(working, text, mode));
+        if let Some(source) = sources.get_mut(key).filter(|_| !text.has_conflicts) {
+            (source.text, source.merged_hash) = (None, ContentHash::compute(&text.bytes));
+        }
+        if text.has_conflicts { &mut report.overlapping } else { &mut report.merged }
+            .push(path.clone());
+        report.updated.extend(working.file.is_open.then(|| path.clone()));
+        plan.writes.push(create_merge_write(working, MergedText { heads, ..text }, mode));
     }
     if !plan.writes.is_empty() {
+        plan.update.put_setting(setting::MERGE_SOURCES, &sources);
         report.failures = execute_plan(workspace, Some(depot), plan).await?.failures;
     }
     Ok(())

@@ -4,13 +4,13 @@
 //! its Unity GUID or its name, or the user must confirm it.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::hash::Hash;
 
 use deltastore_client::{BaseTrial, Result, VersionReference};
 
 use crate::commands::save::bases::get_regular_content;
 use crate::commands::transfer::{META_SUFFIX, find_guid};
 use crate::plan::WorkingFile;
+use crate::plan::renames::{pair_by_name, pair_unique};
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::similarity::{Outline, find_similar_files};
@@ -32,24 +32,6 @@ struct Moves<'a> {
     added: BTreeMap<usize, deltastore_model::Content>,
     /// The source of each new file that was moved.
     sources: Vec<(usize, VersionReference)>,
-}
-
-/// Returns each pair of an old and a new index that alone have their description.
-fn pair_unique<T: Eq + Hash>(
-    old: impl IntoIterator<Item = (usize, T)>,
-    new: impl IntoIterator<Item = (usize, T)>,
-) -> Vec<(usize, usize)> {
-    let mut groups = HashMap::<T, [Vec<usize>; 2]>::new();
-    old.into_iter().for_each(|(index, text)| groups.entry(text).or_default()[0].push(index));
-    new.into_iter().for_each(|(index, text)| groups.entry(text).or_default()[1].push(index));
-    let is_pair = |[old, new]: &[Vec<usize>; 2]| old.len() == 1 && new.len() == 1;
-    groups.into_values().filter(is_pair).map(|[old, new]| (old[0], new[0])).collect()
-}
-
-/// Returns the last `segment_count` segments of `key`, if it has that many.
-fn get_suffix(key: &str, segment_count: usize) -> Option<&str> {
-    let starts = key.rmatch_indices('/').map(|(index, _)| index + 1);
-    starts.chain([0]).nth(segment_count - 1).map(|start| &key[start..])
 }
 
 impl Moves<'_> {
@@ -112,22 +94,10 @@ impl Moves<'_> {
         Ok(())
     }
 
-    /// Links similar files of one name. Where several have it, their directories must tell them apart.
+    /// Links similar files of one name.
     async fn link_by_name(&mut self) -> Result<()> {
-        let (mut pairs, mut paired) = (Vec::new(), HashSet::new());
-        for segment_count in 1.. {
-            let describe_file = |index: &usize| {
-                let suffix = get_suffix(&self.unsaved[*index].key, segment_count);
-                suffix.filter(|_| !paired.contains(index)).map(|suffix| (*index, suffix))
-            };
-            let old = Vec::from_iter(self.removed.keys().filter_map(describe_file));
-            if old.is_empty() {
-                break;
-            }
-            let found = pair_unique(old, self.added.keys().filter_map(describe_file));
-            paired.extend(found.iter().flat_map(|&(old, new)| [old, new]));
-            pairs.extend(found);
-        }
+        let old = Vec::from_iter(self.removed.keys().copied());
+        let pairs = pair_by_name(self.unsaved, &old, &Vec::from_iter(self.added.keys().copied()));
         let confirm = async |(old, new)| Ok(self.is_similar(old, new).await.then_some((old, new)));
         let confirmed = map_concurrently(pairs, confirm).await?;
         confirmed.into_iter().flatten().for_each(|(old, new)| self.link_files(old, new));

@@ -6,8 +6,9 @@ use deltastore_client::{Result, ignore_error};
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::commit_files;
+use crate::commands::resolve::merge::{MergeOutcome, classify_merge};
 use crate::commands::save::StalePolicy;
-use crate::commands::save::stale::find_stale_edits;
+use crate::commands::save::stale::{StaleEdit, find_stale_edits};
 use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
 use crate::paths::list_directories;
 use crate::plan::WorkingFile;
@@ -85,18 +86,25 @@ pub async fn choose_parents(
         unsaved.extract_if(.., |working| !working.has_unsaved_work()).map(|working| working.file);
     report.outdated.extend(saved.filter(|file| !file.shown_heads.is_empty()).map(|file| file.path));
     let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
-    for WorkingFile { key, file, .. } in unsaved.iter_mut() {
+    let sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
+    for working in unsaved.iter_mut() {
+        let Some(heads) = find_decided_heads(&marked, &working.key) else { continue };
+        let (source, base_id) = (sources.get(&working.key), working.file.get_base_id());
         // Saving the decision on a merge completes that merge.
-        if let Some(heads) = find_decided_heads(&marked, key) {
-            let others =
-                heads.iter().map(|head| head.base.id).filter(|id| Some(*id) != file.get_base_id());
-            file.equal_heads = others.collect();
+        if classify_merge(workspace, depot, working, heads, source).await? == MergeOutcome::Complete
+        {
+            let others = heads.iter().map(|head| head.base.id).filter(|id| Some(*id) != base_id);
+            working.file.equal_heads = others.collect();
+        } else if source.is_some_and(|source| source.origins.is_empty()) {
+            // Only the merge gave the file a parent.
+            working.file.base = None;
+            changed.push((working.key.clone(), working.file.clone()));
         }
     }
     let compared = if policy == StalePolicy::Trust { &[] } else { &unsaved[..] };
     let (stale, locks) =
         (find_stale_edits(workspace, depot, compared).await?, workspace.state.get_locks()?);
-    for WorkingFile { key, file, .. } in stale.iter().map(|(index, _)| &unsaved[*index]) {
+    for WorkingFile { key, file, .. } in stale.iter().map(|edit| &unsaved[edit.origin_index]) {
         if let Some(base) =
             file.base.filter(|_| policy == StalePolicy::Ask && locks.holds_exclusive(key))
         {
@@ -109,11 +117,19 @@ pub async fn choose_parents(
             ));
         }
     }
-    for (index, base) in stale.into_iter().filter(|_| report.suspected.is_empty()) {
-        let WorkingFile { key, file, .. } = &mut unsaved[index];
-        *file = FileState { base: Some(base), stat: None, equal_heads: Vec::new(), ..file.clone() };
+    for StaleEdit { index, origin_index, base } in
+        stale.into_iter().filter(|_| report.suspected.is_empty())
+    {
+        let origin = &mut unsaved[origin_index].file;
+        (origin.base, origin.stat, origin.equal_heads) = (Some(base), None, Vec::new());
+        let file = &mut unsaved[index].file;
+        if let Some(source) = file.source.take() {
+            let path = workspace.prefix.get_relative_path(&source.path);
+            file.source = workspace.prefix.create_reference(path, Some(base))?;
+        }
         report.stale.push(file.path.clone());
-        changed.push((key.clone(), file.clone()));
+        let files = [origin_index, index].map(|index| &unsaved[index]);
+        changed.extend(files.map(|working| (working.key.clone(), working.file.clone())));
     }
     commit_files(workspace, changed)
 }

@@ -1,5 +1,6 @@
 //! Finding the edits that an editor wrote from a version that `sync` has replaced since.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,7 +13,9 @@ use crate::names::STATE_DIRECTORY;
 use crate::plan::WorkingFile;
 use crate::plan::save::list_loaded_versions;
 use crate::remote::depot::Depot;
-use crate::state::file::Base;
+use crate::state::file::{Base, FileState};
+use crate::state::setting;
+use crate::working_copy::LocalFile;
 use crate::workspace::Workspace;
 
 /// Bounds the memory of the comparisons, and the disk space of the downloaded versions.
@@ -48,31 +51,57 @@ async fn download_version(
     }
 }
 
-/// Returns the index of each file whose bytes descend from an earlier version, and that version.
+/// A working file whose bytes descend from an earlier version than the synced one.
+pub struct StaleEdit {
+    pub index: usize,
+    /// The index of the file that has those versions: the old path of a rename, or else `index`.
+    pub origin_index: usize,
+    pub base: Base,
+}
+
+/// Returns the stale edits among `unsaved`.
 pub async fn find_stale_edits(
     workspace: &Workspace,
     depot: &Depot<'_>,
     unsaved: &[WorkingFile],
-) -> Result<Vec<(usize, Base)>> {
+) -> Result<Vec<StaleEdit>> {
     let directory = workspace.get_root().join(STATE_DIRECTORY).join("compared");
     // An interrupted command may have left downloads. Creating new ones reports any real fault.
     workspace.files.remove_temporary_directory(&directory);
-    let checks = stream::iter(unsaved)
-        .map(|working| find_loaded_base(workspace, depot, working, &directory));
-    let bases: Vec<_> = checks.buffered(CONCURRENT_FILE_COUNT).try_collect().await?;
-    Ok(bases.into_iter().enumerate().filter_map(|(index, base)| Some((index, base?))).collect())
+    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    let indexes_by_base: HashMap<_, _> =
+        unsaved.iter().map(|working| working.file.get_base_id()).zip(0..).collect();
+    let check_file = async |(index, WorkingFile { key, file, local }): (usize, &WorkingFile)| {
+        let origin_index = match &file.source {
+            Some(source) => indexes_by_base.get(&Some(source.id)).copied(),
+            None => Some(index),
+        };
+        // A merge was compared before it was written, and may undo a change on purpose.
+        let (Some(origin_index), Some(local), false) =
+            (origin_index, local, marked.contains_key(key))
+        else {
+            return Result::Ok(None);
+        };
+        let origin = &unsaved[origin_index].file;
+        let base = find_loaded_base(workspace, depot, origin, local, &directory).await?;
+        Ok(base.map(|base| StaleEdit { index, origin_index, base }))
+    };
+    let checks = stream::iter(unsaved.iter().enumerate()).map(check_file);
+    let edits: Vec<_> = checks.buffered(CONCURRENT_FILE_COUNT).try_collect().await?;
+    Ok(edits.into_iter().flatten().collect())
 }
 
 async fn find_loaded_base(
     workspace: &Workspace,
     depot: &Depot<'_>,
-    unsaved: &WorkingFile,
+    file: &FileState,
+    local: &LocalFile,
     directory: &Path,
 ) -> Result<Option<Base>> {
-    let (candidates, file) = (list_loaded_versions(unsaved), &unsaved.file);
-    let Some(local) = unsaved.local.as_ref().filter(|_| !candidates.is_empty()) else {
+    let candidates = list_loaded_versions(file, local.value);
+    if candidates.is_empty() {
         return Ok(None);
-    };
+    }
     let directory = std::fs::create_dir_all(directory)
         .and_then(|()| tempfile::tempdir_in(directory))
         .map_err(|error| Error::from_io(directory, error))?;
@@ -100,10 +129,12 @@ async fn find_loaded_base(
     let mut first = Some(fetch_base(candidates[0]).await?);
     let mut newer = match file.base.filter(|base| base.value.is_some()) {
         Some(base) => match fetch_base(base).await? {
-            Some(reading) => reading.await?,
-            None => return Ok(None),
+            Some(reading) => Some(reading.await?),
+            None => None,
         },
-        None => ChunkedFile::new(Arc::new(Vec::new()), parameters).map_err(convert_error)?.into(),
+        None => {
+            Some(ChunkedFile::new(Arc::new(Vec::new()), parameters).map_err(convert_error)?.into())
+        }
     };
     let (edited, mut closest) = (reading.await?, None);
     for candidate in candidates {
@@ -113,10 +144,15 @@ async fn find_loaded_base(
         };
         let Some(reading) = reading else { continue };
         let older = reading.await?;
-        let files = [&edited, &older, &newer].map(Arc::clone);
+        // If the parent is purged, the newest readable version is compared with the older ones.
+        let Some(newer) = &mut newer else {
+            newer = Some(older);
+            continue;
+        };
+        let files = [&edited, &older, newer].map(Arc::clone);
         let compare = move || descends_from(&files[0], &files[1], &files[2]);
         if run_blocking(compare).await.map_err(convert_error)? {
-            (closest, newer) = (Some(candidate), older);
+            (closest, *newer) = (Some(candidate), older);
         }
     }
     Ok(closest)

@@ -329,6 +329,7 @@ async fn record_versions(
         report.changes.push(saved.version.change);
         report.change_number = saved.number;
     }
+    let merge_sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
     for (entry, SavedVersion { version, other_heads, .. }) in save.entries.into_iter().zip(versions)
     {
         let key = fold_path(&entry.path);
@@ -338,7 +339,10 @@ async fn record_versions(
         let heads =
             workspace.prefix.convert_heads(&fetched.and_then(Result::ok).unwrap_or_default());
         let own_head = &workspace.prefix.convert_heads(std::slice::from_ref(&version))[0];
-        let is_edit = !entry.is_copy || entry.parents.len() < 2;
+        // No editor has loaded a merge that `resolve` wrote and saved.
+        let is_written_merge =
+            merge_sources.get(&key).is_some_and(|source| Some(source.merged_hash) == version.hash);
+        let is_edit = !is_written_merge && (!entry.is_copy || entry.parents.len() < 2);
         let mut file =
             FileState::create_at_head(own_head, &heads).succeed_state(&previous, is_edit);
         if is_conflict(&heads) || is_unreadable {

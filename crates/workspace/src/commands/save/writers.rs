@@ -36,7 +36,7 @@ pub async fn exclude_open_files(
             report.skipped.push(path.clone());
         } else if is_open {
             let message = "a program has it open for writing, so it may be incomplete; wait until that \
-                           closes it, or add --allow-busy";
+                           closes it, or save it with --allow-busy";
             report.failures.push(Failure { path: path.clone(), message: message.into() });
         } else if has_waited {
             match files.inspect_file(local.location.clone(), &working.file, None) {

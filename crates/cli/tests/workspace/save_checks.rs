@@ -1,0 +1,119 @@
+//! Every command that stores a working file runs the checks of `save`.
+
+use std::fs;
+use std::io::Write;
+
+use serde_json::json;
+
+use crate::unmerged_edits::{assert_lines, save_line, save_rename, start_marked_merge};
+use crate::user::{User, create_content, list_fields, start_pair};
+
+fn create_long_text() -> String {
+    (1..=1000).map(|number| format!("line {number}\n")).collect()
+}
+
+/// Returns lines that no other text has, the last of which is `inserted`.
+fn create_insertion(seed: u64) -> String {
+    let lines = create_content(seed, 600);
+    lines.chunks(10).map(|bytes| format!("{bytes:?}\n")).collect::<String>() + "inserted"
+}
+
+fn write_stale_edit(user: &User) {
+    user.write_file("a", create_long_text().replace("line 900\n", "stale\n"));
+}
+
+#[test]
+fn resolve_refuses_the_files_that_save_refuses() {
+    let (_cluster, ann, bob) = start_pair(&[(".deltastoreignore", "*.key\n")]);
+    let missing_paths = Vec::from_iter((0..10).map(|index| format!("missing/{index}")));
+    for (user, expected_status) in [(&ann, 0), (&bob, 3)] {
+        for path in missing_paths.iter().map(String::as_str).chain(["busy"]) {
+            user.write_file(path, format!("\0{path}{expected_status}"));
+        }
+        user.write_file("rules/.deltastoreignore", format!("*.{expected_status}\n"));
+        user.run_json(&["save", "-m", "edit"], expected_status);
+    }
+    ann.save_file("shared", "\0ann", 0);
+    save_rename(&ann, "shared", "shared.key", 0);
+    bob.write_file("shared.key", "\0bob");
+    bob.run_json(&["sync"], 3);
+    assert!(bob.run_text(&["resolve", "shared.key"], 3).contains("is ignored"));
+    fs::remove_dir_all(bob.root.join("missing")).unwrap();
+    assert!(bob.run_text(&["resolve", "missing"], 3).contains("is missing"));
+    bob.write_file("rules/.deltastoreignore", b"\xff\xfe*\0");
+    assert!(bob.run_text(&["resolve", "rules"], 1).contains("UTF-16"));
+    if cfg!(target_os = "linux") && crate::common::find_windows_client().is_none() {
+        let mut writer = fs::File::create(bob.root.join("busy")).unwrap();
+        writer.write_all(b"\0fragment").unwrap();
+        assert!(bob.run_text(&["resolve", "busy"], 1).contains("open for writing"));
+    }
+}
+
+#[test]
+fn conflict_markers_are_refused_at_another_path() {
+    let (_cluster, ann, bob, _) = start_marked_merge(true);
+    save_rename(&ann, "a", "b", 3);
+    assert_eq!(bob.run_json(&["resolve", "a", "--into", "b"], 3)["overlapping"], json!(["a"]));
+    fs::rename(bob.root.join("a"), bob.root.join("c")).unwrap();
+    assert_eq!(bob.run_json(&["save", "-m", "move"], 3)["overlapping"], json!(["c"]));
+}
+
+#[test]
+fn resolve_refuses_a_stale_edit() {
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+    save_line(&ann, "a", 5, &create_insertion(1), 0);
+    bob.run_json(&["sync"], 0);
+    write_stale_edit(&bob);
+    save_line(&ann, "a", 100, "later", 0);
+    bob.run_json(&["sync"], 3);
+    assert_eq!(list_fields(&bob.run_json(&["resolve", "a"], 3)["refused"], "path"), ["a"]);
+    bob.run_json(&["save", "-m", "edit"], 3);
+    bob.run_json(&["resolve", "a"], 0);
+    assert_lines(&bob, "a", &["inserted", "later", "stale"]);
+}
+
+#[test]
+fn a_stale_edit_is_found_after_a_rename() {
+    for is_external in [false, true] {
+        let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+        save_line(&ann, "a", 5, &create_insertion(1), 0);
+        bob.run_json(&["sync"], 0);
+        write_stale_edit(&bob);
+        if is_external {
+            fs::create_dir(bob.root.join("new")).unwrap();
+            fs::rename(bob.root.join("a"), bob.root.join("new/a")).unwrap();
+        } else {
+            bob.run_json(&["mv", "a", "new/a"], 0);
+        }
+        assert_eq!(bob.run_json(&["save", "-m", "move"], 3)["stale"], json!(["new/a"]));
+        bob.run_json(&["resolve", "a", "--into", "new/a"], 3);
+        bob.run_json(&["resolve", "new/a"], 0);
+        assert_lines(&bob, "new/a", &["inserted", "stale"]);
+    }
+}
+
+#[test]
+fn a_stale_edit_is_found_after_resolve_rewrote_the_file() {
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+    bob.run_json(&["edit", "a"], 0);
+    save_line(&ann, "a", 5, &create_insertion(1), 0);
+    write_stale_edit(&bob);
+    bob.run_json(&["save", "-m", "edit", "--keep-open"], 3);
+    assert_eq!(bob.run_json(&["resolve", "a"], 0)["updated"], json!(["a"]));
+    write_stale_edit(&bob);
+    save_line(&bob, "a", 950, "second", 3);
+    assert_eq!(ann.get_heads("a").len(), 2);
+}
+
+#[test]
+fn a_stale_edit_is_found_after_a_purge_of_its_parent() {
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+    for number in [5, 100] {
+        save_line(&ann, "a", number, &create_insertion(number as u64), 0);
+        bob.run_json(&["sync"], 0);
+    }
+    let id = ann.get_heads("a")[0]["id"].as_str().unwrap().to_owned();
+    ann.run_json(&["purge", "game/a", "--version", &id, "--yes"], 0);
+    write_stale_edit(&bob);
+    assert_eq!(bob.run_json(&["save", "-m", "edit"], 3)["stale"], json!(["a"]));
+}

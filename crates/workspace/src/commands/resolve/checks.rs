@@ -1,0 +1,147 @@
+//! What `resolve` refuses before it changes a working file.
+
+use std::collections::BTreeSet;
+
+use deltastore_client::Result;
+
+use crate::commands::observe::{find_unsaved_files, list_undecided_paths, observe_keys};
+use crate::commands::resolve::ResolveOptions;
+use crate::commands::save::moves::detect_edited_renames;
+use crate::commands::save::stale::find_stale_edits;
+use crate::commands::save::{SaveOptions, select_unsaved_files};
+use crate::plan::WorkingFile;
+use crate::plan::collision::{Collisions, choose_displaced_keys};
+use crate::plan::renames::detect_renames;
+use crate::plan::resolve::{check_deletion, is_deletion_of_edit};
+use crate::remote::depot::Depot;
+use crate::report::{Conflict, SaveReport};
+use crate::selection::Selection;
+use crate::state::{Update, setting};
+use crate::working_copy::scan::scan_files;
+use crate::workspace::Workspace;
+
+/// Runs the checks of `save` on `keys`, except that for conflict markers, and returns the files with
+/// unsaved work.
+pub async fn check_savable(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    keys: &Selection,
+    report: &mut SaveReport,
+) -> Result<Vec<WorkingFile>> {
+    let options = SaveOptions { is_forced: true, ..SaveOptions::default() };
+    let unsaved = select_unsaved_files(workspace, depot, keys, &mut None, &options, report).await?;
+    for path in std::mem::take(&mut report.skipped) {
+        report.add_refusal(
+            &path,
+            "Another program is writing it or denies reading it. Close that first.",
+        );
+    }
+    Ok(unsaved)
+}
+
+/// Adds to `report` each of `files` whose working file is no input for a merge.
+pub async fn check_working_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    files: &[WorkingFile],
+    options: &ResolveOptions<'_>,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let keys = files.iter().map(|working| working.key.clone()).collect();
+    let unsaved = check_savable(workspace, depot, &keys, report).await?;
+    if report.is_refused() {
+        return Ok(());
+    }
+    let unsaved_keys = BTreeSet::from_iter(unsaved.iter().map(|working| &working.key));
+    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    for WorkingFile { key, file, local } in files {
+        if local.is_some()
+            && !(file.is_tracked() || unsaved_keys.contains(key) || marked.contains_key(key))
+        {
+            report.add_refusal(
+                &file.path,
+                "The working file is ignored and was never saved. Move it away, and run \
+                 `deltastore sync PATH`.",
+            );
+        }
+    }
+    for edit in find_stale_edits(workspace, depot, &unsaved).await? {
+        report.add_refusal(
+            &unsaved[edit.index].file.path,
+            "Its bytes seem to descend from a version that `sync` had replaced. Run \
+             `deltastore save PATH -m TEXT` first, with --trust-parents if you did start from the \
+             synced version.",
+        );
+    }
+    if options.destination.is_some() && !options.is_forced {
+        report.overlapping = list_undecided_paths(workspace, files)?;
+    }
+    Ok(())
+}
+
+/// Returns the keys of the files that `save` would find at other paths.
+async fn find_moved_keys(workspace: &Workspace, depot: &Depot<'_>) -> Result<BTreeSet<String>> {
+    let candidates = scan_files(workspace, &Selection::select_all())?.candidates;
+    let (update, report) = (&mut Update::default(), &mut SaveReport::default());
+    let mut unsaved = find_unsaved_files(workspace, candidates, None, update, report);
+    unsaved.retain(|working| working.file.source.is_none());
+    detect_renames(&workspace.prefix, &mut unsaved)?;
+    detect_edited_renames(workspace, depot, &mut unsaved, Some(|_| true)).await?;
+    let sources = unsaved.into_iter().filter_map(|working| working.file.source);
+    Ok(sources.filter_map(|source| workspace.prefix.find_key(&source.path)).collect())
+}
+
+/// Adds to `report` each of `files` whose absence is no decision against the edits among its heads.
+pub async fn check_absent_files(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    files: &[WorkingFile],
+    report: &mut SaveReport,
+) -> Result<()> {
+    let shown_files = workspace.state.get_or_default(setting::SHOWN_FILES)?;
+    for working @ WorkingFile { key, file, .. } in
+        files.iter().filter(|file| is_deletion_of_edit(file))
+    {
+        check_deletion(working, shown_files.get(key))?;
+        let has_deletion = file.shown_heads.iter().any(|head| head.base.value.is_none());
+        if has_deletion && !depot.find_new_paths(key, None).await?.paths.is_empty() {
+            report
+                .add_refusal(&file.path, "Deleting it would drop an edit that its new path lacks.");
+            report.conflicts.push(Conflict::new(&file.path, &file.shown_heads, file.get_base_id()));
+        } else if working.is_new() || file.is_removed {
+            continue;
+        } else if !selection.names_path(key) {
+            report.add_refusal(&file.path, "The working file is missing. If it was moved, run `deltastore save -m TEXT` first. \
+                 `deltastore revert PATH` fetches it again, and `deltastore resolve PATH` deletes it.");
+        } else if find_moved_keys(workspace, depot).await?.contains(key) {
+            report.add_refusal(&file.path, "Another program has moved it. Run `deltastore save -m TEXT` first, or move it back.");
+        }
+    }
+    Ok(())
+}
+
+/// Returns the selected files that end `collisions` if they are deleted. Adds to `report` each
+/// collision for which the working tree shows no choice.
+pub fn find_displaced_keys(
+    workspace: &Workspace,
+    selection: &Selection,
+    collisions: &Collisions,
+    report: &mut SaveReport,
+) -> Result<BTreeSet<String>> {
+    let mut displaced = BTreeSet::new();
+    for (key, nested_keys) in collisions {
+        let files =
+            observe_keys(workspace, [key].into_iter().chain(nested_keys).map(String::as_str))?;
+        let keys = choose_displaced_keys(&files[0], &files[1..]);
+        if keys.is_empty() {
+            report.add_refusal(
+                &files[0].file.path,
+                "The working tree has neither this file nor this directory. Run `deltastore sync` \
+                 first, or choose a head with --take ID.",
+            );
+        }
+        displaced.extend(keys.into_iter().filter(|key| selection.contains(key)).cloned());
+    }
+    Ok(displaced)
+}

@@ -1,0 +1,215 @@
+//! The paths that a file had and has.
+//!
+//! A rename is one change with a version whose copy source is a parent of a deletion, or of a
+//! version that puts another file at the old path.
+
+use std::collections::HashSet;
+
+use deltastore_client::{Result, Version, ignore_error};
+use deltastore_model::{ChangeId, ErrorCode, FilePath, VersionId, fold_path};
+
+use crate::plan::ancestry::Ancestry;
+use crate::plan::history::{collect_ancestors, list_final_deletions};
+use crate::remote::depot::{Copies, Depot};
+use crate::remote::history::RENAME_COUNT_MAX;
+use crate::state::file::Head;
+
+type Successors = Vec<(FilePath, VersionId)>;
+
+/// What became of a file at one path.
+enum Continuation {
+    Present,
+    Deleted,
+    Renamed(Successors),
+}
+
+/// Where a renamed file is now.
+#[derive(Default)]
+pub struct NewPaths {
+    pub paths: Vec<String>,
+    /// Whether one change gave the file several paths, of which none is known to be the rename.
+    pub is_ambiguous: bool,
+}
+
+impl NewPaths {
+    pub fn get_only_path(&self) -> Option<String> {
+        self.paths.first().filter(|_| !self.is_ambiguous).cloned()
+    }
+}
+
+impl Depot<'_> {
+    /// Returns the versions of `change` that are copies of one of `parents`.
+    async fn list_successors(&self, change: ChangeId, parents: &[VersionId]) -> Result<Successors> {
+        let cached = self.copies_by_change.borrow().get(&change).cloned();
+        let copies = match cached {
+            Some(copies) => copies,
+            None => {
+                let details = self.cluster.get_change(self.prefix.as_str(), change.into()).await?;
+                let mut copies = Copies::new();
+                for version in details.versions {
+                    if let Some(source) = version.copied_from {
+                        copies.entry(source.id).or_default().push((version.path, version.id));
+                    }
+                }
+                let mut copies_by_change = self.copies_by_change.borrow_mut();
+                copies_by_change.entry(change).or_insert(copies.into()).clone()
+            }
+        };
+        Ok(parents.iter().filter_map(|id| copies.get(id)).flatten().cloned().collect())
+    }
+
+    /// Returns the present path of the file that `deletion` of `key` renamed, if it still exists.
+    pub(crate) async fn follow_deletion(
+        &self,
+        key: &str,
+        deletion: &Head,
+    ) -> Result<Option<String>> {
+        let Some(change) = deletion.change else { return Ok(None) };
+        let successors = self.list_successors(change, &deletion.parents).await?;
+        Ok(self.follow_successors(key, successors).await?.get_only_path())
+    }
+
+    /// Like `find_new_paths`, if the path is certain.
+    pub(crate) async fn follow_renames(
+        &self,
+        key: &str,
+        start: Option<VersionId>,
+    ) -> Result<Option<String>> {
+        Ok(self.find_new_paths(key, start).await?.get_only_path())
+    }
+
+    /// Returns the other paths to which the version `start` of `key` was renamed since, if the file
+    /// still exists. Without `start`, it follows the deletions that nothing has undone.
+    pub(crate) async fn find_new_paths(
+        &self,
+        key: &str,
+        start: Option<VersionId>,
+    ) -> Result<NewPaths> {
+        let Some(start) = start else {
+            for deletion in list_final_deletions(&self.fetch_log(key, None).await?) {
+                let successors = self.list_successors(deletion.change, &deletion.parents).await?;
+                let found = self.follow_successors(key, successors).await?;
+                if !found.paths.is_empty() {
+                    return Ok(found);
+                }
+            }
+            return Ok(NewPaths::default());
+        };
+        self.follow_successors(key, vec![(self.prefix.get_key_path(key)?, start)]).await
+    }
+
+    /// Returns the present paths, other than `key`, of the files with the versions `pending`.
+    async fn follow_successors(&self, key: &str, mut pending: Successors) -> Result<NewPaths> {
+        let mut found = NewPaths::default();
+        for _ in 0..RENAME_COUNT_MAX {
+            found.is_ambiguous |= pending.len() > 1;
+            let Some((path, id)) = pending.pop() else { break };
+            let current_key = self.prefix.get_key(&path);
+            match self.trace_version(&current_key, id).await? {
+                Continuation::Renamed(successors) => pending.extend(successors),
+                Continuation::Present if current_key != key => {
+                    found.paths.push(self.prefix.get_relative_path(&path).into())
+                }
+                Continuation::Present | Continuation::Deleted => {}
+            }
+        }
+        found.paths.sort_by_key(|path| fold_path(path));
+        found.paths.dedup_by_key(|path| fold_path(path));
+        Ok(found)
+    }
+
+    /// Follows the file with the version `start` through the log of `key`. A later file at that path
+    /// is another one, unless it has the content of this one or shares an ancestor with it.
+    async fn trace_version(&self, key: &str, start: VersionId) -> Result<Continuation> {
+        let (log, mut ancestry) = (self.fetch_log(key, None).await?, None);
+        let merges = log.iter().filter(|version| !version.deleted && version.parents.len() > 1);
+        let merged_ids: HashSet<_> = merges.flat_map(|version| &version.parents).collect();
+        let (mut content_ids, mut deletion_ids, mut hashes) =
+            (HashSet::new(), HashSet::new(), HashSet::new());
+        for version @ Version { id, parents, change, .. } in log.iter().rev() {
+            let follows_content = parents.iter().any(|id| content_ids.contains(id));
+            let source_id = version.copied_from.as_ref().map(|source| source.id);
+            let is_same_file = if *id == start {
+                true
+            } else if !follows_content && !parents.iter().any(|id| deletion_ids.contains(id)) {
+                false
+            } else if version.deleted {
+                deletion_ids.insert(*id);
+                if follows_content && !merged_ids.contains(id) {
+                    let successors = self.list_successors(*change, parents).await?;
+                    if !successors.is_empty() {
+                        return Ok(Continuation::Renamed(successors));
+                    }
+                }
+                false
+            } else if let Some((_, source_id)) = self.find_other_source(key, version)? {
+                let ancestry = match &mut ancestry {
+                    Some(ancestry) => ancestry,
+                    None => ancestry.insert(self.fetch_ancestry(key).await?),
+                };
+                if follows_content && !ancestry.collect_ancestors(parents).contains(&source_id) {
+                    let successors = self.list_successors(*change, parents).await?;
+                    if !successors.is_empty() {
+                        return Ok(Continuation::Renamed(successors));
+                    }
+                }
+                ancestry.are_related(source_id, start)
+            } else {
+                follows_content
+                    || hashes.contains(&version.hash)
+                    || source_id.is_some_and(|id| content_ids.contains(&id))
+            };
+            if is_same_file {
+                content_ids.insert(*id);
+                hashes.insert(version.hash);
+            }
+        }
+        log.iter().flat_map(|version| &version.parents).for_each(|id| _ = content_ids.remove(id));
+        Ok(if content_ids.is_empty() { Continuation::Deleted } else { Continuation::Present })
+    }
+
+    pub(crate) async fn fetch_ancestry(&self, key: &str) -> Result<Ancestry> {
+        self.fetch_history([key.into()].into()).await.map(Ancestry::new)
+    }
+
+    /// Returns the key and the id of the copy source of `version`, if it is in this prefix and not `key`.
+    fn find_other_source(
+        &self,
+        key: &str,
+        version: &Version,
+    ) -> Result<Option<(String, VersionId)>> {
+        let Some(source) = &version.copied_from else { return Ok(None) };
+        let source_key = self.prefix.find_key(&FilePath::parse(&source.path)?);
+        Ok(source_key.filter(|source_key| source_key != key).map(|key| (key, source.id)))
+    }
+
+    /// Returns the keys from which the version `id` of `key` was renamed, the latest first.
+    pub(crate) async fn list_former_keys(
+        &self,
+        key: &str,
+        mut id: VersionId,
+    ) -> Result<Vec<String>> {
+        let (mut keys, mut log) = (Vec::new(), self.fetch_log(key, None).await?);
+        let mut current_key = key.to_owned();
+        'renames: while keys.len() < RENAME_COUNT_MAX {
+            let ancestors = collect_ancestors(&log, [id]);
+            for version in log.iter().filter(|version| ancestors.contains(&version.id)) {
+                let Some((source_key, source_id)) =
+                    self.find_other_source(&current_key, version)?
+                else {
+                    continue;
+                };
+                let source_log =
+                    ignore_error(self.fetch_log(&source_key, None).await, ErrorCode::Forbidden)?;
+                let is_rename = |other: &Version| other.deleted && other.change == version.change;
+                if let Some(source_log) = source_log.filter(|log| log.iter().any(is_rename)) {
+                    keys.push(source_key.clone());
+                    (current_key, id, log) = (source_key, source_id, source_log);
+                    continue 'renames;
+                }
+            }
+            break;
+        }
+        Ok(keys)
+    }
+}
