@@ -44,10 +44,10 @@ async def save_edits(client, path, size, version_count):
 
 
 @contextmanager
-def start_cli(client, *arguments):
+def start_cli(client, *arguments, **variables):
     """Run a command in the background, and kill it on exit."""
     environment = os.environ | {"DELTASTORE_URL": client.url, "DELTASTORE_TOKEN": client.token}
-    with subprocess.Popen([find_binary(), *arguments], env=environment) as process:
+    with subprocess.Popen([find_binary(), *arguments], env=environment | variables) as process:
         try:
             yield process
         finally:

@@ -1,7 +1,8 @@
 """Writes the data directories that every later release must open, and runs a cluster on them.
 
 Usage, once for each new format version: python tests/format/fixture.py BINARY DIRECTORY
-A DIRECTORY named tag-race* gets the history of save_tag_race instead.
+A DIRECTORY named tag-race* gets the history of save_tag_race instead. One named backup* gets a
+backup of the data of version-4.
 """
 
 import gzip
@@ -169,7 +170,18 @@ def install_fixture(binary: str, fixture: Path, directory: Path) -> None:
         shutil.copytree(fixture / name, directory / name / "data")
 
 
+def create_backup_fixture(binary: str, output_directory: Path) -> None:
+    with tempfile.TemporaryDirectory() as name:
+        install_fixture(binary, Path(__file__).parent / "version-4", Path(name))
+        with run_cluster(binary, Path(name)) as cluster:
+            # The second command also removes the zeros that pad the logs.
+            for command in ("create", "verify"):
+                cluster.run_command("backup", command, str(output_directory))
+
+
 def create_fixture(binary: str, output_directory: Path) -> None:
+    if output_directory.name.startswith("backup"):
+        return create_backup_fixture(binary, output_directory)
     is_tag_race = output_directory.name.startswith("tag-race")
     options = ("--wan-rtt-ms", "500") if is_tag_race else ()
     output_directory.mkdir()

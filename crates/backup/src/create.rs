@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
 use deltastore_model::api::{
-    ChangeExportRequest, ContentExportRequest, LogExport, LogExportRequest, create_purge_prefix,
+    ChangeExportRequest, ContentExportRequest, LogExport, create_purge_prefix,
 };
 use deltastore_model::{
     ChangeId, ChangeRecord, ContentHash, ErrorCode, Layout, Name, Partition, StorageKey, Version,
@@ -19,13 +19,18 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use serde::Serialize;
 
-use crate::directory::{ContentId, PARTITIONS, get_content_id, write_manifest};
+use crate::check::needs_recovery;
+use crate::directory::{ContentId, PARTITIONS, get_content_id};
+use crate::disk::SKIPPED_PAGE_MARK_NAME;
+use crate::manifest::{Snapshot, read_manifest, write_manifest};
 use crate::remote::Remote;
 use crate::{Backup, ReportProgress};
 
 /// The content store's metadata with the position of the catalog up to which it has every content.
 /// The store removes it if it loses records.
 const POSITION_NAME: &str = "backup.1";
+/// The catalog's metadata that ends a run. It has no value.
+const RUN_NAME: &str = "backup-run.1";
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 const REQUEST_ID_COUNT_MAX: usize = 1024;
 /// A node can refuse a purged content before its site has the record of the purge.
@@ -65,20 +70,6 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    /// Returns the entries after those of the backup, if the cluster's log extends the backup's.
-    async fn fetch_log_page(&self, partition: Partition) -> Result<LogExport> {
-        let head = self.backup.catalog.get_log_head(partition)?;
-        let request = LogExportRequest { partition, start_index: head.length };
-        let page: LogExport = self.remote.fetch_value("/v1/backup/log", &request).await?;
-        ensure!(
-            page.entries.first().map_or(page.head, |entry| entry.previous) == head,
-            "the cluster's history does not continue the backup in directory={:?}: that is of \
-             another cluster, or the cluster was restored to another state. Use a new directory",
-            self.backup.path
-        );
-        Ok(page)
-    }
-
     /// Copies the changes that hold `ids`, after those of their parents.
     async fn copy_versions(&self, partition: Partition, ids: &[VersionId]) -> Result<()> {
         let catalog = &self.backup.catalog;
@@ -113,11 +104,12 @@ impl Run<'_> {
         self.copy_versions(partition, &Vec::from_iter(ids.map(|id| id.get_version_id(0)))).await
     }
 
-    /// Returns the sites that did not answer.
-    async fn copy_partition(&self, partition: Partition) -> Result<Vec<Name>> {
+    /// Returns the last page, without its entries and ids.
+    async fn copy_partition(&self, partition: Partition) -> Result<(Partition, LogExport)> {
         let catalog = &self.backup.catalog;
         loop {
-            let page = self.fetch_log_page(partition).await?;
+            let page =
+                self.remote.fetch_log_page(partition, catalog.get_log_head(partition)?).await?;
             let numbered_ids = page.entries.iter().flat_map(|entry| entry.list_change_ids());
             self.copy_changes(partition, numbered_ids).await?;
             for entry in &page.entries {
@@ -126,36 +118,35 @@ impl Run<'_> {
             }
             if catalog.get_log_head(partition)?.length >= page.head.length {
                 self.copy_changes(partition, page.unnumbered_ids.into_iter()).await?;
-                return Ok(page.unreachable_sites);
+                let undecided_ids = page.undecided_entries.iter().flat_map(|e| e.list_change_ids());
+                self.copy_changes(partition, undecided_ids).await?;
+                let (entries, unnumbered_ids) = Default::default();
+                return Ok((partition, LogExport { entries, unnumbered_ids, ..page }));
             }
         }
     }
 
     /// Nothing is stored before every log of the backup is known to be a prefix of the cluster's.
-    async fn check_history(&self) -> Result<()> {
-        let check = |partition| async move {
-            match self.backup.catalog.get_log_head(partition)?.length {
-                0 => Ok(()),
-                _ => self.fetch_log_page(partition).await.map(drop),
-            }
-        };
+    async fn check_history(&self, previous: Option<&Snapshot>) -> Result<()> {
+        let history_id = previous.map(|snapshot| snapshot.history_id);
         stream::iter(PARTITIONS)
-            .map(check)
+            .map(|partition| self.remote.check_partition(partition, history_id))
             .buffer_unordered(CONCURRENT_REQUEST_COUNT)
             .try_collect()
             .await
     }
 
     /// The system depot comes first, so that whatever a tag names is copied too.
-    async fn copy_records(&self) -> Result<BTreeSet<Name>> {
+    async fn copy_records(&self) -> Result<Vec<(Partition, LogExport)>> {
         let first = get_system_partition();
-        let mut unreachable_sites = BTreeSet::from_iter(self.copy_partition(first).await?);
+        let first_page = self.copy_partition(first).await?;
         let others = stream::iter(PARTITIONS.filter(|&partition| partition != first));
         let copies = others.map(|partition| self.copy_partition(partition));
-        let sites: Vec<_> = copies.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_concat().await?;
-        unreachable_sites.extend(sites);
+        let mut pages: Vec<_> =
+            copies.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        pages.push(first_page);
         self.backup.catalog.sync()?;
-        Ok(unreachable_sites)
+        Ok(pages)
     }
 
     /// Copies the records of the purges of `ids`, and no other change: a run that copied later
@@ -286,18 +277,48 @@ impl Backup {
         repairs: bool,
         report: ReportProgress<'_>,
     ) -> Result<CreateReport> {
-        let run = Run { backup: self, remote: Remote { client, backup: self }, repairs };
         if repairs {
-            self.check_catalog()?;
+            self.check_stores()?;
         }
-        run.check_history().await?;
+        let run = Run { backup: self, remote: Remote { client, backup: self }, repairs };
+        match self.complete_run(&run, report).await {
+            Err(error) if needs_recovery(&error) => {
+                self.check_stores()?;
+                self.complete_run(&run, report).await
+            }
+            result => result,
+        }
+    }
+
+    async fn complete_run(
+        &self,
+        run: &Run<'_>,
+        report: ReportProgress<'_>,
+    ) -> Result<CreateReport> {
+        let previous = read_manifest(&self.path)?.snapshot;
+        run.check_history(previous.as_ref()).await?;
         let time = Timestamp::now();
         report("copying records".into());
-        let unreachable_sites = run.copy_records().await?;
+        let mut closed_times = previous.map(|snapshot| snapshot.closed_times).unwrap_or_default();
+        let (mut history_id, mut unreachable_sites) = (Default::default(), BTreeSet::new());
+        for (partition, page) in run.copy_records().await? {
+            history_id = page.history_id;
+            unreachable_sites.extend(page.unreachable_sites);
+            self.store_undecided_entries(partition, time, &page.undecided_entries)?;
+            if !page.closed_times.is_empty() {
+                closed_times.entry(partition).or_default().merge_times(&page.closed_times);
+            }
+        }
         let new_content_count = run.copy_contents(report).await?;
+        // A session that began on a full disk is logged only with its first record.
+        self.catalog.put_metadata(RUN_NAME, &[])?;
+        self.catalog.sync()?;
         self.contents.write_checkpoint()?;
         self.catalog.write_checkpoint()?;
-        write_manifest(&*self.disk, Some(self.create_snapshot(time)?))?;
+        let (position, log_lengths) = (self.catalog.get_position(), self.list_log_lengths()?);
+        let snapshot = Snapshot { time, position, log_lengths, history_id, closed_times };
+        write_manifest(&*self.disk, Some(snapshot))?;
+        self.disk.remove_if_present(SKIPPED_PAGE_MARK_NAME)?;
         let statistics = self.contents.get_statistics();
         Ok(CreateReport {
             time,

@@ -6,15 +6,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use deltastore_model::{ContentHash, Entry, Layout, Partition, StorageKey, Version};
-use deltastore_runtime::{Disk, SystemDisk};
-use deltastore_store::{Catalog, CatalogOptions, ContentOptions, ContentStore, LogPosition};
+use deltastore_model::{
+    ContentHash, Entry, Layout, LogEntry, Partition, PathPrefix, StorageKey, Version,
+};
+use deltastore_runtime::SystemDisk;
+use deltastore_store::{Catalog, CatalogOptions, ContentOptions, ContentStore, ListQuery};
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
 
-const MANIFEST_NAME: &str = "backup.json";
-const NEW_MANIFEST_NAME: &str = "backup.json.new";
-const FORMAT_VERSION: u32 = 1;
+use crate::disk::{BackupDisk, SKIPPED_PAGE_MARK_NAME};
+use crate::manifest::{MANIFEST_NAMES, NEW_MANIFEST_NAME, read_manifest, write_manifest};
+
+/// Without these files, the stores rebuild their indexes from their logs.
+const INDEX_MANIFEST_NAMES: [&str; 2] = ["catalog.manifest", "content.manifest"];
 const PAGE_VERSION_COUNT: usize = 4096;
 const PAGE_KEY_COUNT: usize = 1024;
 const READ_BYTES: u64 = 4 << 20;
@@ -24,27 +27,10 @@ pub(crate) const DAMAGE_REMEDY: &str = "`deltastore backup create --repair` fetc
 
 pub(crate) type ContentId = (StorageKey, ContentHash);
 
-/// The records that a complete run has copied, with all their contents.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Snapshot {
-    /// When the run began.
-    pub time: Timestamp,
-    pub position: LogPosition,
-    /// The length of each partition's depot log at `position`.
-    pub log_lengths: Vec<u64>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Manifest {
-    format_version: u32,
-    /// `None` until the first run is complete.
-    snapshot: Option<Snapshot>,
-}
-
 /// An open backup directory, which no other process can open.
 pub struct Backup {
     pub(crate) path: PathBuf,
-    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<BackupDisk>,
     pub(crate) catalog: Catalog,
     pub(crate) contents: ContentStore,
 }
@@ -53,45 +39,29 @@ pub(crate) fn get_content_id(entry: &Entry) -> Option<ContentId> {
     Some((entry.storage_key, entry.content?.hash))
 }
 
-fn read_manifest(path: &Path) -> Result<Manifest> {
-    let file = path.join(MANIFEST_NAME);
-    let bytes = std::fs::read(&file).with_context(|| {
-        format!("directory={path:?} holds no backup: cannot read {MANIFEST_NAME}")
-    })?;
-    let manifest: Manifest =
-        serde_json::from_slice(&bytes).with_context(|| format!("file={file:?} is damaged"))?;
-    let found = manifest.format_version;
-    ensure!(
-        found == FORMAT_VERSION,
-        "file={file:?} has format_version={found}, and this release reads {FORMAT_VERSION}"
-    );
-    Ok(manifest)
+fn create_undecided_name(partition: Partition, time: Timestamp) -> String {
+    format!("backup-undecided.1/{partition}/{}", time.as_nanosecond())
 }
 
-pub(crate) fn write_manifest(disk: &dyn Disk, snapshot: Option<Snapshot>) -> Result<()> {
-    let bytes = serde_json::to_vec(&Manifest { format_version: FORMAT_VERSION, snapshot })?;
-    let file = disk.open_file(NEW_MANIFEST_NAME)?;
-    file.set_length(0)?;
-    file.write_all_at(&bytes, 0)?;
-    file.sync()?;
-    drop(file);
-    disk.rename_file(NEW_MANIFEST_NAME, MANIFEST_NAME)?;
-    Ok(disk.sync_directory()?)
-}
-
-fn lock_directory(path: &Path) -> Result<Arc<dyn Disk>> {
+fn lock_directory(path: &Path) -> Result<SystemDisk> {
     match SystemDisk::open(path) {
         Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
             bail!("another process is using the backup in directory={path:?}; wait for it")
         }
-        result => Ok(Arc::new(result?)),
+        result => Ok(result?),
     }
 }
 
 impl Backup {
-    pub fn open(path: &Path) -> Result<Arc<Self>> {
+    /// With `allows_damage`, an unreadable page counts as damage instead of failing the command.
+    pub fn open(path: &Path, allows_damage: bool) -> Result<Arc<Self>> {
         read_manifest(path)?;
-        let disk = lock_directory(path)?;
+        let disk = Arc::new(BackupDisk::new(lock_directory(path)?, allows_damage));
+        if path.join(SKIPPED_PAGE_MARK_NAME).try_exists()? {
+            for name in INDEX_MANIFEST_NAMES.into_iter().chain([SKIPPED_PAGE_MARK_NAME]) {
+                disk.remove_if_present(name)?;
+            }
+        }
         let describe = || format!("cannot open the backup in directory={path:?}");
         let catalog = Catalog::open(disk.clone(), CatalogOptions::default(), rand::random());
         let catalog = catalog.with_context(describe)?;
@@ -105,38 +75,62 @@ impl Backup {
     }
 
     /// Like `open`, but starts a backup if `path` is absent or empty.
-    pub fn open_or_create(path: &Path) -> Result<Arc<Self>> {
-        if !path.join(MANIFEST_NAME).exists() {
-            let mut names = path.read_dir().into_iter().flatten().flatten().map(|e| e.file_name());
+    pub fn open_or_create(path: &Path, allows_damage: bool) -> Result<Arc<Self>> {
+        let names: io::Result<Vec<_>> = match path.read_dir() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            entries => entries.and_then(|list| list.map(|entry| Ok(entry?.file_name())).collect()),
+        };
+        let names = names.with_context(|| format!("cannot list directory={path:?}"))?;
+        if !names.iter().any(|name| MANIFEST_NAMES.iter().any(|n| name == n)) {
             let is_foreign =
                 |name: &_| !["LOCK", NEW_MANIFEST_NAME, "lost+found"].iter().any(|n| name == n);
-            if let Some(name) = names.find(is_foreign) {
+            if let Some(name) = names.into_iter().find(is_foreign) {
                 bail!("directory={path:?} holds {name:?} and no backup; name an empty or new one");
             }
-            write_manifest(&*lock_directory(path)?, None)?;
+            write_manifest(&lock_directory(path)?, None)?;
         }
-        Self::open(path)
+        Self::open(path, allows_damage)
     }
 
-    /// Returns the state of the last complete run.
-    pub(crate) fn read_snapshot(&self) -> Result<Snapshot> {
-        read_manifest(&self.path)?.snapshot.with_context(|| {
-            format!(
-                "the backup in directory={:?} is incomplete; run `backup create` again",
-                self.path
-            )
-        })
+    pub(crate) fn list_log_lengths(&self) -> Result<Vec<u64>> {
+        PARTITIONS.map(|partition| Ok(self.catalog.get_log_head(partition)?.length)).collect()
     }
 
-    pub(crate) fn has_all_records(&self, snapshot: &Snapshot) -> bool {
-        self.catalog.resolve_position(snapshot.position) == snapshot.position.sequence
+    /// Stores the entries that replicas had accepted when the run of `time` read their log. The
+    /// cluster may still choose others, so they stay out of the backup's log.
+    pub(crate) fn store_undecided_entries(
+        &self,
+        partition: Partition,
+        time: Timestamp,
+        entries: &[LogEntry],
+    ) -> Result<()> {
+        if !entries.is_empty() {
+            let name = create_undecided_name(partition, time);
+            self.catalog.put_metadata(&name, &postcard::to_stdvec(entries)?)?;
+        }
+        Ok(())
     }
 
-    /// Returns a snapshot of every record that the catalog has now.
-    pub(crate) fn create_snapshot(&self, time: Timestamp) -> Result<Snapshot> {
-        let lengths = PARTITIONS.map(|partition| Ok(self.catalog.get_log_head(partition)?.length));
-        let log_lengths = lengths.collect::<Result<_>>()?;
-        Ok(Snapshot { time, position: self.catalog.get_position(), log_lengths })
+    pub(crate) fn read_undecided_entries(
+        &self,
+        partition: Partition,
+        time: Timestamp,
+    ) -> Result<Vec<LogEntry>> {
+        let bytes = self.catalog.get_metadata(&create_undecided_name(partition, time))?;
+        Ok(bytes.map(|bytes| postcard::from_bytes(&bytes)).transpose()?.unwrap_or_default())
+    }
+
+    /// Returns the heads of each file under `prefix`, also those of an interrupted run.
+    pub(crate) fn list_heads(&self, prefix: PathPrefix) -> Result<Vec<Vec<Version>>> {
+        let (position, limit) = (self.catalog.get_position(), PAGE_KEY_COUNT);
+        let mut query = ListQuery { prefix, limit, includes_deleted: true, ..Default::default() };
+        let mut heads = Vec::new();
+        loop {
+            let files = self.catalog.list_files(&query, &|_| Some(position.sequence))?;
+            let Some(last) = files.last() else { return Ok(heads) };
+            query.after = Some(last.get_path().get_folded().into());
+            heads.extend(files.into_iter().map(|file| file.0));
+        }
     }
 
     /// Removes and returns the first versions of `sequences`, parents first, or `None` at its end.
@@ -167,8 +161,10 @@ impl Backup {
 
     /// Does the background work of a node, which bounds the memory of both indexes.
     pub(crate) fn maintain_stores(&self) -> Result<()> {
-        while self.catalog.maintain()? | self.contents.maintain()? {}
-        Ok(())
+        self.disk.run_with_strict_reads(|| {
+            while self.catalog.maintain()? | self.contents.maintain()? {}
+            Ok(())
+        })
     }
 
     /// Writes the content of `version` to `output`, and fails if it does not match its hash.

@@ -5,8 +5,11 @@
 //! each insert and safe to interrupt for the same reasons as a node's disk.
 
 mod check;
+mod continuity;
 mod create;
 mod directory;
+mod disk;
+mod manifest;
 mod purge;
 mod remote;
 mod restore;

@@ -7,28 +7,15 @@ use deltastore_model::api::{
     PurgeDocument, create_purge_prefix, describe_purges, parse_purge_path,
 };
 use deltastore_model::{ChangeId, Version};
-use deltastore_store::ListQuery;
 
 use crate::Backup;
 use crate::directory::ContentId;
 
-const PAGE_FILE_COUNT: usize = 1024;
-
 impl Backup {
     /// Includes those that only an interrupted run has copied.
     fn list_purge_records(&self) -> Result<Vec<(ContentId, Version)>> {
-        let position = self.catalog.get_position();
-        let (prefix, limit) = (create_purge_prefix(), PAGE_FILE_COUNT);
-        let mut query = ListQuery { prefix, limit, includes_deleted: true, ..Default::default() };
-        let mut records = Vec::new();
-        loop {
-            let files = self.catalog.list_files(&query, &|_| Some(position.sequence))?;
-            let Some(last) = files.last() else { return Ok(records) };
-            query.after = Some(last.get_path().get_folded().into());
-            let heads = files.into_iter().flat_map(|file| file.0);
-            records
-                .extend(heads.filter_map(|head| Some((parse_purge_path(&head.entry.path)?, head))));
-        }
+        let heads = self.list_heads(create_purge_prefix())?.into_iter().flatten();
+        Ok(heads.filter_map(|head| Some((parse_purge_path(&head.entry.path)?, head))).collect())
     }
 
     /// Returns the contents of the purges that `is_selected` accepts.
@@ -56,9 +43,11 @@ impl Backup {
 
     /// Returns the purges whose contents the backup still holds, with the hashes of only those.
     pub fn list_unerased_purges(&self) -> Result<Vec<PurgeDocument>> {
-        let mut records = Vec::new();
+        let (mut records, is_erasure_pending) = (Vec::new(), self.contents.is_erasure_pending()?);
         for ((key, hash), record) in self.list_purge_records()? {
-            records.extend(self.contents.has_record(key, hash)?.then_some(record));
+            let has_bytes = self.contents.has_record(key, hash)?
+                || (is_erasure_pending && self.contents.has_tombstone(key, hash)?);
+            records.extend(has_bytes.then_some(record));
         }
         Ok(describe_purges(records))
     }

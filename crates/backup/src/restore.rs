@@ -6,11 +6,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
 use deltastore_model::api::{
-    RestoreRequest, RestoreStatus, RestoreStep, RestoredContent, VersionReference, parse_purge_path,
+    RestoreRequest, RestoreStatus, RestoreStep, RestoredContent, TAG_DIRECTORY, VersionReference,
+    parse_purge_path,
 };
 use deltastore_model::{
-    ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Partition, RestoreId, StorageKey,
-    Version,
+    ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Partition, PathPrefix, RestoreId,
+    StorageKey, Version,
 };
 use deltastore_store::StoreError;
 use deltastore_system::run_blocking;
@@ -19,7 +20,8 @@ use jiff::Timestamp;
 use serde::Serialize;
 
 use crate::check::count_user_versions;
-use crate::directory::{ContentId, DAMAGE_REMEDY, PARTITIONS, Snapshot, get_content_id};
+use crate::directory::{ContentId, DAMAGE_REMEDY, PARTITIONS, get_content_id};
+use crate::manifest::{Snapshot, read_manifest};
 use crate::remote::Remote;
 use crate::{Backup, ReportProgress};
 
@@ -50,12 +52,15 @@ pub struct RestoreReport {
     pub has_lost_records: bool,
     /// The versions that were restored without their contents.
     pub damaged_versions: Vec<VersionReference>,
+    /// The versions of undone purges whose contents the backup never had. They have none either.
+    pub uncopied_versions: Vec<VersionReference>,
 }
 
 struct Restore<'a> {
     backup: &'a Arc<Backup>,
     remote: Remote<'a>,
-    options: &'a RestoreOptions,
+    /// The undone purges and the damaged tags.
+    omitted_ids: BTreeSet<ChangeId>,
     snapshot: Snapshot,
     id: RestoreId,
     purged_ids: BTreeSet<ContentId>,
@@ -138,8 +143,7 @@ impl Restore<'_> {
     async fn send_changes(&self, versions: &[Version], progress: u64) -> Result<()> {
         let (mut changes, mut byte_count) = (Vec::new(), 0);
         for &Version { id, change_id, .. } in versions {
-            if id != change_id.get_version_id(0) || self.options.undone_purges.contains(&change_id)
-            {
+            if id != change_id.get_version_id(0) || self.omitted_ids.contains(&change_id) {
                 continue;
             }
             let record = self.backup.catalog.get_change(id)?.context(DAMAGE_REMEDY)?;
@@ -154,25 +158,58 @@ impl Restore<'_> {
         self.send_records(changes, Vec::new(), progress).await
     }
 
-    /// Sends the depot log of `partition` without the numbers of the undone purges. Those are in the
-    /// system depot, so the numbers, times and digests of users' depots stay the same.
+    /// Sends `entries` after `head` without the numbers of `omitted_ids`. Those are in the system
+    /// depot, so the numbers, times and digests of users' depots stay the same.
+    async fn send_entries(
+        &self,
+        partition: Partition,
+        head: &mut LogHead,
+        mut entries: Vec<LogEntry>,
+    ) -> Result<()> {
+        for entry in &mut entries {
+            entry.operations.retain(|operation| {
+                !matches!(operation, LogOperation::Number { id, .. } if self.omitted_ids.contains(id))
+            });
+            entry.previous = *head;
+            *head = entry.compute_head();
+        }
+        let entries = entries.into_iter().map(|entry| (partition, entry)).collect();
+        self.send_records(Vec::new(), entries, 0).await
+    }
+
     async fn send_log(&self, partition: Partition) -> Result<()> {
-        let (mut head, length) =
-            (LogHead::default(), self.snapshot.log_lengths[usize::from(partition)]);
+        let (mut head, mut stored_head) = (LogHead::default(), LogHead::default());
+        let length = self.snapshot.log_lengths[usize::from(partition)];
         while head.length < length {
             let mut entries =
                 self.backup.catalog.list_log_entries(partition, head.length, REQUEST_BYTES)?;
-            ensure!(!entries.is_empty(), "a depot log of the backup is damaged; {DAMAGE_REMEDY}");
             entries.retain(|entry| entry.previous.length < length);
-            for entry in &mut entries {
-                entry.operations.retain(|operation| {
-                    !matches!(operation, LogOperation::Number { id, .. } if self.options.undone_purges.contains(id))
-                });
-                entry.previous = head;
-                head = entry.compute_head();
+            let describe = || format!("a depot log of the backup is damaged; {DAMAGE_REMEDY}");
+            stored_head = entries.last().with_context(describe)?.compute_head();
+            self.send_entries(partition, &mut head, entries).await?;
+        }
+        for entry in self.backup.read_undecided_entries(partition, self.snapshot.time)? {
+            let ids = Vec::from_iter(entry.list_change_ids());
+            // Damage has cut the log, or removed a change.
+            if entry.previous != stored_head
+                || !self.backup.catalog.list_missing_changes(&ids)?.is_empty()
+            {
+                break;
             }
-            let entries = entries.into_iter().map(|entry| (partition, entry)).collect();
-            self.send_records(Vec::new(), entries, 0).await?;
+            stored_head = entry.compute_head();
+            self.send_entries(partition, &mut head, vec![entry]).await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves out each tag whose manifest is damaged, because nothing could repair or purge it.
+    fn omit_damaged_tags(&mut self, damaged_ids: &BTreeSet<ContentId>) -> Result<()> {
+        for heads in self.backup.list_heads(PathPrefix::create_system_prefix(TAG_DIRECTORY)?)? {
+            if !self.backup.find_damaged_versions(&heads, damaged_ids, &self.purged_ids)?.is_empty()
+            {
+                // With its other requests, so that a refused one does not come to own the name.
+                self.omitted_ids.extend(heads.iter().map(|head| head.change_id));
+            }
         }
         Ok(())
     }
@@ -182,14 +219,19 @@ impl Backup {
     /// Returns the contents that stay purged. Fails if an undone purge cannot be undone.
     fn select_purged_ids(&self, undone: &[ChangeId]) -> Result<BTreeSet<ContentId>> {
         let purged_ids = self.list_purged_ids(|id| !undone.contains(&id))?;
-        for id @ (_, hash) in self.resolve_purges(undone)? {
+        for &purge_id in undone {
+            let mut has_content = false;
+            for id @ (key, hash) in self.resolve_purges(&[purge_id])? {
+                ensure!(
+                    !purged_ids.contains(&id),
+                    "another purge also covers hash={hash}; undo that too (see `backup purge DIR`)"
+                );
+                has_content |= self.contents.has_record(key, hash)?;
+            }
             ensure!(
-                !purged_ids.contains(&id),
-                "another purge also covers hash={hash}; undo that too (see `backup purge DIR`)"
-            );
-            ensure!(
-                self.has_content(id)?,
-                "the purge of hash={hash} cannot be undone: the backup never had it, or has erased it"
+                has_content,
+                "purge={purge_id} cannot be undone: the backup never had its contents, or has \
+                 erased them"
             );
         }
         Ok(purged_ids)
@@ -220,25 +262,25 @@ impl Backup {
         options: &RestoreOptions,
         report: ReportProgress<'_>,
     ) -> Result<RestoreReport> {
-        let mut snapshot = self.read_snapshot()?;
-        let identity = (&snapshot, BTreeSet::from_iter(&options.undone_purges));
+        let (snapshot, is_whole) = self.check_snapshot()?;
+        // The stored values, because `check_snapshot` can return the position of this session.
+        let stored = read_manifest(&self.path)?.snapshot.context("the backup is incomplete")?;
+        let undone_purges = BTreeSet::from_iter(&options.undone_purges);
+        let identity = (stored.time, stored.position, stored.log_lengths, undone_purges);
         let id = RestoreId::from(blake3::hash(&postcard::to_stdvec(&identity)?));
-        self.check_catalog()?;
-        let (time, has_lost_records) = (snapshot.time, !self.has_all_records(&snapshot));
-        if has_lost_records {
-            ensure!(
-                options.allows_damage,
-                "a record of the backup is damaged; {DAMAGE_REMEDY}, {DAMAGE_OPTION}"
-            );
-            snapshot = self.create_snapshot(time)?;
-        }
+        let (time, has_lost_records) = (snapshot.time, !is_whole);
+        ensure!(
+            is_whole || options.allows_damage,
+            "a record of the backup is damaged; {DAMAGE_REMEDY}, {DAMAGE_OPTION}"
+        );
         let purged_ids = self.select_purged_ids(&options.undone_purges)?;
+        let undone_ids = self.resolve_purges(&options.undone_purges)?;
         let (remote, end) = (Remote { client, backup: self }, snapshot.position.sequence);
         let (later_purges, later_ids) = self.scan_interrupted_run(end)?;
         let mut restore = Restore {
             backup: self,
             remote,
-            options,
+            omitted_ids: options.undone_purges.iter().copied().collect(),
             snapshot,
             id,
             purged_ids,
@@ -250,12 +292,22 @@ impl Backup {
             restore.run_step(RestoreStep::Begin { keeps_tokens }).await?;
         restore.was_finished = was_finished;
         let damaged_ids = restore.send_contents(progress, report).await?;
+        restore.omit_damaged_tags(&damaged_ids)?;
 
         let (mut version_count, mut damaged_versions) = (0, Vec::new());
+        let mut uncopied_versions = Vec::new();
         let mut sequences = progress.saturating_sub(CHANGES_PROGRESS)..end;
         while let Some(versions) = self.take_versions(&mut sequences)? {
+            let mut expected = Vec::new();
+            for version @ Version { id, entry, .. } in &versions {
+                match get_content_id(entry).filter(|id| undone_ids.contains(id)) {
+                    Some((key, hash)) if !self.contents.has_record(key, hash)? => uncopied_versions
+                        .push(VersionReference { path: entry.path.to_string(), id: *id }),
+                    _ => expected.push(version.clone()),
+                }
+            }
             damaged_versions.extend(self.find_damaged_versions(
-                &versions,
+                &expected,
                 &damaged_ids,
                 &restore.purged_ids,
             )?);
@@ -265,7 +317,9 @@ impl Backup {
                     "version={id} of path={path:?} is damaged in the backup; {DAMAGE_REMEDY}, {DAMAGE_OPTION}"
                 );
             }
-            let is_intact = damaged_ids.is_empty() && damaged_versions.is_empty();
+            let is_intact = damaged_ids.is_empty()
+                && damaged_versions.is_empty()
+                && uncopied_versions.is_empty();
             let progress = if is_intact { CHANGES_PROGRESS + sequences.start } else { 0 };
             restore.send_changes(&versions, progress).await?;
             version_count += if was_finished { 0 } else { count_user_versions(&versions) };
@@ -275,7 +329,17 @@ impl Backup {
         for partition in PARTITIONS {
             restore.send_log(partition).await?;
         }
+        for (&partition, times) in &restore.snapshot.closed_times {
+            restore.run_step(RestoreStep::CloseTimes(vec![(partition, times.clone())])).await?;
+        }
         restore.run_step(RestoreStep::Finish { keeps_tokens }).await?;
-        Ok(RestoreReport { time, version_count, was_finished, has_lost_records, damaged_versions })
+        Ok(RestoreReport {
+            time,
+            version_count,
+            was_finished,
+            has_lost_records,
+            damaged_versions,
+            uncopied_versions,
+        })
     }
 }

@@ -20,6 +20,7 @@ use crate::handlers::tickets::take_ticket;
 use crate::http::*;
 use crate::metrics::Metrics;
 use crate::routes::{Access, Handler, Payload, Route, find_route, refuse_request};
+use crate::tags::VerifiedTags;
 use crate::uploads::Uploads;
 
 /// The memory that a parsed JSON request and the work on it need, for each byte of its body.
@@ -36,6 +37,7 @@ pub struct Service {
     pub uploads: Uploads,
     pub metrics: Metrics,
     pub chain_verdicts: ChainVerdicts,
+    pub verified_tags: VerifiedTags,
 }
 
 /// One authenticated request.
@@ -110,6 +112,7 @@ impl Service {
             secret,
             admission: Admission::new(&limits),
             chain_verdicts: ChainVerdicts::default(),
+            verified_tags: VerifiedTags::default(),
             uploads: Uploads::new(&limits),
             metrics: Metrics::new(),
             limits,

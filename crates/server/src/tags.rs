@@ -4,8 +4,10 @@
 mod expansion;
 mod manifest;
 mod owner;
+mod verification;
 mod visibility;
 
 pub use expansion::ConflictPolicy;
 pub use manifest::{BaseTree, Manifest, ManifestLine, ManifestWriter, TagHasher};
 pub use owner::{StoredTag, TagAttributes, TagName};
+pub use verification::VerifiedTags;

@@ -107,7 +107,7 @@ async fn create_backup(
     repairs: bool,
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
-    let (client, backup) = (context.create_client()?, Backup::open_or_create(directory)?);
+    let (client, backup) = (context.create_client()?, Backup::open_or_create(directory, repairs)?);
     let report = backup.copy_cluster(&client, repairs, &create_reporter()).await?;
     if report.unreachable_sites.len() > 1 {
         let sites = Vec::from_iter(report.unreachable_sites.iter().cloned()).join(", ");
@@ -126,7 +126,7 @@ fn write_damage(versions: &[VersionReference], text: &mut String) {
 }
 
 async fn verify_backup(directory: &Path, context: &Context) -> anyhow::Result<ExitStatus> {
-    let report = Backup::open(directory)?.check_files(&create_reporter()).await?;
+    let report = Backup::open(directory, false)?.check_files(&create_reporter()).await?;
     let damaged_count = report.damaged_versions.len();
     context.print(&report, |text| {
         write_damage(&report.damaged_versions, text);
@@ -159,12 +159,18 @@ async fn restore_backup(
     options: RestoreOptions,
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
-    let (client, backup) = (context.create_client()?, Backup::open(directory)?);
+    let (client, backup) =
+        (context.create_client()?, Backup::open(directory, options.allows_damage)?);
     let report = backup.restore_cluster(&client, &options, &create_reporter()).await?;
     wait_until_ready(&client).await;
-    let is_intact = report.damaged_versions.is_empty() && !report.has_lost_records;
+    let is_intact = report.damaged_versions.is_empty()
+        && report.uncopied_versions.is_empty()
+        && !report.has_lost_records;
     context.print(&report, |text| {
         write_damage(&report.damaged_versions, text);
+        for VersionReference { path, id } in &report.uncopied_versions {
+            write_line(text, &format!("NOT BACKED UP {path} {id}"));
+        }
         *text += &match report.was_finished {
             true => format!("The backup of {:.0} is restored already.\n", report.time),
             false => format!("Restored the backup of {:.0}.\n", report.time),
@@ -176,8 +182,8 @@ async fn restore_backup(
         if report.has_lost_records {
             *text += "Damaged records and their descendants are missing, and later numbers may differ.\n";
         }
-        if !report.damaged_versions.is_empty() {
-            *text += "The damaged versions have no content; purge them, so that repair stops seeking it.\n";
+        if !report.damaged_versions.is_empty() || !report.uncopied_versions.is_empty() {
+            *text += "The listed versions have no content; purge them, so that repair stops seeking it.\n";
         }
     })?;
     Ok(if is_intact { ExitStatus::Done } else { ExitStatus::Failed })
@@ -189,14 +195,14 @@ fn purge_backup(
     erases: bool,
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
-    let backup = Backup::open(directory)?;
-    let mut purges = backup.list_unerased_purges()?;
+    let backup = Backup::open(directory, false)?;
+    let mut purges = backup.run_with_recovery(|| backup.list_unerased_purges())?;
     if ids.is_empty() {
         ids.extend(purges.iter().map(|purge| purge.id));
     }
     purges.retain(|purge| ids.contains(&purge.id));
     if erases {
-        backup.erase_purges(&ids)?;
+        backup.run_with_recovery(|| backup.erase_purges(&ids))?;
     }
     context.print(&json!({"purges": purges, "erased": erases}), |text| {
         write_purges(&purges, text);
@@ -217,11 +223,14 @@ fn extract_version(
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
     ensure!(!output.exists(), "file={output:?} exists; name a new one");
-    let backup = Backup::open(directory)?;
-    let version = backup.find_version(&parse_path(path)?, id_prefix)?;
-    let output = std::path::absolute(output)?;
-    let mut file = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(&output))?;
-    backup.read_content(&version, &mut file)?;
+    let backup = Backup::open(directory, false)?;
+    let (path, output) = (parse_path(path)?, std::path::absolute(output)?);
+    let (version, file) = backup.run_with_recovery(|| {
+        let version = backup.find_version(&path, id_prefix)?;
+        let mut file = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(&output))?;
+        backup.read_content(&version, &mut file)?;
+        Ok((version, file))
+    })?;
     file.persist_noclobber(&output)?.sync_all()?;
     context.print(&VersionDocument::from(version), |_| {})?;
     Ok(ExitStatus::Done)

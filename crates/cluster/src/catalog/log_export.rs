@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::state::CatalogReader;
-use crate::replication::FetchChanges;
-use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, View, retry_until};
+use crate::replication::{FetchChanges, LogState};
+use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
 
 const PAGE_BYTES: usize = 256 << 10;
 const UNNUMBERED_COUNT_MAX: usize = 1 << 20;
@@ -20,13 +20,14 @@ const UNNUMBERED_COUNT_MAX: usize = 1 << 20;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportLog {
     request: LogExportRequest,
-    /// A state of the receiver that includes every save that its site has acknowledged.
-    position: LogPosition,
+    /// A state of the receiver that includes every save that its site has acknowledged. Without
+    /// one, the reply has only the receiver's votes.
+    position: Option<LogPosition>,
 }
 
 impl Request for ExportLog {
     type Handler = CatalogReader;
-    type Reply = LogExport;
+    type Reply = (LogExport, LogState);
 
     fn get_priority(&self) -> Priority {
         Priority::Bulk
@@ -36,28 +37,21 @@ impl Request for ExportLog {
         PAGE_BYTES as u64
     }
 
-    async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<LogExport> {
+    async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let LogExportRequest { partition, start_index } = self.request;
         let history_id = reader.rpc.history.get_id();
+        let state = reader.replicator.get_log_state(partition)?;
+        let Some(position) = self.position else { return Ok((LogExport::default(), state)) };
         let read = move |catalog: &Catalog| {
-            let closed_times = catalog.get_closed_times(partition);
             // In this order, a change that gets its number meanwhile is in the entries.
             let unnumbered_ids =
                 catalog.list_unnumbered_changes(partition, None, UNNUMBERED_COUNT_MAX)?;
             let head = catalog.get_log_head(partition)?;
             let mut entries = catalog.list_log_entries(partition, start_index, PAGE_BYTES)?;
             entries.retain(|entry| entry.previous.length < head.length);
-            let unreachable_sites = Vec::new();
-            Ok(LogExport {
-                entries,
-                head,
-                unnumbered_ids,
-                unreachable_sites,
-                history_id,
-                closed_times,
-            })
+            Ok(LogExport { entries, head, unnumbered_ids, history_id, ..LogExport::default() })
         };
-        let export = reader.read_at_positions(vec![self.position], read).await?;
+        let export = reader.read_at_positions(vec![position], read).await?;
         if export.unnumbered_ids.len() >= UNNUMBERED_COUNT_MAX {
             let message = format!(
                 "partition={partition} has over {UNNUMBERED_COUNT_MAX} changes without a number; \
@@ -65,7 +59,7 @@ impl Request for ExportLog {
             );
             return Err(ErrorCode::Unavailable.with_message(message).into());
         }
-        Ok(export)
+        Ok((export, state))
     }
 }
 
@@ -77,15 +71,29 @@ fn check_partition(view: &View, partition: Partition) -> Result<()> {
 }
 
 impl CatalogReader {
+    /// Also returns the votes of a quorum of `site`. They are read first, so that an entry that is
+    /// chosen meanwhile is among them or in the log.
     async fn export_site_log(
         self: &Arc<Self>,
         view: &Arc<View>,
         site: &Site,
         request: LogExportRequest,
-    ) -> Outcome<LogExport> {
+    ) -> Outcome<(LogExport, Vec<LogState>)> {
+        let read_votes = |peer: Arc<Peer>| async move {
+            Ok(self.rpc.call_peer(view, &peer, ExportLog { request, position: None }).await?.1)
+        };
+        let has_quorum = |replies: &Replies<LogState>| {
+            site.has_quorum(request.partition, |name| {
+                replies.iter().any(|(peer, _)| peer.name == *name)
+            })
+        };
+        let replicas = view.get_replicas(site, request.partition);
+        let replies = self.rpc.gather_replies(replicas, read_votes, has_quorum).await?;
         let pins = self.pin_partitions(view, site, &[request.partition], None).await?;
         let pin = pins.into_values().next().ok_or(Failure::NotReady)?;
-        self.call_pinned(view, &pin.node, ExportLog { request, position: pin.position }).await
+        let request = ExportLog { request, position: Some(pin.position) };
+        let (export, _) = self.call_pinned(view, &pin.node, request).await?;
+        Ok((export, replies.into_iter().map(|(_, state)| state).collect()))
     }
 
     /// Reads this site's log, and at its end what the other sites have beyond it.
@@ -96,7 +104,8 @@ impl CatalogReader {
             let view = self.rpc.get_view();
             self.export_site_log(&view, view.get_site(), request).await
         };
-        let mut export = retry_until(Instant::now() + REQUEST_TIMEOUT, read_locally).await?;
+        let (mut export, mut states) =
+            retry_until(Instant::now() + REQUEST_TIMEOUT, read_locally).await?;
         let start_index = request.start_index + export.entries.len() as u64;
         if start_index < export.head.length {
             return Ok(export);
@@ -109,17 +118,29 @@ impl CatalogReader {
         }
         let mut later_entries = Vec::new();
         for (site, outcome) in join_all(reads).await {
-            let Ok(Ok(remote)) = outcome else {
+            let Ok(Ok((remote, remote_states))) = outcome else {
                 export.unreachable_sites.push(site.name.clone());
                 continue;
             };
             export.unnumbered_ids.extend(remote.unnumbered_ids);
-            export.closed_times.merge_times(&remote.closed_times);
+            states.extend(remote_states);
             if remote.head.length > export.head.length {
                 (export.head, later_entries) = (remote.head, remote.entries);
             }
         }
         export.entries.extend(later_entries);
+        for state in &states {
+            export.closed_times.merge_times(&state.closed_times);
+        }
+        // As for a new leader, only the latest ballot's entries can have been chosen.
+        let accepted = states.into_iter().filter_map(|state| {
+            let (ballot, mut suffix) = state.acceptor.accepted?;
+            suffix.advance_base(export.head);
+            (suffix.base == export.head).then_some((ballot, suffix.entries))
+        });
+        let latest = accepted.max_by_key(|(ballot, entries)| (*ballot, entries.len()));
+        export.undecided_entries =
+            latest.into_iter().flat_map(|(_, entries)| entries).map(Arc::unwrap_or_clone).collect();
         Ok(export)
     }
 

@@ -22,6 +22,7 @@ use crate::audit::{Audit, PassKind};
 use crate::consensus::Consensus;
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
+use crate::replica::GetGeneration;
 use crate::rpc::{
     Failure, Health, Outcome, Peer, Ping, REQUEST_TIMEOUT, Replies, Request, Rpc, View,
 };
@@ -129,6 +130,9 @@ impl Membership {
         {
             load = self.measure_site(&view, site).await?;
         }
+        if let MembershipChange::Rejoin { site } = &change {
+            self.check_history(site).await?;
+        }
         let mut last_failure = Failure::from_timeout();
         while Instant::now() < deadline {
             let view = self.rpc.get_view();
@@ -162,6 +166,25 @@ impl Membership {
             "a majority of sites has not confirmed the change ({last_failure}), but it may still \
              take effect; run the command again{alternative}"
         )))
+    }
+
+    /// Fails if a node of the lost site `name` has an abandoned history, so that it could not join.
+    async fn check_history(&self, name: &Name) -> Result<()> {
+        let view = &self.rpc.get_view();
+        let site = view.layout.find_site(name).filter(|site| site.state == SiteState::Lost);
+        let peers = site.into_iter().flat_map(|site| view.get_site_peers(site));
+        let check_peer = |peer: Arc<Peer>| async move {
+            let call = self.rpc.call_peer(view, &peer, GetGeneration(None));
+            match timeout_at(Instant::now() + TAKEOVER_DELAY, call).await {
+                Ok(Err(failure @ Failure::OtherHistory(_))) => Err(ErrorCode::InvalidRequest
+                    .with_message(format!(
+                        "{failure}; `deltastore cluster status` says how to keep its versions and \
+                         empty it"
+                    ))),
+                _ => Ok(()),
+            }
+        };
+        try_join_all(Vec::from_iter(peers.map(check_peer))).await.map(drop)
     }
 
     /// Completes a proposal that this node has accepted. Its proposer may have reported success and

@@ -74,7 +74,8 @@ impl Replicator {
         start_id: u64,
         mut partitions: Vec<Partition>,
     ) -> Outcome<()> {
-        if view.get_site().state == SiteState::Lost {
+        let is_abandoned = self.rpc.history.is_abandoned();
+        if view.get_site().state == SiteState::Lost && !is_abandoned {
             // A reply brings the epoch in which this site joins again.
             let peers = view.get_other_active_sites().flat_map(|site| view.get_site_peers(site));
             let mut peers: Vec<_> = peers.collect();
@@ -89,7 +90,12 @@ impl Replicator {
         if site.next_replicas.is_some() && self.consensus.check_latest_epoch(view).await.is_ok() {
             site.next_replicas = None;
         }
-        for rule in [CoveringRule::create_local(&site), CoveringRule::create_remote(view)] {
+        // Other sites have none of an abandoned history's records, which only a backup can read.
+        let last_rule = match is_abandoned {
+            true => CoveringRule { sites: vec![&site], needs_ready: false },
+            false => CoveringRule::create_remote(view),
+        };
+        for rule in [CoveringRule::create_local(&site), last_rule] {
             let covered =
                 self.reconcile_with(view, start_id, &rule, &partitions, &mut blocked_on).await?;
             if !covered.is_empty() {

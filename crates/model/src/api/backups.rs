@@ -8,6 +8,9 @@ use crate::{
     Partition, RestoreId, StorageKey, Version, VersionId,
 };
 
+/// The directory of the system depot that has a file for each tag name.
+pub const TAG_DIRECTORY: &str = "tags/";
+
 /// The body of `POST /v1/backup/log`. The reply is a `LogExport`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LogExportRequest {
@@ -25,8 +28,10 @@ pub struct LogExport {
     pub unnumbered_ids: Vec<ChangeId>,
     pub unreachable_sites: Vec<Name>,
     pub history_id: HistoryId,
-    /// Only the last page has them.
+    /// Only the last page has this field and the next.
     pub closed_times: ClosedTimes,
+    /// The entries after `head` that replicas have accepted. One may have been acknowledged.
+    pub undecided_entries: Vec<LogEntry>,
 }
 
 /// The body of `POST /v1/backup/changes`. The reply is the `ChangeRecord`s of some of the versions,

@@ -9,7 +9,7 @@ use deltastore_model::{
     ChangeHeader, ContentHash, ErrorCode, FilePath, IdempotencyKey, PathPrefix, Result, Version,
 };
 use deltastore_store::{ContentInput, TreeHead};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use hyper::StatusCode;
 
 use super::batches::look_up_versions;
@@ -19,20 +19,6 @@ use super::tags::TAG_MEMORY_BYTES;
 use crate::http::*;
 use crate::service::Call;
 use crate::tags::*;
-
-async fn hash_manifest(
-    node: &Arc<Node>,
-    manifest: Manifest,
-    policy: ConflictPolicy,
-) -> Result<TagHasher> {
-    let (mut hasher, prefix) =
-        (TagHasher::new(&manifest.base.prefix), manifest.base.prefix.clone());
-    let mut entries = manifest.expand(node, prefix, policy);
-    while let Some(entry) = entries.try_next().await? {
-        hasher.add_entry(&entry);
-    }
-    Ok(hasher)
-}
 
 /// Returns `texts` as disjoint, ascending prefixes.
 fn parse_includes(prefix: &PathPrefix, texts: &[String]) -> Result<Vec<PathPrefix>> {
@@ -163,7 +149,7 @@ async fn write_manifest(
         check_lines(&base.prefix, &lines)?;
         lines.iter().try_for_each(|line| writer.append_line(line))?;
         let manifest = Manifest { base, lines: stream::iter(lines).map(Ok).boxed() };
-        hash_manifest(node, manifest, policy).await?
+        manifest.hash_entries(node, policy).await?
     };
     if hasher.entry_count == 0 {
         return Err(create_request_error(format!(

@@ -114,6 +114,7 @@ pub async fn get_tag(call: &mut Call) -> HandlerResult {
     let (node, tag) = (&call.service.node, viewer.describe_tag(&stored));
     let line_count = (tag.entry_count + tag.difference_count) as usize;
     call.permit.reserve_memory((line_count * ENTRY_MEMORY_BYTES).min(TAG_MEMORY_BYTES))?;
+    call.service.verified_tags.verify_tag(node, &stored).await?;
     let manifest = Manifest::open(node, &stored).await?;
     let is_visible = |included: &&PathPrefix| call.principal.narrow_prefix(included).is_ok();
     let includes = manifest.base.includes.iter().filter(is_visible);

@@ -12,7 +12,7 @@ use deltastore_store::{ComparisonQuery, FileSelection, TreeHead};
 use futures::stream::{self, BoxStream, Peekable};
 use futures::{Stream, StreamExt, TryStreamExt};
 
-use super::{Manifest, ManifestLine};
+use super::{Manifest, ManifestLine, TagHasher};
 
 /// A check of rights needs only one file.
 const FIRST_PAGE_ENTRY_COUNT: usize = 64;
@@ -98,6 +98,15 @@ impl Merge {
 }
 
 impl Manifest {
+    pub async fn hash_entries(self, node: &Arc<Node>, policy: ConflictPolicy) -> Result<TagHasher> {
+        let (mut hasher, prefix) = (TagHasher::new(&self.base.prefix), self.base.prefix.clone());
+        let mut entries = self.expand(node, prefix, policy);
+        while let Some(entry) = entries.try_next().await? {
+            hasher.add_entry(&entry);
+        }
+        Ok(hasher)
+    }
+
     /// Yields the tag's files under `prefix`, in order of their folded paths.
     pub fn expand(
         self,

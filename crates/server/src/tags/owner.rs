@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_cluster::Node;
-use deltastore_model::api::{TagDocument, convert_time};
+use deltastore_model::api::{TAG_DIRECTORY as DIRECTORY, TagDocument, convert_time};
 use deltastore_model::{
     ChangeId, ChangeNumber, ContentHash, ErrorCode, FilePath, NumberQuery, PathPrefix, Result,
     Version,
@@ -16,7 +16,6 @@ use deltastore_store::{ComparisonQuery, FileSelection};
 
 use super::BaseTree;
 
-const DIRECTORY: &str = "tags/";
 const FORMAT_ATTRIBUTE: &str = "format";
 const PREFIX_ATTRIBUTE: &str = "prefix";
 const ENTRY_COUNT_ATTRIBUTE: &str = "entries";

@@ -101,6 +101,12 @@ impl ContentStore {
         }
     }
 
+    /// Verifies about `byte_budget` bytes of only the index from `cursor`, which starts at 0. Returns
+    /// the next cursor, or `None` at the end.
+    pub fn scrub_index(&self, cursor: u64, byte_budget: u64) -> Result<Option<u64>> {
+        self.storage.index.scrub(cursor, byte_budget)
+    }
+
     /// Returns the cursor after the next item, for when that fails with an error that is no
     /// damage. `None` ends the cycle.
     pub fn skip_scrub_item(&self, cursor: Option<ScrubCursor>) -> Result<Option<ScrubCursor>> {

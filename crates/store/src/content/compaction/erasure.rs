@@ -20,6 +20,11 @@ pub(super) struct ErasureCursor {
 }
 
 impl ContentStore {
+    /// Returns whether a file may still hold bytes of a content with a tombstone.
+    pub fn is_erasure_pending(&self) -> Result<bool> {
+        Ok(self.storage.get_value::<u64>(ERASURE_KEY)?.is_some())
+    }
+
     /// Does one bounded step. Returns false once no file holds bytes of a content with a tombstone.
     pub fn erase_purged_bytes(&self) -> Result<bool> {
         let mut compaction = self.compaction.lock();

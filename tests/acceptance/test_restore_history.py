@@ -1,0 +1,111 @@
+"""A restore begins another history, and is unfinished at every node until it has ended."""
+
+from datetime import UTC, datetime
+
+from cluster import build_target, wait_until
+from operations import open_dev, run_cli
+from test_backup import open_proxy, restore_in_place, start_cli
+
+
+async def erase_nodes(cluster, nodes):
+    cluster.kill_nodes(nodes)
+    cluster.wipe_nodes(nodes)
+    cluster.restart_nodes(nodes)
+    await cluster.wait_until_ready(nodes)
+
+
+async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(tmp_path):
+    backup, rescue = tmp_path / "backup", tmp_path / "rescue"
+    async with open_dev(sites=3) as cluster:
+        *survivors, lost = cluster.nodes
+        admin = survivors[0].client
+        version = await admin.save_file("game/level", b"first")
+        await run_cli(admin, "backup", "create", backup)
+        purge = (await run_cli(admin, "purge", "game/level", "--yes"))["purge"]
+        await run_cli(admin, "backup", "create", backup)
+        later = await admin.save_file("game/later", b"only at the lost site")
+        await cluster.wait_until_converged()
+        cluster.kill_nodes([lost])
+        await run_cli(admin, "site", "mark-lost", lost.site, "--yes")
+        await run_cli(admin, "cluster", "status", "--wait", "60")
+        await erase_nodes(cluster, survivors)
+        await run_cli(admin, "backup", "restore", backup, "--undo-purge", purge["id"])
+
+        cluster.restart_nodes([lost])
+        await wait_until(lambda: cluster.find_status_problem([lost], is_abandoned=True))
+        refusal = await run_cli(admin, "site", "rejoin", lost.site, expected_status=1)
+        assert "another history" in refusal["message"]
+        (await lost.client.send_once("GET", "/v1/list")).check_error(503, "unavailable")
+        await run_cli(lost.client, "backup", "create", rescue)
+        extract = ("backup", "get", rescue, "game/later", "--version", later["id"])
+        await run_cli(None, *extract, "-o", tmp_path / "later")
+        assert (tmp_path / "later").read_bytes() == b"only at the lost site"
+
+        cluster.kill_nodes([lost])
+        cluster.wipe_nodes([lost])
+        cluster.restart_nodes([lost])
+        await wait_until(lambda: cluster.find_status_problem([lost], is_abandoned=False))
+        await run_cli(admin, "site", "rejoin", lost.site)
+        await cluster.wait_until_converged()
+        for node in cluster.nodes:
+            await node.client.check_version(version)
+
+
+async def test_directory_with_an_undone_purge_without_a_number_is_refused(tmp_path):
+    async with open_dev(sites=4) as source, open_dev() as target:
+        admin, restored = source.nodes[0].client, target.nodes[0].client
+        await admin.save_file("game/hero", b"hero")
+        await run_cli(admin, "backup", "create", tmp_path)
+        # Two of four sites store a change, and cannot number it.
+        source.kill_nodes(source.nodes[2:])
+        await run_cli(admin, "purge", "game/hero", "--yes", expected_status=4)
+        await run_cli(admin, "backup", "create", tmp_path)
+        (purge,) = (await run_cli(None, "backup", "purge", tmp_path))["purges"]
+        await run_cli(restored, "backup", "restore", tmp_path, "--undo-purge", purge["id"])
+        refusal = await run_cli(restored, "backup", "create", tmp_path, expected_status=1)
+        assert "Use a new directory" in refusal["message"]
+
+
+async def test_unfinished_restore_is_neither_served_nor_backed_up(tmp_path):
+    backup = tmp_path / "backup"
+    async with open_dev() as cluster:
+        admin, emptied = cluster.nodes[0].client, cluster.nodes[1]
+        version = await admin.save_file("game/level", b"level")
+        await run_cli(admin, "backup", "create", backup)
+        await erase_nodes(cluster, cluster.nodes)
+
+        async def kill_restore(path):
+            if path == "/v1/restore/content":
+                process.kill()
+
+        async def find_problem():
+            return "the restore is running" if process.poll() is None else None
+
+        async with open_proxy(admin, kill_restore) as (client, _):
+            variables = {"DELTASTORE_DISCOVER_NODES": "false"}
+            with start_cli(client, "backup", "restore", backup, **variables) as process:
+                await wait_until(find_problem)
+                assert process.returncode < 0
+        await erase_nodes(cluster, [emptied])
+        (await emptied.client.send_once("GET", "/v1/list")).check_error(503, "unavailable")
+        reply = await admin.send_once("POST", "/v1/backup/log", bytes(2))
+        reply.check_error(503, "unavailable")
+
+        assert not (await run_cli(admin, "backup", "restore", backup))["was_finished"]
+        assert (await run_cli(admin, "backup", "restore", backup))["was_finished"]
+        await emptied.client.check_version(version)
+
+
+async def test_time_selects_the_same_tree_after_a_restore_and_an_import(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a", b"a", author="ada", time="2001-01-01T00:00:00Z")
+        time = f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
+        await run_cli(admin, "changes", "game")
+        target = build_target("position", prefix="game/", at=time)
+        assert (await admin.send_request("GET", target)).get_json()["number"] == 1
+        await run_cli(admin, "backup", "create", tmp_path)
+        await restore_in_place(cluster, tmp_path)
+        await admin.save_file("game/b", b"b", author="ada", time="2002-01-01T00:00:00Z")
+        assert len((await run_cli(admin, "changes", "game"))["changes"]) == 2
+        assert (await admin.send_request("GET", target)).get_json()["number"] == 1
