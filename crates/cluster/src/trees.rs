@@ -136,7 +136,8 @@ impl Request for HasUnnumbered {
     type Handler = Trees;
     type Reply = bool;
 
-    async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<bool> {
+    async fn serve(self, trees: &Arc<Trees>, view: &Arc<View>) -> Outcome<bool> {
+        trees.log.replica.check_ready(view, self.0)?;
         Ok(trees.catalog.access_store(|catalog| catalog.count_unnumbered_changes(self.0))? > 0)
     }
 }

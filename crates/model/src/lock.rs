@@ -11,6 +11,8 @@ use crate::{Change, ChangeId, ChangeNumber, ErrorCode, FilePath, LockRequestId, 
 /// The log has only exclusive locks. A shared lock is one on a path of its own, below its file's,
 /// with this segment, which no workspace can use.
 const SHARED_INFIX: &str = "/.deltastore/";
+/// The same for a file outside any directory. A `/` would put the lock into another depot.
+const TOP_LEVEL_SHARED_INFIX: &str = ":.deltastore:";
 
 /// A user in one workspace. The same user in another workspace is another owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,13 +75,21 @@ pub enum LockOutcome {
 impl Lock {
     /// Returns the path under which the log keeps a shared lock on `file`.
     pub fn create_shared_path(file: &FilePath, grant: LockRequestId) -> Result<FilePath> {
-        FilePath::parse(&format!("{file}{SHARED_INFIX}{grant}"))
+        let infix = if file.get_depot().is_empty() { TOP_LEVEL_SHARED_INFIX } else { SHARED_INFIX };
+        FilePath::parse(&format!("{file}{infix}{grant}"))
+    }
+
+    /// Returns the path that versions up to 0.3.0 used instead of `create_shared_path`, if it differs.
+    pub fn create_legacy_shared_path(file: &FilePath, grant: LockRequestId) -> Option<FilePath> {
+        let text = file.get_depot().is_empty().then(|| format!("{file}{SHARED_INFIX}{grant}"))?;
+        FilePath::parse(&text).ok()
     }
 
     /// Returns the file of a shared lock.
     pub fn find_shared_file(&self) -> Option<FilePath> {
-        let suffix = format!("{SHARED_INFIX}{}", self.grant);
-        FilePath::parse(self.path.as_str().strip_suffix(&suffix)?).ok()
+        let text = self.path.as_str().strip_suffix(&self.grant.to_string())?;
+        let file = text.strip_suffix(SHARED_INFIX).or(text.strip_suffix(TOP_LEVEL_SHARED_INFIX))?;
+        FilePath::parse(file).ok()
     }
 
     pub fn is_released_by(&self, request: &LockRequest) -> bool {

@@ -136,6 +136,11 @@ impl PathPrefix {
         }
     }
 
+    /// Wraps the start of a folded path or prefix. `parse` would fold it again, which can change it.
+    pub fn from_folded(text: &str) -> Self {
+        Self(text.into())
+    }
+
     /// Returns the prefix `text` within the system depot.
     pub fn create_system_prefix(text: &str) -> Result<Self> {
         Ok(Self(format!("{SYSTEM_DEPOT_PREFIX}{}", Self::parse(text)?.0)))

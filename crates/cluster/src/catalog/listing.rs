@@ -1,13 +1,14 @@
 //! Listing files by prefix, in one consistent state of each depot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use deltastore_model::api::PAGE_ENTRY_COUNT_DEFAULT;
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
-use deltastore_model::{FileHeads, Name, PageBudget, Partition, PathPrefix, Result};
+use deltastore_model::{FileHeads, Name, PageBudget, Partition, PathPrefix, Result, Site};
 use deltastore_store::{Catalog, ListQuery, LogPosition};
 use futures::future::try_join_all;
-use futures::stream::{FuturesUnordered, Stream};
+use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -95,9 +96,52 @@ impl CatalogReader {
         let cursor = request.cursor.as_deref().map(|text| self.decode_cursor(scope, text));
         let cursor: Option<ListCursor> = cursor.transpose()?;
         let list = |_| async {
-            self.list_page(&self.rpc.get_view(), &request, directory_depth, cursor.as_ref()).await
+            let view = self.rpc.get_view();
+            self.list_page(&view, view.get_site(), &request, directory_depth, cursor.as_ref()).await
         };
         Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, list).await?)
+    }
+
+    /// Returns the depot of `prefix`, or else the depots in which a majority of sites has a file with
+    /// it. That includes every depot with a numbered file.
+    pub async fn list_depots(self: &Arc<Self>, prefix: &PathPrefix) -> Result<BTreeSet<String>> {
+        if let Some(depot) = prefix.get_depot() {
+            return Ok([depot.into()].into());
+        }
+        let list = |_| async {
+            let view = self.rpc.get_view();
+            let mut lists = FuturesUnordered::new();
+            for site in view.get_active_sites() {
+                lists.push(self.list_site_depots(&view, site, prefix));
+            }
+            let (mut depots, mut missing_count) = (BTreeSet::new(), lists.len() / 2 + 1);
+            while missing_count > 0 {
+                let create_failure = || Failure::NoReply("no majority of sites answers".into());
+                if let Ok(site_depots) = lists.next().await.ok_or_else(create_failure)? {
+                    depots.extend(site_depots);
+                    missing_count -= 1;
+                }
+            }
+            Ok(depots)
+        };
+        Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, list).await?)
+    }
+
+    async fn list_site_depots(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        site: &Site,
+        prefix: &PathPrefix,
+    ) -> Outcome<BTreeSet<String>> {
+        let (limit, includes_deleted) = (PAGE_ENTRY_COUNT_DEFAULT, true);
+        let request = ListRequest { prefix: prefix.clone(), cursor: None, limit, includes_deleted };
+        let (mut depots, mut cursor) = (BTreeSet::new(), None);
+        loop {
+            let page = self.list_page(view, site, &request, Some(1), cursor.as_ref()).await?;
+            depots.extend(page.files.iter().map(|file| file.get_path().get_depot().to_owned()));
+            let Some(text) = page.next_cursor else { return Ok(depots) };
+            cursor = Some(self.decode_cursor(("listing", prefix.as_str()), &text)?);
+        }
     }
 
     /// Yields the files with `prefix`, deleted or not, on each replica of its depot, ready or not, at every site that
@@ -143,6 +187,7 @@ impl CatalogReader {
     async fn list_page(
         self: &Arc<Self>,
         view: &Arc<View>,
+        site: &Site,
         request: &ListRequest,
         directory_depth: Option<usize>,
         cursor: Option<&ListCursor>,
@@ -152,7 +197,7 @@ impl CatalogReader {
         let mut partitions =
             only_partition.map_or_else(|| view.get_all_partitions(), |index| vec![index]);
         partitions.retain(|&index| cursor.is_none_or(|cursor| cursor.partition != index));
-        let mut pins = self.pin_partitions(view, view.get_site(), &partitions, None).await;
+        let mut pins = self.pin_partitions(view, site, &partitions, None).await;
         // Revocations must load at a site that is catching up, so that it can serve reads by id.
         for site in view.get_other_active_sites().filter(|_| request.prefix.is_system()) {
             if pins.is_err() {

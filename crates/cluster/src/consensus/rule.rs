@@ -54,6 +54,13 @@ impl<'a> VotingRule<'a> {
         Self { site_count, sites, partitions: vec![partition], needs_ready: true }
     }
 
+    /// All active sites but one, which meet the two sites of every save. `None` if a majority does.
+    pub fn create_save_cover(view: &'a View, partition: Partition) -> Option<Self> {
+        let majority = Self::create_log_majority(view, partition);
+        let site_count = majority.sites.len().saturating_sub(1);
+        (site_count > majority.site_count).then_some(Self { site_count, ..majority })
+    }
+
     pub fn create_site_quorum(site: &'a Site, partition: Partition) -> Self {
         Self { site_count: 1, sites: vec![site], partitions: vec![partition], needs_ready: true }
     }

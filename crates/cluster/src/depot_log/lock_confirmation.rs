@@ -3,13 +3,14 @@
 
 use std::sync::Arc;
 
-use deltastore_model::Lock;
+use deltastore_model::{ErrorCode, Lock, Result};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::state::DepotLog;
 use crate::consensus::{Vote, VotingRule};
 use crate::replication::{ENTRY_WORK_BYTES, LearnLog, SHORT_ENTRY_COUNT};
-use crate::rpc::{Outcome, Request, View};
+use crate::rpc::{Outcome, Request, View, run_until};
 
 /// Makes a ready replica apply `announcement`. Its vote has the indexes of the ended `locks`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +41,28 @@ impl Request for ConfirmLocks {
 }
 
 impl DepotLog {
+    /// Fails if two sites do not answer, since they may have acknowledged a save that releases `lock`.
+    pub(super) async fn confirm_conflict(
+        &self,
+        announcement: LearnLog,
+        lock: &Lock,
+        deadline: Instant,
+    ) -> Result<()> {
+        let view = self.rpc.get_view();
+        let Some(rule) = VotingRule::create_save_cover(&view, announcement.partition) else {
+            return Ok(());
+        };
+        let request = ConfirmLocks { announcement, locks: Arc::default() };
+        let votes = run_until(deadline, self.proposer.collect_votes(&view, &rule, request)).await;
+        votes.map(drop).map_err(|_| {
+            ErrorCode::Unavailable.with_message(format!(
+                "nothing was locked: path={:?} has a lock, unless two sites that do not answer have \
+                 a save that releases it; retry when they answer",
+                lock.path
+            ))
+        })
+    }
+
     /// Makes a quorum of this site apply the log of `announcement`, which has granted `locks`.
     /// Returns those of `locks` that no replica of that quorum knows to have ended: the replica
     /// with the longest log may lack an unnumbered change that releases some.

@@ -126,6 +126,11 @@ impl DepotLog {
                 self.rpc.site_name
             ))
         })?;
+        if let LockOutcome::Refused { conflicts } = &outcome
+            && let Some(lock) = conflicts.first()
+        {
+            self.confirm_conflict(decision.announcement, lock, deadline).await?;
+        }
         Ok(outcome)
     }
 

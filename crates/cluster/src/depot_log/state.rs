@@ -55,7 +55,7 @@ pub(crate) struct DepotLog {
     pub(super) executor: Arc<Executor>,
     pub(super) rpc: Arc<Rpc>,
     pub(super) catalog: Arc<Storage<Catalog>>,
-    pub(super) replica: Arc<Replica>,
+    pub replica: Arc<Replica>,
     pub(super) proposer: Arc<Proposer>,
     pub(super) replicator: Arc<Replicator>,
     pub(super) catalog_reader: Arc<CatalogReader>,

@@ -1,9 +1,12 @@
 //! The public methods of a node for reads by change number. Each fetches a number that this site
 //! lacks, and gives `not_found` for one beyond the log.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use deltastore_model::{ChangeId, ChangeNumber, NumberQuery, NumberedChange, PathRange, Result};
+use deltastore_model::{
+    ChangeId, ChangeNumber, NumberQuery, NumberedChange, PathPrefix, PathRange, Result,
+};
 use deltastore_store::{ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery};
 use tokio::time::Instant;
 
@@ -16,6 +19,11 @@ impl Node {
     /// Like `list_files`, with only the first file below each directory of `depth` segments.
     pub async fn list_directories(&self, request: ListRequest, depth: usize) -> Result<ListPage> {
         self.catalog_reader.list_to_depth(request, Some(depth)).await
+    }
+
+    /// Returns the depot of `prefix`, or else the depots in which a majority of sites has a file with it.
+    pub async fn list_depots(&self, prefix: &PathPrefix) -> Result<BTreeSet<String>> {
+        self.catalog_reader.list_depots(prefix).await
     }
 
     pub async fn compare_trees(&self, query: ComparisonQuery) -> Result<ComparisonPage> {

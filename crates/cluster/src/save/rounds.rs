@@ -112,7 +112,7 @@ impl SaveCoordinator {
             tracker: tracker.clone(),
             is_optional: !is_repeated && reachable_sites.count() > 1,
         };
-        let remote_receipts = self.deliver_to_first_site(delivery, partition).await?;
+        let remote_receipts = self.deliver_to_first_site(delivery).await?;
         let (votes, invalid_receipts) = tokio::join!(
             biased;
             self.replicator.commit_locally(&view, record, &remote_receipts, &generations, true),
@@ -123,11 +123,7 @@ impl SaveCoordinator {
 
     /// Delivers to every other site and returns the receipts of the first that commits. The others
     /// continue.
-    async fn deliver_to_first_site(
-        self: &Arc<Self>,
-        delivery: Delivery,
-        partition: Partition,
-    ) -> Outcome<Vec<Receipt>> {
+    async fn deliver_to_first_site(self: &Arc<Self>, delivery: Delivery) -> Outcome<Vec<Receipt>> {
         let view = delivery.view.clone();
         let mut deliveries = FuturesUnordered::new();
         for site in view.get_other_active_sites() {
@@ -143,9 +139,9 @@ impl SaveCoordinator {
                 Err(next) => failure = next,
             }
         }
-        // Later saves are refused at once if these replicas are down too.
+        // Later saves to any depot are refused at once if these nodes are down too.
         for site in view.get_other_active_sites() {
-            view.get_replicas(site, partition).iter().for_each(|peer| self.rpc.start_probe(peer));
+            view.get_site_peers(site).iter().for_each(|peer| self.rpc.start_probe(peer));
         }
         Err(failure)
     }

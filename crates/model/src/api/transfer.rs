@@ -108,7 +108,7 @@ pub enum StageResult {
 
 /// The query of `POST /v1/changes`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct CommitQuery {
     /// Saves the files even if other users have locked them. It is not part of the change's id.
     #[serde(skip_serializing_if = "std::ops::Not::not")]

@@ -178,7 +178,7 @@ impl Principal {
         if groups.is_empty() {
             return Err(self.create_refusal(format_args!("read under prefix={text:?}")));
         }
-        groups.into_iter().map(PathPrefix::parse).collect()
+        Ok(groups.into_iter().map(PathPrefix::from_folded).collect())
     }
 }
 

@@ -32,8 +32,12 @@ pub struct DepotPrefix {
 
 impl DepotPrefix {
     pub fn parse(call: &Call, text: &str) -> Result<Self> {
-        let prefix = PathPrefix::parse(text)?;
+        Self::from_prefix(call, PathPrefix::parse(text)?)
+    }
+
+    fn from_prefix(call: &Call, prefix: PathPrefix) -> Result<Self> {
         let depot = prefix.get_depot().map(str::to_owned).ok_or_else(|| {
+            let text = prefix.as_str();
             create_request_error(format!("prefix={text:?} does not name one depot; add a '/'"))
         })?;
         // Within one depot, the rights narrow to one prefix.
@@ -74,7 +78,7 @@ async fn find_change(call: &Call, depot: &str, selector: ChangeSelector) -> Resu
         ChangeSelector::Id(ids) => node.find_change_by_id_prefix(depot, ids).await,
     }?;
     // To this token, a change without a readable file has no id.
-    let scope = DepotPrefix::parse(call, &format!("{depot}/"))?;
+    let scope = DepotPrefix::from_prefix(call, PathPrefix::from_folded(&format!("{depot}/")))?;
     let filter = scope.create_filter(call, change.number..change.number + 1);
     if call.principal.can_read_all(&scope.prefix)
         || !node.search_changes(filter).await?.changes.is_empty()

@@ -14,7 +14,7 @@ use super::changes::DepotPrefix;
 use super::disclosure::Viewer;
 use super::downloads::resolve_version;
 use super::listing_filters::{CollisionFinder, NameFilter};
-use super::past_listings::list_files_at;
+use super::past_listings::{DepotNumbers, find_depot_numbers, list_files_at};
 use crate::http::*;
 use crate::service::Call;
 
@@ -133,11 +133,13 @@ impl Call {
 }
 
 /// A position in a listing that the token's rights have narrowed to several prefixes.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ListCursor {
     pub prefix_index: usize,
     pub inner: Option<String>,
     collision_finder: CollisionFinder,
+    /// Whether `at` was in the future when the listing began.
+    is_future: bool,
 }
 
 impl ListCursor {
@@ -154,9 +156,8 @@ impl ListCursor {
         prefix_count: usize,
     ) -> Option<String> {
         let prefix_index = self.prefix_index + usize::from(next_inner.is_none());
-        let collision_finder = self.collision_finder.clone();
-        (prefix_index < prefix_count)
-            .then(|| call.seal_cursor(&Self { prefix_index, inner: next_inner, collision_finder }))
+        let next = Self { prefix_index, inner: next_inner, ..self.clone() };
+        (prefix_index < prefix_count).then(|| call.seal_cursor(&next))
     }
 }
 
@@ -192,10 +193,15 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
         let node_count = layout.find_site(site_name).map_or(1, |site| site.nodes.len());
         call.permit.reserve_memory((node_count - 1) * request.limit * PAGE_ENTRY_MEMORY_BYTES)?;
     }
-    let (node, past_time) =
-        (&call.service.node, query.at.filter(|time| *time <= jiff::Timestamp::now()));
-    let ((mut files, next_cursor), feed_cursor) = match past_time {
-        Some(time) => (list_files_at(&call.service, request, time).await?, None),
+    let (node, mut numbers) = (&call.service.node, (!cursor.is_future).then(DepotNumbers::new));
+    if let Some(time) = query.at.filter(|_| !cursor.is_future && cursor.inner.is_none()) {
+        numbers = find_depot_numbers(node, &request.prefix, time).await?;
+        cursor.is_future = numbers.is_none();
+    }
+    let ((mut files, next_cursor), feed_cursor) = match query.at.zip(numbers) {
+        Some((time, numbers)) => {
+            (list_files_at(&call.service, request, time, numbers).await?, None)
+        }
         None => {
             let depth = call.principal.get_right_depth().max(prefix.as_str().split('/').count());
             let page = match query.shallow {

@@ -1,5 +1,6 @@
 //! Taking, releasing, breaking and listing locks.
 
+use deltastore_cluster::Node;
 use deltastore_model::api::*;
 use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, PATH_BYTES_MAX};
 use deltastore_model::{
@@ -43,6 +44,24 @@ pub fn describe_refusal(conflicts: Vec<Lock>, create_message: fn(String) -> Stri
 /// Returns the path under which the log keeps a lock on `file`.
 fn get_logged_path(file: FilePath, grant: LockRequestId, is_shared: bool) -> Result<FilePath> {
     if is_shared { Lock::create_shared_path(&file, grant) } else { Ok(file) }
+}
+
+/// Like `get_logged_path`, for a lock that an earlier version may have granted.
+async fn find_logged_path(
+    node: &Node,
+    file: FilePath,
+    &LockReference { grant, shared, .. }: &LockReference,
+) -> Result<FilePath> {
+    if let Some(path) = Lock::create_legacy_shared_path(&file, grant).filter(|_| shared) {
+        for lists_broken in [false, true] {
+            let prefix = PathPrefix::from_folded(path.get_folded());
+            let query = LockQuery { prefix, after: None, limit: 1, lists_broken };
+            if !node.list_locks(query).await?.is_empty() {
+                return Ok(path);
+            }
+        }
+    }
+    get_logged_path(file, grant, shared)
 }
 
 /// Returns the body, and an id that only a repetition of the request by the same user shares.
@@ -97,21 +116,23 @@ pub async fn acquire_locks(call: &mut Call) -> HandlerResult {
 /// A holder whose token has lost the write right can still release.
 pub async fn release_locks(call: &mut Call) -> HandlerResult {
     let (ReleaseRequest { locks, saved_change }, id) = read_request(call).await?;
-    let convert = |LockReference { path, grant, shared }| {
-        Ok((get_logged_path(call.principal.parse_readable(&path)?, grant, shared)?, grant))
-    };
-    let grants = locks.into_iter().map(convert).collect::<Result<_>>()?;
+    let mut grants = Vec::new();
+    check_limit("path_count", locks.len() as u64, LOCK_PATH_COUNT_MAX as u64)?;
+    for lock in &locks {
+        let file = call.principal.parse_readable(&lock.path)?;
+        grants.push((find_logged_path(&call.service.node, file, lock).await?, lock.grant));
+    }
     submit_action(call, id, "", LockAction::Release { grants, saved_change }).await
 }
 
 pub async fn break_locks(call: &mut Call) -> HandlerResult {
     let (BreakRequest { paths, shared_locks }, id) = read_request(call).await?;
-    let convert =
-        |lock: &LockReference| get_logged_path(FilePath::parse(&lock.path)?, lock.grant, true);
-    let paths =
-        paths.iter().map(|path| FilePath::parse(path)).chain(shared_locks.iter().map(convert));
-    let action = LockAction::Break(paths.collect::<Result<_>>()?);
-    submit_action(call, id, "", action).await
+    check_limit("path_count", shared_locks.len() as u64, LOCK_PATH_COUNT_MAX as u64)?;
+    let mut paths = paths.iter().map(|path| FilePath::parse(path)).collect::<Result<Vec<_>>>()?;
+    for lock in &shared_locks {
+        paths.push(find_logged_path(&call.service.node, FilePath::parse(&lock.path)?, lock).await?);
+    }
+    submit_action(call, id, "", LockAction::Break(paths)).await
 }
 
 pub async fn list_locks(call: &mut Call) -> HandlerResult {

@@ -3,15 +3,50 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use deltastore_cluster::ListRequest;
+use deltastore_cluster::{ListRequest, Node};
 use deltastore_model::api::FileDocument;
-use deltastore_model::{ChangeNumber, FilePath, NumberQuery, PathPrefix, Result};
+use deltastore_model::{ChangeNumber, ErrorCode, FilePath, NumberQuery, PathPrefix, Result};
 use deltastore_store::{ComparisonQuery, FileSelection};
+use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 
 use super::disclosure::Viewer;
 use super::trees::describe_file;
 use crate::service::Service;
+
+const DEPOT_CONCURRENCY: usize = 32;
+
+/// The change number of one time, by depot.
+pub type DepotNumbers = BTreeMap<String, ChangeNumber>;
+
+/// Returns the number of `time`, once every later listing at this site includes its files.
+async fn find_listed_number(node: &Node, depot: &str, time: Timestamp) -> Result<ChangeNumber> {
+    let query = NumberQuery::Time(time.as_microsecond());
+    let number = node.find_numbered_change(depot, query).await?.number;
+    if node.find_quorum_number(depot).await?.number < number {
+        let message =
+            format!("this site has yet to apply change={number} of depot={depot:?}; retry");
+        return Err(ErrorCode::Unavailable.with_message(message));
+    }
+    Ok(number)
+}
+
+/// Returns the number of `time` in each depot of `prefix`, or `None` if the cluster's time is before
+/// it.
+pub async fn find_depot_numbers(
+    node: &Node,
+    prefix: &PathPrefix,
+    time: Timestamp,
+) -> Result<Option<DepotNumbers>> {
+    let find_number = |depot: String| async move {
+        find_listed_number(node, &depot, time).await.map(|number| (depot, number))
+    };
+    let numbers = stream::iter(node.list_depots(prefix).await?).map(find_number);
+    match numbers.buffer_unordered(DEPOT_CONCURRENCY).try_collect().await {
+        Err(error) if error.code == ErrorCode::InvalidRequest => Ok(None),
+        numbers => numbers.map(Some),
+    }
+}
 
 /// Returns those of `paths`, which are in one depot, that have a version at `number`.
 async fn read_files(
@@ -20,7 +55,8 @@ async fn read_files(
     number: ChangeNumber,
 ) -> Result<Vec<FileDocument>> {
     let depot_end = paths[0].get_folded().find('/').map_or(0, |index| index + 1);
-    let (prefix, mut files) = (PathPrefix::parse(&paths[0].get_folded()[..depot_end])?, Vec::new());
+    let (prefix, mut files) =
+        (PathPrefix::from_folded(&paths[0].get_folded()[..depot_end]), Vec::new());
     while !paths.is_empty() {
         let (selection, limit) = (FileSelection::Paths(paths.into()), paths.len());
         let query =
@@ -42,8 +78,9 @@ pub async fn list_files_at(
     service: &Arc<Service>,
     request: ListRequest,
     time: Timestamp,
+    mut numbers: DepotNumbers,
 ) -> Result<(Vec<FileDocument>, Option<String>)> {
-    let (node, mut numbers) = (&service.node, BTreeMap::<String, ChangeNumber>::new());
+    let node = &service.node;
     let (paths, next_cursor) = loop {
         let page =
             node.list_files(ListRequest { includes_deleted: true, ..request.clone() }).await?;
@@ -51,9 +88,7 @@ pub async fn list_files_at(
         let known_count = numbers.len();
         for depot in paths.iter().map(FilePath::get_depot) {
             if !numbers.contains_key(depot) {
-                let change =
-                    node.find_numbered_change(depot, NumberQuery::Time(time.as_microsecond()));
-                numbers.insert(depot.into(), change.await?.number);
+                numbers.insert(depot.into(), find_listed_number(node, depot, time).await?);
             }
         }
         // Finding a number may fetch changes, and so add files to this page.

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use deltastore_model::{ErrorCode, FilePath};
+use deltastore_simulation::IntentEntry;
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
     CAST_LOG_VOTE, COMMIT, COMPARE_RANGES, FETCH_CHANGES, LEARN_LOG,
@@ -48,5 +50,22 @@ fn listing_includes_a_change_that_is_restamped_during_the_repair() {
         let reader = world.get_machine("a3");
         let (checkout, ()) = tokio::join!(world.list_files(&reader, "depot/"), restamp);
         assert_eq!(checkout.unwrap().list_heads()[0].id, version.id);
+    });
+}
+
+#[test]
+fn first_failed_save_makes_a_node_refuse_the_saves_to_every_depot() {
+    check_scenario(&[8, 8], async |world| {
+        sleep_ms(20_000).await;
+        let _partition = isolate_site(world, "a");
+        attempt_save(world, "a1", &create_intent(world, None, draw_bytes(50))).await.unwrap_err();
+        sleep_ms(5000).await;
+        let saves = (0..20).map(async |index| {
+            let path = FilePath::parse(&format!("depot{index}/file")).unwrap();
+            let content = Some(draw_bytes(50).into());
+            let entry = IntentEntry { path, parents: Vec::new(), content, copied_from: None };
+            attempt_save(world, "a1", &world.create_intent(vec![entry])).await.unwrap_err().code
+        });
+        assert_eq!(futures::future::join_all(saves).await, [ErrorCode::InsufficientSites; 20]);
     });
 }

@@ -132,3 +132,26 @@ fn unforced_retry_passes_a_later_lock_if_another_site_has_stored_the_change() {
         drop(no_fetches);
     });
 }
+
+#[test]
+fn majority_of_five_sites_names_no_holder_whose_save_has_released_the_lock() {
+    check_scenario(&[1; 5], async |world| {
+        let holder = create_acquire(1, "ann");
+        decide_request(world, "a1", &holder).await;
+        let partition = world.block_messages(|message| {
+            (*message.sender.site < *"c") != (*message.receiver.site < *"c")
+        });
+        save_as_owner(world, "a1", &holder, true).await.unwrap();
+        let mut error_codes = Vec::new();
+        for id in 2..5 {
+            let request = create_acquire(id, "bob");
+            let result = world.send_lock_request(&world.get_machine("c1"), &request).await;
+            error_codes.push(result.unwrap_err().code);
+        }
+        assert_eq!(error_codes.last(), Some(&ErrorCode::Unavailable));
+        drop(partition);
+        sleep_ms(10_000).await;
+        let outcome = decide_request(world, "c1", &create_acquire(5, "bob")).await;
+        assert_eq!(outcome, LockOutcome::Granted { number: 1 });
+    });
+}

@@ -1,0 +1,25 @@
+"""Wrong clocks, and nodes that miss messages."""
+
+from pathlib import Path
+
+from cluster import Cluster, Node, gather_results
+
+
+async def restart_with_clock_offset(cluster: Cluster, node: Node, offset_s: int) -> None:
+    """Restart node under libfaketime. Its later restarts have the true time again."""
+    libraries = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    assert libraries, "install the package faketime"
+    variables = [f"LD_PRELOAD={libraries[0]}", f"FAKETIME={offset_s:+}"]
+    command = node.command
+    cluster.kill_nodes([node])
+    node.command = ["env", "FAKETIME_DONT_FAKE_MONOTONIC=1", *variables, *command]
+    cluster.restart_nodes([node])
+    node.command = command
+    await cluster.wait_until_converged()
+
+
+async def pause_until_down(cluster: Cluster, node: Node) -> None:
+    """Pause node, and return once a call of each other node has failed, so none queues messages."""
+    cluster.pause_nodes([node])
+    clients = [other.client for other in cluster.nodes if other is not node]
+    await gather_results(client.send_request("GET", "/v1/cluster") for client in clients)
