@@ -35,20 +35,29 @@ impl Request for ListContents {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct VerifyContent(ContentName);
+pub(crate) struct VerifyContent {
+    pub name: ContentName,
+    /// Whether the receiver's cache is suspected of wrong bytes too.
+    pub evicts_key: bool,
+}
 
 impl Request for VerifyContent {
     type Handler = Inspector;
     type Reply = ContentInfo;
 
     fn get_work_bytes(&self) -> u64 {
-        self.0.content.size
+        self.name.content.size
     }
 
     async fn serve(self, inspector: &Arc<Inspector>, _: &Arc<View>) -> Outcome<ContentInfo> {
-        let (key, hash) = self.0.get_id();
+        let (key, hash) = self.name.get_id();
         let verify = move |store: &ContentDisks| {
-            store.access_content((key, hash), |store| store.verify(key, hash))
+            store.access_content((key, hash), |store| {
+                if self.evicts_key {
+                    store.evict_key(key);
+                }
+                store.verify(key, hash)
+            })
         };
         inspector.executor.run_job(&inspector.store, false, verify).await
     }
@@ -115,7 +124,9 @@ impl Inspector {
         sources.retain(|peer| site.find_node(&peer.name).is_some());
         let outcome = self
             .rpc
-            .try_in_order(sources, |peer| self.rpc.call_peer(view, &peer, VerifyContent(name)))
+            .try_in_order(sources, |peer| {
+                self.rpc.call_peer(view, &peer, VerifyContent { name, evicts_key: false })
+            })
             .await;
         let describe_failure = |failure| match failure {
             Failure::Absent => ErrorCode::NotFound.with_message(format!(

@@ -36,8 +36,8 @@ mod worker;
 pub use announcement::RecordObserver;
 pub use api::*;
 pub use content::{
-    Chunk, ContentStream, SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadRelay,
-    UploadResult, UploadStream,
+    Chunk, ContentStream, SealedUpload, StreamedEncoding, UploadHandler, UploadKey,
+    UploadOperation, UploadRelay, UploadResult, UploadStream,
 };
 pub use deltastore_model::api::MembershipChange;
 pub use deltastore_store::LockQuery;

@@ -64,7 +64,7 @@ pub fn convert_to_snapshot(
     })
 }
 
-fn compress_window(
+pub(crate) fn compress_window(
     target: &dyn ReadAt,
     header: Header,
     index: usize,

@@ -15,6 +15,7 @@ use crate::varint::{Parser, VARINT_BYTES_MAX, write_varint};
 use crate::window::{EncodedWindow, WINDOW_BYTES, Window, count_windows};
 use std::borrow::Cow;
 use std::io::Write;
+use std::ops::Range;
 use std::sync::Arc;
 
 const FORMAT_VERSION: u8 = 2;
@@ -76,6 +77,23 @@ impl Header {
         Ok(Self { version, is_snapshot: kind == SNAPSHOT_KIND, target_size })
     }
 
+    pub fn encode(self) -> Vec<u8> {
+        let mut bytes = vec![self.get_tag()];
+        write_varint(&mut bytes, self.target_size);
+        bytes
+    }
+
+    /// Returns the window table with `entries`. It is empty for a single window.
+    pub fn encode_table(self, mut entries: Vec<u8>) -> Vec<u8> {
+        match count_windows(self.target_size) {
+            1 => entries.clear(),
+            window_count => {
+                entries.extend(self.compute_checksum(window_count, &entries).to_le_bytes())
+            }
+        }
+        entries
+    }
+
     /// Returns a checksum of `bytes` that also covers the header and the position `index`.
     pub fn compute_checksum(self, index: usize, bytes: &[u8]) -> u32 {
         let mut context = [self.get_tag(); 13];
@@ -100,9 +118,7 @@ impl<W: Write> EncodingWriter<W> {
     pub fn new(header: Header, output: W) -> Result<Self> {
         check_content_size(header.target_size, "target")?;
         let mut writer = Self { header, output, table: Vec::new(), summary: Default::default() };
-        let mut header_bytes = vec![header.get_tag()];
-        write_varint(&mut header_bytes, header.target_size);
-        writer.write_bytes(&header_bytes)?;
+        writer.write_bytes(&header.encode())?;
         Ok(writer)
     }
 
@@ -120,13 +136,8 @@ impl<W: Write> EncodingWriter<W> {
     }
 
     pub fn finish(mut self) -> Result<(W, EncodeSummary)> {
-        let window_count = count_windows(self.header.target_size);
-        if window_count > 1 {
-            let mut table = std::mem::take(&mut self.table);
-            let checksum = self.header.compute_checksum(window_count, &table);
-            table.extend_from_slice(&checksum.to_le_bytes());
-            self.write_bytes(&table)?;
-        }
+        let table = self.header.encode_table(std::mem::take(&mut self.table));
+        self.write_bytes(&table)?;
         Ok((self.output, self.summary))
     }
 }
@@ -284,10 +295,19 @@ impl Encoding {
 
     /// Verifies every checksum and instruction, without the base and without decompressing frames.
     pub fn verify_checksums(&self) -> Result<()> {
+        self.verify_stored_range(0..self.get_encoded_size())
+    }
+
+    /// Like `verify_checksums`, for the windows that overlap `range` of the encoding.
+    pub fn verify_stored_range(&self, range: Range<u64>) -> Result<()> {
         if let Some(link) = &self.token_link {
-            return link.delta.verify_checksums();
+            let head_bytes = self.get_encoded_size() - link.delta.get_encoded_size();
+            let [start, end] =
+                [range.start, range.end].map(|offset| offset.saturating_sub(head_bytes));
+            return link.delta.verify_stored_range(start..end);
         }
-        (0..self.window_offsets.len() - 1).try_for_each(|index| {
+        let last_index = self.find_window(range.end.saturating_sub(1));
+        (self.find_window(range.start)..=last_index).try_for_each(|index| {
             let window = self.read_window(index)?;
             let start = self.window_offsets[index];
             let bytes = self.read_stored_window(index)?;

@@ -46,6 +46,7 @@ mod parallel;
 mod ranges;
 mod refine;
 mod signature;
+mod snapshot_view;
 mod source;
 mod token;
 mod trace;
@@ -66,6 +67,7 @@ pub use refine::refine_delta;
 pub use signature::{
     SIGNATURE_BYTES_MAX, Signature, SignatureBuilder, encode_from_signature, write_signature,
 };
+pub use snapshot_view::SnapshotView;
 pub use source::{FileSource, ReadAt};
 pub use token::{
     TokenCache, TokenForm, TokenSignature, TokenTrial, encode_token_delta, get_scan_memory_bytes,

@@ -30,6 +30,8 @@ enum Backing {
     Memory(Bytes),
     /// The first bytes, of this length, of a buffer that is still being written.
     Prefix(GrowingBuffer, u64),
+    /// Bytes that each read computes.
+    View(Arc<dyn ReadAt>),
     File {
         file: Arc<dyn DiskFile>,
         start: u64,
@@ -79,6 +81,10 @@ impl Blob {
         Self::new(Backing::File { file, start, length, read_bytes, attachment: None })
     }
 
+    pub(crate) fn from_view(view: Arc<dyn ReadAt>) -> Self {
+        Self::new(Backing::View(view))
+    }
+
     pub(crate) fn with_attachment(mut self, value: Attachment) -> Self {
         if let Backing::File { attachment, .. } = &mut self.backing {
             *attachment = Some(Arc::new(Mutex::new(Some(value))));
@@ -106,12 +112,13 @@ impl Blob {
         match &self.backing {
             Backing::Memory(bytes) => bytes.len() as u64,
             Backing::Prefix(_, length) | Backing::File { length, .. } => *length,
+            Backing::View(view) => view.get_length(),
         }
     }
 
     /// Returns whether a read cannot block.
     pub fn is_in_memory(&self) -> bool {
-        !matches!(self.backing, Backing::File { .. })
+        !matches!(self.backing, Backing::File { .. } | Backing::View(_))
     }
 
     /// Returns whether this starts with the bytes of `prefix`. Two files are not compared.
@@ -180,6 +187,7 @@ impl ReadAt for Blob {
                 buffer.copy_from_slice(&bytes.0.read()[offset as usize..][..buffer.len()]);
                 Ok(())
             }
+            Backing::View(view) => view.read_exact_at(buffer, offset),
             Backing::File { file, start, read_bytes, .. } => {
                 if let Some(read_bytes) = read_bytes {
                     read_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
@@ -218,6 +226,10 @@ impl fmt::Debug for Blob {
 /// Builds a `Blob`, in memory up to `BLOB_MEMORY_BYTES_MAX` and in a temporary file above.
 pub struct BlobWriter {
     disk: Arc<dyn Disk>,
+    /// Takes the file instead of `disk` if that has less than the given free bytes.
+    alternative: Option<(Arc<dyn Disk>, u64)>,
+    /// A write fails with `StorageFull` if it would leave less free space.
+    reserved_bytes: u64,
     file: Option<Arc<dyn DiskFile>>,
     file_length: u64,
     buffer: GrowingBuffer,
@@ -225,7 +237,16 @@ pub struct BlobWriter {
 
 impl BlobWriter {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, file: None, file_length: 0, buffer: GrowingBuffer::default() }
+        let buffer = GrowingBuffer::default();
+        Self { disk, alternative: None, reserved_bytes: 0, file: None, file_length: 0, buffer }
+    }
+
+    pub(crate) fn with_reserve(self, reserved_bytes: u64) -> Self {
+        Self { reserved_bytes, ..self }
+    }
+
+    pub(crate) fn with_alternative(self, disk: Arc<dyn Disk>, free_bytes_min: u64) -> Self {
+        Self { alternative: Some((disk, free_bytes_min)), ..self }
     }
 
     pub fn get_length(&self) -> u64 {
@@ -246,6 +267,11 @@ impl BlobWriter {
     }
 
     fn write_to_file(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.reserved_bytes > 0
+            && self.disk.get_free_bytes()? < self.reserved_bytes + bytes.len() as u64
+        {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.file.iter().try_for_each(|file| file.write_all_at(bytes, self.file_length))?;
         self.file_length += bytes.len() as u64;
         Ok(())
@@ -256,6 +282,11 @@ impl io::Write for BlobWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let buffered_bytes = self.buffer.get_length() + bytes.len();
         if self.file.is_none() && buffered_bytes > BLOB_MEMORY_BYTES_MAX {
+            if let Some((disk, free_bytes_min)) = self.alternative.take()
+                && self.disk.get_free_bytes()? < free_bytes_min
+            {
+                self.disk = disk;
+            }
             self.file = Some(self.disk.create_temporary_file()?);
         }
         if self.file.is_some() && bytes.len() >= WRITE_BUFFER_BYTES {

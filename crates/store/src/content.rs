@@ -32,6 +32,7 @@ mod spool;
 mod staging;
 mod storage;
 mod tokens;
+mod trailer;
 mod types;
 mod unfolded;
 
@@ -64,11 +65,12 @@ pub(crate) use self::spool::Attachment;
 use self::storage::{FILE_PREFIX, Storage};
 pub use self::types::*;
 use crate::replay::flush_index;
-use crate::{Result, StoreError};
+use crate::{BlobWriter, Result, StoreError};
 
 /// Synchronous and thread-safe. A write is durable after the next `sync`.
 pub struct ContentStore {
     disk: Arc<dyn Disk>,
+    index_disk: Arc<dyn Disk>,
     options: ContentOptions,
     storage: Storage,
     caches: Caches,
@@ -97,10 +99,11 @@ impl ContentStore {
         options: ContentOptions,
     ) -> Result<Self> {
         let store = Self {
-            storage: Storage::open(disk.clone(), index_disk, index_prefix, &options)?,
+            storage: Storage::open(disk.clone(), index_disk.clone(), index_prefix, &options)?,
             caches: Caches::new(&options.cache),
             read_ahead: Arc::default(),
             disk,
+            index_disk,
             options,
             damage: DamageSet::default(),
             damage_marks: StoredMarks::default(),
@@ -120,6 +123,21 @@ impl ContentStore {
     /// Returns the node's cache, of which this store uses a scope.
     pub fn get_cache(&self) -> &ContentCache {
         &self.options.cache
+    }
+
+    /// Removes everything that the node has cached under `key`. It visits every cached item.
+    pub fn evict_key(&self, key: StorageKey) {
+        self.caches.clear_chains();
+        self.get_cache().remove_key(key);
+    }
+
+    /// Returns a writer whose temporary file is on the disk of the index, where it costs no seeks,
+    /// unless `expected_length` would make that disk full.
+    pub fn create_blob_writer(&self, expected_length: u64) -> BlobWriter {
+        let free_bytes_min = self.options.reserved_free_bytes.saturating_add(expected_length);
+        BlobWriter::new(self.index_disk.clone())
+            .with_alternative(self.disk.clone(), free_bytes_min)
+            .with_reserve(self.options.get_inline_reserve())
     }
 
     /// Makes everything that was written before the call durable.

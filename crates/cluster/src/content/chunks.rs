@@ -24,7 +24,7 @@ use super::read::{ContentReader, get_content_name};
 use crate::rpc::{Failure, Outcome, Peer, Request, View, encode_value};
 
 /// The chunks in flight while a node collects a representation.
-const CHUNK_WINDOW: usize = 3;
+pub(super) const CHUNK_WINDOW: usize = 3;
 
 /// One chunk of a representation of a content.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -57,8 +57,8 @@ pub(super) enum Selection {
     Cheapest(Option<Representation>),
     /// The stored chain. A node that has another than the value counts as lacking the content.
     Stored(Option<Representation>),
-    /// One encoding, whatever it costs.
-    Single(DeltaKinds),
+    /// One encoding, whatever it costs. The representation of the earlier chunks is for the cache key.
+    Single(DeltaKinds, Option<Representation>),
 }
 
 /// Returns chunk `index` of a representation of a content for a reader that has `base`.
@@ -70,6 +70,8 @@ pub(crate) struct ReadChunk {
     pub(super) index: u32,
     /// Whether a receiver that lacks the content fetches it, once for all readers of its site.
     fetches_if_absent: bool,
+    /// False only if the bytes go to one client, which verifies them, and into no cache.
+    is_verified: bool,
 }
 
 impl Request for ReadChunk {
@@ -81,12 +83,12 @@ impl Request for ReadChunk {
     }
 
     fn get_work_bytes(&self) -> u64 {
-        let may_compute = self.base.is_some() || matches!(self.selection, Selection::Single(_));
+        let may_compute = self.base.is_some() || matches!(self.selection, Selection::Single(..));
         self.name.content.size.min(if may_compute { u64::MAX } else { CHUNK_BYTES })
     }
 
     async fn serve(self, reader: &Arc<ContentReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { name, index, .. } = self;
+        let Self { name, index, is_verified, .. } = self;
         reader.check_purge(name)?;
         if self.fetches_if_absent {
             reader.start_fetch(view, name);
@@ -104,31 +106,34 @@ impl Request for ReadChunk {
         let read_stored = move |reader: &ContentReader| {
             reader.store.access_content(name.get_id(), |store| {
                 let (base, links) = self.open_stored_links(store)?;
-                let read = || links.map(|links| read_chunk(links, index)).transpose();
+                let read = || links.map(|links| read_chunk(links, index, is_verified)).transpose();
                 Ok((base, store.read_and_diagnose(name.key, name.content.hash, read)?))
             })
         };
         let is_short = reader.executor.is_short_content(name.content.size);
         let (base, stored) = reader.executor.run_job(reader, is_short, read_stored).await?;
         let kinds = match (selection, &stored) {
-            (Selection::Single(kinds), None) => kinds,
+            (Selection::Single(kinds, _), None) => kinds,
             (Selection::Cheapest(_), None) if base.is_some() => DeltaKinds::PlainOrToken,
             (Selection::Stored(Some(_)), None) => return Err(Failure::Absent),
             _ => return Ok(stored),
         };
         let links = reader.compute_encoding(name, base, kinds).await?.into();
-        let read =
-            move |reader: &ContentReader| reader.store.check_result(read_chunk(links, index));
-        reader.executor.run_job(reader, is_short, read).await.map(Some)
+        let read = move |reader: &ContentReader| {
+            reader.store.check_result(read_chunk(links, index, is_verified))
+        };
+        let chunk = reader.executor.run_job(reader, is_short, read).await;
+        // The next request computes the encoding again, which finds any damage.
+        chunk.inspect_err(|_| reader.cache.remove_key(name.key)).map(Some)
     }
 }
 
 impl ReadChunk {
     pub(super) fn new(name: ContentName, selection: Selection, index: u32) -> Self {
-        Self { name, base: None, selection, index, fetches_if_absent: false }
+        Self { name, base: None, selection, index, fetches_if_absent: false, is_verified: true }
     }
 
-    fn with_base(self, base: Option<&Version>) -> Self {
+    pub(super) fn with_base(self, base: Option<&Version>) -> Self {
         let base = base.and_then(ContentName::from_version);
         let base = base.filter(|base| base.key == self.name.key);
         Self { base: base.map(|base| base.content.hash), ..self }
@@ -151,7 +156,7 @@ impl ReadChunk {
         };
         Ok(match (&self.selection, self.base) {
             (Selection::Part, _) => (None, None),
-            (Selection::Single(kinds), base) => {
+            (Selection::Single(kinds, _), base) => {
                 let info = base.map(|base| store.get_info(key, base)).transpose()?;
                 let base = base.filter(|_| info.flatten().is_some());
                 let encoded = store.export_stored_form(key, hash, base, *kinds, self.index == 0)?;
@@ -179,9 +184,10 @@ fn describe_links(links: &Links) -> Representation {
     Representation { lengths, has_base: links.base.is_some() }
 }
 
-fn read_chunk(links: Links, index: u32) -> deltastore_store::Result<Chunk> {
+fn read_chunk(links: Links, index: u32, is_verified: bool) -> deltastore_store::Result<Chunk> {
     let representation = describe_links(&links);
-    let bytes = links.read_range(get_chunk_range(index, representation.get_length(0)))?;
+    let bytes =
+        links.read_and_verify(get_chunk_range(index, representation.get_length(0)), is_verified)?;
     Ok(Chunk { representation, ancestors: links.ancestors, bytes, depth: 0 })
 }
 
@@ -237,6 +243,12 @@ impl ContentReader {
                 request.selection = Selection::Cheapest(Some(single));
                 chunk = self.fetch_shared_chunk(&request).await?;
             }
+            // The client starts again, and must not get a first chunk that no holder continues.
+            if index > 0 && chunk.as_ref().map(|chunk| &chunk.representation) != expected {
+                let first = ReadChunk::new(name, Selection::Cheapest(None), 0).with_base(base);
+                self.cache.remove_item(first.get_cache_key());
+                self.cache.remove_item(request.get_cache_key());
+            }
             if let Some(chunk) = chunk {
                 return Ok(chunk);
             }
@@ -249,27 +261,6 @@ impl ContentReader {
     /// A holder that has not yet erased a purged content still has it in its chains.
     pub(super) fn has_purged_ancestor(&self, name: ContentName, chunk: &Chunk) -> bool {
         chunk.ancestors.iter().any(|&hash| self.purged.contains((name.key, hash)))
-    }
-
-    /// Returns `version` as a delta against `base` if they share a lineage, or else as a snapshot.
-    pub async fn export_delta(
-        self: &Arc<Self>,
-        version: &Version,
-        base: Option<&Version>,
-        kinds: DeltaKinds,
-    ) -> Result<Encoded> {
-        let request =
-            ReadChunk::new(get_content_name(version)?, Selection::Single(kinds), 0).with_base(base);
-        let read = |index| {
-            let request = ReadChunk { index, ..request.clone() };
-            async move { self.fetch_shared_chunk(&request).await?.ok_or(Failure::Absent) }
-        };
-        let first = read(0).await?;
-        let base = request.base.filter(|_| first.representation.has_base);
-        // The next request must not get a first chunk that the holder no longer continues.
-        let remove_first = |_: &_| self.cache.remove_item(request.get_cache_key());
-        let blobs = self.collect_encodings(first, read).await.inspect_err(remove_first)?;
-        Ok(Encoded { base, blob: blobs.into_iter().next().ok_or(Failure::Absent)? })
     }
 
     /// Returns each encoding of the representation that starts with `first`.
@@ -285,7 +276,7 @@ impl ContentReader {
         let chunk_count = representation.get_length(0).div_ceil(CHUNK_BYTES) as u32;
         let rest = stream::iter(1..chunk_count).map(read).buffered(CHUNK_WINDOW);
         let mut chunks = std::pin::pin!(stream::iter([Ok(first)]).chain(rest));
-        let create_writer = |_| BlobWriter::new(self.disk.clone());
+        let create_writer = |_| self.store.create_blob_writer(representation.get_length(0));
         let mut writers = Vec::from_iter(representation.lengths.iter().map(create_writer));
         while let Some(chunk) = chunks.try_next().await? {
             if chunk.representation != representation {
@@ -336,13 +327,16 @@ impl ContentReader {
     }
 
     /// Like `fetch_chunk`, once for all readers of this node.
-    async fn fetch_shared_chunk(self: &Arc<Self>, request: &ReadChunk) -> Outcome<Option<Chunk>> {
-        let fetch = self.fetch_chunk(request);
+    pub(super) async fn fetch_shared_chunk(
+        self: &Arc<Self>,
+        request: &ReadChunk,
+    ) -> Outcome<Option<Chunk>> {
         // The owner's copy is in the page cache.
         if self.rpc.get_view().is_owner(request.name.key) {
-            return fetch.await;
+            let is_verified = matches!(request.selection, Selection::Single(..));
+            return self.fetch_chunk(&ReadChunk { is_verified, ..request.clone() }).await;
         }
-        let fetch = async { fetch.await.map(CachedChunk) };
+        let fetch = async { self.fetch_chunk(request).await.map(CachedChunk) };
         Ok(self.cache.get_or_fetch(request.get_cache_key(), fetch).await?.0)
     }
 

@@ -14,6 +14,7 @@ mod read;
 mod receiver;
 mod registry;
 mod relay;
+mod single_encoding;
 
 pub use chunks::Chunk;
 pub(crate) use chunks::ReadChunk;
@@ -34,3 +35,4 @@ pub(crate) use relay::RelayUpload;
 pub use relay::{
     SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadRelay, UploadResult,
 };
+pub use single_encoding::StreamedEncoding;

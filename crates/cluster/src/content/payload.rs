@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_model::{ContentHash, Name};
-use deltastore_runtime::{Disk, Priority, watch};
-use deltastore_store::{Blob, BlobWriter, StoreError};
+use deltastore_runtime::{Priority, watch};
+use deltastore_store::{Blob, StoreError};
 use derive_new::new;
 use futures::FutureExt;
 use futures::stream::{self, Stream, StreamExt};
@@ -150,7 +150,6 @@ pub(crate) struct Payloads {
     executor: Arc<Executor>,
     rpc: Arc<Rpc>,
     store: Arc<ContentDisks>,
-    disk: Arc<dyn Disk>,
     #[new(default)]
     published: Registry<watch::Sender<Prefix>>,
 }
@@ -272,7 +271,7 @@ impl Payloads {
         is_background: bool,
     ) -> Outcome<Blob> {
         let mut chunks = self.stream_chunks(&name, handle, length, is_background)?;
-        let mut writer = BlobWriter::new(self.disk.clone());
+        let mut writer = self.store.create_blob_writer(length);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk?;
             let append = move || writer.write_all(&chunk).map(|()| writer);

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltastore_delta::{PART_BYTES, PartHasher, hash_part};
 use deltastore_model::{ContentHash, ErrorCode, Result, Version};
-use deltastore_runtime::Disk;
 use deltastore_store::cache::{CacheItem, CachedValue, ContentCache};
 use deltastore_store::{Blob, ContentStore};
 use derive_new::new;
@@ -20,6 +19,7 @@ use super::name::ContentName;
 use super::payload::Payloads;
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
+use crate::inspect::VerifyContent;
 use crate::purged_contents::PurgedContents;
 use crate::rpc::{
     Outcome, Peer, REQUEST_TIMEOUT, Rpc, View, compute_transfer_timeout, retry_until,
@@ -74,7 +74,6 @@ pub(crate) struct ContentReader {
     pub(super) purged: Arc<PurgedContents>,
     payloads: Arc<Payloads>,
     pub(super) fallback: Arc<Fallback>,
-    pub(super) disk: Arc<dyn Disk>,
 }
 
 impl ContentReader {
@@ -135,6 +134,12 @@ impl ContentReader {
         }
         tracing::error!(%expected, %actual, "parts with valid checksums have the wrong hash");
         self.cache.clear();
+        // Any holder may have served a part. One whose copy is wrong marks it as damaged.
+        let view = self.rpc.get_view();
+        for peer in view.get_content_sources(name.key, false) {
+            let call = self.rpc.call_peer(&view, &peer, VerifyContent { name, evicts_key: true });
+            self.executor.spawn_task(async move { drop(call.await) });
+        }
         Err(ErrorCode::Unavailable
             .with_message(format!("read hash={actual}, expected {expected}; retry")))
     }

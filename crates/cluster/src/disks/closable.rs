@@ -17,7 +17,6 @@ const CALL_BYTES_MAX: usize = 4 << 20;
 #[derive(Clone, new)]
 pub(super) struct ClosableDisk {
     disk: Arc<dyn Disk>,
-    /// Takes the temporary files, so that they cost no seeks and a full disk can still export.
     data_disk: Arc<dyn Disk>,
     watchdog: Arc<Watchdog>,
 }
@@ -57,7 +56,10 @@ impl Disk for ClosableDisk {
     }
 
     fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>> {
-        self.data_disk.create_temporary_file()
+        if self.is_data_disk() {
+            return self.data_disk.create_temporary_file();
+        }
+        Ok(self.wrap_file(self.run_call(|disk| disk.create_temporary_file())?))
     }
 
     fn list_directory(&self, directory: &str) -> io::Result<Vec<String>> {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use deltastore_model::{ContentHash, StorageKey};
-use deltastore_store::{ContentInput, ContentStore, Encoded, InsertRequest, Inserted, Result};
+use deltastore_store::{
+    BlobWriter, ContentInput, ContentStore, Encoded, InsertRequest, Inserted, Result,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::disk::ContentDisk;
@@ -127,6 +129,21 @@ impl ContentDisks {
         let set = self.get_set();
         let disks = set.rank_disks(Target { key, hash: None, base });
         disks.first().ok_or_else(|| self.create_no_disk_failure())?.access_contents(operation)
+    }
+
+    /// Returns the responsive disk with the most free space.
+    pub fn find_emptiest_disk(&self) -> Arc<ContentDisk> {
+        let set = self.get_set();
+        let disks = set.disks.iter().filter(|disk| !disk.watchdog.is_stalled());
+        let emptiest =
+            disks.max_by(|left, right| left.get_free_bytes().cmp(&right.get_free_bytes()));
+        emptiest.unwrap_or(&self.data_disk).clone()
+    }
+
+    /// Returns a writer that spills to the data directory, or to a content disk if `expected_length`
+    /// would make the former full.
+    pub fn create_blob_writer(&self, expected_length: u64) -> BlobWriter {
+        self.find_emptiest_disk().store.create_blob_writer(expected_length)
     }
 
     fn create_no_disk_failure(&self) -> Failure {

@@ -61,7 +61,6 @@ macro_rules! define_components {
         /// One node of a cluster. Its methods do not check a user's rights.
         #[allow(dead_code, reason = "some components are used only by others")]
         pub struct Node {
-            pub(super) disk: Arc<dyn Disk>,
             $(pub(super) $state: Arc<$state_type>,)*
             $(pub(super) $field: Arc<$component>,)*
         }
@@ -77,7 +76,7 @@ macro_rules! define_components {
                 let $stores = Stores::open($options, &*$host, &$disk)?;
                 $(let $state = Arc::<$state_type>::default();)*
                 $(let $field = Arc::new(<$component>::new($($dependency.clone(),)* $($argument),*));)*
-                Ok(Self { disk: $disk, $($state,)* $($field),* })
+                Ok(Self { $($state,)* $($field),* })
             }
         }
     };
@@ -115,14 +114,13 @@ define_components! {
 
         // Storing, transferring and reading contents.
         holder: Holder = [executor, rpc, store, foreign_slots, terms];
-        payloads: Payloads = [executor, rpc, store], disk.clone();
+        payloads: Payloads = [executor, rpc, store];
         exporter: Exporter = [executor, rpc, store, holder, payloads];
         push_sender: PushSender = [executor, rpc, store, payloads];
         push_receiver: PushReceiver = [executor, rpc, store, holder, push_sender];
         fetcher: Fetcher = [executor, rpc, store, holder, payloads, exporter, push_receiver];
         fallback: Fallback = [rpc, store, holder, fetcher];
-        content_reader: ContentReader = [executor, rpc, store, purged, payloads, fallback],
-            disk.clone();
+        content_reader: ContentReader = [executor, rpc, store, purged, payloads, fallback];
         upload_relay: UploadRelay = [rpc, payloads];
 
         // Finding and replacing missing, misplaced and damaged contents.

@@ -31,9 +31,13 @@ impl Node {
         }
     }
 
-    /// Returns the space for request bodies, which is that of the data directory.
+    /// Returns the space for request bodies: that of the data directory, or of a content disk if
+    /// the former is full.
     pub fn get_spool_free_bytes(&self) -> u64 {
-        self.store.data_disk.get_free_bytes()
+        match self.store.data_disk.is_full() {
+            true => self.store.find_emptiest_disk().get_free_bytes(),
+            false => self.store.data_disk.get_free_bytes(),
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::api::{
     EntryRequest, FeedPage, HolderChains, ListPage, ListRequest, LogPage, SaveOutcome,
     SavedVersion, SiteCheck, StageRequest, StagedContent, UploadPlan,
 };
-use crate::content::{Chunk, ContentStream, UploadRelay, UploadStream};
+use crate::content::{Chunk, ContentStream, StreamedEncoding, UploadRelay, UploadStream};
 use crate::worker::WorkerStatus;
 
 impl Node {
@@ -35,7 +35,7 @@ impl Node {
 
     /// Returns a buffer for a request body, which spills to this node's disk.
     pub fn create_blob_writer(&self) -> BlobWriter {
-        BlobWriter::new(self.disk.clone())
+        self.store.create_blob_writer(0)
     }
 
     pub fn get_upload_relay(&self) -> &UploadRelay {
@@ -163,6 +163,17 @@ impl Node {
     ) -> Result<Encoded> {
         self.purged.check_read(version).await?;
         self.content_reader.export_delta(version, base, kinds).await
+    }
+
+    /// Like `export_delta`, for when this node has no space for the encoding.
+    pub async fn stream_delta(
+        &self,
+        version: &Version,
+        base: Option<&Version>,
+        kinds: DeltaKinds,
+    ) -> Result<StreamedEncoding> {
+        self.purged.check_read(version).await?;
+        self.content_reader.stream_delta(version, base, kinds).await
     }
 
     /// Returns the block signature of `version`, against which a client encodes its edit. A

@@ -9,6 +9,7 @@ mod hung_disk;
 mod locks;
 mod placement;
 mod rebuild;
+mod stored_chunks;
 mod streaming;
 mod version_cache;
 mod wire_fuzz;

@@ -10,7 +10,7 @@ use hyper::StatusCode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::downloads::{reserve_encoding_memory, send_blob};
+use super::downloads::{reserve_encoding_memory, send_encoding};
 use crate::http::*;
 use crate::service::{Call, Service};
 
@@ -49,8 +49,7 @@ pub async fn export_content(call: &mut Call) -> HandlerResult {
         base.entry.content = Some(Content { hash, size: 0 });
         base
     });
-    let export = call.service.node.export_delta(&version, base.as_ref(), DeltaKinds::PlainOrToken);
-    send_blob(call, &version, export.await?.blob).await
+    send_encoding(call, &version, base.as_ref(), DeltaKinds::PlainOrToken).await
 }
 
 pub async fn run_restore_step(call: &mut Call) -> HandlerResult {

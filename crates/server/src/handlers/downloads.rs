@@ -221,13 +221,37 @@ pub async fn get_delta(call: &mut Call) -> HandlerResult {
         None => None,
     };
     let base = base.filter(|base| base.entry.content.is_some());
-    let encoded = node.export_delta(&version, base.as_ref(), get_delta_kinds(call)).await?;
-    if encoded.blob.get_length() > CHUNK_BYTES {
-        call.permit.reserve_download_memory(BLOB_MEMORY_BYTES_MAX)?;
-    }
-    let format = create_header_value(get_format(&encoded).to_string());
-    let mut response = send_blob(call, &version, encoded.blob).await?;
-    response.headers_mut().insert(FORMAT_HEADER, format);
+    let kinds = get_delta_kinds(call);
+    send_encoding(call, &version, base.as_ref(), kinds).await
+}
+
+/// Sends `version` as a delta against `base`, or as a snapshot.
+pub async fn send_encoding(
+    call: &mut Call,
+    version: &Version,
+    base: Option<&Version>,
+    kinds: DeltaKinds,
+) -> HandlerResult {
+    let (base, mut response) = match call.service.node.export_delta(version, base, kinds).await {
+        Err(error) if error.code == ErrorCode::InsufficientStorage => {
+            call.permit.reserve_download_memory(BLOB_MEMORY_BYTES_MAX)?;
+            let encoding = Box::pin(call.service.node.stream_delta(version, base, kinds)).await?;
+            let (base, download) =
+                (encoding.base, Download::new(call, encoding.hash, encoding.length));
+            let body =
+                ResponseBody::from_stream(encoding.stream_range(download.body_range.clone()));
+            (base, download.create_response(version, get_content(version)?, body))
+        }
+        result => {
+            let encoded = result?;
+            if encoded.blob.get_length() > CHUNK_BYTES {
+                call.permit.reserve_download_memory(BLOB_MEMORY_BYTES_MAX)?;
+            }
+            (encoded.base, send_blob(call, version, encoded.blob).await?)
+        }
+    };
+    let format = base.map_or(BodyFormat::Snapshot, BodyFormat::Delta);
+    response.headers_mut().insert(FORMAT_HEADER, create_header_value(format.to_string()));
     Ok(response)
 }
 

@@ -4,8 +4,8 @@ use std::io::Write;
 use std::sync::Arc;
 
 use deltastore_delta::{
-    EncodeOptions, Encoding, ReadAt, Signature, TokenSignature, derive_delta, encode_delta,
-    encode_from_signature, encode_snapshot, try_token_delta, write_signature,
+    EncodeOptions, Encoding, ReadAt, Signature, SnapshotView, TokenSignature, derive_delta,
+    encode_delta, encode_from_signature, encode_snapshot, try_token_delta, write_signature,
     write_token_signature,
 };
 use deltastore_model::{ContentHash, StorageKey};
@@ -15,7 +15,7 @@ use super::damage::is_damage;
 use super::record::ContentId;
 use super::staging::Base;
 use super::{CacheItem, ContentStore, DeltaKinds, Encoded};
-use crate::{Blob, BlobWriter, Result};
+use crate::{Blob, Result, StoreError};
 
 /// A delta to a content up to this size is encoded from the contents, which costs little and gives
 /// the shortest.
@@ -37,7 +37,8 @@ impl ContentStore {
     /// Returns an encoding that a receiver with `receiver_bases` (best first) can rebuild.
     ///
     /// That is the stored delta if the receiver has its base, else a delta against the first of
-    /// `receiver_bases` that this store holds, else a snapshot.
+    /// `receiver_bases` that this store holds, else a snapshot. It is also a snapshot if the disk has
+    /// no space for a computed delta.
     pub fn export(
         &self,
         key: StorageKey,
@@ -59,7 +60,10 @@ impl ContentStore {
         if let Some(encoded) = self.export_stored_form(key, hash, first_base, kinds, true)? {
             return Ok(encoded);
         }
-        let encode = || self.encode_export(key, hash, receiver_bases, kinds);
+        let encode = || match self.encode_export(key, hash, receiver_bases, kinds) {
+            Err(StoreError::Full) => self.export_snapshot_view(key, hash),
+            result => result,
+        };
         match *receiver_bases {
             [base]
                 if self.get_info(key, hash)?.is_some() && self.get_info(key, base)?.is_some() =>
@@ -101,6 +105,18 @@ impl ContentStore {
             Err(error) if is_damage(&error) => Ok(None),
             result => result,
         }
+    }
+
+    /// Returns a snapshot without writing a temporary file.
+    fn export_snapshot_view(&self, key: StorageKey, hash: ContentHash) -> Result<Encoded> {
+        let blob = self.use_chain(key, hash, |chain| {
+            if chain.get_depth() == 0 {
+                return self.read_checked_encoding(&chain.entries[0]);
+            }
+            let target = chain.open_view(0, u64::MAX)?;
+            Ok(Blob::from_view(Arc::new(SnapshotView::new(target, DERIVED_OPTIONS)?)))
+        })?;
+        Ok(Encoded { base: None, blob })
     }
 
     fn encode_export(
@@ -270,7 +286,7 @@ impl ContentStore {
         &self,
         write: impl FnOnce(&mut dyn Write) -> deltastore_delta::Result<T>,
     ) -> Result<(Blob, T)> {
-        let mut writer = BlobWriter::new(self.disk.clone());
+        let mut writer = self.create_blob_writer(0);
         let result = write(&mut writer)?;
         Ok((writer.finish()?, result))
     }

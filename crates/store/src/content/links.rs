@@ -1,8 +1,10 @@
 //! The stored encodings of a content as one byte string, from which a client rebuilds it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use deltastore_delta::Encoding;
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{ContentHash, StorageKey};
 
@@ -38,12 +40,26 @@ impl From<Encoded> for Links {
 
 impl Links {
     /// Returns what lies in `range` of the concatenated encodings.
-    pub fn read_range(&self, mut range: Range<u64>) -> Result<Bytes> {
+    pub fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        self.read_and_verify(range, false)
+    }
+
+    /// Like `read_range`, and with `is_verified` checks the encodings' checksums of those bytes.
+    pub fn read_and_verify(&self, mut range: Range<u64>, is_verified: bool) -> Result<Bytes> {
         let mut parts = Vec::new();
         for blob in &self.blobs {
             let length = blob.get_length();
             if range.start < length && !range.is_empty() {
-                parts.push(blob.read_bytes(range.start, (range.end - range.start) as usize)?);
+                let part = blob.read_bytes(range.start, (range.end - range.start) as usize)?;
+                if is_verified {
+                    let source = if part.len() as u64 == length {
+                        part.clone().into()
+                    } else {
+                        blob.clone()
+                    };
+                    Encoding::open(Arc::new(source))?.verify_stored_range(range.clone())?;
+                }
+                parts.push(part);
             }
             range = range.start.saturating_sub(length)..range.end.saturating_sub(length);
         }

@@ -238,7 +238,9 @@ impl ContentStore {
             None => (self.verify_encoding(target, &staged, is_cached)?, None),
         };
         let attachment = match attachment {
-            Some(Attachment { writer, checksum, .. }) => {
+            Some(Attachment { mut writer, checksum, .. }) => {
+                // See `check_trailer`.
+                writer.write_all(&checksum)?;
                 Some((self.storage.log.sync_attachment(writer)?, checksum))
             }
             None => None,
@@ -266,8 +268,13 @@ impl ContentStore {
             Some((file, checksum)) => writer.append_attached(id, header, file, checksum)?,
             None => writer.append_inline(id, header, &staged.blob.read_bytes(0, usize::MAX)?)?,
         };
+        let was_damaged = self.damage.contains(id);
         self.damage.remove_repaired(id);
         drop(writer);
+        // A file that held another encoding may have left wrong parts of its dependants.
+        if was_damaged && entry.header.attachment.is_some() {
+            self.evict_key(id.key);
+        }
         self.caches.remove_chain(id);
         if !self.check_written_record(&entry, precondition.epoch)? {
             return Ok(false);

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use super::ContentOptions;
 use super::record::*;
 use super::replay::Update;
+use super::trailer::check_trailer;
 use crate::index::{Index, IndexBatch, IndexOptions};
 use crate::log::{Appended, Log, SegmentRange, SyncedAttachment};
 use crate::{Blob, Result, StoreError};
@@ -178,7 +179,11 @@ impl Storage {
     /// Returns the encoding of `entry` without reading it. Only its own checksums protect it.
     pub fn open_body(&self, entry: &Entry) -> Result<Blob> {
         let (file, start) = match entry.header.attachment {
-            Some(attachment) => (self.log.open_attachment(attachment.id)?, 0),
+            Some(attachment) => {
+                let file = self.log.open_attachment(attachment.id)?;
+                check_trailer(&*file, entry.header.stored_bytes, attachment)?;
+                (file, 0)
+            }
             None => {
                 let range = self.log.locate(entry.address)?;
                 (range.file, range.offset + entry.body_offset)

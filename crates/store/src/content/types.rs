@@ -37,6 +37,13 @@ pub struct ContentOptions {
     pub recompress_size_max: u64,
 }
 
+impl ContentOptions {
+    /// Returns the free space that inline encodings and temporary files leave.
+    pub fn get_inline_reserve(&self) -> u64 {
+        self.reserved_free_bytes / 2
+    }
+}
+
 impl Default for ContentOptions {
     fn default() -> Self {
         Self {

@@ -10,7 +10,7 @@ use deltastore_delta::{Chain, DeltaError, PART_BYTES, ReadAt};
 use super::chain::StoredChain;
 use super::input::{Input, create_target};
 use super::{ContentInput, ContentStore, InsertRequest, Inserted};
-use crate::{BlobWriter, Result, StoreError};
+use crate::{Result, StoreError};
 
 /// One pass over an unfolded delta may decode this multiple of the larger of its size and its
 /// base's, plus `WORK_ALLOWANCE_BYTES`. The deltas of this store's encoders need at most a quarter.
@@ -71,7 +71,7 @@ impl ContentStore {
 
     fn copy_to_blob(&self, source: &dyn ReadAt) -> deltastore_delta::Result<Arc<dyn ReadAt>> {
         let (size, step) = (source.get_length(), COPIED_PART_COUNT * PART_BYTES);
-        let (mut writer, mut buffer) = (BlobWriter::new(self.disk.clone()), Vec::new());
+        let (mut writer, mut buffer) = (self.create_blob_writer(0), Vec::new());
         for offset in (0..size).step_by(step as usize) {
             buffer.resize(step.min(size - offset) as usize, 0);
             source.read_exact_at(&mut buffer, offset)?;

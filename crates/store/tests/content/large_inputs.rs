@@ -142,7 +142,8 @@ fn check_cold_read_counts(size: usize) {
         let initial_count = store.disk.get_read_count();
         operation(&store);
         let read_count = (store.disk.get_read_count() - initial_count) as usize;
-        assert!(read_count <= DEPTH + 3 + base.len() / (4 * MIB), "read_count={read_count}");
+        // One read is of the 8 bytes of the trailer, in the page of the window table.
+        assert!(read_count <= DEPTH + 4 + base.len() / (4 * MIB), "read_count={read_count}");
     }
 }
 
