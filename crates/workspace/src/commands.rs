@@ -6,6 +6,7 @@ pub(crate) mod edit;
 pub(crate) mod executor;
 pub(crate) mod held_locks;
 pub(crate) mod lock;
+mod lost_versions;
 pub(crate) mod observe;
 pub(crate) mod pick;
 pub(crate) mod resolve;

@@ -6,6 +6,7 @@ mod migration;
 pub(crate) mod numbering;
 pub(crate) mod pending;
 pub(crate) mod pins;
+pub(crate) mod sentinels;
 pub(crate) mod setting;
 pub(crate) mod table;
 

@@ -148,3 +148,20 @@ fn git_repositories_nested_workspaces_and_lost_and_found_are_not_saved() {
     assert_eq!(list_fields(&bob.run_json(&["sync"], 1)["failures"], "path").len(), 2);
     assert_eq!(list_entries(&bob.root.join("nested")), ["a"]);
 }
+
+#[test]
+fn the_ignored_files_of_a_renamed_or_deleted_directory_stay_ignored() {
+    for arguments in [&["mv", "client", "app"][..], &["rm", "client"]] {
+        let files = [("client/.deltastoreignore", "*.key"), ("client/main", "1")];
+        let (_cluster, ann, bob) = start_pair(&files);
+        [&ann, &bob].iter().for_each(|user| user.write_file("client/keys/own.key", "secret"));
+        ann.run_json(arguments, 0);
+        ann.run_json(&["save", "-m", "move"], 0);
+        bob.run_json(&["sync"], 0);
+        assert!(ann.get_heads("client/keys/own.key").is_empty() && bob.list_unsaved().is_empty());
+        bob.run_json(&["sync", "--exact"], 3);
+        assert_eq!(bob.read_text("client/keys/own.key"), "secret");
+        ann.write_file("client/.deltastoreignore", "");
+        assert!(ann.list_unsaved().contains(&"added client/keys/own.key".into()));
+    }
+}

@@ -228,3 +228,25 @@ fn a_sync_that_is_killed_at_any_point_leaves_no_false_edit() {
     bob.run_json(&["sync"], 0);
     assert!(bob.take_snapshot() == ann.take_snapshot());
 }
+
+#[test]
+fn a_rename_that_needs_two_changes_is_resumed_after_the_first() {
+    let (cluster, ann, _) = start_pair(&[]);
+    let directory = vec!["d".repeat(240); 4].join("/");
+    for name in (0..16_000).map(|index| index.to_string()) {
+        ann.write_file(&format!("old/{directory}/{name}"), &name);
+    }
+    ann.run_json(&["save", "-m", "add"], 0);
+    fs::rename(ann.root.join("old"), ann.root.join("new")).unwrap();
+    let has_committed = AtomicBool::new(false);
+    let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+        match line.starts_with("POST /v1/changes") && has_committed.swap(true, Ordering::SeqCst) {
+            true => Verdict::Refuse(r#"{"error":"unavailable","message":"outage"}"#),
+            false => Verdict::Forward,
+        }
+    });
+    ann.use_failing_proxy(&proxy).run_json(&["save", "-m", "rename"], 4);
+    // With another message, the pending change is discarded and planned again.
+    ann.run_json(&["save", "-m", "resume"], 0);
+    assert!(ann.list_unsaved().is_empty());
+}

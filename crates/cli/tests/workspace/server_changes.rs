@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use crate::common::proxy::{Proxy, Verdict};
 use crate::common::wait_until;
 use crate::faults::FaultyCluster;
 use crate::user::{User, list_differences, list_fields, start_pair};
@@ -192,4 +193,29 @@ fn a_sync_continues_after_the_cluster_secret_was_replaced() {
         assert_eq!(bob.run_json(&["sync"], 0)["is_cluster_restored"], false);
         assert_eq!(bob.take_snapshot(), ann.take_snapshot());
     }
+}
+
+#[test]
+fn versions_that_were_lost_after_the_last_sync_are_found_without_a_sync() {
+    let mut faults = FaultyCluster::start();
+    User::create_clone(&faults.cluster, "a").save_file("undo", "old", 0);
+    let paths = ["save", "other", "rm", "status", "undo"];
+    let users = paths.map(|_| User::create_clone(&faults.cluster, "a"));
+    faults.take_backup();
+    users.iter().zip(paths).for_each(|(user, path)| _ = user.save_file(path, "lost", 0));
+    faults.restore_backup();
+    let report = users[0].run_json(&["save", "-m", "again"], 0);
+    assert_eq!(list_fields(&report["files"], "path"), ["save"]);
+    // A save whose probe fails must not hide the loss from the next one.
+    let proxy = Proxy::start(&faults.cluster.get_urls("a"), |line| {
+        if line.contains("game/other") { Verdict::DropRequest } else { Verdict::Forward }
+    });
+    users[1].use_failing_proxy(&proxy).save_file("new", "1", 0);
+    let report = users[1].run_json(&["save", "-m", "again"], 0);
+    assert_eq!(list_fields(&report["files"], "path"), ["other"]);
+    assert!(users[2].run_text(&["rm", "rm"], 1).contains("has unsaved changes"));
+    assert_eq!(users[2].read_text("rm"), "lost");
+    let report = users[3].run_json(&["status", "--remote"], 0);
+    assert_eq!(list_fields(&report["files"], "path"), ["status"]);
+    assert!(users[4].run_text(&["undo", "1"], 1).contains("unsaved"));
 }

@@ -277,6 +277,11 @@ fn a_partial_tag_is_not_taken_for_the_whole_tree() {
     let artist = User::new(&cluster, "a");
     artist.run_json(&["clone", "game", ".", "--include", "Art"], 0);
     artist.run_json(&["tag", "create", "partial"], 0);
+    ann.save_file("Art/a", "2", 0);
+    ann.run_json(&["restore", ".", "--tag", "partial"], 3);
+    assert!(ann.list_unsaved().is_empty());
+    ann.run_json(&["restore", "art", "--tag", "partial"], 0);
+    assert_eq!(ann.list_unsaved(), ["modified Art/a"]);
     ann.run_json(&["branch", "create", "game", "release", "--tag", "partial"], 3);
     ann.run_json(&["branch", "create", "game/Art", "release", "--tag", "partial"], 0);
 }

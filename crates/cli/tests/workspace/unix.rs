@@ -363,3 +363,18 @@ fn a_directory_that_is_nested_too_deeply_is_a_failure() {
     }
     run_tool(&["rm", "-r", "a"]);
 }
+
+#[test]
+fn the_repetition_of_a_save_that_was_killed_at_its_end_completes_it() {
+    let (_cluster, ann, bob) = start_pair(&[(".deltastorelockable", "*.blend"), ("notes", "1")]);
+    ann.save_file("notes", "2", 0);
+    ["new.blend", "notes"].iter().for_each(|path| bob.write_file(path, "3"));
+    let path = bob.root.join("new.blend");
+    let injection = "inject=/chmod:signal=KILL";
+    let wrapper =
+        ["strace", "-f", "-o", "/dev/null", "-P", path.to_str().unwrap(), "-e", injection];
+    assert_eq!(run_wrapped(&bob, &wrapper, &["save", "-m", "edit"]).status.code(), None);
+    let report = bob.run_json(&["save", "-m", "edit"], 3);
+    assert_eq!(list_fields(&report["conflicts"], "path"), ["notes"]);
+    assert!(path.metadata().unwrap().permissions().readonly());
+}

@@ -6,6 +6,7 @@
 //! and names get their case; both steps depend on the state alone, so that they can be repeated.
 
 pub(crate) mod aliases;
+mod ignore_files;
 mod local_bases;
 pub(crate) mod permissions;
 pub(crate) mod prune;
@@ -18,6 +19,7 @@ use deltastore_client::Result;
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::aliases::{record_aliases, rename_aliases};
+use crate::commands::executor::ignore_files::{prune_ignore_files, retain_ignore_files};
 use crate::commands::executor::permissions::update_moved_permissions;
 use crate::commands::executor::prune::prune_directories;
 use crate::commands::executor::writer::{WriteResult, get_download_directory, perform_writes};
@@ -122,6 +124,7 @@ fn commit_intentions(
         &Vec::from_iter(written.map(|write| &*write.target.path)),
     )?;
     if !plan.writes.is_empty() {
+        retain_ignore_files(workspace, &mut update, plan)?;
         let writes = plan.writes.iter().map(|w| (w.key.clone(), w.target.clone(), w.value));
         update.put_setting(setting::PENDING_WRITES, &writes.collect());
         let renames = plan.list_renames().filter_map(|(old, new)| {
@@ -239,6 +242,7 @@ pub fn finish_writes(
 ) -> Result<()> {
     prune_directories(workspace, absent_keys, update)?;
     rename_aliases(workspace, update, applied)?;
+    prune_ignore_files(workspace, update)?;
     if workspace.state.has_setting(setting::PENDING_WRITES) {
         update.remove_setting(setting::PENDING_WRITES);
         update.remove_setting(setting::PENDING_RENAMES);

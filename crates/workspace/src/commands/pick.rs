@@ -8,6 +8,7 @@ use deltastore_client::{ChangeDocument, ChangeSelector, Error, FileDifference, R
 use deltastore_model::{ContentHash, VersionId, fold_path};
 
 use crate::commands::executor::execute_edit;
+use crate::commands::lost_versions::check_history;
 use crate::commands::observe::{load_constraints, observe_keys, observe_path};
 use crate::commands::resolve::merge::merge_heads;
 use crate::commands::save::submit::record_stored_save;
@@ -119,6 +120,7 @@ pub async fn undo_change(
     policy: PickPolicy,
 ) -> Result<PickReport> {
     record_stored_save(workspace, Some(depot)).await?;
+    check_history(workspace, depot).await?;
     let depot_prefix = workspace.get_prefix().split_inclusive('/').next().unwrap_or_default();
     let (whole, (change, edits)) = futures::try_join!(
         depot.cluster.get_change(depot_prefix, change.clone()),
@@ -225,6 +227,7 @@ pub async fn pick_change(
     policy: PickPolicy,
 ) -> Result<PickReport> {
     record_stored_save(workspace, Some(depot)).await?;
+    check_history(workspace, depot).await?;
     let (source, constraints) =
         (Depot::new(depot.cluster, Prefix::parse(source)?), load_constraints(workspace)?);
     let (change, edits) = list_edits(&source, change).await?;

@@ -154,8 +154,14 @@ async fn fetch_values(
 ) -> Result<(BTreeMap<String, (String, SavedValue)>, Selection)> {
     let included = &workspace.state.get_included()?;
     let request = TargetRequest { selection, included, target, needs_all_files: true };
-    let Target { heads, tag_scope, readable, .. } =
+    let Target { heads, tag_scope, readable, is_tag_partial, .. } =
         fetch_target(&workspace.state, depot, &request).await?;
+    if let Some(scope) = tag_scope.as_ref().filter(|_| is_tag_partial) {
+        return Err(Error::NeedsDecision(format!(
+            "the tag is partial, and has only paths={:?}; restore those, or use --change",
+            Vec::from_iter(scope.list_roots())
+        )));
+    }
     let covered = selection.intersect(&included.intersect(&readable));
     let (covered, mut values) =
         (tag_scope.map_or(covered.clone(), |scope| scope.intersect(&covered)), BTreeMap::new());

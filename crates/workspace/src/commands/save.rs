@@ -6,6 +6,7 @@
 pub(crate) mod bases;
 pub(crate) mod moves;
 pub(crate) mod parents;
+mod resumption;
 pub(crate) mod stale;
 pub(crate) mod submit;
 mod writers;
@@ -17,7 +18,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use deltastore_client::{Lock, Result, describe_causes};
-use deltastore_model::api::{Continuity, PollRequest};
 use deltastore_model::{ErrorCode, fold_path};
 use futures::future::{Either, select};
 
@@ -28,6 +28,7 @@ use crate::commands::held_locks::{
     LockListing, acquire_locks, adopt_locks, check_unlocked, confirm_sent_releases, prefetch_locks,
     settle_listed_locks,
 };
+use crate::commands::lost_versions::{HistoryProbe, find_lost_versions, probe_history};
 use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
 };
@@ -36,6 +37,7 @@ use crate::commands::resolve::renames::report_saved_renames;
 use crate::commands::save::bases::submit_with_bases;
 use crate::commands::save::moves::{ConfirmRenames, detect_edited_renames};
 use crate::commands::save::parents::{choose_parents, fetch_neighbors};
+use crate::commands::save::resumption::{confirm_deletions, repeat_final_steps};
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::save::writers::exclude_open_files;
 use crate::commands::sync::verify::forget_lost_versions;
@@ -44,7 +46,6 @@ use crate::paths::split_path;
 use crate::plan::WorkingFile;
 use crate::plan::collision::predict_collisions;
 use crate::plan::constraints::{PathsByKey, check_included, check_unpinned};
-use crate::plan::history::names_base;
 use crate::plan::renames::detect_renames;
 use crate::plan::save::{
     check_deletions, check_message, find_early_failure, is_surely_changed, is_worth_reporting,
@@ -102,8 +103,7 @@ pub struct SaveOptions {
 /// What a save learns from the requests that run beside it.
 #[derive(Default)]
 struct Probe {
-    /// The readable files, if the cluster was restored since the last sync.
-    restored: Option<Selection>,
+    history: HistoryProbe,
     /// The locks on the saved files that are in this workspace's name.
     own_locks: Vec<Lock>,
     listing: Option<LockListing>,
@@ -114,32 +114,18 @@ fn start_probe<'a>(
     depot: &'a Depot<'_>,
     keys: Selection,
 ) -> Result<impl Future<Output = Probe> + use<'a>> {
-    let (position, locks) =
-        (workspace.state.get_numbering()?.position, workspace.state.get_locks()?);
+    let locks = workspace.state.get_locks()?;
     let (name, depot): (_, &'a Depot<'a>) = (workspace.get_holder_name(), depot);
-    let check_log = async move {
-        let request = PollRequest {
-            prefix: depot.prefix.as_str().into(),
-            position: Some(position?),
-            keeps_position: true,
-            ..Default::default()
-        };
-        let polled = depot.cluster.poll_depot(&request).await.ok()?;
-        (polled.continuity == Continuity::Broken)
-            .then(|| Rights::new(&depot.prefix, polled.identity).readable)
-    };
+    let history = probe_history(&workspace.state, depot)?;
     Ok(async move {
-        let (restored, listed, listing) = futures::join!(
-            check_log,
-            depot.list_selected_locks(&keys),
-            prefetch_locks(depot, locks)
-        );
+        let (history, listed, listing) =
+            futures::join!(history, depot.list_selected_locks(&keys), prefetch_locks(depot, locks));
         let own_locks = listed
             .unwrap_or_default()
             .into_values()
             .filter(|lock| *lock.workspace == name)
             .collect();
-        Probe { restored, own_locks, listing }
+        Probe { history, own_locks, listing }
     })
 }
 
@@ -160,6 +146,9 @@ pub async fn save_files(
             Ok(listing) => (listing, Ok(())),
             Err(error) => (None, Err(error)),
         };
+    if result.is_ok() && report.changes.is_empty() && !report.is_refused() {
+        repeat_final_steps(workspace, &selection, &options.message, &mut report)?;
+    }
     finish_save(workspace, depot, listing, report, result).await
 }
 
@@ -220,6 +209,7 @@ async fn save_selection(
         )?;
         let timeout = if unsaved.is_empty() { PROBE_TIMEOUT } else { STORED_PROBE_TIMEOUT };
         let user = rights.as_ref().map(|rights: &Rights| &*rights.user);
+        let change_count = report.changes.len();
         let (result, probe) = match select(
             pin!(probe),
             pin!(save_unsaved(workspace, depot, unsaved, user, options, report)),
@@ -237,15 +227,14 @@ async fn save_selection(
             if !options.keeps_open && report.suspected.is_empty() {
                 close_saved_files(workspace, selection, report)?;
             }
-            match probe.restored {
-                Some(readable)
-                    if find_lost_versions(workspace, depot, &selection.intersect(&readable))
-                        .await? =>
-                {
-                    continue;
-                }
-                _ => return Ok(probe.listing),
+            if find_lost_versions(workspace, depot, &probe.history).await? {
+                continue;
             }
+            if report.changes.len() > change_count {
+                // The sentinel of the new change stands for them.
+                workspace.state.remove_sentinels(&probe.history.stored_sentinels)?;
+            }
+            return Ok(probe.listing);
         };
         match error.get_code() {
             Some(ErrorCode::Forbidden) if rights.is_none() => {
@@ -256,20 +245,6 @@ async fn save_selection(
             _ => return Err(error),
         }
     }
-}
-
-/// After a restore of the cluster, makes unsaved work of the selected files whose versions are gone.
-/// Returns whether there were any.
-async fn find_lost_versions(
-    workspace: &mut Workspace,
-    depot: &Depot<'_>,
-    selection: &Selection,
-) -> Result<bool> {
-    workspace.state.commit_broken_log()?;
-    let mut files = workspace.state.list_files(selection, |_| true)?;
-    let (heads, _) = depot.list_heads(selection.get_common_prefix()).await?;
-    files.retain(|(key, file)| !heads.get(key).is_some_and(|heads| names_base(heads, file)));
-    forget_lost_versions(workspace, depot, &files).await
 }
 
 /// Ends the marks and locks of the files that a save has stored, or that it names.
@@ -470,6 +445,9 @@ async fn save_unsaved(
         .await?;
     }
     let change_count = changes.len();
+    if let [_, .., last] = &changes[..] {
+        confirm_deletions(workspace, last)?;
+    }
     for (index, entries) in changes.into_iter().enumerate() {
         if options.keeps_open {
             move_locks(workspace, depot, &entries).await?;

@@ -270,6 +270,9 @@ async fn apply_target(
         plan.update.put_setting(setting::INCLUDED, included);
     }
     record_start(workspace, &mut plan.update, scope, &target)?;
+    let is_verified =
+        scope.selection.is_all() && target.tag_scope.is_none() && !target.is_partial && !is_behind;
+    workspace.state.add_synced_sentinel(&mut plan.update, &target.heads, is_verified)?;
     let (applied, update) = apply_plan(workspace, Some(depot), plan).await?;
     record_end(workspace, update, scope, &target, is_behind)?;
     report_collisions(&workspace.state, &collisions, &target.heads, &mut report.conflicts)?;

@@ -1,5 +1,5 @@
 //! `mv`, `cp` and `rm`: changes to working files that the next save records. They use the cluster
-//! only to lock lockable files.
+//! only to lock lockable files, and to find the versions that a restore has lost.
 
 use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
@@ -7,6 +7,7 @@ use deltastore_model::fold_path;
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::execute_edit;
 use crate::commands::held_locks::lock_for_edit;
+use crate::commands::lost_versions::check_history;
 use crate::commands::observe::{
     list_working_files, load_constraints, observe_files, observe_path, read_local_text,
 };
@@ -103,6 +104,9 @@ pub async fn remove_paths(
     is_forced: bool,
 ) -> Result<EditReport> {
     record_stored_save(workspace, depot).await?;
+    if let Some(depot) = depot.filter(|_| !is_forced) {
+        check_history(workspace, depot).await?;
+    }
     let metas = paths.iter().filter(|path| has_meta_file(workspace, path));
     let selection = Selection::new(paths).add_keys(metas.map(|path| fold_path(path) + META_SUFFIX));
     let (mut plan, locks) = (Plan::default(), workspace.state.get_locks()?);

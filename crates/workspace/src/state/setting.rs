@@ -16,6 +16,7 @@ use crate::state::pending::{
     PendingWrite,
 };
 use crate::state::pins::Pins;
+use crate::state::sentinels::Sentinel;
 use crate::state::{State, Update};
 
 /// The key of a value of type `T`. It starts with NUL, which no path contains.
@@ -40,6 +41,11 @@ pub const INCLUDED: Setting<Selection> = Setting::new("\0included");
 pub const SYNCED_PATHS: Setting<Selection> = Setting::new("\0synced_paths");
 /// The untracked entries that were ignored before a command replaced the ignore files.
 pub const PROTECTED_PATHS: Setting<Selection> = Setting::new("\0protected_paths");
+/// The ignore files of renamed and deleted directories that still have untracked files.
+pub const RETAINED_IGNORE_FILES: Setting<Vec<PatternFile>> =
+    Setting::new("\0retained_ignore_files");
+/// The newest last.
+pub const SENTINELS: Setting<Vec<Sentinel>> = Setting::new("\0sentinels");
 pub const LOCKS: Setting<HeldLocks> = Setting::new("\0locks");
 pub const INHERITED_PATTERNS: Setting<InheritedFiles> = Setting::new("\0inherited_patterns");
 /// The lockable patterns that the permissions of the working files follow.

@@ -318,11 +318,13 @@ fn run_scanner(
     unversioned: Option<&Mutex<Unversioned>>,
 ) -> Result<Scan> {
     let state = &workspace.state;
+    let mut inherited_files = state.get_or_default(setting::INHERITED_PATTERNS)?.ignore_files;
+    inherited_files.extend(state.get_or_default(setting::RETAINED_IGNORE_FILES)?);
     let scanner = Scanner {
         workspace,
         selection,
         prefix: fold_path(workspace.prefix.as_str()),
-        inherited_files: state.get_or_default(setting::INHERITED_PATTERNS)?.ignore_files,
+        inherited_files,
         aliases: state.get_or_default(setting::ALIASES)?,
         obsolete_directories: state.get_or_default(setting::OBSOLETE_DIRECTORIES)?,
         is_seen: (0..state.find_range("").end).map(|_| AtomicBool::new(false)).collect(),

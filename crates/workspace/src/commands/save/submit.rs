@@ -22,6 +22,7 @@ use crate::report::{ChangeKind, Conflict, FileChange, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{FileState, is_conflict};
 use crate::state::pending::{PendingEntry, PendingSave};
+use crate::state::sentinels::Sentinel;
 use crate::state::{Update, setting};
 use crate::working_copy::{get_local_value, inspect_files};
 use crate::workspace::Workspace;
@@ -315,6 +316,13 @@ async fn record_versions(
     }
     if let Some(saved) = versions.first() {
         workspace.state.record_saved_change(&mut update, saved.version.change)?;
+        let Version { path, id, time, .. } = &saved.version;
+        let sentinel = Sentinel {
+            key: workspace.prefix.get_key(path),
+            id: *id,
+            time_us: time.as_microsecond(),
+        };
+        workspace.state.add_saved_sentinel(&mut update, sentinel)?;
         workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
             marked.retain(|key, _| save.entries.iter().all(|entry| fold_path(&entry.path) != *key))
         })?;

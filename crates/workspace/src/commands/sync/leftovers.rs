@@ -101,6 +101,12 @@ pub async fn discard_changes(
     protected: &Selection,
     report: &mut SyncReport,
 ) -> Result<bool> {
+    // Only the ignore files of the target count.
+    let (mut update, root) = (Update::default(), fold_path(workspace.prefix.as_str()));
+    workspace.state.change_setting(&mut update, setting::RETAINED_IGNORE_FILES, |files| {
+        files.retain(|file| !selection.contains(file.prefix[root.len()..].trim_end_matches('/')))
+    })?;
+    workspace.state.commit_update(update)?;
     let (mut scan, mut unversioned) = scan_all_entries(workspace, selection)?;
     let is_kept = |Candidate { key, file, location, .. }: &mut Candidate| {
         location.is_some() && !file.is_tracked() && !is_marker(key) && protected.contains(key)

@@ -1,0 +1,92 @@
+//! Noticing, without a sync, that the cluster was restored and lacks versions of the workspace.
+//!
+//! The position of the last sync shows a restore to an earlier number. For the changes after that
+//! position, the state has sentinels: the newest versions that the workspace has saved or seen. Both
+//! also show a restore from copied disks.
+
+use deltastore_client::Result;
+use deltastore_model::api::{Continuity, PollRequest};
+use futures::future::{OptionFuture, join_all};
+
+use crate::commands::sync::verify::forget_lost_versions;
+use crate::plan::history::names_base;
+use crate::remote::depot::Depot;
+use crate::remote::history::SHORT_LOOKUP_TIMEOUT;
+use crate::remote::limit_wait;
+use crate::state::sentinels::Sentinel;
+use crate::state::{State, setting};
+use crate::workspace::Workspace;
+
+/// The answers that the cluster gave. A request that failed shows nothing.
+#[derive(Default)]
+pub struct HistoryProbe {
+    is_log_broken: bool,
+    pub stored_sentinels: Vec<Sentinel>,
+    lost_sentinels: Vec<Sentinel>,
+}
+
+pub fn probe_history<'a>(
+    state: &State,
+    depot: &'a Depot<'a>,
+) -> Result<impl Future<Output = HistoryProbe> + use<'a>> {
+    let sentinels = state.get_or_default(setting::SENTINELS)?;
+    let check_log = state.get_numbering()?.position.map(|position| async move {
+        let request = PollRequest {
+            prefix: depot.prefix.as_str().into(),
+            position: Some(position),
+            keeps_position: true,
+            ..Default::default()
+        };
+        let polled = limit_wait(depot.cluster.poll_depot(&request)).await;
+        polled.is_ok_and(|polled| polled.continuity == Continuity::Broken)
+    });
+    Ok(async move {
+        let lookups = sentinels
+            .iter()
+            .map(|Sentinel { key, id, .. }| depot.look_up_version(key, *id, SHORT_LOOKUP_TIMEOUT));
+        let (is_log_broken, results) =
+            futures::join!(OptionFuture::from(check_log), join_all(lookups));
+        let mut probe =
+            HistoryProbe { is_log_broken: is_log_broken == Some(true), ..Default::default() };
+        for (sentinel, is_stored) in sentinels.into_iter().zip(results) {
+            match is_stored {
+                Ok(true) => probe.stored_sentinels.push(sentinel),
+                Ok(false) => probe.lost_sentinels.push(sentinel),
+                Err(_) => {}
+            }
+        }
+        probe
+    })
+}
+
+/// If `probe` shows a restore, makes unsaved work of the files whose versions are gone. Returns
+/// whether there were any.
+pub async fn find_lost_versions(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    probe: &HistoryProbe,
+) -> Result<bool> {
+    if !probe.is_log_broken && probe.lost_sentinels.is_empty() {
+        return Ok(false);
+    }
+    workspace.state.commit_broken_log()?;
+    let (included, readable) =
+        (workspace.state.get_included()?, depot.fetch_rights().await?.readable);
+    let mut files = workspace.state.list_files(&readable, |_| true)?;
+    let (heads, _) = depot.list_heads(included.intersect(&readable).get_common_prefix()).await?;
+    let is_complete = files.len() == workspace.state.find_range("").len();
+    files.retain(|(key, file)| {
+        file.source.is_some() || !heads.get(key).is_some_and(|heads| names_base(heads, file))
+    });
+    let has_lost_versions = forget_lost_versions(workspace, depot, &files).await?;
+    if is_complete {
+        workspace.state.remove_sentinels(&probe.lost_sentinels)?;
+    }
+    Ok(has_lost_versions)
+}
+
+/// Probes the history and finds the lost versions, for a command that relies on the stored ones.
+pub async fn check_history(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
+    let probe = probe_history(&workspace.state, depot)?.await;
+    find_lost_versions(workspace, depot, &probe).await.map(drop)
+}

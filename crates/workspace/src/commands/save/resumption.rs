@@ -1,0 +1,50 @@
+//! What lets the repetition of a killed save complete it, once its first change is recorded.
+
+use deltastore_client::Result;
+use deltastore_model::fold_path;
+
+use crate::commands::executor::permissions::update_permissions;
+use crate::report::{Conflict, SaveReport};
+use crate::selection::Selection;
+use crate::state::Update;
+use crate::state::file::{FileState, Head, is_conflict};
+use crate::state::pending::PendingEntry;
+use crate::workspace::Workspace;
+
+/// Records the deletions among `entries` as intended. After an earlier change has stored the new path
+/// of a renamed file, its old path would otherwise count as missing.
+pub fn confirm_deletions(workspace: &mut Workspace, entries: &[PendingEntry]) -> Result<()> {
+    let mut update = Update::default();
+    for entry in entries.iter().filter(|entry| entry.value.is_none()) {
+        let key = fold_path(&entry.path);
+        let file = workspace.state.find_file(&key, &entry.path)?;
+        update.put_file(&key, &FileState { is_removed: true, ..file });
+    }
+    workspace.state.commit_update(update)
+}
+
+/// For a save that found nothing to store: makes the saved lockable files read-only, and reports the
+/// conflicts of the last saved change again if that has `message`.
+pub fn repeat_final_steps(
+    workspace: &mut Workspace,
+    selection: &Selection,
+    message: &str,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let state = &workspace.state;
+    let Some(change) = state.get_locks()?.saved_change else { return Ok(()) };
+    let is_repeated = |head: &Head| head.change == Some(change) && *head.message == *message;
+    for (_, file) in state.list_files(selection, |summary| summary.is_marked)? {
+        if is_conflict(&file.shown_heads) && file.shown_heads.iter().any(is_repeated) {
+            report.conflicts.push(Conflict::new(&file.path, &file.shown_heads, file.get_base_id()));
+        }
+    }
+    let keys = match state.get_checkpoint()? {
+        Some(checkpoint) => checkpoint.moved_keys,
+        None => state.find_range("").map(|index| state.get_key(index).into()).collect(),
+    };
+    update_permissions(
+        workspace,
+        keys.iter().map(String::as_str).filter(|key| selection.contains(key)),
+    )
+}
