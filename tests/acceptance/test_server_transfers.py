@@ -6,6 +6,7 @@ from random import Random
 
 import pytest
 
+from cluster import Cluster, compute_hash, gather_results
 from operations import MIB, create_user, get_reference, open_dev, stage_contents
 
 
@@ -40,6 +41,58 @@ async def test_each_request_of_an_upload_may_go_to_another_node(size: int) -> No
         (await other_user.send_once("GET", "/v1/uploads/u")).check_error(404, "not_found")
         assert (await other.send_once("DELETE", "/v1/uploads/u")).status == 204
         (await next(clients).send_once("GET", "/v1/uploads/u")).check_error(404, "not_found")
+
+
+async def create_duplicate_upload(cluster: Cluster, content: bytes) -> None:
+    """Leave a prefix of content at the paused first node, and all of it at the second."""
+    first, second = (node.client for node in cluster.sites[0][:2])
+    (await first.send_once("PUT", "/v1/uploads/u?path=a/b")).get_json()
+    (await first.send_once("PATCH", "/v1/uploads/u?offset=0", content[:3])).get_json()
+    cluster.pause_nodes(cluster.sites[0][:1])
+    for method in ("GET", "DELETE"):
+        (await second.send_once(method, "/v1/uploads/u")).check_error(503, "unavailable")
+    assert (await second.send_once("PUT", "/v1/uploads/u?path=a/b")).get_json()["offset"] == 0
+    (await second.send_once("PATCH", "/v1/uploads/u?offset=0", content)).get_json()
+
+
+async def test_save_of_an_upload_needs_the_hash_while_a_node_is_silent() -> None:
+    async with open_dev(nodes=3) as cluster:
+        client, target, content = cluster.sites[0][1].client, "/v1/files/a/b?upload=u", b"complete"
+        await create_duplicate_upload(cluster, content)
+        (await client.send_once("PUT", target)).check_error(503, "unavailable")
+        headers = {"Deltastore-Hash": compute_hash(content), "Idempotency-Key": "key"}
+        version = (await client.send_request("PUT", target, None, headers)).get_json(201)
+        assert version["size"] == len(content)
+
+
+@pytest.mark.parametrize("loses_duplicate", [False, True])
+async def test_superseded_upload_is_never_saved(loses_duplicate: bool) -> None:
+    async with open_dev(nodes=3) as cluster:
+        (first, second, _), content = cluster.sites[0], b"complete"
+        await create_duplicate_upload(cluster, content)
+        if loses_duplicate:
+            cluster.kill_nodes([second])
+            cluster.restart_nodes([second])
+        cluster.resume_nodes([first])
+        await cluster.wait_until_ready()
+        client = first.client
+        (await client.send_save("PUT", "a/b", upload="u")).check_error(404, "not_found")
+        assert (await client.send_once("PUT", "/v1/uploads/u?path=a/b")).get_json()["offset"] == 0
+        (await client.send_once("PATCH", "/v1/uploads/u?offset=0", content)).get_json()
+        version = (await client.send_save("PUT", "a/b", upload="u")).get_json(201)
+        assert version["hash"] == compute_hash(content)
+
+
+async def test_concurrent_creations_give_one_upload() -> None:
+    async with open_dev(nodes=3) as cluster:
+        clients = [node.client for node in cluster.sites[0]]
+        for index in range(20):
+            target = f"/v1/uploads/{index}"
+            await gather_results(c.send_once("PUT", f"{target}?path=a/{index}") for c in clients)
+            (await clients[1].send_request("PATCH", f"{target}?offset=0", b"content")).get_json()
+            reply = await clients[0].send_save("PUT", f"a/{index}", upload=index)
+            # An append does not remove the duplicate of a node that it suspects.
+            assert reply.status == 404 or reply.get_json(201)["hash"] == compute_hash(b"content")
 
 
 async def test_no_page_grows_with_message_length_times_file_count() -> None:

@@ -6,11 +6,13 @@ from functools import partial
 
 import queries
 from load import FRAMES_TYPE, Entry, Load
-from recorder import Json, Node, Reply, Transfer, build_target, encode_frame
+from recorder import Json, Node, Reply, Transfer, build_target, encode_frame, hash_content
 
 FILE_COUNT = 5
 SIZE_MIN, SIZE_MAX = 4_200_000, 7_000_000
 CUT_OFFSET_MIN = 1 << 20
+# While a node of the site is silent, only a request with the hash may seal an upload.
+HASH_REQUIRED_MESSAGE = b"retry, or state the hash of the content"
 
 
 def choose_transfer(length: int, awaits_reply: bool = True, is_chunked: bool = False) -> Transfer:
@@ -75,14 +77,23 @@ class LargeSaves:
     def send_upload(self, node: Node, key: str, entry: Entry) -> Reply | None:
         if upload_id := self.upload_content(node, entry):
             target = build_save_target(key, entry, upload_id)
-            return self.recorder.send_request(node, "PUT", target, b"", {"Idempotency-Key": key})
+            headers = {"Idempotency-Key": key}
+            reply = self.recorder.send_request(node, "PUT", target, b"", headers)
+            if HASH_REQUIRED_MESSAGE not in reply.body:
+                return reply
+            headers["Deltastore-Hash"] = hash_content(entry.content or b"")
+            return self.recorder.send_request(node, "PUT", target, b"", headers)
         return None
 
     def send_staged_upload(self, node: Node, key: str, entry: Entry) -> Reply | None:
         if upload_id := self.upload_content(node, entry):
             parent = next(iter(entry.parents), None)
-            frame = encode_frame({"path": entry.path, "parent": parent, "upload": upload_id}, b"")
-            reply = self.recorder.send_request(node, "POST", "/v1/stage", frame, FRAMES_TYPE)
+            header = {"path": entry.path, "parent": parent, "upload": upload_id}
+            for fields in ({}, {"hash": hash_content(entry.content or b"")}):
+                frame = encode_frame(header | fields, b"")
+                reply = self.recorder.send_request(node, "POST", "/v1/stage", frame, FRAMES_TYPE)
+                if HASH_REQUIRED_MESSAGE not in reply.body:
+                    break
             return self.load.commit_staged(node, key, [entry], reply)
         return None
 

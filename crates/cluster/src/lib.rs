@@ -37,7 +37,7 @@ pub use announcement::RecordObserver;
 pub use api::*;
 pub use content::{
     Chunk, ContentStream, SealedUpload, StreamedEncoding, UploadHandler, UploadKey,
-    UploadOperation, UploadRelay, UploadResult, UploadStream,
+    UploadOperation, UploadRelay, UploadResult, UploadStatus, UploadStream,
 };
 pub use deltastore_model::api::MembershipChange;
 pub use deltastore_store::LockQuery;

@@ -1,15 +1,16 @@
 //! The resumable uploads of one node. Their bytes are in temporary files, which a restart removes.
 
 mod receive;
+mod search;
 mod site;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use deltastore_cluster::{SealedUpload, UploadKey, UploadStream};
+use deltastore_cluster::{SealedUpload, UploadKey, UploadStatus, UploadStream};
 use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UPLOAD_OFFSET_MESSAGE, UploadReply};
 use deltastore_model::{Error, ErrorCode, Result};
 use deltastore_store::{Blob, BlobWriter};
@@ -28,6 +29,7 @@ const STORED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
 /// An upload that has been idle for this long may be evicted for any other.
 const ABANDONED_IDLE_DURATION: Duration = Duration::from_secs(10);
+const LOSS_COUNT_MAX: usize = 4096;
 
 enum State {
     Open(BlobWriter),
@@ -47,6 +49,9 @@ pub struct Upload {
     is_stored: AtomicBool,
     is_lost: AtomicBool,
     last_use_time: Mutex<Instant>,
+    stated_size: Option<u64>,
+    /// What `UploadStatus::age` counts from.
+    start_time: Mutex<Instant>,
 }
 
 fn create_missing_error() -> Error {
@@ -62,7 +67,7 @@ fn create_offset_error(offset: u64, state: UploadReply) -> Error {
 }
 
 impl Upload {
-    fn new(writer: BlobWriter, stream: Option<UploadStream>) -> Self {
+    fn new(writer: BlobWriter, stream: Option<UploadStream>, stated_size: Option<u64>) -> Self {
         Self {
             stream,
             state: State::Open(writer).into(),
@@ -72,11 +77,17 @@ impl Upload {
             is_stored: false.into(),
             is_lost: false.into(),
             last_use_time: Instant::now().into(),
+            stated_size,
+            start_time: Instant::now().into(),
         }
     }
 
     pub fn describe(&self) -> UploadReply {
         UploadReply { offset: self.offset.load(Relaxed), is_sealed: self.is_sealed.load(Relaxed) }
+    }
+
+    fn get_status(&self) -> UploadStatus {
+        UploadStatus { state: Some(self.describe()), age: self.start_time.lock().elapsed() }
     }
 
     fn is_finished(&self) -> bool {
@@ -124,6 +135,9 @@ impl Upload {
         };
         let spooled = body.spool_into(writer, length - offset, interruption, report_write).await;
         let (writer, result) = spooled.inspect_err(|error| self.record_loss(error))?;
+        if writer.get_length() > length && Some(writer.get_length()) == self.stated_size {
+            *self.start_time.lock() = Instant::now();
+        }
         *state = State::Open(writer);
         self.record_use();
         result
@@ -145,8 +159,30 @@ impl Upload {
     }
 }
 
+/// The latest uploads that expired or were evicted.
+struct LossLog {
+    /// Any upload may have been lost until then.
+    start_time: Instant,
+    /// The oldest first.
+    losses: VecDeque<(UploadKey, Instant)>,
+}
+
+impl LossLog {
+    fn record_loss(&mut self, key: UploadKey) {
+        if self.losses.len() == LOSS_COUNT_MAX {
+            self.start_time = self.losses.pop_front().expect("the log is full").1;
+        }
+        self.losses.push_back((key, Instant::now()));
+    }
+
+    fn get_loss_time(&self, key: &UploadKey) -> Instant {
+        self.losses.iter().rfind(|loss| loss.0 == *key).map_or(self.start_time, |loss| loss.1)
+    }
+}
+
 pub struct Uploads {
     entries: Mutex<HashMap<UploadKey, Arc<Upload>>>,
+    loss_log: Mutex<LossLog>,
     count_max: usize,
     idle_timeout: Duration,
 }
@@ -178,7 +214,13 @@ fn discard_uploads(uploads: Vec<Arc<Upload>>) {
 impl Uploads {
     pub fn new(limits: &Limits) -> Self {
         let idle_timeout = Duration::from_secs(limits.upload_idle_timeout_s);
-        Self { entries: Mutex::default(), count_max: limits.upload_count_max, idle_timeout }
+        let loss_log = LossLog { start_time: Instant::now(), losses: VecDeque::new() }.into();
+        Self {
+            entries: Mutex::default(),
+            loss_log,
+            count_max: limits.upload_count_max,
+            idle_timeout,
+        }
     }
 
     pub fn get_count(&self) -> usize {
@@ -189,6 +231,21 @@ impl Uploads {
         let upload = self.entries.lock().get(key).cloned();
         let upload = upload.filter(|upload| !upload.is_lost.load(Relaxed));
         upload.inspect(|upload| upload.record_use()).ok_or_else(create_missing_error)
+    }
+
+    fn get_status(&self, key: &UploadKey) -> UploadStatus {
+        match self.entries.lock().get(key) {
+            Some(upload) if upload.is_lost.load(Relaxed) => {
+                UploadStatus { state: None, age: Duration::ZERO }
+            }
+            Some(upload) => {
+                upload.record_use();
+                upload.get_status()
+            }
+            None => {
+                UploadStatus { state: None, age: self.loss_log.lock().get_loss_time(key).elapsed() }
+            }
+        }
     }
 
     /// Returns the existing upload, or else adds `new_upload`.
@@ -205,6 +262,7 @@ impl Uploads {
             let evicted_key = evicted_key
                 .ok_or_else(|| create_overload_error("upload_count_max", self.count_max))?;
             discard_uploads(entries.remove(&evicted_key).into_iter().collect());
+            self.loss_log.lock().record_loss(evicted_key);
         }
         Ok(entries.entry(key).insert_entry(Arc::new(new_upload)).get().clone())
     }
@@ -253,6 +311,7 @@ impl Uploads {
             let expired = entries.extract_if(|_, upload| {
                 self.is_expired(upload) || has_purge && upload.is_finished()
             });
+            let expired = expired.inspect(|(key, _)| self.loss_log.lock().record_loss(key.clone()));
             discard_uploads(expired.map(|(_, upload)| upload).collect());
         }
     }

@@ -34,5 +34,6 @@ pub(crate) use receiver::{CancelPush, PushChunk, PushReceiver, ReceivedPush};
 pub(crate) use relay::RelayUpload;
 pub use relay::{
     SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadRelay, UploadResult,
+    UploadStatus,
 };
 pub use single_encoding::StreamedEncoding;

@@ -2,6 +2,7 @@
 //! spreads the requests of one upload over the site.
 
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UploadReply};
@@ -10,7 +11,7 @@ use deltastore_runtime::Priority;
 use deltastore_store::Blob;
 use derive_new::new;
 use futures::future::BoxFuture;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{FuturesUnordered, Stream};
 use serde::{Deserialize, Serialize};
 
 use super::payload::{Payload, PayloadLease, Payloads};
@@ -34,8 +35,18 @@ pub struct SealedUpload {
     pub stream: Option<UploadStream>,
 }
 
+/// What one node knows of an upload id.
+#[derive(Serialize, Deserialize)]
+pub struct UploadStatus {
+    /// `None` if the node has no such upload, which is an error except for `Describe`.
+    pub state: Option<UploadReply>,
+    /// The time since the upload was created or, if that is later, reached its stated size. Without
+    /// an upload, the time since the node may last have lost one with this id.
+    pub age: Duration,
+}
+
 /// The state of an upload after an operation, and after `Seal` its bytes.
-pub type UploadResult = Result<(UploadReply, Option<SealedUpload>)>;
+pub type UploadResult = Result<(UploadStatus, Option<SealedUpload>)>;
 
 /// The owner of a node's uploads.
 pub trait UploadHandler: Send + Sync {
@@ -52,7 +63,7 @@ pub(crate) struct RelayUpload(UploadKey, UploadOperation);
 impl Request for RelayUpload {
     type Handler = UploadRelay;
     /// After `Seal`, with the bytes and the payload of their stream.
-    type Reply = (UploadReply, Option<(Payload, Option<Payload>)>);
+    type Reply = (UploadStatus, Option<(Payload, Option<Payload>)>);
 
     fn get_priority(&self) -> Priority {
         match self.1 {
@@ -86,22 +97,32 @@ impl UploadRelay {
         assert!(self.handler.set(handler).is_ok(), "the handler is set once");
     }
 
-    /// Returns the other node of this site that has the upload `key`, and its state.
-    pub async fn find_upload(&self, key: &UploadKey) -> Option<(Name, UploadReply)> {
-        let (view, mut replies) = (&self.rpc.get_view(), FuturesUnordered::new());
+    /// Yields each other node of this site with its status of `key`, or `None` if it is silent.
+    /// Without `awaits_suspects`, a suspected node counts as silent.
+    pub fn describe_at_peers(
+        &self,
+        key: &UploadKey,
+        awaits_suspects: bool,
+    ) -> impl Stream<Item = (Name, Option<UploadStatus>)> + Unpin {
+        let (view, replies) = (self.rpc.get_view(), FuturesUnordered::new());
         for peer in view.get_site_peers(view.get_site()) {
-            if !peer.is_self && peer.get_health() == Health::Healthy {
-                replies.push(async move {
-                    let request = RelayUpload(key.clone(), UploadOperation::Describe);
-                    (self.rpc.call_unless_silent(view, &peer, request).await, peer)
-                });
+            if peer.is_self {
+                continue;
             }
+            let (view, request) =
+                (view.clone(), RelayUpload(key.clone(), UploadOperation::Describe));
+            replies.push(async move {
+                let reply = if awaits_suspects {
+                    self.rpc.call_peer(&view, &peer, request).await.ok()
+                } else if peer.get_health() == Health::Healthy {
+                    self.rpc.call_unless_silent(&view, &peer, request).await.ok()
+                } else {
+                    None
+                };
+                (peer.name.clone(), reply.map(|(status, _)| status))
+            });
         }
-        loop {
-            if let (Ok((reply, _)), peer) = replies.next().await? {
-                return Some((peer.name.clone(), reply));
-            }
-        }
+        replies
     }
 
     /// Applies `operation` to an upload of `node`.

@@ -35,7 +35,7 @@ pub async fn create_upload(call: &mut Call) -> HandlerResult {
 
 pub async fn append_upload(call: &mut Call) -> HandlerResult {
     let query: AppendUploadQuery = call.parse_query()?;
-    let upload = SiteUpload::get(call, &call.get_parameter()?).await?;
+    let upload = SiteUpload::get_for_append(call, &call.get_parameter()?).await?;
     prepare_spooling(call, query.offset)?;
     reply_json(&upload.append_body(query.offset, &mut call.body).await?)
 }
@@ -45,8 +45,6 @@ pub async fn get_upload(call: &mut Call) -> HandlerResult {
 }
 
 pub async fn delete_upload(call: &mut Call) -> HandlerResult {
-    if let Some(upload) = SiteUpload::find(call, &call.get_parameter()?).await? {
-        upload.delete().await?;
-    }
+    SiteUpload::delete_everywhere(call, &call.get_parameter()?).await?;
     Ok(create_empty_response())
 }

@@ -37,8 +37,8 @@ pub fn prepare_spooling(call: &mut Call, offset: u64) -> Result<()> {
 }
 
 pub(super) async fn begin_upload(call: &Call, plan: UploadPlan) -> Upload {
-    let node = &call.service.node;
-    Upload::new(node.create_blob_writer(), node.begin_upload(plan).await)
+    let (node, stated_size) = (&call.service.node, plan.length);
+    Upload::new(node.create_blob_writer(), node.begin_upload(plan).await, stated_size)
 }
 
 /// Returns the content of a request that names the upload `id`, and that upload.
@@ -77,14 +77,14 @@ async fn receive_upload(
         }
         (None, Some(_)) => Err(create_request_error("Deltastore-Upload-Offset needs an `upload`"))?,
         (Some(id), None) => {
-            let upload = SiteUpload::get(call, id).await?;
+            let upload = SiteUpload::get_for_save(call, id, &plan).await?;
             call.body.check_empty("a save with `upload`").await.map(|()| upload)?
         }
         (Some(id), Some(offset)) => {
             prepare_spooling(call, offset)?;
             let mut upload = match offset {
                 0 => SiteUpload::open(call, id, plan).await?,
-                _ => SiteUpload::get(call, id).await?,
+                _ => SiteUpload::get_for_save(call, id, &plan).await?,
             };
             // The client does not know of these bytes, and would send them all again.
             if offset == 0 && upload.state.offset > 0 {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use deltastore_cluster::{
-    Node, SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadPlan, UploadResult,
+    SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadPlan, UploadResult,
 };
 use deltastore_model::api::UploadReply;
 use deltastore_model::{ErrorCode, Name, Result};
 use futures::future::BoxFuture;
 
 use super::receive::begin_upload;
+use super::search::{FoundUpload, UploadSearch};
 use super::{Upload, create_key, create_missing_error};
 use crate::http::RequestBody;
 use crate::service::{Call, Service};
@@ -24,6 +25,9 @@ impl UploadHandler for Service {
         operation: UploadOperation,
     ) -> BoxFuture<'_, UploadResult> {
         Box::pin(async move {
+            if matches!(operation, UploadOperation::Describe) {
+                return Ok((self.uploads.get_status(&key), None));
+            }
             let (upload, mut sealed) = (self.uploads.get_upload(&key)?, None);
             match operation {
                 UploadOperation::Describe => {}
@@ -34,7 +38,7 @@ impl UploadHandler for Service {
                 UploadOperation::MarkStored => upload.mark_stored(),
                 UploadOperation::Delete => self.uploads.delete_upload(&key),
             }
-            Ok((upload.describe(), sealed))
+            Ok((upload.get_status(), sealed))
         })
     }
 }
@@ -56,35 +60,62 @@ pub struct SiteUpload {
 }
 
 impl SiteUpload {
-    /// Returns the upload `id` of the request's user, if a reachable node has it.
-    pub async fn find(call: &Call, id: &str) -> Result<Option<Self>> {
-        let (service, key) = (call.service.clone(), create_key(call.principal.get_user(), id)?);
-        let found = match service.uploads.get_upload(&key) {
-            Ok(upload) => Some((upload.describe(), Location::Local(upload))),
-            Err(_) => find_remotely(&service.node, &key).await,
+    fn from_found(call: &Call, key: &UploadKey, found: &FoundUpload) -> Result<Self> {
+        let (service, key, state) = (call.service.clone(), key.clone(), found.state.clone());
+        let location = match &found.node {
+            None => Location::Local(service.uploads.get_upload(&key)?),
+            Some(node) => Location::Remote(node.clone()),
         };
-        Ok(found.map(|(state, location)| Self {
-            service,
-            key,
-            location,
-            state,
-            is_transient: false,
-        }))
+        Ok(Self { service, key, location, state, is_transient: false })
     }
 
-    /// Like `find`, and creates the upload at this node if none has it.
+    /// Returns the upload `id` of the request's user, and creates it at this node if no reachable
+    /// node has it.
     pub async fn open(call: &Call, id: &str, plan: UploadPlan) -> Result<Self> {
-        if let Some(upload) = Self::find(call, id).await? {
-            return Ok(upload);
-        }
         let (service, key) = (call.service.clone(), create_key(call.principal.get_user(), id)?);
+        if let Some(found) = UploadSearch::query_site(&service, &key, false).await.uploads.first() {
+            return Self::from_found(call, &key, found);
+        }
         let upload = service.uploads.open_upload(key.clone(), begin_upload(call, plan).await)?;
         let (state, location) = (upload.describe(), Location::Local(upload));
         Ok(Self { service, key, location, state, is_transient: false })
     }
 
     pub async fn get(call: &Call, id: &str) -> Result<Self> {
-        Self::find(call, id).await?.ok_or_else(create_missing_error)
+        let key = create_key(call.principal.get_user(), id)?;
+        Self::from_found(call, &key, &find_uploads(&call.service, &key).await?[0])
+    }
+
+    /// Like `get`, and deletes the duplicates that concurrent creations have left.
+    pub async fn get_for_append(call: &Call, id: &str) -> Result<Self> {
+        let key = create_key(call.principal.get_user(), id)?;
+        let uploads = find_uploads(&call.service, &key).await?;
+        if uploads[0].state.offset == 0 {
+            Self::delete_found(call, &key, &uploads[1..]).await?;
+        }
+        Self::from_found(call, &key, &uploads[0])
+    }
+
+    /// Like `get`. Unless `plan` has a hash, it returns only an upload that no other with this `id`
+    /// can have superseded, and discards those for which that is unknown.
+    pub async fn get_for_save(call: &Call, id: &str, plan: &UploadPlan) -> Result<Self> {
+        if plan.expected_hash.is_some() {
+            return Self::get(call, id).await;
+        }
+        let key = create_key(call.principal.get_user(), id)?;
+        let search = UploadSearch::query_site(&call.service, &key, true).await;
+        search.check_complete("retry, or state the hash of the content")?;
+        if search.is_unambiguous() {
+            return Self::from_found(call, &key, &search.uploads[0]);
+        }
+        Self::delete_found(call, &key, &search.uploads).await?;
+        Err(match search.uploads[..] {
+            [] => create_missing_error(),
+            _ => ErrorCode::NotFound.with_message(format!(
+                "upload id={id:?} was discarded, because another node has, or may have lost, other \
+                 bytes under that id; create it again, and state the hash of the content"
+            )),
+        })
     }
 
     async fn apply_operation(&self, operation: UploadOperation) -> UploadResult {
@@ -109,10 +140,10 @@ impl SiteUpload {
             let has_ended = body.read_batch(&mut batch, RELAYED_BYTES_MIN, &mut 0).await;
             let bytes = bytes::Bytes::from(batch.concat());
             let length = bytes.len() as u64;
-            let (state, _) =
+            let (status, _) =
                 self.apply_operation(UploadOperation::Append { offset, bytes }).await?;
             if has_ended? {
-                return Ok(state);
+                return status.state.ok_or_else(create_missing_error);
             }
             offset += length;
         }
@@ -140,12 +171,36 @@ impl SiteUpload {
         });
     }
 
-    pub async fn delete(&self) -> Result<()> {
-        self.apply_operation(UploadOperation::Delete).await.map(drop)
+    /// Deletes the upload `id` at the reachable nodes, and fails unless that is all of them.
+    pub async fn delete_everywhere(call: &Call, id: &str) -> Result<()> {
+        let key = create_key(call.principal.get_user(), id)?;
+        let search = UploadSearch::query_site(&call.service, &key, true).await;
+        Self::delete_found(call, &key, &search.uploads).await?;
+        search.check_complete("retry")
+    }
+
+    async fn delete_found(call: &Call, key: &UploadKey, uploads: &[FoundUpload]) -> Result<()> {
+        for found in uploads {
+            let Ok(upload) = Self::from_found(call, key, found) else { continue };
+            match upload.apply_operation(UploadOperation::Delete).await {
+                Err(error) if error.code != ErrorCode::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 }
 
-async fn find_remotely(node: &Node, key: &UploadKey) -> Option<(UploadReply, Location)> {
-    let (name, state) = Box::pin(node.get_upload_relay().find_upload(key)).await?;
-    Some((state, Location::Remote(name)))
+/// Returns at least one upload, the longest first. It waits for suspected nodes only if no other
+/// has one.
+async fn find_uploads(service: &Service, key: &UploadKey) -> Result<Vec<FoundUpload>> {
+    let mut search = UploadSearch::query_site(service, key, false).await;
+    if search.uploads.is_empty() {
+        search = UploadSearch::query_site(service, key, true).await;
+    }
+    if search.uploads.is_empty() {
+        search.check_complete("retry, or create it again")?;
+        return Err(create_missing_error());
+    }
+    Ok(search.uploads)
 }
