@@ -6,7 +6,15 @@ from random import Random
 import pytest
 from cluster import find_binary
 
-from deltastore import ChangeEntry, Client, ForbiddenError, LockedError, UnknownParentError
+from deltastore import (
+    ChangeEntry,
+    Client,
+    ForbiddenError,
+    InvalidRequestError,
+    LockedError,
+    TransportError,
+    UnknownParentError,
+)
 
 
 def test_change_is_atomic_and_numbered(client, depot, tmp_path):
@@ -132,3 +140,52 @@ def test_edit_keeps_the_attributes_of_its_parent(client, depot):
         version = save_edit(version)
         assert version.attributes == expected
     assert client.save_file(path, b"5", parents=[version], attributes={}).attributes == {}
+
+
+@pytest.mark.parametrize("fault", ["lost_reply", "lost_upload"])
+def test_staging_of_a_large_file_is_repeated(client, depot, monkeypatch, fault):
+    send_request, faults = client._transport.send_for_json, [fault]
+
+    def send_with_fault(method, target, *arguments):
+        reply = send_request(method, target, *arguments)
+        if faults == ["lost_upload"] and method == "PATCH":
+            faults.clear()
+            client._transport.send_once("DELETE", target.split("?")[0]).close()
+        if faults == ["lost_reply"] and target.startswith("/v1/stage"):
+            raise TransportError(faults.pop())
+        return reply
+
+    monkeypatch.setattr(client._transport, "send_for_json", send_with_fault)
+    [version] = client.save_change([ChangeEntry(f"{depot}/large", bytes(5 << 20), [])])
+    assert (version.size, faults) == (5 << 20, [])
+
+
+def test_prefix_is_a_file_or_a_directory_also_for_a_restricted_token(client, url, depot):
+    paths = [f"{depot}/{name}" for name in ("art/a", "art/a2", "artist")]
+    client.save_change(ChangeEntry(path, b"1", []) for path in paths)
+    number, tag = client.list_changes(depot)[0].number, f"{depot}/art/v1"
+    client.create_tag(tag, depot)
+    rights = {"user": "bob", "read": [f"{depot}/art/"]}
+    reader = Client(url, client._send_json("POST", "/v1/tokens", rights)["token"])
+    for user in (client, reader):
+        for prefix, expected in [(paths[0], paths[:1]), (f"{depot}/art", paths[:2])]:
+            for items in (
+                user.list_files(prefix),
+                user.get_tree(prefix, number),
+                user.get_change_versions(prefix, number),
+                user.get_tag_entries(tag, prefix),
+            ):
+                assert [item.path for item in items] == expected
+
+
+def test_partial_tag_is_not_taken_for_the_whole_tree(client, depot):
+    client.save_change(ChangeEntry(f"{depot}/{name}/a", b"1", []) for name in ("art", "code"))
+    name, number = f"{depot}/v1", client.list_changes(depot)[0].number
+    request = {"prefix": f"{depot}/", "number": number, "includes": [f"{depot}/art/"]}
+    client._send_json("PUT", f"/v1/tags/{name}", request)
+    assert [tag.is_partial for tag in client.list_tags() if tag.name == name] == [True]
+    for prefix in ("", f"{depot}/Art"):
+        assert [entry.path for entry in client.get_tag_entries(name, prefix)] == [f"{depot}/art/a"]
+    for prefix in (depot, f"{depot}/code"):
+        with pytest.raises(InvalidRequestError, match="has only"):
+            client.get_tag_entries(name, prefix)

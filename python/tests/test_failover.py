@@ -21,11 +21,12 @@ def test_full_disk_is_final_only_at_the_last_node():
     assert list(full_flags) == []
 
 
-def test_save_is_forced_after_a_504_but_not_after_a_lost_reply(monkeypatch):
+@pytest.mark.parametrize("failure", [OutcomeUnknownError("504", "k"), TransportError("timeout")])
+def test_retry_is_never_forced(monkeypatch, failure):
     transport = Transport(["https://a1.test"], "token", None, 1, 30)
     failures = []
 
-    def send_to_locked_file(method, target, body, headers):
+    def send_to_locked_file(method, target, *_):
         if failures:
             raise failures.pop()
         if "force=true" not in target:
@@ -36,10 +37,8 @@ def test_save_is_forced_after_a_504_but_not_after_a_lost_reply(monkeypatch):
         return transport.request_save("PUT", "/f?", lambda: None, {"Idempotency-Key": "k"}, False)
 
     monkeypatch.setattr(transport, "send_for_json", send_to_locked_file)
-    failures.append(OutcomeUnknownError("504", "k"))
-    assert save_file() == {}
-    failures.append(TransportError("timeout"))
-    # The attempt without a reply may have passed the check before the lock was taken.
+    failures.append(failure)
+    # The first attempt may have passed the check before the lock was taken.
     with pytest.raises(OutcomeUnknownError) as unknown:
         save_file()
     assert isinstance(unknown.value.__cause__, LockedError)

@@ -8,7 +8,7 @@ import json
 import random
 import ssl
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from typing import Any, TypeVar
 from urllib.parse import SplitResult, quote, urlencode, urlsplit
@@ -31,7 +31,8 @@ _TRANSIENT_ERRORS = (
 _BACKOFF_MIN_S = 0.02
 _BACKOFF_MAX_S = 1.0
 # After the last byte of a save, the node sends the content to another site at least this fast.
-_WAN_BYTES_PER_S_MIN = 1e6
+_WAN_BYTES_PER_S_MIN = 256 << 10
+_SLICE_BYTES = 64 << 10
 
 
 class _ConnectError(errors.TransportError):
@@ -43,6 +44,13 @@ def build_target(resource: str, path: str | None = None, /, **query: Any) -> str
     target = f"/v1/{resource}" if path is None else f"/v1/{resource}/{quote(path)}"
     parameters = {name: value for name, value in query.items() if value is not None}
     return f"{target}?{urlencode(parameters, doseq=True)}"
+
+
+def _slice_body(body: bytes | Iterable[bytes]) -> Iterator[bytes]:
+    """Yield body in short slices, because a socket's timeout limits a whole call of sendall."""
+    for chunk in [body] if isinstance(body, bytes) else body:
+        for offset in range(0, len(chunk), _SLICE_BYTES):
+            yield chunk[offset : offset + _SLICE_BYTES]
 
 
 def _parse_url(text: str) -> SplitResult:
@@ -107,16 +115,23 @@ class Transport:
         target: str,
         body: bytes | Iterable[bytes] | None = None,
         headers: Mapping[str, str] | None = None,
+        work_bytes: int = 0,
     ) -> http.client.HTTPResponse:
-        """Return the successful response of the current node; the caller closes it."""
+        """Return the successful response of the current node; the caller closes it.
+
+        The node gets the time to transfer body and work_bytes to another site.
+        """
         url, all_headers = self._urls[self._url_index], {**self._headers, **(headers or {})}
+        if isinstance(body, bytes):
+            all_headers["Content-Length"] = str(len(body))
+        body = None if body is None else _slice_body(body)
         connection = self._connect(url)
         try:
             # A node that refuses a request may reply, and close, before it has read the body.
             with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 connection.request(method, url.path + target, body, all_headers)
-            transfer_s = int(all_headers.get("Content-Length", 0)) / _WAN_BYTES_PER_S_MIN
-            connection.sock.settimeout(self._timeout_s + transfer_s)
+            work_bytes += int(all_headers.get("Content-Length", 0))
+            connection.sock.settimeout(self._timeout_s + work_bytes / _WAN_BYTES_PER_S_MIN)
             # The response keeps the socket open through its own file object.
             with closing(connection.sock):
                 response = connection.getresponse()
@@ -134,8 +149,9 @@ class Transport:
         target: str,
         body: bytes | Iterable[bytes] | None = None,
         headers: Mapping[str, str] | None = None,
+        work_bytes: int = 0,
     ) -> Json:
-        with self.send_once(method, target, body, headers) as response:
+        with self.send_once(method, target, body, headers, work_bytes) as response:
             try:
                 return dict(json.loads(response.read()))
             except (ValueError, TypeError) as error:
@@ -176,9 +192,10 @@ class Transport:
         target: str,
         create_body: Callable[[], bytes | Iterable[bytes] | None] = lambda: None,
         headers: Mapping[str, str] | None = None,
+        work_bytes: int = 0,
     ) -> Json:
         return self.run_attempts(
-            lambda: self.send_for_json(method, target, create_body(), headers),
+            lambda: self.send_for_json(method, target, create_body(), headers, work_bytes),
             (headers or {}).get("Idempotency-Key"),
         )
 
@@ -189,17 +206,10 @@ class Transport:
         create_body: Callable[[], bytes | Iterable[bytes] | None],
         headers: Mapping[str, str],
         force: bool,
+        work_bytes: int = 0,
     ) -> Json:
-        """Like request_json. An attempt that gets 504 has passed the lock check, so the later ones
-        are forced."""
-
-        def send_attempt() -> Json:
-            nonlocal force
-            suffix = "&force=true" if force else ""
-            try:
-                return self.send_for_json(method, target + suffix, create_body(), headers)
-            except errors.OutcomeUnknownError:
-                force = True
-                raise
-
-        return self.run_attempts(send_attempt, headers["Idempotency-Key"])
+        """Like request_json. Only force passes a lock, also in a retry."""
+        if (key := headers["Idempotency-Key"]).isspace():
+            raise ValueError(f"idempotency_key={key!r} is blank")
+        suffix = "&force=true" if force else ""
+        return self.request_json(method, target + suffix, create_body, headers, work_bytes)

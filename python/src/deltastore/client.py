@@ -7,7 +7,7 @@ import os
 import shutil
 import unicodedata
 import uuid
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from datetime import datetime
@@ -21,7 +21,7 @@ from blake3 import blake3
 from . import errors, records
 from ._login import read_login
 from ._source import CHUNK_BYTES, open_source
-from ._staging import stage_entries
+from ._staging import compute_parent_work, stage_entries
 from ._transport import NETWORK_ERRORS, Transport, build_target
 from .records import (
     Change,
@@ -67,6 +67,27 @@ def _check_complete(reply: Json) -> None:
     if reply.get("is_partial") or reply.get("hidden_count"):
         raise errors.ForbiddenError(
             "the token may not read all of this tree; pass a prefix that it may read wholly"
+        )
+
+
+def _read_under_prefix(prefix: str, read_items: Callable[[str], list[Json]]) -> list[Json]:
+    """Return the results of read_items for the directory prefix and the file of that name."""
+    text, directory = _build_path_query(prefix)["prefix"], _format_directory(prefix)
+    if text != directory:
+        # The token may read the directory, but not every path that starts with text.
+        with suppress(errors.ForbiddenError):
+            return [item for item in read_items(text) if _has_whole_segments(prefix, item["path"])]
+    return read_items(directory)
+
+
+def _check_tag_covers(reply: Json, prefix: str) -> None:
+    """Raise if the tag of reply omits a part of prefix."""
+    directory = unicodedata.normalize("NFC", _format_directory(prefix)).casefold()
+    includes = reply.get("includes", [])
+    is_included = directory.startswith(tuple(map(str.casefold, includes)))
+    if prefix and reply["tag"]["is_partial"] and not is_included:
+        raise errors.InvalidRequestError(
+            f"tag={reply['tag']['name']!r} has only {includes=}, not all of {prefix=}"
         )
 
 
@@ -146,7 +167,9 @@ class Client:
                 "Deltastore-Hash": content.compute_hash(),
                 "Idempotency-Key": idempotency_key or uuid.uuid4().hex,
             }
-            reply = self._transport.request_save("PUT", target, content.read_chunks, headers, force)
+            reply = self._transport.request_save(
+                "PUT", target, content.read_chunks, headers, force, compute_parent_work(parents)
+            )
         return records.parse_version(reply)
 
     def save_change(
@@ -165,10 +188,13 @@ class Client:
                 entries[index] = replace(entry, attributes=attributes)
 
         def stage_and_commit() -> list[Version]:
-            request = {"message": message, "entries": stage_entries(self._transport, entries)}
+            documents, work_bytes = stage_entries(self._transport, entries)
+            request = {"message": message, "entries": documents}
             body, target = json.dumps(request).encode(), build_target("changes")
             headers = {"Content-Type": "application/json", "Idempotency-Key": key}
-            reply = self._transport.request_save("POST", target, lambda: body, headers, force)
+            reply = self._transport.request_save(
+                "POST", target, lambda: body, headers, force, work_bytes
+            )
             return list(map(records.parse_version, reply["versions"]))
 
         for _ in range(_STAGING_RESTART_COUNT_MAX):
@@ -309,7 +335,10 @@ class Client:
         """Return the files under the directory prefix, after the file of that name if it exists."""
         directory, deleted = _format_directory(prefix), json.dumps(includes_deleted)
         files = self._read_pages("files", "list", prefix=directory, deleted=deleted)
-        heads = self.get_heads(prefix) if prefix != directory else []
+        heads = []
+        # The right to read a directory does not include the file of that name.
+        with suppress(errors.ForbiddenError):
+            heads = self.get_heads(prefix) if prefix != directory else []
         paths = [head.path for head in heads if includes_deleted or not head.deleted]
         named_files = [ListedFile(path, tuple(heads)) for path in paths[:1]]
         return [*named_files, *map(records.parse_listed_file, files)]
@@ -329,10 +358,15 @@ class Client:
         return records.parse_tag(self._send_json("PUT", build_target("tags", name), request))
 
     def get_tag_entries(self, name: str, prefix: str = "") -> list[TagEntry]:
-        """Return the versions of a tag that lie under prefix."""
-        reply = self._get_json("tags", name, prefix=_format_directory(prefix))
-        _check_complete(reply)
-        return list(map(records.parse_tag_entry, reply["entries"]))
+        """Return the versions of a tag that lie under prefix, which a partial tag must cover."""
+
+        def read_entries(text: str) -> list[Json]:
+            reply = self._get_json("tags", name, prefix=text)
+            _check_complete(reply)
+            _check_tag_covers(reply, prefix)
+            return list(reply["entries"])
+
+        return list(map(records.parse_tag_entry, _read_under_prefix(prefix, read_entries)))
 
     def list_tags(self) -> list[Tag]:
         return list(map(records.parse_tag, self._read_pages("tags", "tags")))
@@ -377,14 +411,18 @@ class Client:
 
     def get_change_versions(self, prefix: str, change: int | str) -> list[Version]:
         """Return the versions under prefix of the change with this number or id."""
-        versions = self._read_pages(
-            "versions", "changes", str(change), prefix=_format_directory(prefix)
+        versions = _read_under_prefix(
+            prefix, lambda text: self._read_pages("versions", "changes", str(change), prefix=text)
         )
+        if not versions:
+            raise errors.NotFoundError(f"{change=} has no version under {prefix=}")
         return list(map(records.parse_version, versions))
 
     def get_tree(self, prefix: str, number: int) -> list[ListedFile]:
         """Return the files under prefix at a change number. A file's newest head is its last."""
-        files = self._read_pages("files", "tree", prefix=_format_directory(prefix), number=number)
+        files = _read_under_prefix(
+            prefix, lambda text: self._read_pages("files", "tree", prefix=text, number=number)
+        )
         return list(map(records.parse_listed_file, files))
 
     def lock_files(self, *paths: str, workspace: str) -> LockGrant:

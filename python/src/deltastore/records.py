@@ -55,6 +55,8 @@ class Tag:
     message: str
     site: str
     time: datetime
+    is_partial: bool = False
+    """Whether the tag has only some directories of prefix."""
 
 
 @dataclass(frozen=True)
