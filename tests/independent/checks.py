@@ -109,8 +109,6 @@ def check_identity(history: History) -> Violations:
 def check_refusals(history: History) -> Violations:
     """A save whose every attempt got a 4xx, 503 or 507 never becomes a version."""
     keys = {save["key"] for save in history.get_events("save") if save["status"] in (0, 201, 504)}
-    # A paused node may process a request that timed out after the release of the lock.
-    keys |= {save["key"] for save in history.get_events("locked_save") if save["status"] == 0}
     keys |= {event.get("key") for event in history.commands if event["exit_status"] != 1}
     for version in history.versions.values():
         if version["message"] not in keys and not version["path"].startswith(f"{BRANCH_DEPOT}/"):

@@ -19,6 +19,7 @@ class LocksLoad:
         self.recorder = load.recorder
         self.other_token: str | None = None
         self.ended_grants: Json = {}
+        self.has_pending_save = False
 
     def edit_locked_files(self) -> None:
         indexes = random.sample(range(FILE_COUNT), random.choice([1, 1, 2]))
@@ -32,6 +33,8 @@ class LocksLoad:
         start = time.time()
         if random.random() < 0.3:
             self.save_as_other_user(paths[0], grant["grant"])
+            if self.has_pending_save:
+                return
         tree = NumbersLoad(self.load).read_tree(
             self.load.choose_node(), LOCKED_DEPOT, grant["number"]
         )
@@ -81,8 +84,14 @@ class LocksLoad:
             peer = random.choice([peer for peer in recorder.nodes if peer.site == node.site])
             key, entry = uuid.uuid4().hex, Entry(path, [], b"unforced")
             recorder.write_event({"kind": "intent", "key": key, "entries": [entry.describe()]})
-            reply = self.load.send_file(peer, key, entry, self.other_token)
-            recorder.record_reply(reply, "locked_save", key=key, expected_status=423)
+            # A paused node may yet process a request that timed out, so the lock stays held until
+            # that node has replied or exited, and beyond the end of the load if it does neither.
+            while True:
+                reply = self.load.send_file(peer, key, entry, self.other_token)
+                recorder.record_reply(reply, "locked_save", key=key, expected_status=423)
+                self.has_pending_save = reply.event.get("error") == "TimeoutError"
+                if not self.has_pending_save or time.time() > self.load.deadline:
+                    return
 
     def repeat_request(self, kind: str, target: str, key: str, body: Json, **fields: Any) -> Json:
         """Repeats a request, through any site, until it has an outcome or the load ends."""

@@ -144,12 +144,10 @@ def check_locks(history: History) -> Violations:
         is_decided = 200 <= event["status"] < 500
         if is_decided and outcomes.setdefault(event["key"], event["grant"]) != event["grant"]:
             yield f"a repeated request has another outcome: {describe_event(event)}"
-    unlocked_keys = {save["key"] for save in history.get_events("locked_save")}
     child_counts = Counter(
         (version["path"], *version["parents"])
         for version in history.versions.values()
         if get_depot(version["path"]).endswith(LOCKED_DEPOT)
-        if version["message"] not in unlocked_keys
     )
     for parent, child_count in child_counts.items():
         if child_count > 1:

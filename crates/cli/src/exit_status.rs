@@ -35,7 +35,9 @@ fn find_cause<T: std::error::Error + 'static>(error: &anyhow::Error) -> Option<&
 
 /// Prints `error` to stderr, and with `json` also to stdout, and returns its exit status.
 pub fn report_error(error: &anyhow::Error, json: bool) -> ExitStatus {
-    let client_error = find_cause::<Error>(error);
+    // A lock needs a decision also if an earlier attempt has an unknown outcome.
+    let client_error =
+        find_cause::<Error>(error).map(|error| error.get_lock_refusal().unwrap_or(error));
     let code = client_error
         .and_then(Error::get_code)
         .or_else(|| find_cause::<deltastore_model::Error>(error).map(|error| error.code));

@@ -43,7 +43,7 @@ impl Client {
         (output_path, create_output): (&Path, impl Fn() -> W),
     ) -> Result<W> {
         let length = body.get_length();
-        let request = Request::new(method, path_and_query);
+        let request = Request::new(method, path_and_query).with_unknown_work();
         let request = request.with_header(CONTENT_LENGTH.as_str(), length);
         let attempt = |endpoint| {
             let (request, body, mut output) = (&request, body.clone(), create_output());

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::api::LayoutReply;
+use deltastore_model::api::{Identity, LayoutReply};
 pub(crate) use deltastore_system::run_blocking;
 use hyper::Method;
 use parking_lot::{Mutex, RwLock};
@@ -91,7 +91,7 @@ impl Client {
         path_and_query: &str,
         body: Option<&impl Serialize>,
     ) -> Result<T> {
-        let request = Request::new(method, path_and_query);
+        let request = Request::new(method, path_and_query).with_unknown_work();
         let request = match body {
             Some(body) => request.with_json(body)?,
             None => request,
@@ -102,6 +102,11 @@ impl Client {
     /// Like `call_json`, for a `GET`.
     pub async fn get_json<T: DeserializeOwned>(&self, path_and_query: &str) -> Result<T> {
         self.request_json(Route::Any, Request::new(Method::GET, path_and_query)).await
+    }
+
+    /// Returns the user and the rights of the token.
+    pub async fn get_identity(&self) -> Result<Identity> {
+        self.get_json("/v1/whoami").await
     }
 
     /// Returns the layout as a node of this site has it now.

@@ -324,7 +324,9 @@ impl Client {
         reads: Vec<ChunkRead>,
     ) -> Result<Vec<Result<Chunk>>> {
         let body = ReadRequest { entries: reads.iter().map(|read| read.entry.clone()).collect() };
-        let request = Request::new(Method::POST, "/v1/read").with_json(&body)?;
+        // The node may first have to fetch, or encode, each whole content.
+        let request =
+            Request::new(Method::POST, "/v1/read").with_unknown_work().with_json(&body)?;
         let sum_lengths = |get_length: fn(&ChunkRead) -> u64, overhead_bytes: u64| {
             let lengths =
                 reads.iter().map(|read| get_length(read).min(CHUNK_BYTES) + overhead_bytes);

@@ -10,6 +10,8 @@ use crate::{Lock, Version};
 
 pub type Result<T> = std::result::Result<T, Error>;
 
+pub(crate) const TIMEOUT_MESSAGE: &str = "the request made no progress for";
+
 /// A failure that remains after retries. A save that fails with any code other than
 /// `ErrorCode::OutcomeUnknown` has stored no version.
 #[derive(Debug, thiserror::Error)]
@@ -21,9 +23,9 @@ pub enum Error {
     MultipleHeads { message: String, heads: Vec<Version> },
     #[error("{message}")]
     Locked { message: String, locks: Vec<Lock> },
-    /// A lock refused a save after an attempt that got no reply, and that may yet commit. Its code
-    /// is `ErrorCode::OutcomeUnknown`.
-    #[error("an attempt without a reply may have stored the save, but the next was refused: {0}")]
+    /// A lock refused a save after an attempt with an unknown outcome, which may yet commit. Its
+    /// code is `ErrorCode::OutcomeUnknown`.
+    #[error("an earlier attempt of this save may still be stored; in the last one, {0}")]
     LockedAfterLostReply(Box<Error>),
     #[error("cannot access file={path:?}")]
     Io { path: PathBuf, source: io::Error },
@@ -77,10 +79,18 @@ impl Error {
         }
     }
 
-    /// Returns whether the repetition of a save that failed with this error should set
-    /// `CommitOptions::is_forced`: its outcome is unknown, and it has met no lock.
-    pub fn needs_forced_retry(&self) -> bool {
-        matches!(self, Self::Api(error) if error.code == ErrorCode::OutcomeUnknown)
+    /// Returns the `Error::Locked` that refused the last attempt.
+    pub fn get_lock_refusal(&self) -> Option<&Self> {
+        match self {
+            Self::Locked { .. } => Some(self),
+            Self::LockedAfterLostReply(cause) => cause.get_lock_refusal(),
+            _ => None,
+        }
+    }
+
+    /// Returns whether an attempt missed its deadline.
+    pub(crate) fn is_timeout(&self) -> bool {
+        matches!(self, Self::Connection(text) | Self::Unreachable(text) if text.starts_with(TIMEOUT_MESSAGE))
     }
 
     /// Returns whether the same request may succeed later or at another node.

@@ -70,6 +70,7 @@ pub(crate) struct Failover<'a> {
     first_failure_time: Option<Instant>,
     last_error: Option<Error>,
     has_unknown_outcome: bool,
+    has_timed_out: bool,
 }
 
 impl<'a> Failover<'a> {
@@ -92,6 +93,7 @@ impl<'a> Failover<'a> {
             first_failure_time: None,
             last_error: None,
             has_unknown_outcome: false,
+            has_timed_out: false,
         }
     }
 
@@ -278,8 +280,10 @@ impl<'a> Failover<'a> {
         if !error.is_transient() && !has_other_disk {
             return Err(error);
         }
-        if self.failure_count == 0 {
-            // A stall long ago, from which the attempt recovered, does not use up the retries.
+        let is_first_timeout =
+            error.is_timeout() && !std::mem::replace(&mut self.has_timed_out, true);
+        if self.failure_count == 0 || is_first_timeout {
+            // Neither a stall from which the attempt recovered nor one dead connection uses up the retries.
             self.first_failure_time = Some(Instant::now());
         }
         self.failure_count += 1;
@@ -365,7 +369,6 @@ mod tests {
             let attempts = FuturesUnordered::from_iter([attempt.map(|result| (0, result))]);
             let error = failover.settle_attempts(attempts, refusal.clone()).await.err();
             assert_eq!(error.as_ref().and_then(Error::get_code), expected);
-            assert!(!error.is_some_and(|error| error.needs_forced_retry()));
         }
     }
 

@@ -44,7 +44,7 @@ pub use history::list_predecessors;
 pub use hyper::Method;
 pub use options::{ClientOptions, Progress};
 pub use polls::DepotState;
-pub use save::{CommitOptions, SaveEntry, SaveRequest, SaveSource, Upload};
+pub use save::{CommitOptions, SaveEntry, SaveRequest, SaveSource, Upload, check_content_size};
 pub use source::UploadInput;
 #[cfg(unix)]
 pub use source::stat::get_unread_time;

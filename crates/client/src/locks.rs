@@ -83,7 +83,7 @@ impl Client {
         if locks.is_empty() {
             return Ok(());
         }
-        let Identity { grant, .. } = self.call_json(Method::GET, "/v1/whoami", None::<&()>).await?;
+        let Identity { grant, .. } = self.get_identity().await?;
         let paths: HashSet<_> = paths.into_iter().map(FilePath::get_folded).collect();
         locks.retain(|lock| {
             !lock.shared && *lock.user != grant.user && paths.contains(lock.path.get_folded())

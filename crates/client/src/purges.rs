@@ -41,7 +41,8 @@ impl Client {
     /// Erases contents at every site, for all versions that share them. A read of one then fails with
     /// `ErrorCode::Purged`, except perhaps at the `unconfirmed_nodes`.
     pub async fn purge_contents(&self, purge: &PurgeRequest) -> Result<Purge> {
-        let request = Request::new(Method::POST, "/v1/purges").with_json(purge)?;
+        let request =
+            Request::new(Method::POST, "/v1/purges").with_unknown_work().with_json(purge)?;
         let policy = Policy::for_commit(request.get_body_size());
         self.run_attempts(Route::Any, policy, |endpoint| self.send_for_json(endpoint, &request))
             .await

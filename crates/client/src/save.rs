@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use deltastore_model::api::{
@@ -27,7 +26,7 @@ use crate::failover::Policy;
 use crate::receipts::{ReceiptFile, compute_receipt_key};
 use crate::routing::Route;
 use crate::source::{Source, UploadInput};
-use crate::transport::{Request, RequestBody};
+use crate::transport::{REBUILD_SPEED_FACTOR, Request, RequestBody};
 use crate::upload::{BODY_BYTES_MAX, Transfer, UploadBody};
 use crate::{Client, Error, Progress, Result, SavedVersion, VersionReference};
 
@@ -41,7 +40,7 @@ const QUERY_TEXT_BYTES_MAX: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub struct SaveRequest {
-    /// The same key with the same entries gives the same versions.
+    /// The same key with the same entries gives the same versions. A blank key is a random one.
     pub idempotency_key: String,
     pub message: String,
     /// Needs the import right.
@@ -58,8 +57,8 @@ pub struct CommitOptions {
     /// The change gets a higher number than these: at most `limits::PREDECESSOR_COUNT_MAX` changes
     /// of its depot. A retry must name the same ones.
     pub predecessors: Vec<ChangeId>,
-    /// Saves files that other users have locked, instead of failing with `Error::Locked`. Set it
-    /// when repeating a save that failed with `ErrorCode::OutcomeUnknown`.
+    /// Saves files that other users have locked, instead of failing with `Error::Locked`. A
+    /// repetition does not need it: a change that is stored already passes every lock.
     pub is_forced: bool,
     /// The user's locks by folded path. Each overrides an older lock that the site still knows.
     pub grants: HashMap<String, LockRequestId>,
@@ -74,8 +73,6 @@ pub struct CommitOptions {
 struct Commit<'a> {
     request: &'a SaveRequest,
     options: &'a CommitOptions,
-    /// Also set by a 504: that attempt passed the lock check, so a later lock must not refuse it.
-    is_forced: AtomicBool,
     /// The index of each entry that another names as its base, by its folded path.
     base_indexes: HashMap<&'a str, usize>,
 }
@@ -175,12 +172,7 @@ impl PlannedUpload {
     fn new(entry_index: usize, entry: &SaveEntry, upload: &Upload) -> Result<Self> {
         let (path, base) = (entry.path.clone(), upload.base.clone());
         let source = Source::new(&upload.input, upload.expected_hash)?;
-        if source.get_size() > CONTENT_BYTES_MAX {
-            return Err(Error::Api(ErrorCode::TooLarge.with_message(format!(
-                "path={path:?} has size={}, and the limit is {CONTENT_BYTES_MAX} bytes",
-                source.get_size()
-            ))));
-        }
+        check_content_size(&path, source.get_size())?;
         let storage_key =
             base.as_ref().map_or_else(|| path.compute_storage_key(), |base| base.storage_key);
         let header = StageHeader {
@@ -209,6 +201,12 @@ impl PlannedUpload {
         self.transfer.source.get_size()
     }
 
+    /// Returns a value for `Request::with_work_bytes`.
+    fn get_work_bytes(&self) -> u64 {
+        let base_size = self.transfer.base.as_ref().map_or(0, |base| base.content.size);
+        self.get_size() + base_size / REBUILD_SPEED_FACTOR
+    }
+
     fn is_inline(&self) -> bool {
         let has_base = self.transfer.base.is_some();
         self.get_size() <= if has_base { INLINE_BYTES_MAX } else { BODY_BYTES_MAX }
@@ -221,6 +219,16 @@ impl PlannedUpload {
         api::write_frame(&mut frame, &header, &content);
         Ok(frame)
     }
+}
+
+/// Fails if no version of `path` can have `size` bytes.
+pub fn check_content_size(path: &FilePath, size: u64) -> Result<()> {
+    if size <= CONTENT_BYTES_MAX {
+        return Ok(());
+    }
+    let message =
+        format!("path={path:?} has size={size}, and the limit is {CONTENT_BYTES_MAX} bytes");
+    Err(ErrorCode::TooLarge.with_message(message).into())
 }
 
 fn convert_copy_source(source: &CopySource) -> api::VersionReference {
@@ -283,8 +291,9 @@ fn add_save_headers(request: Request, commit: &Commit) -> Request {
     request.with_header(header::PREDECESSORS, ids.join(","))
 }
 
-fn create_stage_request() -> Request {
+fn create_stage_request(work_bytes: u64) -> Request {
     Request::new(Method::POST, "/v1/stage")
+        .with_work_bytes(work_bytes)
         .with_header(header::CAN_RESEND, 1)
         .with_header("content-type", api::FRAMES_CONTENT_TYPE)
 }
@@ -292,6 +301,7 @@ fn create_stage_request() -> Request {
 /// Returns the request that commits the change with `receipts`.
 fn create_commit_request(
     commit @ Commit { request, .. }: &Commit,
+    uploads: &[PlannedUpload],
     receipts: Receipts,
 ) -> Result<Arc<Request>> {
     let convert_entry = |(index, entry): (usize, &SaveEntry)| {
@@ -321,8 +331,13 @@ fn create_commit_request(
         time: request.time,
         entries: request.entries.iter().enumerate().map(convert_entry).collect::<Result<_>>()?,
     };
-    let post_request = add_save_headers(Request::new(Method::POST, "/v1/changes"), commit);
+    let mut post_request = add_save_headers(Request::new(Method::POST, "/v1/changes"), commit);
+    // Another site may lack the content of a copy.
+    if uploads.len() < request.entries.len() {
+        post_request = post_request.with_unknown_work();
+    }
     post_request
+        .with_work_bytes(uploads.iter().map(PlannedUpload::get_work_bytes).sum())
         .with_header(header::PREFER, api::MESSAGES_ONCE_PREFERENCE)
         .with_json(&body)
         .map(Arc::new)
@@ -353,16 +368,19 @@ impl Client {
     /// Like `save_change`, with `options`.
     pub async fn save_change_with(
         &self,
-        request: SaveRequest,
+        mut request: SaveRequest,
         options: &CommitOptions,
         progress: &Progress,
     ) -> Result<Vec<SavedVersion>> {
+        // A node would choose another random key for each attempt.
+        if request.idempotency_key.trim_ascii().is_empty() {
+            request.idempotency_key = crate::create_idempotency_key();
+        }
         let is_short = has_one_short_upload(&request);
         let plan = move || plan_uploads(&request).map(|uploads| (request, uploads));
         let (request, uploads) = run_job(is_short, plan).await?;
-        let (is_forced, base_indexes) =
-            (options.is_forced.into(), index_base_entries(&request.entries));
-        let commit = &Commit { request: &request, options, is_forced, base_indexes };
+        let base_indexes = index_base_entries(&request.entries);
+        let commit = &Commit { request: &request, options, base_indexes };
         let equal_bases = request.entries.iter().filter_map(SaveEntry::get_equal_base);
         progress.add_bytes(equal_bases.map(|base| base.content.size).sum());
         if let [upload] = &uploads[..]
@@ -393,16 +411,10 @@ impl Client {
         endpoint: Arc<Endpoint>,
         request: &Request,
     ) -> Result<T> {
-        let (force, workspace) =
-            (commit.is_forced.load(Ordering::Relaxed), commit.options.workspace.clone());
+        let (force, workspace) = (commit.options.is_forced, commit.options.workspace.clone());
         let extended = (force || workspace.is_some())
             .then(|| request.clone().with_query(&CommitQuery { force, workspace }));
-        let result = self.send_for_json(endpoint, extended.as_ref().unwrap_or(request)).await;
-        result.inspect_err(|error| {
-            if error.get_code() == Some(ErrorCode::OutcomeUnknown) {
-                commit.is_forced.store(true, Ordering::Relaxed);
-            }
-        })
+        self.send_for_json(endpoint, extended.as_ref().unwrap_or(request)).await
     }
 
     /// Sends content and record in one request.
@@ -413,7 +425,7 @@ impl Client {
         progress: &Progress,
     ) -> Result<SavedVersion> {
         let (entry, copied_from) = (&request.entries[0], upload.header.copied_from.as_ref());
-        let create_request = |format, upload, hash: ContentHash| {
+        let create_request = |format, upload_id, hash: ContentHash| {
             let query = SaveQuery {
                 parent: entry.parents.clone(),
                 message: request.message.clone(),
@@ -425,7 +437,7 @@ impl Client {
                 copy_path: copied_from.map(|source| source.path.clone()),
                 copy_version: copied_from.map(|source| source.id),
                 format: Some(format),
-                upload,
+                upload: upload_id,
                 author: request.author.clone(),
                 time: request.time,
                 grant: commit.get_grant(entry),
@@ -435,6 +447,7 @@ impl Client {
             let put_request = Request::for_path(Method::PUT, "files", entry.path.as_str());
             add_save_headers(put_request, commit)
                 .with_query(&query)
+                .with_work_bytes(upload.get_work_bytes())
                 .with_header(header::HASH, hash)
                 .with_header(header::CAN_RESEND, 1)
         };
@@ -537,13 +550,13 @@ impl Client {
         let members: Vec<_> = batch.indexes.iter().map(|&index| uploads[index].clone()).collect();
         let read_frames = move || members.iter().map(PlannedUpload::read_frame).collect();
         let frames: Vec<Vec<u8>> = run_blocking::<Result<_>>(read_frames).await?;
+        let work_bytes = batch.indexes.iter().map(|&index| uploads[index].get_work_bytes()).sum();
         let stage = |endpoint, indexes: Vec<usize>| {
             let pending: Vec<&[u8]> = indexes.iter().map(|&index| &frames[index][..]).collect();
-            self.send_frames(endpoint, create_stage_request().with_body(pending.concat())).map_ok(
-                |receipts| {
+            self.send_frames(endpoint, create_stage_request(work_bytes).with_body(pending.concat()))
+                .map_ok(|receipts| {
                     receipts.into_iter().map(|receipt| receipt.map_err(retry_if_damaged)).collect()
-                },
-            )
+                })
         };
         let (route, policy) =
             (Route::Content(batch.storage_key), Policy::for_transfer(batch.total_bytes));
@@ -577,7 +590,8 @@ impl Client {
                 |short: &RequestBody| short.get_bytes().expect("only a save sends a growing delta");
             let (payload, mut frame) = (body.get_short_body().map(get_bytes), Vec::new());
             api::write_frame(&mut frame, &header, &payload.unwrap_or_default());
-            let request = body.append_upload(create_stage_request(), frame.into());
+            let request =
+                body.append_upload(create_stage_request(upload.get_work_bytes()), frame.into());
             let mut receipts = self.send_frames(endpoint, request).await?;
             check_result_count(receipts.len(), 1)?;
             receipts.remove(0)
@@ -615,7 +629,7 @@ impl Client {
             Some(ErrorCode::InvalidRequest) => receipt_file.has_restored_receipts(),
             code => code == Some(ErrorCode::ReceiptExpired),
         };
-        let first_request = create_commit_request(commit, receipts)?;
+        let first_request = create_commit_request(commit, uploads, receipts)?;
         let policy = Policy::for_commit(first_request.get_body_size());
         let latest_request = &tokio::sync::Mutex::new(first_request);
         let attempt = |endpoint: Arc<Endpoint>| async move {
@@ -635,7 +649,7 @@ impl Client {
                                 &Progress::default(),
                             )
                             .await?;
-                        *latest_request = create_commit_request(commit, receipts)?;
+                        *latest_request = create_commit_request(commit, uploads, receipts)?;
                     }
                     let renewed_request = latest_request.clone();
                     drop(latest_request);

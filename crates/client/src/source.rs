@@ -22,6 +22,11 @@ pub enum UploadInput {
 }
 
 impl UploadInput {
+    /// Returns a value for `Upload::expected_hash`. It blocks.
+    pub fn compute_hash(&self) -> Result<ContentHash> {
+        Ok(Source::new(self, None)?.with_hash()?.1)
+    }
+
     /// Returns whether examining and hashing it takes too little time for a blocking thread.
     pub(crate) fn is_short(&self) -> bool {
         matches!(self, Self::Bytes(bytes) if bytes.len() as u64 <= SHORT_JOB_BYTES_MAX)

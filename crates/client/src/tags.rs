@@ -85,6 +85,7 @@ impl Client {
         let request = Request::for_path(Method::PUT, "tags", FilePath::parse(name)?.as_str());
         let request = request
             .with_header(api::header::IDEMPOTENCY_KEY, create_idempotency_key())
+            .with_unknown_work()
             .with_json(tag)?;
         let policy = Policy::for_commit(request.get_body_size());
         self.run_attempts(Route::Any, policy, |endpoint| self.send_for_json(endpoint, &request))

@@ -1,6 +1,7 @@
 //! One HTTP exchange with one node, over pooled connections.
 
 mod body;
+mod deadline;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use hyper::{Method, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::RwLock;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -24,8 +26,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::body::{Body, BodyWriter, RequestBody};
+use self::deadline::ReplyDeadline;
 use crate::endpoint::Endpoint;
-use crate::error::describe_causes;
+use crate::error::{TIMEOUT_MESSAGE, describe_causes};
 use crate::proxy::ProxyConnector;
 use crate::{ClientOptions, Error, Result};
 
@@ -34,8 +37,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 const KEEPALIVE_RETRY_COUNT: u32 = 3;
 pub(crate) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-/// A node reports any request that cannot progress within 10 seconds, so this is a broken stream.
-const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node reports any request that cannot progress within 10 seconds, so this is a broken connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node gets as much time to rebuild this many bytes as to transfer one.
+pub(crate) const REBUILD_SPEED_FACTOR: u64 = 16;
+const UNKNOWN_WORK_BYTES: u64 = deltastore_model::limits::CONTENT_BYTES_MAX;
 const JSON_BYTES_MAX: usize = 1 << 30;
 const ERROR_BYTES_MAX: usize = 16 << 20;
 const PREALLOCATION_BYTES_MAX: usize = 16 << 20;
@@ -54,11 +60,20 @@ pub(crate) struct Request {
     target: String,
     headers: Vec<(&'static str, String)>,
     body: RequestBody,
+    work_bytes: u64,
+    has_unknown_work: bool,
 }
 
 impl Request {
     pub fn new(method: Method, target: impl Into<String>) -> Self {
-        Self { method, target: target.into(), headers: Vec::new(), body: Bytes::new().into() }
+        Self {
+            method,
+            target: target.into(),
+            headers: Vec::new(),
+            body: Bytes::new().into(),
+            work_bytes: 0,
+            has_unknown_work: false,
+        }
     }
 
     /// Returns a request for `/v1/{resource}/{path}`.
@@ -80,6 +95,16 @@ impl Request {
 
     pub fn with_body(self, body: impl Into<RequestBody>) -> Self {
         Self { body: body.into(), ..self }
+    }
+
+    /// Gives the node the time to transfer `work_bytes` between sites before it replies.
+    pub fn with_work_bytes(self, work_bytes: u64) -> Self {
+        Self { work_bytes, ..self }
+    }
+
+    /// Gives the node the time for `UNKNOWN_WORK_BYTES` once an attempt has timed out.
+    pub fn with_unknown_work(self) -> Self {
+        Self { has_unknown_work: true, ..self }
     }
 
     pub fn with_json(self, document: &impl Serialize) -> Result<Self> {
@@ -104,7 +129,7 @@ impl Response {
     /// Returns the next bytes of the body, or `None` at its end.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
         loop {
-            let frame = match tokio::time::timeout(BODY_IDLE_TIMEOUT, self.body.frame()).await {
+            let frame = match tokio::time::timeout(IDLE_TIMEOUT, self.body.frame()).await {
                 Ok(None) => return Ok(None),
                 Ok(Some(Ok(frame))) => frame,
                 Ok(Some(Err(error))) => return Err(self.create_connection_error(&error)),
@@ -177,8 +202,21 @@ impl Response {
     }
 }
 
+type Pool = hyper_util::client::legacy::Client<HttpsConnector<ProxyConnector>, Body>;
+
+fn create_pool(connector: &HttpsConnector<ProxyConnector>) -> Pool {
+    hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+        .build(connector.clone())
+}
+
 pub(crate) struct Transport {
-    pool: hyper_util::client::legacy::Client<HttpsConnector<ProxyConnector>, Body>,
+    connector: HttpsConnector<ProxyConnector>,
+    pool: RwLock<Pool>,
+    /// Whether an attempt has missed its deadline. That may have been too short, so later attempts
+    /// get longer ones.
+    has_timed_out: AtomicBool,
     authorization: HeaderValue,
     shortest_round_trip_us: AtomicU64,
     has_contact: AtomicBool,
@@ -201,12 +239,10 @@ impl Transport {
             .https_or_http()
             .enable_http1()
             .wrap_connector(ProxyConnector::new(tcp, &options.urls)?);
-        let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .build(connector);
         Ok(Self {
-            pool,
+            pool: create_pool(&connector).into(),
+            connector,
+            has_timed_out: false.into(),
             authorization,
             shortest_round_trip_us: u64::MAX.into(),
             has_contact: false.into(),
@@ -255,11 +291,29 @@ impl Transport {
         for (name, value) in &request.headers {
             builder = builder.header(*name, value);
         }
+        let has_timed_out = self.has_timed_out.load(Ordering::Relaxed);
+        let unknown_bytes =
+            if has_timed_out && request.has_unknown_work { UNKNOWN_WORK_BYTES } else { 0 };
+        let (deadline, body) =
+            ReplyDeadline::observe_body(body, request.work_bytes + unknown_bytes, has_timed_out);
         let message = builder.body(body).map_err(|error| {
             ErrorCode::InvalidRequest.with_message(format!("cannot build the request: {error}"))
         })?;
         let start_time = Instant::now();
-        let reply = self.pool.request(message).await.map_err(|error| {
+        let exchange = self.pool.read().request(message);
+        let reply = tokio::select! {
+            biased;
+            reply = exchange => reply,
+            timeout = deadline.wait_until_expired() => {
+                endpoint.record_failure();
+                self.has_timed_out.store(true, Ordering::Relaxed);
+                // The idle connections may lead to the same node.
+                *self.pool.write() = create_pool(&self.connector);
+                let url = &endpoint.url;
+                return Err(Error::Connection(format!("{TIMEOUT_MESSAGE} {timeout:?} at url={url}")));
+            }
+        };
+        let reply = reply.map_err(|error| {
             endpoint.record_failure();
             let (url, cause) = (
                 &endpoint.url,

@@ -182,7 +182,7 @@ impl Client {
         if base.is_entry() {
             return Ok(None);
         }
-        let request = &base.create_request("signature");
+        let request = &base.create_request("signature").with_unknown_work();
         let policy = Policy::for_transfer(base.content.size);
         let fetch = |endpoint| async move {
             let mut response = self.transport.send(&endpoint, request).await?;

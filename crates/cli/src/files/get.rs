@@ -112,6 +112,11 @@ async fn replace_file(
     rename_file().inspect_err(discard_download).with_context(describe_failure)
 }
 
+/// Returns whether `path` names a descriptor of this process, whose file must not be replaced.
+fn names_descriptor(path: &Path) -> bool {
+    ["/dev/stderr", "/dev/fd", "/proc/self/fd"].iter().any(|prefix| path.starts_with(prefix))
+}
+
 /// Writes to a pipe or a device, only after the whole content has passed its hash check.
 async fn write_stream(
     client: &Client,
@@ -170,9 +175,16 @@ pub async fn get_file(arguments: GetArguments, context: &Context) -> anyhow::Res
     match output {
         None if io::stdout().is_terminal() => print_text(&client, reference, context).await?,
         None => write_stream(&client, reference, io::stdout()).await?,
+        Some(output) if output == Path::new("/dev/stdout") => {
+            write_stream(&client, reference, io::stdout()).await?
+        }
         Some(output) if output.is_dir() => anyhow::bail!("output={output:?} is a directory"),
-        Some(output) if output.metadata().is_ok_and(|metadata| !metadata.is_file()) => {
-            let stream = OpenOptions::new().write(true).open(&output);
+        Some(output)
+            if names_descriptor(&output)
+                || output.metadata().is_ok_and(|metadata| !metadata.is_file()) =>
+        {
+            let stream =
+                OpenOptions::new().write(true).append(names_descriptor(&output)).open(&output);
             let stream = stream.with_context(|| format!("cannot write file={output:?}"))?;
             write_stream(&client, reference, stream).await?;
         }

@@ -10,16 +10,11 @@ use std::path::{Path, PathBuf};
 use deltastore_client::create_idempotency_key;
 use tempfile::NamedTempFile;
 
-/// Follows the key in its file once a command has ended with an unknown outcome. No argument holds it.
-const UNKNOWN_MARKER: char = '\0';
-
 /// Dropping it keeps the file, for the next identical command.
 pub struct PendingKey {
     pub key: String,
-    /// Whether an earlier command ended with an unknown outcome, rather than being killed.
-    pub is_unknown: bool,
     path: PathBuf,
-    file: File,
+    _lock: File,
 }
 
 impl PendingKey {
@@ -39,8 +34,7 @@ impl PendingKey {
         }
         let mut key = String::new();
         file.read_to_string(&mut key).ok().filter(|&length| length > 0)?;
-        let is_unknown = key.ends_with(UNKNOWN_MARKER);
-        Some(Self { key: key.trim_end_matches(UNKNOWN_MARKER).into(), is_unknown, path, file })
+        Some(Self { key, path, _lock: file })
     }
 
     /// Stores `key` durably. The file is locked before another command can find it.
@@ -52,15 +46,10 @@ impl PendingKey {
         file.write_all(key.as_bytes())?;
         file.as_file().sync_data()?;
         let path = directory.join(format!("{command_id}-{}", create_idempotency_key()));
-        let pending = Self { key: key.into(), is_unknown: false, file: file.persist(&path)?, path };
+        let pending = Self { key: key.into(), _lock: file.persist(&path)?, path };
         // The file outlives a killed process also if this fails, so it stays in use.
         let _ = File::open(directory).and_then(|directory| directory.sync_all());
         Ok(pending)
-    }
-
-    /// Makes the next identical command force its save. If that fails, a lock may refuse it.
-    pub fn mark_unknown(&self) {
-        let _ = write!(&self.file, "{UNKNOWN_MARKER}");
     }
 
     /// Ends the save, so that the next identical command is a new one.
@@ -82,14 +71,13 @@ mod tests {
         let find = |command_id| PendingKey::find_abandoned(directory.path(), command_id);
         let running = [create("first"), create("second")];
         assert!(find("command").is_none());
-        running[1].mark_unknown();
         drop(running);
         assert!(find("other").is_none());
 
         let repeated = [find("command").unwrap(), find("command").unwrap()];
-        let mut keys = repeated.each_ref().map(|pending| (&*pending.key, pending.is_unknown));
+        let mut keys = repeated.each_ref().map(|pending| &*pending.key);
         keys.sort_unstable();
-        assert_eq!(keys, [("first", false), ("second", true)]);
+        assert_eq!(keys, ["first", "second"]);
         assert!(find("command").is_none());
         repeated.into_iter().for_each(PendingKey::remove);
         assert_eq!(directory.path().read_dir().unwrap().count(), 0);

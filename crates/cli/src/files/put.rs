@@ -6,9 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::Context as _;
 use deltastore_client::{
     Client, CommitOptions, Error, SaveEntry, SaveRequest, SaveSource, SavedVersion, Upload,
-    UploadInput, Version, VersionReference, create_idempotency_key,
+    UploadInput, Version, VersionReference, create_idempotency_key, ignore_error,
 };
-use deltastore_model::{ContentHash, ErrorCode, FilePath};
+use deltastore_model::limits::CONTENT_BYTES_MAX;
+use deltastore_model::{
+    Change, ChangeHeader, Content, ContentHash, Entry, ErrorCode, FilePath, IdempotencyKey,
+};
 use futures::future::try_join_all;
 use tempfile::NamedTempFile;
 
@@ -18,7 +21,7 @@ use crate::context::Context;
 use crate::exit_status::{ExitStatus, UsageError};
 use crate::output::{ProgressBar, SHORT_ID_DIGITS, describe_version, escape_text};
 
-#[derive(clap::Args, Debug)]
+#[derive(clap::Args, Clone, Debug)]
 pub struct PutArguments {
     /// The local file, or `-` for stdin
     file: PathBuf,
@@ -42,9 +45,11 @@ pub struct PutArguments {
 }
 
 impl PutArguments {
-    /// Returns an id that a repetition of this command with an input of `size` bytes has too.
-    fn compute_command_id(&self, size: u64) -> String {
-        let identity = format!("{:?} {self:?} {size}", std::env::current_dir().ok());
+    /// Returns an id that a repetition of this command for the same `hash` has too, with or without
+    /// `--force`.
+    fn compute_command_id(&self, hash: ContentHash) -> String {
+        let unforced = Self { force: false, ..self.clone() };
+        let identity = format!("{:?} {unforced:?} {hash}", std::env::current_dir().ok());
         format!("{:.32}", ContentHash::compute(identity.as_bytes()))
     }
 
@@ -65,12 +70,16 @@ fn spool_stream(path: &Path) -> io::Result<Option<NamedTempFile>> {
         Box::new(std::fs::File::open(path)?)
     };
     let mut copy = NamedTempFile::new()?;
-    let size_limit = deltastore_model::limits::CONTENT_BYTES_MAX + 1;
+    let size_limit = CONTENT_BYTES_MAX + 1;
     io::copy(&mut io::Read::take(&mut reader, size_limit), &mut copy)?;
     Ok(Some(copy))
 }
 
-async fn check_file_is_new(client: &Client, path: &FilePath) -> anyhow::Result<()> {
+/// Returns the refusal of a first version of `path`, if it has heads.
+async fn find_existence_error(
+    client: &Client,
+    path: &FilePath,
+) -> anyhow::Result<Option<anyhow::Error>> {
     let heads = client.get_heads(path).await?;
     let options: Vec<_> =
         heads.iter().map(|head| format!("--parent {:.SHORT_ID_DIGITS$}", head.id)).collect();
@@ -79,16 +88,47 @@ async fn check_file_is_new(client: &Client, path: &FilePath) -> anyhow::Result<(
         options.join(" "),
         if heads.len() == 1 { "head" } else { "heads and merge them" },
     );
-    match heads.len() {
-        0 => Ok(()),
-        1 => Err(UsageError(message).into()),
-        _ => Err(Error::MultipleHeads { message, heads }.into()),
-    }
+    Ok(match heads.len() {
+        0 => None,
+        1 => Some(UsageError(message).into()),
+        _ => Some(Error::MultipleHeads { message, heads }.into()),
+    })
 }
 
-fn create_entry(path: FilePath, parents: &[Version], file: &Path) -> SaveEntry {
+/// Returns whether this site has the root of `path` that this user's save with these values creates.
+async fn is_root_stored(
+    client: &Client,
+    path: &FilePath,
+    content: Content,
+    message: &str,
+    key: &str,
+) -> anyhow::Result<bool> {
+    let header = ChangeHeader {
+        // HTTP drops the white space around a header's value.
+        idempotency_key: IdempotencyKey::compute(key.trim_ascii().as_bytes()),
+        author: client.get_identity().await?.grant.user.into(),
+        message: message.into(),
+        authored_time_us: None,
+    };
+    let entry = Entry {
+        path: path.clone(),
+        parents: Vec::new(),
+        content: Some(content),
+        storage_key: path.compute_storage_key(),
+        copied_from: None,
+        attributes: Default::default(),
+    };
+    let id = Change::new(header, vec![entry])?.get_id().get_version_id(0);
+    Ok(ignore_error(client.get_version(path, id).await, ErrorCode::NotFound)?.is_some())
+}
+
+fn create_entry(
+    path: FilePath,
+    parents: &[Version],
+    input: UploadInput,
+    hash: ContentHash,
+) -> SaveEntry {
     let base = parents.first().and_then(VersionReference::from_version);
-    let input = UploadInput::File(file.to_owned());
     SaveEntry {
         path,
         parents: parents.iter().map(|parent| parent.id).collect(),
@@ -96,7 +136,12 @@ fn create_entry(path: FilePath, parents: &[Version], file: &Path) -> SaveEntry {
         attributes: (parents.iter().take(1).flat_map(|parent| parent.attributes.clone()))
             .filter(|(name, _)| name == "executable")
             .collect(),
-        source: SaveSource::Upload(Upload { input, base, copied_from: None, expected_hash: None }),
+        source: SaveSource::Upload(Upload {
+            input,
+            base,
+            copied_from: None,
+            expected_hash: Some(hash),
+        }),
     }
 }
 
@@ -117,12 +162,21 @@ async fn report_other_heads(client: &Client, saved: &SavedVersion) {
 
 pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Result<ExitStatus> {
     let (path, client) = (parse_path(&arguments.path)?, context.create_client()?);
+    let is_key_blank = arguments.idempotency_key.as_ref().is_some_and(|key| key.trim().is_empty());
+    anyhow::ensure!(
+        !is_key_blank,
+        UsageError("--idempotency-key is empty; give a key, or omit the option".into())
+    );
     let describe_failure = || format!("cannot read file={:?}", arguments.file);
     let spool = spool_stream(&arguments.file).with_context(describe_failure)?;
     let file = spool.as_ref().map_or(&*arguments.file, NamedTempFile::path);
     let size = file.metadata().with_context(describe_failure)?.len();
+    deltastore_client::check_content_size(&path, size)?;
+    let input = UploadInput::File(file.to_owned());
+    let content = Content { hash: input.compute_hash()?, size };
     let directory = crate::login::get_config_directory().ok().map(|path| path.join("pending"));
-    let (directory, command_id) = (directory.as_deref(), arguments.compute_command_id(size));
+    let (directory, command_id) =
+        (directory.as_deref(), arguments.compute_command_id(content.hash));
     let mut pending =
         directory.and_then(|directory| PendingKey::find_abandoned(directory, &command_id));
     let is_repeated = pending.is_some();
@@ -131,11 +185,16 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
         .unwrap_or_else(create_idempotency_key);
 
     let saving = async {
-        if arguments.requires_new_file() && !is_repeated {
-            check_file_is_new(&client, &path).await?;
+        if arguments.requires_new_file()
+            && !is_repeated
+            && let Some(error) = find_existence_error(&client, &path).await?
+            && !(arguments.idempotency_key.is_some()
+                && is_root_stored(&client, &path, content, &arguments.message, &key).await?)
+        {
+            return Err(error);
         }
         let lookups = arguments.parents.iter().map(|id| client.resolve_version(&path, id));
-        let entry = create_entry(path.clone(), &try_join_all(lookups).await?, file);
+        let entry = create_entry(path.clone(), &try_join_all(lookups).await?, input, content.hash);
         let request = SaveRequest {
             idempotency_key: key.clone(),
             message: arguments.message.clone(),
@@ -148,8 +207,7 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
             pending = PendingKey::create(directory, &command_id, &key).ok();
         }
         let bar = ProgressBar::new("saving", size);
-        let is_forced = arguments.force || pending.as_ref().is_some_and(|key| key.is_unknown);
-        let options = CommitOptions { is_forced, ..Default::default() };
+        let options = CommitOptions { is_forced: arguments.force, ..Default::default() };
         let saved =
             client.save_change_with(request, &options, &bar.get_progress()).await?.remove(0);
         drop(bar);
@@ -163,13 +221,18 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
     match saving.await {
         // An unknown outcome stays unknown when a repetition fails too.
         Err(error) if is_repeated || has_code(&error, ErrorCode::OutcomeUnknown) => {
-            let needs_force = error.downcast_ref().is_some_and(Error::needs_forced_retry);
-            pending.iter().filter(|_| needs_force).for_each(PendingKey::mark_unknown);
-            let force = if needs_force { " --force" } else { "" };
+            if let Some(refusal) = error.downcast_ref().and_then(Error::get_lock_refusal) {
+                let refusal =
+                    anyhow::Error::from(Error::LockedAfterLostReply(refusal.clone().into()));
+                return Err(match pending {
+                    Some(_) => refusal,
+                    None => refusal.context(format!("a repetition needs --idempotency-key {key}")),
+                });
+            }
             let new_root = if arguments.requires_new_file() { " --new-root" } else { "" };
             let remedy = match pending {
                 Some(_) => "run the same command again".into(),
-                None => format!("run it again with{force}{new_root} --idempotency-key {key}"),
+                None => format!("run it again with{new_root} --idempotency-key {key}"),
             };
             let message = format!("the outcome of the save is unknown; {remedy}\ncause: {error:#}");
             Err(ErrorCode::OutcomeUnknown.with_message(message).into())

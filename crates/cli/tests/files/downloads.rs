@@ -73,3 +73,18 @@ async fn download_finishes_when_its_holder_hangs_midway() {
     assert!(fs::read(cluster.get_directory().join("output")).unwrap() == content);
     cluster.kill_node(&owner.name);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn output_to_a_descriptor_keeps_the_file_behind_it() {
+    let cluster = DevCluster::start(2, 1);
+    save_content(&cluster, "art/a", None, b"content");
+    let log_path = cluster.get_directory().join("log");
+    for output in ["/dev/stdout", "/dev/fd/1"] {
+        fs::write(&log_path, "earlier ").unwrap();
+        let mut command = cluster.create_command("a");
+        command.stdout(fs::OpenOptions::new().append(true).open(&log_path).unwrap());
+        run_command(command, &["get", "art/a", "-o", output], 0);
+        assert_eq!(fs::read_to_string(&log_path).unwrap(), "earlier content");
+    }
+}

@@ -176,6 +176,35 @@ fn put_that_was_killed_after_its_commit_is_one_version_and_a_concurrent_put_is_a
     assert_eq!(count_heads(&cluster), 3);
 }
 
+#[test]
+fn put_of_other_bytes_does_not_take_over_an_abandoned_key() {
+    let (cluster, arguments) = (DevCluster::start(2, 1), ["put", "input", "art/a"]);
+    let mut child = start_unanswered_put(&cluster, &arguments);
+    child.kill().and_then(|()| child.wait()).unwrap();
+    for (content, expected_status) in [("CONTENT", 2), ("content", 0)] {
+        fs::write(cluster.get_directory().join("input"), content).unwrap();
+        run_command(cluster.create_command("a"), &arguments, expected_status);
+        assert_eq!(count_heads(&cluster), 1);
+    }
+}
+
+#[test]
+fn explicit_key_repeats_only_the_same_save_of_a_new_file() {
+    let cluster = DevCluster::start(2, 1);
+    let run_put = |content, key, expected_status| {
+        fs::write(cluster.get_directory().join("input"), content).unwrap();
+        let arguments = ["put", "input", "art/a", "-m", "build", "--idempotency-key", key];
+        run_command(cluster.create_command("a"), &arguments, expected_status)
+    };
+    for key in ["", " "] {
+        assert!(run_put("content", key, 2).stderr.contains("--idempotency-key is empty"));
+    }
+    assert_eq!(run_put("content", "17", 0).stdout, run_put("content", "17", 0).stdout);
+    run_put("content", "18", 2);
+    run_put("CONTENT", "17", 2);
+    assert_eq!(count_heads(&cluster), 1);
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn put_that_cannot_print_its_version_is_not_a_failed_save() {
@@ -300,4 +329,34 @@ fn overload_that_outlasts_the_retry_timeout_only_delays_a_command() {
     let mut command = create_proxied_command(&cluster, &proxy);
     let output = command.env("DELTASTORE_RETRY_TIMEOUT_S", "1.5").arg("ls").output().unwrap();
     assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn request_on_a_dead_connection_is_repeated_at_the_same_url() {
+    let cluster = DevCluster::start(2, 1);
+    fs::write(cluster.get_directory().join("input"), "content").unwrap();
+    run_command(cluster.create_command("a"), &["put", "input", "art/old"], 0);
+    let commands = [
+        ("PUT", &["put", "input", "art/a"][..]),
+        ("POST /v1/read", &["get", "art/old", "-o", "output"]),
+    ];
+    let children = commands.map(|(request, arguments)| {
+        let attempt_count = AtomicUsize::new(0);
+        let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+            match line.starts_with(request).then(|| attempt_count.fetch_add(1, Ordering::SeqCst)) {
+                // This starts the retry timeout, which is shorter than the deadline of an attempt.
+                Some(0) => Verdict::DropRequest,
+                Some(1) => loop {
+                    std::thread::park();
+                },
+                _ => Verdict::Forward,
+            }
+        });
+        create_proxied_command(&cluster, &proxy).args(arguments).spawn().unwrap()
+    });
+    for mut child in children {
+        wait_until("the command has exited", || child.try_wait().unwrap().is_some());
+        assert!(child.wait().unwrap().success());
+    }
+    assert_eq!(count_heads(&cluster), 1);
 }

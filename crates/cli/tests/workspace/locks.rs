@@ -67,22 +67,21 @@ fn nodes_refuse_put_and_branch_over_the_lock_of_another_user() {
     ada.run_json(&["branch", "create", "game/art", "game/release"], 3);
     assert_eq!(ada.run_json(&["ls", "game/release/"], 0)["files"], serde_json::json!([]));
 
-    // Only a 504 shows that an earlier attempt has passed the check.
     let unknown = r#"{"error": "outcome_unknown", "message": "timeout"}"#;
-    for (verdict, status) in [(Verdict::DropRequest, 4), (Verdict::Refuse(unknown), 0)] {
-        assert_eq!(ann.get_log("notes").len(), 1);
+    for verdict in [Verdict::DropRequest, Verdict::Refuse(unknown)] {
         let is_first = AtomicBool::new(true);
         let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
             let fails = line.starts_with("PUT") && is_first.swap(false, Ordering::SeqCst);
             if fails { verdict } else { Verdict::Forward }
         });
-        ada.use_proxy(&proxy).run_json(&put, status);
+        ada.use_proxy(&proxy).run_json(&put, 3);
+        assert_eq!(ann.get_log("notes").len(), 1);
     }
     ada.run_json(&[&put[..], &["--force"]].concat(), 0);
     ann.run_json(&put, 0);
     ada.write_file("release/b.map", "1");
     ada.run_json(&["save", "release", "-m", "forced", "--force"], 0);
-    assert_eq!(ann.get_log("notes").len(), 4);
+    assert_eq!(ann.get_log("notes").len(), 3);
 }
 
 #[test]
@@ -98,11 +97,42 @@ fn a_lock_after_a_lost_reply_leaves_the_outcome_unknown_and_is_not_overridden() 
             let fails = is_save && is_first.swap(false, Ordering::SeqCst);
             if fails { Verdict::DropReply } else { Verdict::Forward }
         });
-        assert!(ada.use_proxy(&proxy).run_text(arguments, 4).contains("locked by admin"));
-        assert!(ada.run_text(arguments, 4).contains("locked by admin"));
+        assert!(ada.use_proxy(&proxy).run_text(arguments, 3).contains("locked by admin"));
+        assert!(ada.run_text(arguments, 3).contains("locked by admin"));
     }
     assert_eq!(ann.get_log("notes").len(), 1);
     ada.run_json(&["save", "-m", "edit", "--force"], 0);
+}
+
+#[test]
+fn a_repeated_command_is_not_forced_and_keeps_its_key() {
+    let (cluster, ann, _) = start_artists();
+    let ada = User::create_clone(&cluster, "a").use_token(&ann.create_token(&["--write=game/"]));
+    let reader = ada.use_token(&ann.create_token(&["--read=game/"]));
+    ada.write_file("notes", "ada");
+    ann.run_json(&["lock", "notes"], 0);
+    for arguments in [&["save", "-m", "edit"][..], &["put", "notes", "game/notes", "--new-root"]] {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let start_proxy = |verdict| {
+            let sender = sender.clone();
+            let hook =
+                move |line: &str| if line.starts_with("PUT") { verdict } else { Verdict::Forward };
+            Proxy::start_with_filter(&cluster.get_urls("a"), hook, move |_, chunk| {
+                let text = String::from_utf8_lossy(chunk);
+                let key = text.lines().find(|line| line.starts_with("idempotency-key"));
+                key.filter(|_| text.starts_with("PUT"))
+                    .is_none_or(|key| sender.send(key.to_owned()).is_ok())
+            })
+        };
+        ada.use_failing_proxy(&start_proxy(Verdict::DropReply)).run_text(arguments, 4);
+        let proxy = start_proxy(Verdict::Forward);
+        reader.use_proxy(&proxy).run_text(arguments, 4);
+        let refusal = ada.use_proxy(&proxy).run_json(arguments, 3);
+        assert_eq!(list_fields(&refusal["locks"], "path"), ["game/notes"]);
+        assert!(refusal["message"].as_str().unwrap().contains("may still be stored"), "{refusal}");
+        ada.use_proxy(&proxy).run_json(&[arguments, &["--force"]].concat(), 0);
+        assert_eq!(std::collections::BTreeSet::from_iter(receiver.try_iter()).len(), 1);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! written. It is only a hint, since the result is hashed.
 
 use std::io;
+use std::time::Duration;
 
 use deltastore_delta::{FileSource, ReadAt};
 use deltastore_model::api::{CHUNK_BYTES, Representation};
@@ -17,11 +18,14 @@ use crate::Result;
 const DIGEST_BYTES: usize = blake3::OUT_LEN;
 const ENCODINGS_SUFFIX: &str = ".encodings";
 const STATE_SUFFIX: &str = ".chunks";
+/// A waiting read occupies a thread of the pool that all rebuilds share.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Arrivals {
     /// Whether each chunk is written.
     flags: Vec<bool>,
     is_closed: bool,
+    has_stalled: bool,
 }
 
 /// A read waits until its chunks are written, so a content can be rebuilt while they arrive.
@@ -54,7 +58,7 @@ impl Spool {
             data.allocate(length)?;
         }
         let flags = bytes[DIGEST_BYTES..].iter().map(|&flag| flag == 1).collect();
-        let arrivals = Mutex::new(Arrivals { flags, is_closed: false });
+        let arrivals = Mutex::new(Arrivals { flags, is_closed: false, has_stalled: false });
         let reader = data.open_reader()?;
         Ok(Self { data, reader, state, is_output, arrivals, arrival: Condvar::new() })
     }
@@ -86,6 +90,12 @@ impl Spool {
         Ok(())
     }
 
+    /// Returns whether no chunk arrived for `ARRIVAL_TIMEOUT` of a read. From then on, the reads of
+    /// missing chunks fail.
+    pub fn has_stalled(&self) -> bool {
+        self.arrivals.lock().has_stalled
+    }
+
     /// Makes the reads of missing chunks fail.
     pub fn close(&self) {
         self.arrivals.lock().is_closed = true;
@@ -103,12 +113,41 @@ impl ReadAt for Spool {
         let mut arrivals = self.arrivals.lock();
         let indexes = (offset / CHUNK_BYTES) as usize..end;
         while arrivals.flags.get(indexes.clone()).is_some_and(|flags| flags.contains(&false)) {
-            if arrivals.is_closed {
+            if arrivals.is_closed || arrivals.has_stalled {
                 return Err(io::Error::other("the download ended before these bytes"));
             }
-            self.arrival.wait(&mut arrivals);
+            if self.arrival.wait_for(&mut arrivals, ARRIVAL_TIMEOUT).timed_out() {
+                arrivals.has_stalled = true;
+                self.arrival.notify_all();
+            }
         }
         drop(arrivals);
         self.reader.read_exact_at(buffer, offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_model::{Content, ContentHash, FilePath};
+
+    use super::*;
+    use crate::VersionReference;
+
+    #[test]
+    fn stalled_read_releases_its_thread_and_can_be_repeated() {
+        let directory = tempfile::tempdir().unwrap();
+        let content = Content { hash: ContentHash::compute(b"x"), size: 1 };
+        let version = VersionReference::for_entry(
+            FilePath::parse("art/a").unwrap(),
+            content,
+            Default::default(),
+        );
+        let download = Download { version, output: directory.path().join("output"), base: None };
+        let (spool, mut buffer) =
+            (Spool::open(&download, &Representation::default()).unwrap(), [0]);
+        assert!(spool.read_exact_at(&mut buffer, 0).is_err() && spool.has_stalled());
+        spool.write_chunk(0, b"x").unwrap();
+        spool.read_exact_at(&mut buffer, 0).unwrap();
+        assert_eq!(&buffer, b"x");
     }
 }

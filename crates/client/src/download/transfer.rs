@@ -183,14 +183,18 @@ impl Transfer {
             let _guards = (CloseGuard(spool.clone()), permit);
             self.fill_spool(&read, &spool).await
         };
-        let rebuild = self.rebuild_content(representation, spool.clone());
+        let rebuild = || self.rebuild_content(representation.clone(), spool.clone());
         if overlaps {
             // The rebuild must have ended before the next pass writes the output.
-            let (filled, rebuilt) = tokio::join!(fill, rebuild);
-            return filled.and(rebuilt);
+            let (filled, rebuilt) = tokio::join!(fill, rebuild());
+            filled?;
+            if rebuilt.is_ok() || !spool.has_stalled() {
+                return rebuilt;
+            }
+        } else {
+            fill.await?;
         }
-        fill.await?;
-        rebuild.await
+        rebuild().await
     }
 
     async fn fill_spool(self: &Arc<Self>, read: &ChunkRead, spool: &Arc<Spool>) -> PassResult<()> {

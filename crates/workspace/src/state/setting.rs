@@ -67,9 +67,6 @@ pub const CONCURRENT_DELETIONS: Setting<BTreeMap<String, ConcurrentDeletions>> =
 pub const PENDING_LOCK: Setting<PendingLock> = Setting::new("\0pending_lock");
 pub const PENDING_PREDECESSORS: Setting<Vec<ChangeId>> = Setting::new("\0pending_predecessors");
 pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
-/// Whether the pending save is repeated over the locks of others: it was forced, or it has passed
-/// the check of a node that could not tell its outcome.
-pub const PENDING_FORCE: Setting<bool> = Setting::new("\0pending_force");
 /// By key, the last grant of each file of the pending save as that was planned. It ends no later one.
 pub const PENDING_GRANTS: Setting<BTreeMap<String, LockRequestId>> =
     Setting::new("\0pending_grants");

@@ -64,10 +64,21 @@ fn select_releases(
     Ok(grants.into_iter().take(RELEASE_COUNT_MAX).collect())
 }
 
+/// Returns the options that decide whether a lock refuses a save of `workspace`.
+fn create_lock_options(workspace: &Workspace, is_forced: bool) -> Result<CommitOptions> {
+    let prefix = fold_path(workspace.prefix.as_str());
+    let grants = workspace.state.get_locks()?.held.into_iter().filter_map(|(key, grants)| {
+        Some(([&*prefix, &key].concat(), grants.iter().rfind(|grant| !grant.is_shared)?.id))
+    });
+    let (grants, workspace) = (grants.collect(), Some(workspace.get_holder_name()));
+    Ok(CommitOptions { is_forced, grants, workspace, ..Default::default() })
+}
+
 async fn send_change(
-    workspace: &mut Workspace,
+    workspace: &Workspace,
     depot: &Depot<'_>,
     save: &PendingSave,
+    is_forced: bool,
 ) -> Result<Vec<SavedVersion>> {
     let entries = save.entries.iter().map(|entry| create_save_entry(workspace, entry));
     let request = save.create_request(entries.collect::<Result<_>>()?);
@@ -75,28 +86,16 @@ async fn send_change(
     let uploads = save.entries.iter().zip(&request.entries).filter(is_upload);
     let upload_bytes = uploads.filter_map(|(entry, _)| Some(entry.value?.content.size)).sum();
     let (state, prefix) = (&workspace.state, fold_path(workspace.prefix.as_str()));
-    let grants = state.get_locks()?.held.into_iter().filter_map(|(key, grants)| {
-        Some(([&*prefix, &key].concat(), grants.iter().rfind(|grant| !grant.is_shared)?.id))
-    });
     let releases = select_releases(workspace, save)?.into_iter();
     let options = CommitOptions {
         predecessors: state.get_or_default(setting::PENDING_PREDECESSORS)?,
-        is_forced: state.get_or_default(setting::PENDING_FORCE)?,
-        grants: grants.collect(),
         releases: releases.map(|(key, grant)| ([&*prefix, &key].concat(), grant)).collect(),
-        workspace: Some(workspace.get_holder_name()),
+        ..create_lock_options(workspace, is_forced)?
     };
     match depot.cluster.save_change(request, &options, upload_bytes).await {
         Err(Error::Locked { mut locks, .. }) if !locks.is_empty() => {
             locks.sort_by(|left, right| left.path.get_folded().cmp(right.path.get_folded()));
             Err(create_lock_refusal(&locks[0], &locks))
-        }
-        Err(error) if error.needs_forced_retry() => {
-            let mut update = Update::default();
-            update.put_setting(setting::PENDING_FORCE, &true);
-            // Without the record, a lock that is taken meanwhile refuses the repetition.
-            let _ = workspace.state.commit_update(update);
-            Err(error)
         }
         result => result,
     }
@@ -111,7 +110,6 @@ pub async fn submit_change(
     report: &mut SaveReport,
 ) -> Result<()> {
     let mut update = Update::default();
-    update.put_setting(setting::PENDING_FORCE, &is_forced);
     update.put_setting(setting::PENDING_SAVE, &save);
     let locks = workspace.state.get_locks()?;
     let keys = save.entries.iter().filter(|_| !locks.held.is_empty()).map(|e| fold_path(&e.path));
@@ -120,11 +118,11 @@ pub async fn submit_change(
     update.put_setting(setting::PENDING_PREDECESSORS, &workspace.state.get_numbering()?.unnumbered);
     workspace.state.commit_update(update)?;
     let releases = select_releases(workspace, &save)?;
-    match send_change(workspace, depot, &save).await {
+    match send_change(workspace, depot, &save, is_forced).await {
         Ok(versions) => {
             let add_user = |(key, grant)| (key, grant, versions[0].version.author.clone());
             report.sent_releases.extend(releases.into_iter().map(add_user));
-            complete_save(workspace, depot, save, versions, report).await
+            complete_save(workspace, depot, save, versions, is_forced, report).await
         }
         Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => Err(error),
         Err(error) => discard_pending_save(workspace).and(Err(error)),
@@ -136,6 +134,12 @@ fn discard_pending_save(workspace: &mut Workspace) -> Result<()> {
     update.remove_setting(setting::PENDING_SAVE);
     update.remove_setting(setting::PENDING_GRANTS);
     workspace.state.commit_update(update)
+}
+
+/// Returns whether the same request can succeed once a lock, a token or a disk has changed.
+fn is_temporary_refusal(error: &Error) -> bool {
+    use ErrorCode::{Forbidden, InsufficientStorage, Locked, Unauthenticated};
+    matches!(error.get_code(), Some(Locked | Forbidden | Unauthenticated | InsufficientStorage))
 }
 
 /// Settles a save whose outcome is unknown. It is sent again if this command repeats it: the
@@ -160,28 +164,27 @@ pub async fn settle_pending_save(
     }
     let mut refusal = None;
     if is_repeated {
-        let mut update = Update::default();
-        workspace
-            .state
-            .change_setting(&mut update, setting::PENDING_FORCE, |forced| *forced |= is_forced)?;
-        workspace.state.commit_update(update)?;
-        match send_change(workspace, depot, &save).await {
+        match send_change(workspace, depot, &save, is_forced).await {
             Ok(versions) => {
-                return complete_save(workspace, depot, save, versions, report).await;
+                return complete_save(workspace, depot, save, versions, is_forced, report).await;
             }
             Err(error) if error.is_transient() => return Err(report_unknown_outcome(&error)),
-            Err(error) => refusal = Some(error).filter(|e| e.get_code() == Some(ErrorCode::Locked)),
+            Err(error) => refusal = Some(error).filter(is_temporary_refusal),
         }
     }
+    // The first attempt may have passed the same check, and may still be stored.
+    let refusal = refusal.map_or(Ok(()), |error| Err(report_unknown_outcome(&error)));
     match find_saved_versions(workspace, depot, &save).await {
-        Ok(Some(versions)) => complete_save(workspace, depot, save, versions, report).await,
+        Ok(Some(versions)) => {
+            complete_save(workspace, depot, save, versions, is_forced, report).await
+        }
         Ok(None) => {
-            // The first attempt may have passed the check of the locks, and may still be stored.
-            refusal.map_or(Ok(()), |error| Err(report_unknown_outcome(&error)))?;
+            refusal?;
             renew_ending_locks(workspace, depot, |_| !save.keeps_open).await?;
             discard_pending_save(workspace)
         }
         Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {
+            refusal?;
             discard_pending_save(workspace)
         }
         Err(error) if error.is_transient() => Err(report_unknown_outcome(&error)),
@@ -251,6 +254,7 @@ async fn merge_remaining_parents(
     depot: &Depot<'_>,
     save: &PendingSave,
     versions: &mut [SavedVersion],
+    options: &CommitOptions,
 ) -> Result<()> {
     let mut indexes = Vec::from_iter(0..versions.len());
     for round in 1.. {
@@ -267,8 +271,7 @@ async fn merge_remaining_parents(
         }
         let mut request = save.create_request(indexes.iter().map(create_entry).collect());
         request.idempotency_key += &format!("-{round}");
-        let options = CommitOptions { is_forced: true, ..Default::default() };
-        let merges = depot.cluster.save_change(request, &options, 0).await?;
+        let merges = depot.cluster.save_change(request, options, 0).await?;
         indexes.iter().zip(merges).for_each(|(&index, merge)| versions[index] = merge);
     }
     Ok(())
@@ -280,10 +283,12 @@ async fn complete_save(
     depot: &Depot<'_>,
     save: PendingSave,
     mut versions: Vec<SavedVersion>,
+    is_forced: bool,
     report: &mut SaveReport,
 ) -> Result<()> {
     let complete = async {
-        merge_remaining_parents(depot, &save, &mut versions).await?;
+        let options = create_lock_options(workspace, is_forced)?;
+        merge_remaining_parents(depot, &save, &mut versions, &options).await?;
         record_versions(workspace, depot, save, versions, report).await
     };
     complete.await.map_err(|error| report_unknown_outcome(&error))
@@ -377,6 +382,9 @@ async fn record_versions(
 }
 
 fn report_unknown_outcome(cause: &Error) -> Error {
+    if let Some(refusal) = cause.get_lock_refusal() {
+        return Error::LockedAfterLostReply(refusal.clone().into());
+    }
     let message = format!("an earlier save may have been stored; run the command again ({cause})");
     ErrorCode::OutcomeUnknown.with_message(message).into()
 }
