@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-/// The size limit of one request or reply.
-pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+/// The size limit of one request or reply. It has room for the largest record of a log, of 64 MiB.
+pub const MESSAGE_BYTES_MAX: usize = 65 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PeerAddress<'a> {

@@ -352,7 +352,8 @@ impl World {
         });
         let released_grant = saver.filter(|saver| saver.releases).and_then(|saver| saver.grant);
         let directives = LogDirectives {
-            predecessors: intent.options.predecessors.clone(),
+            predecessors: [&intent.options.predecessors[..], &intent.options.absent_predecessors]
+                .concat(),
             releases: paths().filter_map(|path| Some((path, released_grant?))).collect(),
         };
         let knowledge = {

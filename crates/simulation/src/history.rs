@@ -51,6 +51,8 @@ pub struct IntentOptions {
     pub bases: Vec<NamedBase>,
     /// Changes that an answer has shown.
     pub predecessors: Vec<ChangeId>,
+    /// Further predecessors, which no site has.
+    pub absent_predecessors: Vec<ChangeId>,
     pub authored_time_us: Option<i64>,
 }
 

@@ -1,15 +1,20 @@
 //! A network that delays, loses, repeats and reorders messages, and can be cut in one direction.
+//! Like the real transport, it limits the size of a message and reports progress.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_model::Name;
-use deltastore_runtime::{Network, NetworkError, PeerAddress, Priority, RequestHandler};
+use deltastore_runtime::progress::{PROGRESS_INTERVAL, ProgressRelay, sample_progress};
+use deltastore_runtime::{
+    MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority, RequestHandler,
+};
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::process::{Process, sleep_unless_zero};
 use crate::random::{draw_bool, draw_in, draw_ms};
@@ -19,6 +24,9 @@ use crate::world::{Machine, World};
 /// As in the real transport, a message on a cut link is retransmitted for a few seconds.
 const RETRANSMISSION_COUNT: u32 = 20;
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The messages on a link with a limited bandwidth take turns in frames of this size.
+const FRAME_BYTES: usize = 16 << 10;
 
 /// The probabilities that apply to each message.
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,6 +80,12 @@ type Rule = dyn Fn(&Envelope) -> bool + Send + Sync;
 pub(crate) struct Links {
     pub faults: NetworkFaults,
     pub wan_delay_ms: usize,
+    /// Replaces `MESSAGE_BYTES_MAX`.
+    message_bytes_max: Option<usize>,
+    /// The rate at which each node sends to other sites, if it is limited.
+    wan_bytes_per_s: Option<u64>,
+    /// By the name of the sender, when its link will have sent the frames so far.
+    idle_times: BTreeMap<Name, Instant>,
     /// By the name of the sender.
     wan_bytes_sent: BTreeMap<Name, u64>,
     /// Each rule blocks the messages that it matches for as long as its `Block` exists, and has the
@@ -85,6 +99,25 @@ pub struct Block(#[expect(dead_code, reason = "keeps the rule alive")] Arc<Rule>
 impl World {
     pub fn set_network_faults(&self, faults: NetworkFaults) {
         self.links.lock().faults = faults;
+    }
+
+    pub fn set_wan_bytes_per_s(&self, bytes_per_s: Option<u64>) {
+        self.links.lock().wan_bytes_per_s = bytes_per_s;
+    }
+
+    /// Loses every longer message.
+    pub fn set_message_bytes_max(&self, byte_count: usize) {
+        self.links.lock().message_bytes_max = Some(byte_count);
+    }
+
+    /// Counts a frame to another site. Returns when it will have been sent, if the rate is limited.
+    fn schedule_frame(&self, sender: &Name, byte_count: u64) -> Option<Instant> {
+        let (mut links, now) = (self.links.lock(), Instant::now());
+        *links.wan_bytes_sent.entry(sender.clone()).or_default() += byte_count;
+        let duration = Duration::from_micros(byte_count * 1_000_000 / links.wan_bytes_per_s?);
+        let idle_time = links.idle_times.entry(sender.clone()).or_insert(now);
+        *idle_time = now.max(*idle_time) + duration;
+        Some(*idle_time)
     }
 
     /// Holds back the messages that `rule` matches. Those held for over 5 seconds are lost.
@@ -154,30 +187,71 @@ struct Call {
     caller: Arc<Machine>,
     callee: Arc<Machine>,
     request: Bytes,
+    /// Alive until the caller abandons the call.
+    progress: Weak<ProgressRelay>,
 }
 
 impl Call {
-    /// Transmits `reply`, or else the request.
-    async fn transmit_message(&self, reply: Option<&Bytes>) -> bool {
-        let is_reply = reply.is_some();
+    fn create_envelope(&self, is_reply: bool) -> Envelope<'_> {
         let (mut sender, mut receiver) = (&*self.caller, &*self.callee);
         if is_reply {
             std::mem::swap(&mut sender, &mut receiver);
         }
-        if sender.site != receiver.site {
-            let length = reply.unwrap_or(&self.request).len() as u64;
-            *self.world.links.lock().wan_bytes_sent.entry(sender.name.clone()).or_default() +=
-                length;
-        }
         let (request_kind, send_time) = (self.request[1], get_elapsed_time());
-        let envelope = Envelope { sender, receiver, request_kind, is_reply, send_time };
-        self.world.transmit_message(envelope).await
+        Envelope { sender, receiver, request_kind, is_reply, send_time }
+    }
+
+    /// Passes progress to the caller, if the callee is running and reaches it.
+    fn signal_progress(&self) {
+        let process = self.callee.get_process();
+        if process.is_some_and(|(process, _)| process.get_pause_count() % 2 == 0)
+            && self.world.find_retransmission_count(&self.create_envelope(true)).is_none()
+            && let Some(progress) = self.progress.upgrade()
+        {
+            progress.send_progress();
+        }
+    }
+
+    /// Waits while the sender's link carries a message. Returns false if the call was cancelled.
+    async fn send_frames(&self, envelope: &Envelope<'_>, message: &Bytes) -> bool {
+        let mut progress_time = Instant::now();
+        for frame in message.chunks(FRAME_BYTES) {
+            if progress_time.elapsed() >= PROGRESS_INTERVAL {
+                if self.progress.strong_count() == 0 {
+                    return false;
+                }
+                if self.world.find_retransmission_count(envelope).is_none() {
+                    count_event("progress signals of slow transfers");
+                    self.signal_progress();
+                }
+                progress_time = Instant::now();
+            }
+            if let Some(time) = self.world.schedule_frame(&envelope.sender.name, frame.len() as u64)
+            {
+                sleep_until(time).await;
+            }
+        }
+        true
+    }
+
+    /// Transmits `reply`, or else the request.
+    async fn transmit_message(&self, reply: Option<&Bytes>) -> bool {
+        let (envelope, message) =
+            (self.create_envelope(reply.is_some()), reply.unwrap_or(&self.request));
+        let message_bytes_max = self.world.links.lock().message_bytes_max;
+        message.len() <= message_bytes_max.unwrap_or(MESSAGE_BYTES_MAX)
+            && (self.caller.site == self.callee.site || self.send_frames(&envelope, message).await)
+            && self.world.transmit_message(envelope).await
     }
 
     async fn deliver_request(&self) -> Option<Bytes> {
         let (process, node) = self.callee.get_process()?;
         digest_event(&self.request);
-        process.run_future(async { node.handle_request(self.request.clone()).await }).await
+        let serve = async {
+            sample_progress(node.handle_request(self.request.clone()), || self.signal_progress())
+                .await
+        };
+        process.run_future(serve).await
     }
 
     async fn run_call(self) -> Result<Bytes, NetworkError> {
@@ -231,14 +305,16 @@ impl Network for SimulatedNetwork {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, NetworkError>> {
         Box::pin(async move {
-            let (sender, receiver) = oneshot::channel();
+            let ((sender, receiver), progress) =
+                (oneshot::channel(), Arc::<ProgressRelay>::default());
             if let Some(world) = self.world.upgrade().filter(|_| self.process.is_alive()) {
                 let (caller, callee) =
                     (world.get_machine(&self.name), world.get_machine(peer.address));
-                let call = Call { world, caller, callee, request };
+                let call =
+                    Call { world, caller, callee, request, progress: Arc::downgrade(&progress) };
                 tokio::spawn(async move { drop(sender.send(call.run_call().await)) });
             }
-            match receiver.await {
+            match progress.receive_progress(pin!(receiver)).await {
                 Ok(reply) => reply,
                 Err(_) => std::future::pending().await,
             }

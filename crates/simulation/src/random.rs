@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::time::Duration;
 
+use deltastore_model::FilePath;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -29,6 +30,17 @@ pub fn draw_bool(probability: f64) -> bool {
 
 pub fn draw_ms(range: Range<usize>) -> Duration {
     Duration::from_millis(draw_in(range) as u64)
+}
+
+/// Returns paths of about 950 bytes in `depot`, in order.
+pub fn draw_long_paths(depot: &str, path_count: usize) -> Vec<FilePath> {
+    let directory = draw_number();
+    let draw_path = |index| {
+        let segments = (0..54).map(|_| format!("/{:016x}", draw_number()));
+        let text = format!("{depot}/{directory:x}/{index:05}{}", String::from_iter(segments));
+        FilePath::parse(&text).expect("the path is valid")
+    };
+    (0..path_count).map(draw_path).collect()
 }
 
 pub fn draw_bytes(length: usize) -> Vec<u8> {

@@ -47,7 +47,7 @@ impl Request for GetHeads {
         let mut ids = read_ids()?;
         required_ids.retain(|id| ids.binary_search(id).is_err());
         if !required_ids.is_empty() {
-            let repair = reader.replicator.ensure_versions(view, partition, required_ids);
+            let repair = reader.replicator.ensure_versions(view, partition, required_ids, None);
             repair.await.map_err(Failure::into_read_failure)?;
             ids = read_ids()?;
         }

@@ -250,9 +250,6 @@ impl DepotLog {
         partition: Partition,
         command: Command,
     ) -> Outcome<Decision> {
-        // The sender of a `Refresh` has already waited for the leader.
-        let grace =
-            if matches!(command, Command::Refresh(_)) { Duration::ZERO } else { LEADER_GRACE };
         let candidates = list_candidates(view, partition);
         let submit = |peer: Arc<Peer>| {
             let earlier = candidates.iter().take_while(|other| other.name != peer.name);
@@ -263,7 +260,7 @@ impl DepotLog {
             self.rpc.call_peer(view, &peer, request)
         };
         for _ in 0..SUBMISSION_COUNT_MAX {
-            let outcome = self.rpc.try_with_grace(candidates.clone(), grace, submit).await;
+            let outcome = self.rpc.try_with_grace(candidates.clone(), LEADER_GRACE, submit).await;
             if let Some(decision) = outcome.map_err(Failure::into_read_failure)? {
                 return Ok(decision);
             }

@@ -1,12 +1,14 @@
 //! Lock requests, and listings of the lock table.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use deltastore_model::{
     ErrorCode, Lock, LockOutcome, LockRequest, LogHead, Name, Partition, Result,
 };
+use deltastore_runtime::progress::observe_progress;
 use deltastore_store::{Catalog, LockQuery};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -92,7 +94,7 @@ impl DepotLog {
         self: &Arc<Self>,
         request: LockRequest,
     ) -> Result<LockOutcome> {
-        let (view, deadline) = (self.rpc.get_view(), Instant::now() + REQUEST_TIMEOUT);
+        let (view, mut deadline) = (self.rpc.get_view(), Instant::now() + REQUEST_TIMEOUT);
         let partition = view.layout.get_partition(request.validate()?);
         if !VotingRule::create_log_majority(&view, partition).is_reachable(&view) {
             return Err(ErrorCode::InsufficientSites.with_message(format!(
@@ -109,12 +111,15 @@ impl DepotLog {
             let mut decision = self.submit_command(&view, partition, command).await?;
             Ok((decision.lock_outcome.take().ok_or(Failure::Restarted)?, decision))
         };
-        let (outcome, decision) = retry_until(deadline, submit).await.map_err(|failure| {
-            ErrorCode::OutcomeUnknown.with_message(format!(
-                "a majority of sites has not confirmed the lock request ({failure}); \
+        let submission = pin!(retry_until(deadline, submit));
+        let extend_deadline = || deadline = Instant::now() + REQUEST_TIMEOUT;
+        let (outcome, decision) =
+            observe_progress(submission, extend_deadline).await.map_err(|failure| {
+                ErrorCode::OutcomeUnknown.with_message(format!(
+                    "a majority of sites has not confirmed the lock request ({failure}); \
                  repeat it with the same id"
-            ))
-        })?;
+                ))
+            })?;
         let confirm = |_| async {
             let (view, announcement) = (self.rpc.get_view(), decision.announcement.clone());
             self.confirm_locks(&view, announcement, Vec::new()).await

@@ -37,6 +37,7 @@ impl Request for FetchChanges {
         if self.is_background { Priority::Background } else { Priority::Interactive }
     }
 
+    /// A background request waits for the throttle.
     fn get_work_bytes(&self) -> u64 {
         if self.is_background { REPLY_BYTES_TARGET as u64 } else { 0 }
     }
@@ -188,20 +189,33 @@ impl Replicator {
             match self.executor.run_job(self, is_short, apply).await? {
                 Applied::Stored(stamp) => return Ok(stamp),
                 Applied::MissingParents(ids) => {
-                    Box::pin(self.ensure_versions(view, partition, ids)).await?
+                    Box::pin(self.ensure_versions(view, partition, ids, None)).await?
                 }
             }
         }
     }
 
-    /// Applies the changes that hold `ids`, where this replica lacks them.
+    /// Applies the changes that hold `ids`, where this replica lacks them, from `source` if it has
+    /// them. Concurrent calls transfer a large change once.
     pub(crate) async fn ensure_versions(
         self: &Arc<Self>,
         view: &Arc<View>,
         partition: Partition,
-        mut ids: Vec<VersionId>,
+        ids: Vec<VersionId>,
+        source: Option<&Arc<Peer>>,
     ) -> Outcome<()> {
-        let options = PullOptions::default();
+        let options = PullOptions { source, is_background: false };
+        let pull = || self.pull_versions(view, partition, ids.clone(), options);
+        self.logs.get_replica(partition)?.fetch_lock.run_locked_if_slow(pull).await
+    }
+
+    async fn pull_versions(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        partition: Partition,
+        mut ids: Vec<VersionId>,
+        options: PullOptions<'_>,
+    ) -> Outcome<()> {
         loop {
             ids = self.executor.filter_in_steps(self, ids, false, Self::lacks_version).await?;
             if ids.is_empty() {

@@ -1,9 +1,11 @@
 //! Periodic reconciliation with every other replica of this node's partitions.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::Partition;
+use deltastore_runtime::progress::run_until_progress;
 use derive_new::new;
 
 use super::state::Replicator;
@@ -24,12 +26,21 @@ impl Replicator {
     ) -> Outcome<()> {
         // Catch-up is already pulling the others.
         partitions.retain(|&partition| self.replica.check_ready(view, partition).is_ok());
+        // A slow fetch probably transfers the same changes, and a request waits for it.
+        let has_slow_fetch = |&partition: &Partition| {
+            self.logs.get_replica(partition).is_ok_and(|replica| replica.fetch_lock.is_locked())
+        };
+        partitions.retain(|partition| !has_slow_fetch(partition));
         let roots = self.get_roots(view, peer, partitions.clone(), None).await?;
         let now_us = self.executor.get_time_us() / IN_FLIGHT_MARGIN_US * IN_FLIGHT_MARGIN_US;
         let past_us = 0..now_us.saturating_sub(IN_FLIGHT_MARGIN_US);
         let future_us = now_us.saturating_add(4 * IN_FLIGHT_MARGIN_US)..u64::MAX;
         let position = self.catalog.get_position();
-        self.pull_changes(view, (peer, &roots), &partitions, &[past_us, future_us], true).await?;
+        let time_ranges_us = [past_us, future_us];
+        let pull = self.pull_changes(view, (peer, &roots), &partitions, &time_ranges_us, true);
+        run_until_progress(pin!(pull), || partitions.iter().any(has_slow_fetch))
+            .await
+            .transpose()?;
         for &(partition, head) in roots.log_heads.iter().filter(|(index, _)| roots.is_ready(*index))
         {
             let transfer = self.learn_log(view, partition, head, peer).await;

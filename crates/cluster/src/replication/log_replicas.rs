@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 
 use deltastore_model::{Layout, Partition};
+use deltastore_runtime::progress::ProgressLock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -17,9 +18,11 @@ pub(super) struct LogReplica {
     /// The stored acceptor, with the id of the start in which it was read.
     pub acceptor: Mutex<(Option<u64>, LogAcceptor)>,
     /// Held while chosen entries are fetched and applied.
-    pub transfer_lock: tokio::sync::Mutex<()>,
     /// The length of the log, with its undecided entries, at the end of the last catch-up.
     pub recovered_length: AtomicU64,
+    pub transfer_lock: ProgressLock,
+    /// Held during a slow fetch of changes by id, until they are applied.
+    pub fetch_lock: ProgressLock,
 }
 
 pub(crate) struct LogReplicas {

@@ -1,5 +1,6 @@
 //! Copying the depot log between replicas. An entry moves only with the changes that it names.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,9 +10,8 @@ use deltastore_store::{AppliedEntry, Catalog};
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 
-use super::ancestry::{Orphans, PullOptions};
 use super::copy::Sources;
-use super::log_votes::LogState;
+use super::log_votes::{GetLogState, LogState};
 use super::reconcile::Roots;
 use super::state::{Replicator, SHORT_ENTRY_COUNT};
 use crate::consensus::LogSuffix;
@@ -34,10 +34,6 @@ pub(crate) struct FetchLogEntries {
 impl Request for FetchLogEntries {
     type Handler = Replicator;
     type Reply = Vec<LogEntry>;
-
-    fn get_work_bytes(&self) -> u64 {
-        PAGE_BYTES as u64
-    }
 
     async fn serve(self, replicator: &Arc<Replicator>, _: &Arc<View>) -> Outcome<Vec<LogEntry>> {
         if replicator.replica.read_state().is_diverged(self.partition) {
@@ -107,19 +103,12 @@ impl Replicator {
         self: &Arc<Self>,
         view: &Arc<View>,
         partition: Partition,
-        mut ids: Vec<ChangeId>,
+        ids: Vec<ChangeId>,
         source: Option<&Arc<Peer>>,
     ) -> Outcome<()> {
-        loop {
-            ids = self.list_missing_changes(ids).await?;
-            if ids.is_empty() {
-                return Ok(());
-            }
-            let version_ids = ids.iter().map(|id| id.get_version_id(0)).collect();
-            let options = PullOptions { source, is_background: false };
-            let records = self.fetch_changes(view, partition, version_ids, 0, options).await?;
-            self.apply_all_changes(view, Orphans::default(), records, options).await?;
-        }
+        let ids = self.list_missing_changes(ids).await?;
+        let version_ids = ids.iter().map(|id| id.get_version_id(0)).collect();
+        self.ensure_versions(view, partition, version_ids, source).await
     }
 
     /// Makes this replica hold what `suffix` refers to: its base and its changes.
@@ -153,13 +142,16 @@ impl Replicator {
         source: &Arc<Peer>,
     ) -> Outcome<()> {
         while self.get_log_head(partition)?.length < head.length {
-            let _lock = self.logs.get_replica(partition)?.transfer_lock.lock().await;
-            let mut suffix = self.get_log_state(partition)?.into_suffix();
-            suffix.entries.retain(|entry| entry.previous.length < head.length);
-            if suffix.base.length < head.length && suffix.compute_head() != head {
-                suffix = Box::pin(self.fetch_suffix(view, partition, suffix.base, source)).await?;
-            }
-            self.apply_log_entries(partition, suffix.entries).await?;
+            let transfer = pin!(async {
+                let mut suffix = self.get_log_state(partition)?.into_suffix();
+                suffix.entries.retain(|entry| entry.previous.length < head.length);
+                if suffix.base.length < head.length && suffix.compute_head() != head {
+                    suffix =
+                        Box::pin(self.fetch_suffix(view, partition, suffix.base, source)).await?;
+                }
+                self.apply_log_entries(partition, suffix.entries).await
+            });
+            self.logs.get_replica(partition)?.transfer_lock.run_locked(transfer).await?;
         }
         if head.length == 0 {
             return Ok(());
@@ -250,7 +242,14 @@ impl Replicator {
             replies.sort_by_key(|(_, roots)| !roots.is_ready(partition));
             merges.push(async move {
                 for (peer, roots) in replies {
-                    let Some(state) = roots.log_states.get(&partition) else { continue };
+                    let state = &match roots.log_states.get(&partition) {
+                        None => continue,
+                        Some(Some(state)) => state.clone(),
+                        Some(None) => {
+                            let request = GetLogState { partition, start_id: roots.start_id };
+                            self.rpc.call_peer(view, peer, request).await?
+                        }
+                    };
                     let transfer = self.merge_log_state(view, partition, state, peer).await;
                     if !self.check_log_transfer(partition, (peer, roots), transfer)? {
                         return Ok(None);

@@ -4,13 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_model::{ClosedTimes, LogHead, Name, Partition};
+use deltastore_runtime::Priority;
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use super::log_replicas::LogAcceptor;
 use super::state::Replicator;
 use crate::consensus::{Ballot, LogSuffix, Motion, Vote};
-use crate::rpc::{Failure, Outcome, Request, View, decode_value, encode_value};
+use crate::rpc::{
+    Failure, Outcome, Request, View, compute_encoded_size, decode_value, encode_value,
+};
+
+/// The encoded size of the states in one reply to `GetRoots`.
+const LISTED_STATE_BYTES_MAX: usize = 256 << 10;
 
 /// The chosen log of one replica, and its votes. An accepted suffix starts at `head`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,6 +39,38 @@ fn create_metadata_name(partition: Partition) -> String {
     format!("log.1/{partition}")
 }
 
+/// A promise is stored apart, so that a leader that keeps preparing does not rewrite the entries.
+fn create_promise_name(partition: Partition) -> String {
+    format!("promise.1/{partition}")
+}
+
+/// Returns a state that `Roots` has omitted, within the start that it reported.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetLogState {
+    pub partition: Partition,
+    pub start_id: u64,
+}
+
+impl Request for GetLogState {
+    type Handler = Replicator;
+    type Reply = LogState;
+    const IS_EPOCH_BOUND: bool = true;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Background
+    }
+
+    async fn serve(self, replicator: &Arc<Replicator>, view: &Arc<View>) -> Outcome<LogState> {
+        let state = replicator.get_log_state(self.partition)?;
+        replicator.replica.check_start(self.start_id)?;
+        replicator.rpc.check_epoch(view)?;
+        if replicator.replica.read_state().is_diverged(self.partition) {
+            return Err(Failure::Restarted);
+        }
+        Ok(state)
+    }
+}
+
 /// Asks a ready replica for its vote. The vote on a `Prepare` has the replica's state.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CastLogVote {
@@ -47,6 +85,10 @@ impl Request for CastLogVote {
     type Handler = Replicator;
     type Reply = Vote<Option<LogState>>;
     const IS_EPOCH_BOUND: bool = true;
+
+    fn get_work_bytes(&self) -> u64 {
+        compute_encoded_size(self) as u64
+    }
 
     async fn serve(self, replicator: &Arc<Replicator>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let Self { partition, leader, motion, closed_times } = self;
@@ -91,6 +133,9 @@ impl Replicator {
             let bytes = catalog.get_metadata(&create_metadata_name(partition))?;
             let mut acceptor: LogAcceptor =
                 bytes.and_then(|bytes| decode_value(&bytes).ok()).unwrap_or_default();
+            let bytes = catalog.get_metadata(&create_promise_name(partition))?;
+            let promised = bytes.and_then(|bytes| decode_value(&bytes).ok()).unwrap_or_default();
+            acceptor.promised = acceptor.promised.max(promised);
             if let Some((_, suffix)) = &mut acceptor.accepted {
                 let head = catalog.get_log_head(partition)?;
                 suffix.advance_base(head);
@@ -127,7 +172,10 @@ impl Replicator {
         let mut next = acceptor.clone();
         let output = update(&mut next);
         if next.get_rank() != acceptor.get_rank() {
-            let (name, bytes) = (create_metadata_name(partition), encode_value(&next));
+            let (name, bytes) = match next.get_rank().1 == acceptor.get_rank().1 {
+                true => (create_promise_name(partition), encode_value(&next.promised)),
+                false => (create_metadata_name(partition), encode_value(&next)),
+            };
             self.catalog.access_store(|catalog| catalog.put_metadata(&name, &bytes))?;
             if next.accepted.as_ref().is_some_and(|(_, suffix)| !suffix.entries.is_empty()) {
                 self.logs.mark_changed(partition);
@@ -155,17 +203,22 @@ impl Replicator {
     }
 
     /// Returns the states of those of `partitions` that have an entry or a promise, and have not
-    /// diverged.
+    /// diverged. A state is `None` if it does not fit into `LISTED_STATE_BYTES_MAX`.
     pub(super) fn list_log_states(
         &self,
         partitions: &[Partition],
-    ) -> Outcome<BTreeMap<Partition, LogState>> {
+    ) -> Outcome<BTreeMap<Partition, Option<LogState>>> {
         let read_state = |&partition: &Partition| Ok((partition, self.get_log_state(partition)?));
         let mut states = partitions.iter().map(read_state).collect::<Outcome<BTreeMap<_, _>>>()?;
         states.retain(|_, state| state.head.length > 0 || state.acceptor.promised.0 > 0);
         let replica = self.replica.read_state();
         states.retain(|&partition, _| !replica.is_diverged(partition));
-        Ok(states)
+        let mut remaining_bytes = LISTED_STATE_BYTES_MAX;
+        let mut reserve_space = |state: LogState| {
+            remaining_bytes = remaining_bytes.checked_sub(compute_encoded_size(&state))?;
+            Some(state)
+        };
+        Ok(states.into_iter().map(|(partition, state)| (partition, reserve_space(state))).collect())
     }
 
     pub fn get_log_state(&self, partition: Partition) -> Outcome<LogState> {

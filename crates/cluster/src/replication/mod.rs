@@ -19,7 +19,7 @@ pub(crate) use catch_up::CatchUpWorker;
 pub(crate) use commit::{Commit, ENTRY_WORK_BYTES, GENERATION_AGE_MAX, Vote};
 pub(crate) use log_replicas::LogReplicas;
 pub(crate) use log_transfer::{FetchLogEntries, LearnLog};
-pub(crate) use log_votes::{CastLogVote, LogState};
+pub(crate) use log_votes::{CastLogVote, GetLogState, LogState};
 pub(crate) use reconcile::{ALL_TIMES_US, CompareRanges, GetRoots};
 pub(crate) use scan::ScanContents;
 pub(crate) use state::{Replicator, SHORT_ENTRY_COUNT};

@@ -50,7 +50,7 @@ pub(crate) struct GetRoots {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Roots {
-    start_id: u64,
+    pub(super) start_id: u64,
     pub unready_partitions: Vec<Partition>,
     /// The summaries of the non-empty partitions, or none if the digests are equal.
     summaries: Vec<(Partition, Summary)>,
@@ -58,7 +58,8 @@ pub(crate) struct Roots {
     pub(super) log_heads: Vec<(Partition, LogHead)>,
     /// This and `log_states` are only for a caller that is catching up.
     pub acceptor: Option<Acceptor>,
-    pub(super) log_states: BTreeMap<Partition, LogState>,
+    /// `None` stands for a large state, which `GetLogState` returns.
+    pub(super) log_states: BTreeMap<Partition, Option<LogState>>,
 }
 
 impl Roots {

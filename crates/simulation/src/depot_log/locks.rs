@@ -273,7 +273,8 @@ impl World {
     ) -> Result<LockOutcome> {
         self.history.lock().log.locks.record_request(request);
         let send = async |node: Arc<Node>| node.submit_lock_request(request.clone()).await;
-        let result = machine.send_request(("lock", 0), send).await;
+        let byte_count = request.list_paths().iter().map(|path| path.as_str().len()).sum();
+        let result = machine.send_request(("lock", byte_count), send).await;
         tracing::info!("{request:?} at {}: {result:?}", machine.name);
         check_error(&result, &[]);
         let (outcome, log) = (result?, &mut self.history.lock().log);

@@ -8,6 +8,7 @@ mod deadlines;
 mod depot_log;
 mod disks;
 mod found_damage;
+mod large_messages;
 mod membership;
 mod purges;
 mod quorums;
