@@ -1,9 +1,12 @@
 """A restore begins another history, and is unfinished at every node until it has ended."""
 
+import asyncio
+import shutil
+import subprocess
 from datetime import UTC, datetime
 
 from cluster import build_target, wait_until
-from operations import open_dev, run_cli
+from operations import create_user, open_dev, run_cli
 from test_backup import open_proxy, restore_in_place, start_cli
 
 
@@ -12,6 +15,23 @@ async def erase_nodes(cluster, nodes):
     cluster.wipe_nodes(nodes)
     cluster.restart_nodes(nodes)
     await cluster.wait_until_ready(nodes)
+
+
+async def interrupt_restore(admin, backup):
+    """Kill a restore at its first content."""
+
+    async def kill_restore(path):
+        if path == "/v1/restore/content":
+            process.kill()
+
+    async def find_problem():
+        return "the restore is running" if process.poll() is None else None
+
+    async with open_proxy(admin, kill_restore) as (client, _):
+        variables = {"DELTASTORE_DISCOVER_NODES": "false"}
+        with start_cli(client, "backup", "restore", backup, **variables) as process:
+            await wait_until(find_problem)
+            assert process.returncode < 0
 
 
 async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(tmp_path):
@@ -25,6 +45,7 @@ async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(t
         await run_cli(admin, "backup", "create", backup)
         later = await admin.save_file("game/later", b"only at the lost site")
         await cluster.wait_until_converged()
+        await run_cli(admin, "cluster", "status", "--wait", "60")
         cluster.kill_nodes([lost])
         await run_cli(admin, "site", "mark-lost", lost.site, "--yes")
         await run_cli(admin, "cluster", "status", "--wait", "60")
@@ -40,6 +61,13 @@ async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(t
         extract = ("backup", "get", rescue, "game/later", "--version", later["id"])
         await run_cli(None, *extract, "-o", tmp_path / "later")
         assert (tmp_path / "later").read_bytes() == b"only at the lost site"
+
+        # Its tombstones keep it abandoned, like a node that holds no catalog.
+        cluster.kill_nodes([lost])
+        for path in lost.data_directory.glob("catalog*"):
+            path.unlink()
+        cluster.restart_nodes([lost])
+        await wait_until(lambda: cluster.find_status_problem([lost], is_abandoned=True))
 
         cluster.kill_nodes([lost])
         cluster.wipe_nodes([lost])
@@ -73,19 +101,7 @@ async def test_unfinished_restore_is_neither_served_nor_backed_up(tmp_path):
         version = await admin.save_file("game/level", b"level")
         await run_cli(admin, "backup", "create", backup)
         await erase_nodes(cluster, cluster.nodes)
-
-        async def kill_restore(path):
-            if path == "/v1/restore/content":
-                process.kill()
-
-        async def find_problem():
-            return "the restore is running" if process.poll() is None else None
-
-        async with open_proxy(admin, kill_restore) as (client, _):
-            variables = {"DELTASTORE_DISCOVER_NODES": "false"}
-            with start_cli(client, "backup", "restore", backup, **variables) as process:
-                await wait_until(find_problem)
-                assert process.returncode < 0
+        await interrupt_restore(admin, backup)
         await erase_nodes(cluster, [emptied])
         (await emptied.client.send_once("GET", "/v1/list")).check_error(503, "unavailable")
         reply = await admin.send_once("POST", "/v1/backup/log", bytes(2))
@@ -109,3 +125,54 @@ async def test_time_selects_the_same_tree_after_a_restore_and_an_import(tmp_path
         await admin.save_file("game/b", b"b", author="ada", time="2002-01-01T00:00:00Z")
         assert len((await run_cli(admin, "changes", "game"))["changes"]) == 2
         assert (await admin.send_request("GET", target)).get_json()["number"] == 1
+
+
+async def test_site_that_was_lost_during_a_restore_rejoins_and_serves(tmp_path):
+    async with open_dev(sites=3) as cluster:
+        admin, lost = cluster.nodes[0].client, cluster.nodes[2]
+        version = await admin.save_file("game/level", b"level")
+        await run_cli(admin, "backup", "create", tmp_path)
+        await erase_nodes(cluster, cluster.nodes)
+        await interrupt_restore(admin, tmp_path)
+        cluster.kill_nodes([lost])
+        await run_cli(admin, "site", "mark-lost", lost.site, "--yes")
+        await run_cli(admin, "backup", "restore", tmp_path)
+        user = await create_user(admin, read=["game"])
+        cluster.restart_nodes([lost])
+        await run_cli(admin, "site", "rejoin", lost.site)
+        await cluster.wait_until_converged()
+        await lost.client.check_version(version)
+        await run_cli(admin, "backup", "restore", tmp_path, expected_status=1)
+        await user.check_version(version)
+
+
+async def test_node_refuses_the_data_directory_of_another():
+    async with open_dev() as cluster, open_dev() as pilot:
+        node, foreign = cluster.nodes[0], pilot.nodes[1]
+        cluster.kill_nodes([node])
+        pilot.kill_nodes([foreign])
+        shutil.rmtree(node.data_directory)
+        shutil.copytree(foreign.data_directory, node.data_directory)
+        process = await asyncio.create_subprocess_exec(*node.command, stderr=subprocess.PIPE)
+        try:
+            _, message = await asyncio.wait_for(process.communicate(), 60)
+        finally:
+            if process.returncode is None:
+                process.kill()
+        assert process.returncode == 1 and b"belongs to another node or cluster" in message
+
+
+async def test_damage_to_the_first_records_leaves_a_node_in_its_history(tmp_path):
+    async with open_dev() as cluster:
+        admin, node = cluster.nodes[0].client, cluster.nodes[1]
+        version = await admin.save_file("game/level", b"level")
+        await run_cli(admin, "backup", "create", tmp_path)
+        await restore_in_place(cluster, tmp_path)
+        cluster.kill_nodes([node])
+        (log,) = node.data_directory.glob("catalog-*.log")
+        data = log.read_bytes()
+        end = data.index(b"restore.1")
+        log.write_bytes(data[:20] + b"x" * (end - 20) + data[end:])
+        cluster.restart_nodes([node])
+        await cluster.wait_until_converged()
+        await node.client.check_version(version)

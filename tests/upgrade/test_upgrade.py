@@ -15,7 +15,7 @@ from conftest import RELEASE_VERSION
 from deltastore import Client
 
 # The newest format of both log segments and workspace states that the release reads.
-RELEASE_FORMAT = {"0.1.0": 1, "0.2.0": 2}[RELEASE_VERSION]
+RELEASE_FORMAT = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 3}[RELEASE_VERSION]
 requires_depot_log = pytest.mark.skipif(
     RELEASE_VERSION == "0.1.0", reason="0.1.0 has no change numbers, locks or pins"
 )
@@ -140,7 +140,7 @@ def test_released_workspace_keeps_its_unsaved_work(release, current, tmp_path):
     assert len(current.run_command("log", "game/art/scène.gz")["versions"]) == 3
 
     refusal = release.run_command("status", status=1, cwd="work")
-    assert f"has format=3, and this program reads format={RELEASE_FORMAT}" in refusal["message"]
+    assert f"has format=4, and this program reads format={RELEASE_FORMAT}" in refusal["message"]
     current.run_command("status", cwd="work")
 
 
@@ -241,7 +241,7 @@ def test_released_clients_work_with_new_nodes(release, current, tmp_path):
         connection = release.read_connection() | {"token": issued["token"]}
         assert len(release.run_command("ls", "game", **connection)["files"]) == 3
         # A token of `--dir` has no record, which 0.2.0 reports with status 1 after it revokes it.
-        expected_status = int(bool(options) and RELEASE_VERSION != "0.1.0")
+        expected_status = int(bool(options) and RELEASE_VERSION == "0.2.0")
         release.run_command("token", "revoke", issued["id"], status=expected_status)
         assert (
             release.run_command("ls", "game", status=1, **connection)["error"] == "unauthenticated"
@@ -266,7 +266,7 @@ def test_release_refuses_upgraded_data_and_leaves_it_whole(release, current):
     for name in ("a1", "b1", "c1"):
         refusal = release.run_process("node", "--config", f"cluster/{name}/node.toml")
         assert refusal.returncode == 1
-        pattern = f"has format_version=3, and this release reads (up to )?{RELEASE_FORMAT}"
+        pattern = f"has format_version=4, and this release reads (up to )?{RELEASE_FORMAT}"
         assert re.search(pattern, refusal.stderr), refusal.stderr
     current.start_nodes()
     current.run_command("verify")

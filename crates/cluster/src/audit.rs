@@ -191,7 +191,9 @@ impl Audit {
 
 impl EpochObserver for Audit {
     fn enter_epoch(&self, previous: &View, next: &Arc<View>) {
-        if !next.is_continuous_with(previous) || needs_audit(previous, next) {
+        // A skipped epoch may have lost and readmitted another site.
+        let has_skipped_epoch = next.get_epoch() != previous.get_epoch() + 1;
+        if has_skipped_epoch || !next.is_continuous_with(previous) || needs_audit(previous, next) {
             self.request_audit();
         }
     }

@@ -1,30 +1,38 @@
 //! The history to which this node's data belongs.
 //!
-//! A restore begins another history, and records it in the layout. A node with an empty catalog
-//! takes over the layout's history. Any other keeps its own, which is then *abandoned*: it exchanges
+//! A restore begins another history, and records it in the layout. A node with no record and no
+//! purge takes over the layout's history. Any other keeps its own, which is then *abandoned*: it exchanges
 //! data only with nodes of that history, and serves only backups.
 
 use std::sync::Arc;
 
-use deltastore_model::{Error, ErrorCode, HistoryId, Layout, Partition, Restore};
+use deltastore_model::{Error, ErrorCode, HistoryId, Layout, Partition, Restore, SiteState};
+use deltastore_runtime::Disk;
 use deltastore_store::{Catalog, StoreError};
 use parking_lot::RwLock;
 
-use crate::rpc::{EpochObserver, View, encode_value};
+use crate::rpc::{EpochObserver, View};
 use crate::storage::{Storage, StoreObserver};
 
-/// The catalog's metadata with the `HistoryId`. It is absent in a cluster that was never restored.
-const METADATA_NAME: &str = "history.1";
+/// The catalog's metadata with a node's progress in a restore, or with no bytes after it.
+pub(crate) const RESTORE_METADATA_NAME: &str = "restore.1";
+/// Followed by the `HistoryId`, the name of an empty file in the data directory, which no damaged
+/// record can lose. It is absent in a cluster that was never restored.
+const ID_FILE_PREFIX: &str = "history.";
+/// An empty file that says that the content stores may have tombstones of this node's history.
+const PURGE_FILE_NAME: &str = "has-purges";
 
 struct State {
     id: HistoryId,
     layout: Arc<Layout>,
     /// Whether a restore has begun at this node, and not ended there.
     has_restore_mark: bool,
+    has_purges: bool,
 }
 
 pub(crate) struct History {
     catalog: Arc<Storage<Catalog>>,
+    disk: Arc<dyn Disk>,
     state: RwLock<State>,
 }
 
@@ -44,31 +52,49 @@ pub(crate) fn is_catalog_empty(
 }
 
 impl History {
-    pub fn new(catalog: Arc<Storage<Catalog>>, layout: Arc<Layout>) -> Self {
-        let state = State { id: HistoryId::default(), layout, has_restore_mark: false };
-        let history = Self { catalog, state: state.into() };
+    /// `file_names` are those of `disk`, the data directory.
+    pub fn new(
+        catalog: Arc<Storage<Catalog>>,
+        disk: Arc<dyn Disk>,
+        layout: Arc<Layout>,
+        file_names: &[String],
+    ) -> Self {
+        let parse_id = |name: &String| name.strip_prefix(ID_FILE_PREFIX)?.parse().ok();
+        let id = file_names.iter().find_map(parse_id).unwrap_or_default();
+        let has_purges = file_names.iter().any(|name| name == PURGE_FILE_NAME);
+        let state = State { id, layout, has_restore_mark: false, has_purges };
+        let history = Self { catalog, disk, state: state.into() };
         // After an error, the recovery of the catalog tries again.
         let _ = history.catalog.check_result(history.restore_state());
         history
     }
 
-    /// Stores the id again each time, so that one damaged record does not lose it. The catalog's log
-    /// orders it before the records of its history.
     fn update_id(&self, state: &mut State) -> Result<(), StoreError> {
-        if state.id == HistoryId::default() {
-            let stored = self.catalog.get_metadata(METADATA_NAME)?;
-            state.id =
-                HistoryId(stored.and_then(|bytes| bytes.try_into().ok()).unwrap_or_default());
-        }
-        let (partitions, current_id) =
+        let (partitions, id) =
             (0..state.layout.get_partition_count() as Partition, state.layout.get_history_id());
-        let is_adopted = state.id != current_id && is_catalog_empty(&self.catalog, partitions)?;
-        let id = if is_adopted { current_id } else { state.id };
-        if is_adopted || id != HistoryId::default() {
-            self.catalog.put_metadata(METADATA_NAME, &encode_value(&id))?;
+        if state.id != id && !state.has_purges && is_catalog_empty(&self.catalog, partitions)? {
+            // A rename, so that a crash cannot leave two such files.
+            let previous_name = format!("{ID_FILE_PREFIX}{}", state.id);
+            self.disk.open_file(&previous_name)?;
+            self.disk.rename_file(&previous_name, &format!("{ID_FILE_PREFIX}{id}"))?;
+            self.disk.sync_directory()?;
+            state.id = id;
         }
-        state.id = id;
         Ok(())
+    }
+
+    /// Keeps this node in its history even if its catalog is empty: another may undo the purges.
+    pub fn record_purges(&self) -> Result<(), StoreError> {
+        if !self.state.read().has_purges {
+            self.disk.open_file(PURGE_FILE_NAME)?;
+            self.disk.sync_directory()?;
+            self.state.write().has_purges = true;
+        }
+        Ok(())
+    }
+
+    pub fn has_purges(&self) -> bool {
+        self.state.read().has_purges
     }
 
     pub fn get_id(&self) -> HistoryId {
@@ -110,11 +136,20 @@ impl History {
 }
 
 impl EpochObserver for History {
-    fn enter_epoch(&self, _: &View, next: &Arc<View>) {
+    fn enter_epoch(&self, previous: &View, next: &Arc<View>) {
         let mut state = self.state.write();
         state.layout = next.layout.clone();
         // After an error the node keeps its history until the next epoch, recovery or start.
         let _ = self.update_id(&mut state);
+        // A restore that ends while this site is lost cannot remove its mark.
+        let is_complete =
+            |restore: &Restore| restore.history_id == state.id && restore.completion.is_some();
+        if state.has_restore_mark
+            && [previous, next].iter().any(|view| view.get_site().state != SiteState::Active)
+            && next.layout.restores.iter().any(is_complete)
+        {
+            state.has_restore_mark = self.catalog.put_metadata(RESTORE_METADATA_NAME, &[]).is_err();
+        }
     }
 }
 

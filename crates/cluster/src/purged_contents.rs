@@ -70,6 +70,12 @@ impl PurgedContents {
         self.is_loaded.send_replace(true);
     }
 
+    /// Makes requests wait for the next read of the records, to which a restore has added.
+    pub fn require_load(&self) {
+        self.is_loaded.send_replace(false);
+        self.load_request.notify_one();
+    }
+
     pub fn is_loaded(&self) -> bool {
         *self.is_loaded.borrow()
     }

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::content::{ContentName, Exporter, Fetcher, Holder, Payloads, Transfer};
 use crate::executor::Executor;
-use crate::history::is_catalog_empty;
+use crate::history::{RESTORE_METADATA_NAME, is_catalog_empty};
 use crate::purged_contents::PurgedContents;
 use crate::replication::{ENTRY_WORK_BYTES, Replicator};
 use crate::rpc::{
@@ -28,9 +28,6 @@ use crate::rpc::{
     decode_value, encode_value, retry_until,
 };
 use crate::storage::Storage;
-
-/// The catalog's metadata with the `Mark`, or with no bytes after a restore.
-const METADATA_NAME: &str = "restore.1";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Mark {
@@ -114,8 +111,8 @@ impl Request for RunRestoreAction {
                 restorer.catalog.invalidate_observers()
             }
             (Action::Unmark, Some(mark)) if mark.id == id => {
+                restorer.purged.require_load();
                 restorer.store_mark(None).await?;
-                restorer.purged.load_request.notify_one();
             }
             _ => {}
         }
@@ -208,13 +205,14 @@ impl Restorer {
     }
 
     fn read_mark(&self) -> Outcome<Option<Mark>> {
-        let bytes = self.catalog.access_store(|catalog| catalog.get_metadata(METADATA_NAME))?;
+        let bytes =
+            self.catalog.access_store(|catalog| catalog.get_metadata(RESTORE_METADATA_NAME))?;
         bytes.filter(|bytes| !bytes.is_empty()).map(|bytes| decode_value(&bytes)).transpose()
     }
 
     async fn store_mark(&self, mark: Option<Mark>) -> Outcome<()> {
         let bytes = mark.map(|mark| encode_value(&mark)).unwrap_or_default();
-        self.catalog.access_store(|catalog| catalog.put_metadata(METADATA_NAME, &bytes))?;
+        self.catalog.access_store(|catalog| catalog.put_metadata(RESTORE_METADATA_NAME, &bytes))?;
         self.rpc.history.set_restore_mark(mark.is_some());
         self.catalog.sync_store().await
     }
@@ -227,6 +225,7 @@ impl Restorer {
             }
             Ok((is_catalog_empty(catalog, view.get_all_partitions())?, change_count))
         })?;
+        let is_empty = is_empty && !self.rpc.history.has_purges();
         Ok(NodeState { mark: self.read_mark()?, is_empty, change_count })
     }
 
@@ -270,10 +269,16 @@ impl Restorer {
     }
 
     async fn begin_restore(&self, id: RestoreId, keeps_tokens: bool) -> Result<Vec<NodeState>> {
-        let states = self.run_actions(id, |_, _, _| Action::Inspect).await?;
+        let mut states = self.run_actions(id, |_, _, _| Action::Inspect).await?;
+        let last = self.rpc.get_view().layout.restores.last().copied();
+        if last.is_some_and(|last| last.id == id && last.completion.is_some())
+            && states.iter().any(|state| state.mark.is_some())
+        {
+            // Other nodes may have served users since, so nothing is restored or revoked again.
+            states = self.remove_marks(id).await?;
+        }
         let marks = Vec::from_iter(states.iter().filter_map(|state| state.mark));
         let is_empty = states.iter().all(|state| state.is_empty);
-        let last = self.rpc.get_view().layout.restores.last().copied();
         let is_other_unfinished =
             last.is_some_and(|last| last.id != id && last.completion.is_none());
         if marks.iter().any(|mark| mark.id != id) || (is_other_unfinished && !is_empty) {
@@ -305,7 +310,7 @@ impl Restorer {
                 None => {
                     return refuse(
                         "the cluster already holds versions, tags, tokens or locks; restore into a \
-                         new cluster, or one whose data directories are all empty",
+                         new cluster, or one whose data directories and content disks are all empty",
                     );
                 }
             }
@@ -327,6 +332,10 @@ impl Restorer {
             }
         })
         .await?;
+        self.remove_marks(id).await
+    }
+
+    async fn remove_marks(&self, id: RestoreId) -> Result<Vec<NodeState>> {
         self.run_actions(id, |_, _, _| Action::Restart).await?;
         self.run_actions(id, |_, _, _| Action::Unmark).await
     }

@@ -105,6 +105,9 @@ pub struct Layout {
     /// Oldest first. Each abandoned the history before it.
     #[serde(default)]
     pub restores: Vec<Restore>,
+    /// For each site, an epoch after which it has not changed. Layouts of earlier releases have none.
+    #[serde(default)]
+    pub site_epochs: BTreeMap<Name, u64>,
 }
 
 impl NodeEntry {
@@ -266,7 +269,7 @@ impl Layout {
 
     /// Returns the first epoch of a cluster.
     pub fn new(sites: Vec<Site>) -> Result<Self> {
-        let layout = Self { epoch: 1, sites, restores: Vec::new() };
+        let layout = Self { epoch: 1, sites, restores: Vec::new(), site_epochs: BTreeMap::new() };
         layout.validate()?;
         Ok(layout)
     }
@@ -316,6 +319,11 @@ impl Layout {
                 find_duplicate("peer_address", addresses.collect())
             })
             .or_else(|| self.sites.iter().find_map(|site| site.find_problem(partition_count)))
+    }
+
+    /// Returns whether the site `name` is known to be the same in every epoch from `epoch` on.
+    pub fn is_site_unchanged_since(&self, name: &str, epoch: u64) -> bool {
+        *self.site_epochs.get(name).unwrap_or(&self.epoch) <= epoch
     }
 
     pub fn get_partition_count(&self) -> usize {

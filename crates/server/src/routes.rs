@@ -352,6 +352,7 @@ fn list_administration_routes() -> Vec<Route> {
             .with_summary("Revoke every token that a user has now"),
         route!(POST "/v1/membership", Recovery, administration::change_membership)
             .with_summary("Add or remove a node, or add, mark lost or rejoin a site")
+            .with_query::<MembershipQuery>()
             .with_request(describe_json::<MembershipChange>())
             .with_reply(describe_json::<LayoutReply>()),
         route!(GET "/healthz", Public, administration::check_health)

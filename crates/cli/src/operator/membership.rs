@@ -62,9 +62,15 @@ pub enum SiteCommand {
 }
 
 /// A node accepts a change that its layout already includes, so a command can be run again.
-fn send_request(request: &MembershipChange, context: &Context) -> anyhow::Result<Layout> {
+fn send_request(
+    request: &MembershipChange,
+    seen_epoch: Option<u64>,
+    context: &Context,
+) -> anyhow::Result<Layout> {
     let client = context.create_client()?;
-    let reply = client.call_json::<LayoutReply>(Method::POST, "/v1/membership", Some(request));
+    let query = seen_epoch.map(|epoch| format!("?epoch={epoch}")).unwrap_or_default();
+    let target = format!("/v1/membership{query}");
+    let reply = client.call_json::<LayoutReply>(Method::POST, &target, Some(request));
     Ok(context.block_on(reply)?.layout)
 }
 
@@ -83,7 +89,18 @@ fn print_change(layout: &Layout, configs: &[PathBuf], context: &Context) -> anyh
 }
 
 fn change_membership(request: MembershipChange, context: &Context) -> anyhow::Result<()> {
-    print_change(&send_request(&request, context)?, &[], context)
+    print_change(&send_request(&request, None, context)?, &[], context)
+}
+
+/// Sends `request` for the state of the cluster that `confirm` has accepted.
+fn change_site_state(
+    request: MembershipChange,
+    confirm: impl FnOnce(&ClusterReply) -> anyhow::Result<()>,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let reply = context.block_on(context.create_client()?.get_json("/v1/cluster"))?;
+    confirm(&reply)?;
+    print_change(&send_request(&request, Some(reply.layout.epoch), context)?, &[], context)
 }
 
 /// Returns the nodes of the other voting sites that are not ready, if `site` is not yet marked lost.
@@ -99,10 +116,8 @@ fn list_unready_survivors<'a>(reply: &'a ClusterReply, site: &str) -> Vec<&'a st
 }
 
 /// Says what marking `site` lost can lose, and fails unless the operator accepts that.
-fn confirm_loss(site: &str, is_accepted: bool, context: &Context) -> anyhow::Result<()> {
-    let client = context.create_client()?;
-    let reply = context.block_on(client.get_json("/v1/cluster"))?;
-    let names = list_unready_survivors(&reply, site);
+fn confirm_loss(site: &str, is_accepted: bool, reply: &ClusterReply) -> anyhow::Result<()> {
+    let names = list_unready_survivors(reply, site);
     if names.is_empty() {
         return Ok(());
     }
@@ -155,8 +170,10 @@ fn add_nodes(
     );
     nodes.iter().try_for_each(|node| cluster.issue_identity(node).map(drop))?;
     check_site_is_current(&cluster, context)?;
-    let layout = send_request(&create_request(&nodes), context)?;
+    let layout = send_request(&create_request(&nodes), None, context)?;
     nodes.iter().try_for_each(|node| cluster.write_node(node, &layout))?;
+    // A machine that is installed again from an old layout could take a lost site for the cluster.
+    cluster.refresh_layouts(&layout)?;
     let configs: Vec<PathBuf> = nodes.iter().map(|node| cluster.get_config_path(node)).collect();
     print_change(&layout, &configs, context)
 }
@@ -193,14 +210,14 @@ pub fn run_site_command(command: SiteCommand, context: &Context) -> anyhow::Resu
             context,
         ),
         SiteCommand::MarkLost { name, force, yes } => {
-            confirm_loss(&name, yes, context)?;
-            change_membership(MembershipChange::MarkLost { site: name.into(), force }, context)
+            let request = MembershipChange::MarkLost { site: Name::from(&*name), force };
+            change_site_state(request, |reply| confirm_loss(&name, yes, reply), context)
         }
         SiteCommand::Rebalance { name } => {
             change_membership(MembershipChange::Rebalance { site: Name::from(&*name) }, context)
         }
         SiteCommand::Rejoin { name } => {
-            change_membership(MembershipChange::Rejoin { site: Name::from(&*name) }, context)
+            change_site_state(MembershipChange::Rejoin { site: name.into() }, |_| Ok(()), context)
         }
     }
 }

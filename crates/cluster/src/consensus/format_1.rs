@@ -34,7 +34,12 @@ struct StoredLayout<S> {
 impl<S: Into<Site>> StoredLayout<S> {
     fn into_layout(self) -> Arc<Layout> {
         let sites = self.sites.into_iter().map(S::into).collect();
-        Arc::new(Layout { epoch: self.epoch, sites, restores: Vec::new() })
+        Arc::new(Layout {
+            epoch: self.epoch,
+            sites,
+            restores: Vec::new(),
+            site_epochs: Default::default(),
+        })
     }
 }
 

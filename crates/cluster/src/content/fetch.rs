@@ -199,8 +199,14 @@ impl Fetcher {
         for name in names {
             sources.entry(name.key).or_insert_with(|| {
                 let mut peers = view.get_peers(options.source);
-                let others = view.get_content_sources(name.key, options.is_exhaustive).into_iter();
-                peers.extend(others.filter(|peer| Some(&peer.name) != options.source));
+                let mut others = view.get_content_sources(name.key, options.is_exhaustive);
+                if options.is_background {
+                    // After several nodes were added, the previous owner is no likely holder.
+                    others.retain(|peer| peer.is_remote);
+                    let all = view.get_content_sources(name.key, true).into_iter();
+                    others.splice(..0, all.filter(|peer| !peer.is_remote));
+                }
+                peers.extend(others.into_iter().filter(|peer| Some(&peer.name) != options.source));
                 peers.retain(|peer| !peer.is_self);
                 // Another site that merely has a free link does not precede the local holders.
                 let is_deferred = |peer: &Peer| peer.is_remote && options.is_for_reads();

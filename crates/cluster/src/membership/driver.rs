@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::plan::{
-    list_retiring_nodes, plan_completion, plan_epoch, plan_removal, plan_replica_moves,
+    check_seen_epoch, list_retiring_nodes, plan_completion, plan_epoch, plan_removal,
+    plan_replica_moves,
 };
 use super::rebalance::{LOAD_WINDOW, SiteLoad};
 use crate::audit::{Audit, PassKind};
@@ -122,6 +123,7 @@ impl Membership {
     pub async fn change_membership(
         self: &Arc<Self>,
         change: MembershipChange,
+        seen_epoch: Option<u64>,
     ) -> Result<Arc<Layout>> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut load = SiteLoad::default();
@@ -137,6 +139,9 @@ impl Membership {
         while Instant::now() < deadline {
             let view = self.rpc.get_view();
             let proposal = plan_epoch(&change, &view.layout, &load)?;
+            if let (Some(proposal), Some(seen_epoch)) = (&proposal, seen_epoch) {
+                check_seen_epoch(&view.layout, proposal, seen_epoch)?;
+            }
             let agreement = async {
                 match &proposal {
                     Some(proposal) => self.consensus.agree_on_epoch(&view, proposal.clone()).await,

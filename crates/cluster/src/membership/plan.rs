@@ -89,11 +89,30 @@ pub(super) fn plan_epoch(
                 return Err(ErrorCode::Unavailable.with_message(message));
             }
             // Any epoch ends a `MarkLost` of this one that some acceptor may still complete.
-            SiteState::Active | SiteState::Joining => return Ok(Some(finish_epoch(next))),
+            SiteState::Active | SiteState::Joining => {
+                next.site_epochs.insert(site.clone(), layout.epoch + 1);
+                return Ok(Some(finish_epoch(layout, next)));
+            }
         },
     }
     next.validate()?;
-    Ok((next != *layout).then(|| finish_epoch(next)))
+    Ok((next != *layout).then(|| finish_epoch(layout, next)))
+}
+
+/// Fails if `proposal` changes the state of a site that has changed since the operator saw
+/// `seen_epoch`. A paused node can run a request long after another node has answered its repetition.
+pub(super) fn check_seen_epoch(layout: &Layout, proposal: &Layout, seen_epoch: u64) -> Result<()> {
+    let is_outdated = |site: &&Site| {
+        !layout.is_site_unchanged_since(&site.name, seen_epoch)
+            && proposal.find_site(&site.name).is_some_and(|next| next.state != site.state)
+    };
+    match layout.sites.iter().find(is_outdated) {
+        None => Ok(()),
+        Some(Site { name, .. }) => Err(create_error(format!(
+            "site={name} has changed since epoch={seen_epoch}; see `deltastore cluster status`, and \
+             run the command again if it still applies"
+        ))),
+    }
 }
 
 /// Returns `current` with one replica replaced, added or removed, so that it is nearer to `target`.
@@ -109,7 +128,7 @@ fn step_replicas(site: &Site, current: &[u16], target: &[u16]) -> Vec<u16> {
 }
 
 /// Numbers `layout` as the next epoch, and starts or aborts the moves of replicas that it calls for.
-fn finish_epoch(mut layout: Layout) -> Layout {
+fn finish_epoch(previous: &Layout, mut layout: Layout) -> Layout {
     layout.epoch += 1;
     for site in &mut layout.sites {
         let target = site.plan_replicas();
@@ -127,6 +146,10 @@ fn finish_epoch(mut layout: Layout) -> Layout {
                 site.next_replicas = None;
             }
         }
+        let site_epoch = layout.site_epochs.entry(site.name.clone()).or_insert(previous.epoch);
+        if previous.find_site(&site.name) != Some(site) {
+            *site_epoch = layout.epoch;
+        }
     }
     layout
 }
@@ -140,7 +163,7 @@ pub(super) fn plan_replica_moves(layout: &Layout) -> Option<Layout> {
             pairs.map(|(current, target)| step_replicas(site, current, &target)).collect();
         site.next_replicas = (stepped != site.replicas).then_some(stepped);
     }
-    (next != *layout).then(|| finish_epoch(next))
+    (next != *layout).then(|| finish_epoch(layout, next))
 }
 
 /// Returns the epoch after a fence and a merge: leaving sites are lost or, if there is none,
@@ -156,7 +179,7 @@ pub(super) fn plan_completion(layout: &Layout) -> Layout {
             _ => site.replicas = site.next_replicas.take().unwrap_or_else(|| site.replicas.clone()),
         }
     }
-    finish_epoch(next)
+    finish_epoch(layout, next)
 }
 
 /// Returns the nodes that are on their way out and hold no replica.
@@ -186,7 +209,7 @@ pub(super) fn plan_removal(layout: &Layout, name: &Name) -> Layout {
             later.for_each(|index| *index -= 1);
         }
     }
-    finish_epoch(next)
+    finish_epoch(layout, next)
 }
 
 #[cfg(test)]
@@ -234,6 +257,34 @@ pub(super) mod tests {
         }
         layout.validate().unwrap();
         layout
+    }
+
+    #[test]
+    fn replicas_stay_ready_over_skipped_epochs_that_changed_only_other_sites() {
+        let first = create_layout(2);
+        let add = MembershipChange::AddNode { site: "a".into(), node: create_node("a3") };
+        let last = apply_change(&first, add);
+        assert!(last.epoch > first.epoch + 1);
+        for (site, expected) in [("a", false), ("b", true)] {
+            let name = format!("{site}1").into();
+            let [previous, next] = [&first, &last].map(|layout| {
+                crate::rpc::View::new(layout.clone().into(), &name, site, None).unwrap()
+            });
+            assert_eq!(next.is_continuous_with(&previous), expected, "site={site}");
+        }
+    }
+
+    #[test]
+    fn late_request_does_not_mark_a_site_lost_that_has_rejoined() {
+        let mark_lost = MembershipChange::MarkLost { site: "b".into(), force: true };
+        let first = create_layout(1);
+        let lost = plan_completion(&apply_change(&first, mark_lost.clone()));
+        for layout in [&first, &lost] {
+            let rejoined = apply_change(layout, MembershipChange::Rejoin { site: "b".into() });
+            let proposal = plan_epoch(&mark_lost, &rejoined).unwrap().unwrap();
+            assert!(check_seen_epoch(&rejoined, &proposal, first.epoch).is_err());
+            check_seen_epoch(&rejoined, &proposal, rejoined.epoch).unwrap();
+        }
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Constructs a node's components, in layers. Each is given only components that precede it.
 
+mod owner;
+
 use std::sync::Arc;
 
 use deltastore_model::{ErrorCode, Layout, Name, Result};
@@ -7,6 +9,7 @@ use deltastore_runtime::{Disk, Host, Network};
 use deltastore_store::cache::ContentCache;
 use deltastore_store::{Catalog, CatalogOptions, ContentStore};
 
+use self::owner::claim_directory;
 use super::disks::{create_disk_starter, derive_cluster_id};
 use crate::announcement::Announcer;
 use crate::audit::Audit;
@@ -92,7 +95,7 @@ define_components! {
         executor: Executor = [], host, JobQueues::new(settings.job_memory_bytes as u64);
         catalog: Storage<Catalog> = [executor, name], stores.catalog;
         store: ContentDisks = [name], create_data_disk(&executor, options, &disk, stores.content);
-        history: History = [catalog], stores.view.layout.clone();
+        history: History = [catalog, disk], stores.view.layout.clone(), &stores.file_names;
         rpc: Rpc = [executor, history], network, name.clone(), stores.site_name, stores.view.clone();
         replica: Replica = [executor, catalog], stores.view;
         proposer: Proposer = [executor, rpc];
@@ -142,7 +145,7 @@ define_components! {
         inspector: Inspector = [executor, rpc, store, catalog_reader];
         announcer: Announcer = [rpc, purged, catalog_reader];
         purges: Purges = [executor, purged, catalog_reader, depot_log, coordinator, announcer];
-        eraser: Eraser = [executor, store, purged, holder],
+        eraser: Eraser = [executor, store, purged, holder, history],
             ExpiryWorker::new(executor.clone(), payloads.clone(), push_receiver.clone());
         unnamed: UnnamedContents = [executor, rpc, store];
         restorer: Restorer = [executor, rpc, catalog, purged, replicator, holder, payloads, exporter,
@@ -163,6 +166,7 @@ struct Stores {
     membership: StoredMembership,
     site_name: Name,
     view: Arc<View>,
+    file_names: Vec<String>,
 }
 
 impl Stores {
@@ -175,10 +179,14 @@ impl Stores {
         };
         let site_name = initial_layout.find_node(name).ok_or_else(missing_node)?.0.name.clone();
         let (catalog, content) = open_stores(options, host, disk)?;
+        let file_names = disk.list_files().map_err(|error| {
+            ErrorCode::Unavailable.with_message(format!("cannot list the data directory: {error}"))
+        })?;
+        claim_directory(options, &**disk, &file_names, &catalog)?;
         let membership = StoredMembership::load(&catalog, initial_layout.clone());
         let view = View::new(membership.layout.clone(), name, &site_name, None);
         let view = Arc::new(view.ok_or_else(missing_node)?);
-        Ok(Self { catalog, content, membership, site_name, view })
+        Ok(Self { catalog, content, membership, site_name, view, file_names })
     }
 }
 

@@ -242,7 +242,7 @@ impl Node {
 
     /// Agrees on the first epoch of `change` and returns it. The rest runs in the background.
     pub async fn change_membership(&self, change: MembershipChange) -> Result<Arc<Layout>> {
-        self.membership.change_membership(change).await
+        self.membership.change_membership(change, None).await
     }
 
     /// Returns what each reachable node stores under the storage keys of the heads of `path`.

@@ -1,10 +1,12 @@
 //! The public methods of a node for purges, revocations, backups and restores.
 
+use std::sync::Arc;
+
 use deltastore_model::api::{
-    ChangeExportRequest, LogExport, LogExportRequest, PurgeDocument, PurgePreview, RestoreRequest,
-    RestoreStatus, RestoredContent, UnconfirmedNodes,
+    ChangeExportRequest, LogExport, LogExportRequest, MembershipChange, PurgeDocument,
+    PurgePreview, RestoreRequest, RestoreStatus, RestoredContent, UnconfirmedNodes,
 };
-use deltastore_model::{ChangeRecord, ContentHash, FilePath, Result, StorageKey};
+use deltastore_model::{ChangeRecord, ContentHash, FilePath, Layout, Result, StorageKey};
 use deltastore_store::{Blob, ContentInfo};
 use tokio::time::Instant;
 
@@ -14,6 +16,15 @@ use crate::api::HolderChains;
 use crate::purge::PurgeTarget;
 
 impl Node {
+    /// Like `change_membership`, but changes the state of no site that has changed since `seen_epoch`.
+    pub async fn change_membership_since(
+        &self,
+        change: MembershipChange,
+        seen_epoch: Option<u64>,
+    ) -> Result<Arc<Layout>> {
+        self.membership.change_membership(change, seen_epoch).await
+    }
+
     /// Fails until this node has read the purges once since its start.
     pub async fn wait_until_purges_loaded(&self) -> Result<()> {
         self.purged.wait_until_loaded().await

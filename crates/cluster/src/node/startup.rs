@@ -53,6 +53,7 @@ impl Node {
         let history = Arc::downgrade(&self.history);
         rpc.set_observers(vec![
             history.clone() as _,
+            Arc::downgrade(&self.version_cache) as _,
             audit.clone() as _,
             follower as _,
             consensus.clone() as _,

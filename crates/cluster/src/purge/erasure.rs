@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::content::{ExpiryWorker, Holder};
 use crate::disks::{ContentDisk, ContentDisks};
 use crate::executor::Executor;
+use crate::history::History;
 use crate::purged_contents::PurgedContents;
 use crate::rpc::{Failure, Outcome};
 use crate::worker::{Worker, WorkerState};
@@ -30,6 +31,7 @@ pub(crate) struct Eraser {
     store: Arc<ContentDisks>,
     purged: Arc<PurgedContents>,
     holder: Arc<Holder>,
+    history: Arc<History>,
     transfers: ExpiryWorker,
     /// How many of the durable purged contents are erased, with the incarnation of that result. A
     /// disk that returns or recovers may predate any of them.
@@ -69,6 +71,12 @@ impl Eraser {
         let ids = self.purged.list_durable(erased_count);
         if ids.is_empty() {
             return Ok(());
+        }
+        // A failure must not stop the erasure, which may be what frees the disk.
+        if let Err(error) =
+            self.executor.run_job(&self.history, false, History::record_purges).await
+        {
+            tracing::warn!(%error, "the data directory does not record that it has purges");
         }
         let mut contents = BTreeMap::<_, Vec<_>>::new();
         ids.iter().for_each(|&(key, hash)| contents.entry(key).or_default().push(hash));

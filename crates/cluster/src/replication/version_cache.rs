@@ -1,13 +1,14 @@
 //! Versions of the partitions of which this node is no replica, so that a read or a save at a
 //! content's holder needs no call to the catalog. See `journal/large-sites.md`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ChangeRecord, Version, VersionId};
 use deltastore_store::cache::{CachedValue, MemoryCache, create_cache};
 use tokio::time::Instant;
 
-use crate::rpc::compute_encoded_size;
+use crate::rpc::{EpochObserver, View, compute_encoded_size};
 
 /// Bounds how long a version is found after a disk fault has destroyed it. That can happen only
 /// to one whose save was not acknowledged.
@@ -61,6 +62,14 @@ impl VersionCache {
     pub fn remove_parents(&self, record: &ChangeRecord) {
         for id in record.change.get_entries().iter().flat_map(|entry| &entry.parents) {
             self.0.remove(id);
+        }
+    }
+}
+
+impl EpochObserver for VersionCache {
+    fn enter_epoch(&self, previous: &View, next: &Arc<View>) {
+        if previous.layout.get_history_id() != next.layout.get_history_id() {
+            self.0.clear();
         }
     }
 }

@@ -59,7 +59,9 @@ impl View {
     /// Returns whether this node's replicas stay up to date from `previous` to this epoch. In an
     /// epoch that it skipped, it may have left a partition or been marked lost.
     pub fn is_continuous_with(&self, previous: &View) -> bool {
-        self.get_epoch() == previous.get_epoch() + 1 && self.get_site().state != SiteState::Lost
+        let (site, epoch) = (self.get_site(), previous.get_epoch());
+        (self.get_epoch() == epoch + 1 || self.layout.is_site_unchanged_since(&site.name, epoch))
+            && site.state != SiteState::Lost
     }
 
     pub fn get_site(&self) -> &Site {

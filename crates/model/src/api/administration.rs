@@ -162,6 +162,14 @@ pub struct NodeReport {
     pub failure: Option<ErrorReply>,
 }
 
+/// The query of `POST /v1/membership`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MembershipQuery {
+    /// If the site has changed since this epoch, it is neither marked lost nor rejoined.
+    pub epoch: Option<u64>,
+}
+
 /// The body of `POST /v1/membership`, which needs the admin right. The reply comes when the first
 /// epoch is chosen, and the rest runs in the background.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

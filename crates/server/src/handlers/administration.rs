@@ -60,12 +60,13 @@ pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
 }
 
 pub async fn change_membership(call: &mut Call) -> HandlerResult {
+    let MembershipQuery { epoch } = call.parse_query()?;
     let change: MembershipChange = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
     if !matches!(change, MembershipChange::MarkLost { .. }) {
         call.service.revocations.wait_until_loaded().await?;
     }
     tracing::info!(user = ?call.principal.get_user(), ?change, "changing the membership");
-    let layout = call.service.node.change_membership(change).await?;
+    let layout = call.service.node.change_membership_since(change, epoch).await?;
     reply_layout(call, &layout)
 }
 

@@ -1,0 +1,46 @@
+//! Keeps a node from using the data directory of another node or cluster, whose changes and purges
+//! would spread. The name of an empty file says whose it is: `<node>.<cluster>.owner`.
+
+use deltastore_model::{ErrorCode, Layout, Result};
+use deltastore_runtime::Disk;
+use deltastore_store::Catalog;
+
+use super::NodeOptions;
+use crate::consensus::StoredMembership;
+use crate::node::disks::derive_cluster_id;
+
+const SUFFIX: &str = ".owner";
+
+/// `file_names` are those of `disk`, which has `catalog`.
+pub(super) fn claim_directory(
+    options: &NodeOptions,
+    disk: &dyn Disk,
+    file_names: &[String],
+    catalog: &Catalog,
+) -> Result<()> {
+    let NodeOptions { name, initial_layout, .. } = options;
+    let own_name = format!("{name}.{:016x}{SUFFIX}", derive_cluster_id(options));
+    let result = match file_names.iter().find(|file_name| file_name.ends_with(SUFFIX)) {
+        None => disk.open_file(&own_name).map(drop),
+        Some(found) if *found == own_name => return Ok(()),
+        Some(found) => {
+            // New keys change the cluster's id, but neither the node's name nor its layout.
+            let stored =
+                StoredMembership::load(catalog, Layout { epoch: 1, ..initial_layout.clone() });
+            if found.rsplitn(3, '.').nth(2) != Some(name)
+                || stored.layout.epoch < initial_layout.epoch
+            {
+                return Err(ErrorCode::InvalidRequest.with_message(format!(
+                    "the data_directory of node={name} belongs to another node or cluster; mount \
+                     the right disk, or empty it. If the data is this node's, remove file={found}"
+                )));
+            }
+            disk.rename_file(found, &own_name)
+        }
+    };
+    // A node on a full disk must still start.
+    if let Err(error) = result.and_then(|()| disk.sync_directory()) {
+        tracing::warn!(%error, "the data directory does not record its owner");
+    }
+    Ok(())
+}

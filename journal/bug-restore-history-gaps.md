@@ -1,0 +1,8 @@
+# Nodes that the first history id placed in the wrong history
+
+- **Found by** a model tester.
+- **Symptom.** A node without a catalog adopted the restored history with its old tombstones. One flipped bit abandoned a node. A site that was lost during a restore refused users for good, and repeating the restore revoked every new token. A rollback to 0.3.0 and another upgrade abandoned every node.
+- **Cause.** Only the catalog counted as data; the id was one record; only the restore's last step removed its mark; and no format version had risen.
+- **Fix.** The id, and the fact that a node has applied a purge, are names of empty files. Stored contents do not keep a node in its history, because one whose data disk was replaced must adopt the current one. A rejoining site drops the mark of a completed restore, and a repetition only removes marks. Log segments have version 4. After a restore, requests wait until the purges are read.
+- **Cost.** 0.3.0 refuses a directory that 0.3.1 has written.
+- **Test.** `tests/acceptance/test_restore_history.py`, `test_release_refuses_upgraded_data_and_leaves_it_whole`
