@@ -4,15 +4,25 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 
 use crate::git::{Commit, Repository};
+use crate::imported::Imported;
+
+pub(super) struct LineCommit {
+    pub commit: Commit,
+    /// The time of the merge that brought it to the main chain. If there is none, the commit comes
+    /// after its ancestors and after nothing else, so the tree at its number is its tree in git.
+    pub merge_time_s: Option<i64>,
+    /// Whether an earlier run has finished it, so that it gets no further version.
+    pub is_complete: bool,
+}
 
 /// Returns `tip` and its ancestors, or only those that descend from `branch_point`, which then has
-/// no parents. Each commit on the chain of first parents comes after its ancestors and after
-/// nothing else, so the tree at its change number is its tree in git.
+/// no parents.
 pub(super) fn list_line(
     repository: &Repository,
     tip: &str,
     branch_point: Option<&str>,
-) -> io::Result<Vec<Commit>> {
+    imported: &Imported,
+) -> io::Result<Vec<LineCommit>> {
     let mut commits = match branch_point {
         None => repository.list_commits(&[tip])?,
         Some(point) => {
@@ -23,35 +33,75 @@ pub(super) fn list_line(
     };
     let ids: HashSet<_> = commits.iter().map(|commit| commit.id.clone()).collect();
     if !ids.contains(tip) {
-        return list_line(repository, tip, None);
+        return list_line(repository, tip, None, imported);
     }
     commits.iter_mut().for_each(|commit| commit.parents.retain(|id| ids.contains(id)));
-    Ok(sort_depth_first(commits, tip))
+    let commits = sort_depth_first(commits, &[tip.into()]);
+    let chain = find_main_chain(&commits, imported);
+    Ok(annotate_commits(sort_depth_first(commits, &chain), &chain, imported))
 }
 
-fn sort_depth_first(commits: Vec<Commit>, tip: &str) -> Vec<Commit> {
+/// Returns each of `tips` after its ancestors.
+fn sort_depth_first(commits: Vec<Commit>, tips: &[String]) -> Vec<Commit> {
     let mut unvisited: HashMap<_, _> = commits.into_iter().map(|c| (c.id.clone(), c)).collect();
-    let (mut stack, mut sorted) = (Vec::from_iter(unvisited.remove(tip)), Vec::new());
-    while let Some(commit) = stack.last() {
-        match commit.parents.iter().find_map(|id| unvisited.remove(id)) {
-            Some(parent) => stack.push(parent),
-            None => sorted.extend(stack.pop()),
+    let mut sorted = Vec::new();
+    for tip in tips {
+        let mut stack = Vec::from_iter(unvisited.remove(tip));
+        while let Some(commit) = stack.last() {
+            match commit.parents.iter().find_map(|id| unvisited.remove(id)) {
+                Some(parent) => stack.push(parent),
+                None => sorted.extend(stack.pop()),
+            }
         }
     }
     sorted
 }
 
-/// Returns, for each commit of `list_line` that is not on the chain of first parents, the time of
-/// the merge that brought it there.
-pub(super) fn find_merge_times(commits: &[Commit]) -> Vec<Option<i64>> {
-    let mut merge_times = vec![None; commits.len()];
-    let (mut first_parent, mut merge_time_s) = (commits.last().map(|tip| &tip.id), 0);
-    for (index, commit) in commits.iter().enumerate().rev() {
-        if first_parent == Some(&commit.id) {
-            (first_parent, merge_time_s) = (commit.parents.first(), commit.time_s);
-        } else {
-            merge_times[index] = Some(merge_time_s);
-        }
+/// Returns a chain of parents from a root to the last of the sorted `commits`. It follows first
+/// parents, unless only another one leads to the chain of earlier runs, as after `git pull`.
+/// Importing a part of the chain does not alter it, so overlapping runs save the same changes.
+fn find_main_chain(commits: &[Commit], imported: &Imported) -> Vec<String> {
+    // For each commit, the last number of the imported chain that it reaches, and its chain parent.
+    let mut links = HashMap::<&String, (u64, Option<&String>)>::new();
+    for commit in commits {
+        let parent = commit.parents.iter().rev().max_by_key(|id| links[id].0);
+        let stored = imported.commits.get(&commit.id).filter(|stored| !stored.has_merge_time);
+        let number = stored.map(|stored| stored.number).max(parent.map(|id| links[id].0));
+        links.insert(&commit.id, (number.unwrap_or(0), parent));
     }
-    merge_times
+    let ids = std::iter::successors(commits.last().map(|tip| &tip.id), |id| links[id].1);
+    let mut chain = Vec::from_iter(ids.cloned());
+    chain.reverse();
+    chain
+}
+
+fn annotate_commits(
+    commits: Vec<Commit>,
+    chain: &[String],
+    imported: &Imported,
+) -> Vec<LineCommit> {
+    let chain = HashSet::<_>::from_iter(chain);
+    let (mut line, mut imported_ancestors) = (Vec::new(), HashSet::new());
+    let (mut chain_time_s, mut precedes_imported) = (0, false);
+    for commit in commits.into_iter().rev() {
+        // A new commit is numbered after every imported one, whether that is its ancestor or not.
+        let is_merged = precedes_imported || !chain.contains(&commit.id);
+        if !is_merged {
+            chain_time_s = commit.time_s;
+        }
+        let stored = imported.commits.get(&commit.id);
+        let is_ancestor = imported_ancestors.remove(&commit.id);
+        if is_ancestor || stored.is_some() {
+            imported_ancestors.extend(commit.parents.iter().cloned());
+            precedes_imported = true;
+        }
+        let is_complete = is_ancestor || stored.is_some_and(|stored| stored.is_complete);
+        line.push(LineCommit {
+            commit,
+            merge_time_s: is_merged.then_some(chain_time_s),
+            is_complete,
+        });
+    }
+    line.reverse();
+    line
 }

@@ -40,7 +40,7 @@ pub(super) struct Commit {
     pub message: String,
 }
 
-/// A file in a git tree. Equal blobs are checked out as equal bytes.
+/// A file in a git tree. At one path, equal blobs are checked out as equal bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Blob {
     pub id: String,
@@ -223,6 +223,12 @@ impl Repository {
         contents
     }
 
+    pub fn verify_blobs<'a>(&self, blobs: impl Iterator<Item = &'a Blob>) -> io::Result<()> {
+        let input: String = blobs.flat_map(|blob| [&blob.id, "\n"]).collect();
+        let arguments = ["rev-list", "--objects", "--verify-objects", "--quiet", "--stdin"];
+        run_with_input(self.create_command().args(arguments), input.as_bytes()).map(drop)
+    }
+
     fn run_command(&self, arguments: &[&str]) -> io::Result<String> {
         read_text(self.create_command().args(arguments))
     }
@@ -232,6 +238,24 @@ impl Repository {
         self.run_command(&["rev-parse", "--verify", "--end-of-options", &name]).map_err(|error| {
             io::Error::other(format!("revision={revision:?} is no commit: {error}"))
         })
+    }
+
+    /// Resolves the tip of a line. Git prefers a tag to a branch of the same name; this takes the
+    /// branch if `is_branch`, and otherwise refuses such a `revision`.
+    pub fn resolve_tip(&self, revision: &str, is_branch: bool) -> io::Result<String> {
+        let commit = self.resolve_commit(revision)?;
+        let resolve_in = |namespace| {
+            let name = format!("refs/{namespace}/{revision}");
+            self.resolve_commit(&name).ok().map(|id| (name, id))
+        };
+        let Some((tag_name, _)) = resolve_in("tags") else { return Ok(commit) };
+        match ["heads", "remotes"].into_iter().find_map(resolve_in) {
+            Some((_, id)) if is_branch => Ok(id),
+            Some((branch_name, id)) if id != commit => Err(io::Error::other(format!(
+                "revision={revision:?} is ambiguous; name {branch_name} or {tag_name}"
+            ))),
+            _ => Ok(commit),
+        }
     }
 
     /// Returns the names of the tags of `commit` and its ancestors.
@@ -284,8 +308,8 @@ impl Repository {
     }
 
     /// Returns the differences between each of `commits` and the first of its `parents`.
-    pub fn list_differences(&self, commits: &[Commit]) -> io::Result<Vec<Vec<Difference>>> {
-        let format_line = |commit: &Commit| {
+    pub fn list_differences(&self, commits: &[&Commit]) -> io::Result<Vec<Vec<Difference>>> {
+        let format_line = |commit: &&Commit| {
             format!("{} {}\n", commit.id, commit.parents.first().unwrap_or(&commit.id))
         };
         // The repeated line ends the output of the last commit.
@@ -295,7 +319,7 @@ impl Repository {
         let output =
             run_with_input(self.create_command().args(options.split(' ')), lines.as_bytes())?;
         let mut rest = &output[..];
-        let read_differences = |commit: &Commit| {
+        let read_differences = |commit: &&Commit| {
             let differences = parse_differences(&mut rest, &commit.id)?;
             if commit.parents.is_empty() { self.list_tree(&commit.id) } else { Ok(differences) }
         };

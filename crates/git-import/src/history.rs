@@ -1,17 +1,16 @@
 //! Turning git's graph of commits into one graph of versions for each file. It does no I/O.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use deltastore_client::{Version, VersionReference};
-use deltastore_model::{ChangeId, FilePath, VersionId};
+use deltastore_model::api::TreeVersion;
+use deltastore_model::{ChangeId, Content, ContentHash, FilePath, VersionId};
 use deltastore_workspace::{Failure, check_name, check_portable_path};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::checkout::LFS_CONVERSION;
 use crate::git::{Blob, Difference, SUBMODULE_MODE};
-
-const SHARD_COUNT: usize = 256;
+use crate::manifest::Manifest;
 
 /// The index of a version in `History::nodes`. A parent's index is below its child's.
 pub(super) type NodeIndex = usize;
@@ -25,6 +24,34 @@ pub(super) struct Node {
     /// The source of a rename or copy.
     pub copied_from: Option<NodeIndex>,
     pub stored: Option<StoredVersion>,
+    /// Set if an earlier run finished the commit without this version: the stored heads of the file
+    /// at that commit. That run was of an earlier release, or had other local attributes.
+    pub substitutes: Option<Vec<StoredVersion>>,
+}
+
+impl Node {
+    pub fn is_pending(&self) -> bool {
+        self.stored.is_none() && self.substitutes.is_none()
+    }
+
+    pub fn get_stored_heads(&self) -> &[StoredVersion] {
+        self.substitutes.as_deref().unwrap_or(self.stored.as_slice())
+    }
+
+    /// Returns whether the store is known to have something else than git for this version.
+    pub fn is_stale(&self) -> bool {
+        let [head] = self.get_stored_heads() else {
+            return self.substitutes.as_ref().is_some_and(|s| !s.is_empty() || self.blob.is_some());
+        };
+        let (Some(blob), Some(reference)) = (&self.blob, &head.reference) else {
+            return self.blob.is_some() != head.reference.is_some();
+        };
+        reference.path.as_str().rsplit('/').next() != self.path.as_str().rsplit('/').next()
+            || match &blob.derived_content {
+                Some(content) => ContentHash::compute(content) != reference.content.hash,
+                None => self.stored.is_none(),
+            }
+    }
 }
 
 #[derive(Clone)]
@@ -40,35 +67,16 @@ impl StoredVersion {
         let reference = VersionReference::from_version(version);
         Self { id: version.id, change: version.change, reference }
     }
-}
 
-/// The version of each folded path at one commit. Commits share the shards that they do not change.
-#[derive(Clone)]
-pub(super) struct Manifest(Vec<Arc<BTreeMap<Arc<str>, NodeIndex>>>);
-
-impl Manifest {
-    fn get_shard_index(key: &str) -> usize {
-        xxh3_64(key.as_bytes()) as usize % SHARD_COUNT
-    }
-
-    fn get_node(&self, key: &str) -> Option<NodeIndex> {
-        self.0[Self::get_shard_index(key)].get(key).copied()
-    }
-
-    fn set_node(&mut self, key: &str, node: NodeIndex) {
-        Arc::make_mut(&mut self.0[Self::get_shard_index(key)]).insert(key.into(), node);
-    }
-
-    pub fn list_nodes(&self) -> impl Iterator<Item = NodeIndex> {
-        self.0.iter().flat_map(|shard| shard.values().copied())
-    }
-
-    /// Returns the keys for which `self` has a version that `other` does not have.
-    fn list_differing_keys<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a str> {
-        let shards = self.0.iter().zip(&other.0).filter(|(own, other)| !Arc::ptr_eq(own, other));
-        shards.flat_map(|(own, other)| {
-            own.iter().filter(|(key, node)| other.get(*key) != Some(node)).map(|(key, _)| &**key)
-        })
+    pub fn from_tree_version(version: &TreeVersion) -> Self {
+        let &TreeVersion { id, change, size, storage_key, .. } = version;
+        let reference = version.hash.map(|hash| VersionReference {
+            path: version.path.clone(),
+            id,
+            content: Content { hash, size },
+            storage_key,
+        });
+        Self { id, change, reference }
     }
 }
 
@@ -88,6 +96,10 @@ pub(super) struct History {
     pub warnings: BTreeSet<Failure>,
     /// The versions of each distinctive blob, by the hash of its id, oldest first.
     nodes_by_blob: HashMap<u64, Vec<NodeIndex>>,
+    /// The folded paths that are a directory in some commit.
+    directories: HashSet<String>,
+    /// The folded paths that have a stale version.
+    stale_keys: BTreeSet<String>,
 }
 
 impl History {
@@ -103,16 +115,6 @@ impl History {
     /// Returns the path of `node` in git.
     pub fn get_git_path<'a>(&self, node: &'a Node) -> &'a str {
         &node.path.as_str()[self.prefix.len()..]
-    }
-
-    /// Returns the parent of a version that has the same path, blob id and mode in git.
-    pub fn find_equal_parent(&self, index: NodeIndex) -> Option<&Node> {
-        fn get_git_value(node: &Node) -> (&str, Option<(&String, &String)>) {
-            (node.path.as_str(), node.blob.as_ref().map(|blob| (&blob.id, &blob.mode)))
-        }
-        let node = &self.nodes[index];
-        let mut parents = node.parents.iter().map(|&parent| &self.nodes[parent]);
-        parents.find(|parent| get_git_value(parent) == get_git_value(node))
     }
 
     fn add_failure(&mut self, path: &[u8], message: String) {
@@ -161,13 +163,22 @@ impl History {
         }
     }
 
-    /// Returns the entries that differ from `first_parent`, by folded path.
+    /// Returns the entries that differ from `first_parent`, by folded path. It adds the files that
+    /// collide with another path to `omitted_files`.
     fn convert_differences(
         &mut self,
         first_parent: &Manifest,
         mut differences: Vec<Difference>,
+        omitted_files: &mut Vec<(FilePath, Blob)>,
     ) -> BTreeMap<String, TreeEntry> {
         self.link_lfs_renames(first_parent, &mut differences);
+        for (path, blob) in first_parent.omitted_files.iter() {
+            let path = &path.as_str().as_bytes()[self.prefix.len()..];
+            if differences.iter().all(|difference| difference.path != path) {
+                let blob = Some(blob.clone());
+                differences.push(Difference { path: path.into(), blob, copied_from: None });
+            }
+        }
         // Deletions come first, so that a name may change its case.
         differences.sort_by_key(|difference| difference.blob.is_some());
         let mut entries = BTreeMap::<String, TreeEntry>::new();
@@ -190,6 +201,7 @@ impl History {
                 Some(other) if *other != path => {
                     let message = format!("is the same file as {other:?}, since paths ignore case");
                     self.add_failure(&git_path, message);
+                    omitted_files.extend(blob.map(|blob| (path, blob)));
                 }
                 None if blob.is_none() => {}
                 _ => {
@@ -206,7 +218,42 @@ impl History {
                 }
             }
         }
+        for key in self.find_directory_collisions(first_parent, &entries) {
+            let previous = first_parent.get_node(&key).map(|node| &self.nodes[node]);
+            let previous = previous.and_then(|node| Some((node.path.clone(), node.blob.clone()?)));
+            let file = entries.remove(&key).and_then(|entry| Some((entry.path, entry.blob?)));
+            let (path, blob) = file.or(previous.clone()).expect("the key names a file");
+            if let Some((path, _)) = previous {
+                entries.insert(key, TreeEntry { path, blob: None, copied_from: None });
+            }
+            let message = "is also a directory, since paths ignore case";
+            self.add_failure(&path.as_str().as_bytes()[self.prefix.len()..], message.into());
+            omitted_files.push((path, blob));
+        }
         entries
+    }
+
+    /// Returns the folded paths that are both a file and a directory once `entries` are applied.
+    fn find_directory_collisions(
+        &mut self,
+        first_parent: &Manifest,
+        entries: &BTreeMap<String, TreeEntry>,
+    ) -> BTreeSet<String> {
+        let is_file = |key: &str| match entries.get(key) {
+            Some(entry) => entry.blob.is_some(),
+            None => first_parent.get_node(key).is_some_and(|node| self.nodes[node].blob.is_some()),
+        };
+        let mut collisions = BTreeSet::new();
+        for key in entries.keys().filter(|key| is_file(key)) {
+            if self.directories.contains(key) && first_parent.list_keys_under(key).any(is_file) {
+                collisions.insert(key.clone());
+            }
+            for directory in key.match_indices('/').map(|(index, _)| &key[..index]) {
+                self.directories.insert(directory.into());
+                collisions.extend(is_file(directory).then(|| directory.into()));
+            }
+        }
+        collisions
     }
 
     fn is_ancestor(&self, ancestor: NodeIndex, descendant: NodeIndex) -> bool {
@@ -231,13 +278,51 @@ impl History {
         nodes.iter().enumerate().filter(is_head).map(|(_, node)| *node).collect()
     }
 
+    /// Returns the distinct stored versions that `nodes` stand for.
+    pub fn list_stored_heads(&self, nodes: &[NodeIndex]) -> Vec<StoredVersion> {
+        let heads = nodes.iter().flat_map(|&node| self.nodes[node].get_stored_heads());
+        let mut ids = HashSet::new();
+        heads.filter(|head| ids.insert(head.id)).cloned().collect()
+    }
+
+    /// Reports the files of the last commit's `manifest` that the import leaves different from git.
+    pub fn report_stale_files(&mut self, manifest: &Manifest) {
+        let nodes = self.stale_keys.iter().filter_map(|key| manifest.get_node(key));
+        for node in nodes.map(|node| &self.nodes[node]).filter(|node| node.is_stale()) {
+            let message = "differs from git since an earlier import; importing one more commit, \
+                           even an empty one, corrects it";
+            let path = self.get_git_path(node).into();
+            self.failures.insert(Failure { path, message: message.into() });
+        }
+    }
+
     /// Appends the versions of a commit to `nodes`, and returns its manifest. A merge gets a
-    /// version only of the files that it changes or whose histories it joins.
-    pub fn add_commit(&mut self, parents: &[Manifest], differences: Vec<Difference>) -> Manifest {
-        let mut manifest = parents.first().cloned().unwrap_or_else(|| {
-            Manifest(std::iter::repeat_n(Arc::default(), SHARD_COUNT).collect())
-        });
-        let mut entries = self.convert_differences(&manifest, differences);
+    /// version only of the files that it changes or whose histories it joins. `stored_versions` are
+    /// those that earlier runs saved for the commit. Unless it `is_complete`, it also replaces the
+    /// stale versions of its parents.
+    pub fn add_commit(
+        &mut self,
+        parents: &[Manifest],
+        differences: Vec<Difference>,
+        stored_versions: &HashMap<String, StoredVersion>,
+        is_complete: bool,
+    ) -> Manifest {
+        let mut manifest = parents.first().cloned().unwrap_or_default();
+        let mut omitted_files = Vec::new();
+        let mut entries = self.convert_differences(&manifest, differences, &mut omitted_files);
+        for key in stored_versions.keys().chain(self.stale_keys.iter().take_while(|_| !is_complete))
+        {
+            let Some(node) = manifest.get_node(key).map(|node| &self.nodes[node]) else { continue };
+            let (path, blob) = (node.path.clone(), node.blob.clone());
+            entries.entry(key.clone()).or_insert(TreeEntry { path, blob, copied_from: None });
+        }
+        for (path, _) in &omitted_files {
+            if stored_versions.contains_key(path.get_folded()) {
+                let deletion = TreeEntry { path: path.clone(), blob: None, copied_from: None };
+                entries.entry(path.get_folded().into()).or_insert(deletion);
+            }
+        }
+        manifest.omitted_files = omitted_files.into();
         for other in parents.iter().skip(1) {
             for key in other.list_differing_keys(&parents[0]) {
                 let own = parents[0].get_node(key);
@@ -248,7 +333,10 @@ impl History {
         }
         for (key, TreeEntry { path, blob, copied_from }) in entries {
             let mut heads = self.find_heads(&key, parents);
+            let stored = stored_versions.get(&key).cloned();
             if let [head] = heads[..]
+                && stored.is_none()
+                && (is_complete || !self.nodes[head].is_stale())
                 && self.nodes[head].blob == blob
                 && (blob.is_none() || self.nodes[head].path == path)
             {
@@ -264,7 +352,11 @@ impl History {
                 let nodes = self.nodes_by_blob.entry(xxh3_64(blob.id.as_bytes())).or_default();
                 nodes.push(self.nodes.len());
             }
-            self.nodes.push(Node { path, parents: heads, blob, copied_from, stored: None });
+            let substitutes =
+                (is_complete && stored.is_none()).then(|| self.list_stored_heads(&heads));
+            let node = Node { path, parents: heads, blob, copied_from, stored, substitutes };
+            self.stale_keys.extend(node.is_stale().then_some(key));
+            self.nodes.push(node);
         }
         manifest
     }

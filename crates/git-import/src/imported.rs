@@ -1,14 +1,21 @@
-//! What earlier runs imported to a prefix, found from the attributes of its versions.
+//! What earlier runs imported to a prefix, found from the attributes of its numbered changes.
+//!
+//! The changes through one number are one state, and are durable. A run saves a change without a
+//! number again, which gives the same versions.
 
 use std::collections::HashMap;
 
-use deltastore_client::{Client, ListOptions, Result, Version};
+use deltastore_client::{ChangeDetails, ChangesQuery, Client, Result, strip_directory};
+use deltastore_model::MERGE_TIME_ATTRIBUTE;
+use deltastore_model::api::ChangeDocument;
 use deltastore_workspace::CONCURRENT_REQUEST_COUNT;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::history::{Node, StoredVersion};
+use crate::history::StoredVersion;
 
 pub(super) const COMMIT_ATTRIBUTE: &str = "git_commit";
+/// The `hash_prefix` of the import that saved a version. Releases through 0.3.0 did not set it.
+pub(super) const PREFIX_ATTRIBUTE: &str = "git_prefix";
 /// Marks the copies with which a branch starts. The value is the branch's folded prefix, hashed.
 pub(super) const BRANCH_POINT_ATTRIBUTE: &str = "git_branch_point";
 
@@ -16,38 +23,82 @@ pub(super) fn hash_prefix(prefix: &str) -> String {
     blake3::hash(deltastore_model::fold_path(prefix).as_bytes()).to_hex()[..16].into()
 }
 
+pub(super) struct ImportedCommit {
+    /// The number of its first change.
+    pub number: u64,
+    pub has_merge_time: bool,
+    /// Whether its last change is stored.
+    pub is_complete: bool,
+    /// Whether it lacks `PREFIX_ATTRIBUTE`, and an import to a subdirectory could have saved it.
+    pub may_be_nested: bool,
+    /// By folded path.
+    pub versions: HashMap<String, StoredVersion>,
+}
+
 #[derive(Default)]
 pub(super) struct Imported {
-    /// By commit and folded path.
-    pub versions: HashMap<String, HashMap<String, StoredVersion>>,
+    /// The number of the last change that was read.
+    pub number: u64,
+    pub commits: HashMap<String, ImportedCommit>,
+    /// A commit of each folded path that has a version from an import to another prefix.
+    pub foreign_commits: HashMap<String, String>,
     pub branch_point: Option<String>,
 }
 
+/// Returns the changes under `prefix` with a number above `after`, oldest first.
+pub(super) async fn list_changes(
+    client: &Client,
+    prefix: &str,
+    after: u64,
+) -> Result<Vec<ChangeDocument>> {
+    let before = Some(client.get_current_position(prefix).await?.number + 1);
+    let (prefix, after) = (prefix.into(), Some(after));
+    let query = ChangesQuery { prefix, after, before, oldest_first: true, ..Default::default() };
+    client.find_changes(query).await
+}
+
 impl Imported {
-    pub async fn fetch(client: &Client, prefix: &str) -> Result<Self> {
-        let options = ListOptions { includes_deleted: true, ..ListOptions::default() };
-        let files = client.list_files(prefix, &options).await?.files;
-        let prefix_hash = &hash_prefix(prefix);
-        stream::iter(&files)
-            .map(|file| client.get_log(&file.path, None))
-            .buffer_unordered(CONCURRENT_REQUEST_COUNT)
-            .try_fold(Self::default(), async |mut imported, log| {
-                log.iter().for_each(|version| imported.add_version(version, prefix_hash));
+    /// Reads the versions of `changes`, which come from `list_changes`.
+    pub async fn fetch(client: &Client, prefix: &str, changes: &[ChangeDocument]) -> Result<Self> {
+        stream::iter(changes)
+            .map(|change| client.get_change(prefix, change.number))
+            .buffered(CONCURRENT_REQUEST_COUNT)
+            .try_fold(Self::default(), async |mut imported, details| {
+                imported.add_change(&details, prefix);
                 Ok(imported)
             })
             .await
     }
 
-    fn add_version(&mut self, version: &Version, prefix_hash: &String) {
-        let Some(commit) = version.attributes.get(COMMIT_ATTRIBUTE) else { return };
-        if version.attributes.get(BRANCH_POINT_ATTRIBUTE) == Some(prefix_hash) {
-            self.branch_point = Some(commit.clone());
+    fn add_change(&mut self, ChangeDetails { change, versions, .. }: &ChangeDetails, prefix: &str) {
+        self.number = change.number;
+        let prefix_hash = &hash_prefix(prefix);
+        let mut directories = (versions.iter())
+            .map(|version| Some(strip_directory(&version.path, prefix).split_once('/')?.0));
+        let first_directory = directories.next().flatten();
+        let has_one_directory =
+            first_directory.is_some() && directories.all(|other| other == first_directory);
+        for version in versions {
+            let Some(id) = version.attributes.get(COMMIT_ATTRIBUTE) else { continue };
+            let (key, owner) =
+                (version.path.get_folded(), version.attributes.get(PREFIX_ATTRIBUTE));
+            if owner.is_some_and(|owner| owner != prefix_hash) {
+                self.foreign_commits.insert(key.into(), id.clone());
+                continue;
+            }
+            if version.attributes.get(BRANCH_POINT_ATTRIBUTE) == Some(prefix_hash) {
+                self.branch_point = Some(id.clone());
+            }
+            let commit = self.commits.entry(id.clone()).or_insert_with(|| ImportedCommit {
+                number: change.number,
+                has_merge_time: version.attributes.contains_key(MERGE_TIME_ATTRIBUTE),
+                is_complete: false,
+                may_be_nested: owner.is_none() && has_one_directory,
+                versions: HashMap::new(),
+            });
+            commit.is_complete |= !change.is_incomplete;
+            let entry = commit.versions.entry(key.into());
+            entry.or_insert_with(|| StoredVersion::from_tree_version(version));
         }
-        let versions = self.versions.entry(commit.clone()).or_default();
-        versions.insert(version.path.get_folded().into(), StoredVersion::from_version(version));
-    }
-
-    pub fn find_version(&self, commit: &str, node: &Node) -> Option<StoredVersion> {
-        self.versions.get(commit)?.get(node.path.get_folded()).cloned()
     }
 }

@@ -9,6 +9,7 @@ mod git;
 mod history;
 mod imported;
 mod lfs;
+mod manifest;
 mod patterns;
 mod plan;
 mod settings;
@@ -25,7 +26,7 @@ use serde::Serialize;
 
 use self::commits::list_line;
 use self::git::{Repository, describe_git_error};
-use self::imported::Imported;
+use self::imported::{Imported, list_changes};
 use self::plan::Plan;
 use self::writer::{Writer, list_copy_sources};
 
@@ -76,9 +77,21 @@ impl Planner<'_> {
         Ok(commits.into_iter().map(|commit| commit.id).find(|id| ids.contains(id)))
     }
 
+    /// Returns the branch point of the earlier runs, if there were any. A merge into the main line
+    /// moves the point that git finds, but not the imported one.
+    fn select_branch_point(&self, tip: &str, imported: &Imported) -> io::Result<Option<String>> {
+        let first = imported.commits.iter().min_by_key(|(_, commit)| commit.number);
+        let Some((first_id, _)) = first else { return self.find_branch_point(tip) };
+        // No version marks a branch point whose tree is empty.
+        match (&imported.branch_point, self.repository.resolve_commit(&format!("{first_id}^"))) {
+            (None, Ok(parent)) => self.find_branch_point(&parent),
+            (point, _) => Ok(point.clone()),
+        }
+    }
+
     /// Returns the names of the tags to create, by commit.
     fn find_tags(
-        &self,
+        &mut self,
         tip: &str,
         revisions: &[String],
     ) -> io::Result<HashMap<String, Vec<String>>> {
@@ -86,34 +99,36 @@ impl Planner<'_> {
         let git_tags = git_tags.iter().map(|name| (format!("refs/tags/{name}"), name));
         let mut tags = HashMap::<_, Vec<_>>::new();
         for (revision, name) in git_tags.chain(revisions.iter().map(|name| (name.clone(), name))) {
-            tags.entry(self.repository.resolve_commit(&revision)?).or_default().push(name.clone());
+            match self.repository.resolve_commit(&revision) {
+                Err(_) if name.contains(char::REPLACEMENT_CHARACTER) => {
+                    let message = "the name of the tag is not UTF-8".into();
+                    self.report.failures.push(Failure { path: name.clone(), message });
+                }
+                commit => tags.entry(commit?).or_default().push(name.clone()),
+            }
         }
         Ok(tags)
     }
 
     fn create_plan(
-        &self,
+        &mut self,
         revision: &str,
         prefix: &str,
         tagged_revisions: &[String],
         imported: &Imported,
     ) -> io::Result<Plan> {
-        let tip = self.repository.resolve_commit(revision)?;
-        // A merge into the main line moves the point that git finds, but not the imported one.
-        let branch_point = match imported.versions.is_empty() {
-            true => self.find_branch_point(&tip)?,
-            false => imported.branch_point.clone(),
-        };
-        let commits = list_line(&self.repository, &tip, branch_point.as_deref())?;
+        let tip = self.repository.resolve_tip(revision, !self.plans.is_empty())?;
+        let branch_point = self.select_branch_point(&tip, imported)?;
+        let commits = list_line(&self.repository, &tip, branch_point.as_deref(), imported)?;
         for name in tagged_revisions {
             let id = self.repository.resolve_commit(name)?;
-            if commits.iter().all(|commit| commit.id != id) {
+            if commits.iter().all(|line| line.commit.id != id) {
                 let message = format!("tag={name:?} is no ancestor of revision={:?}", revision);
                 return Err(io::Error::other(message));
             }
         }
         let tags = self.find_tags(&tip, tagged_revisions)?;
-        Plan::create(&self.repository, prefix, commits, branch_point.as_deref(), &tags)
+        Plan::create(&self.repository, prefix, commits, branch_point.as_deref(), &tags, imported)
     }
 
     async fn add_line(&mut self, revision: &str, prefix: &str, tagged: &[String]) -> Result<()> {
@@ -126,11 +141,13 @@ impl Planner<'_> {
                 )));
             }
         }
-        let imported = Imported::fetch(self.client, prefix).await?;
-        let mut plan =
+        let changes = list_changes(self.client, prefix, 0).await?;
+        let imported = Imported::fetch(self.client, prefix, &changes).await?;
+        let plan =
             self.create_plan(revision, prefix, tagged, &imported).map_err(describe_git_error)?;
         self.report.commit_count += plan.steps.len();
-        self.report.existing_version_count += plan.skip_imported(&imported);
+        self.report.existing_version_count +=
+            plan.history.nodes.iter().filter(|node| node.stored.is_some()).count();
         if let Some(commit) = plan.find_diverged_commit(&self.repository, &imported) {
             return Err(Error::Workspace(format!(
                 "prefix={prefix:?} has commit={commit}, which is no ancestor of \
@@ -157,6 +174,7 @@ impl Planner<'_> {
                      (for a missing Git LFS object, run `git lfs fetch --all`)"
                 ))
             })?);
+            plan.verify_blobs(&self.repository).map_err(describe_git_error)?;
         }
         self.report.failures.extend(failures);
         self.report.warnings.extend(warnings);
@@ -186,7 +204,7 @@ pub async fn import_git(
     for (revision, prefix) in &options.branches {
         planner.add_line(revision, prefix, &[]).await?;
     }
-    for Plan { history, steps } in &planner.plans {
+    for Plan { history, steps, .. } in &planner.plans {
         let nodes = steps.iter().flat_map(|step| step.changes.iter().flatten());
         client
             .check_unlocked(&history.prefix, nodes.map(|&node| &history.nodes[node].path))

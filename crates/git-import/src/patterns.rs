@@ -97,19 +97,24 @@ fn convert_attributes(content: &[u8], macros: &Macros) -> Option<Vec<u8>> {
 /// A directory with its final `/`, and the content of one of its files unless that was removed.
 type SourceFile<'a> = (&'a [u8], Option<Vec<u8>>);
 
+/// The pattern files that a commit has itself, which are never replaced.
+pub(super) type OwnPaths = HashSet<Vec<u8>>;
+
+pub(super) fn is_pattern_file(file: &Difference) -> bool {
+    [IGNORE_FILE, LOCKABLE_FILE].iter().any(|name| file.strip_file_name(name).is_some())
+}
+
 /// Derives the pattern files of one line of commits.
 pub(super) struct PatternFiles<'a> {
     repository: &'a Repository,
-    /// The pattern files that the repository has itself, which are never replaced.
-    own_paths: HashSet<Vec<u8>>,
     pub failures: BTreeSet<Failure>,
     pub warnings: BTreeSet<Failure>,
 }
 
 impl<'a> PatternFiles<'a> {
     pub fn new(repository: &'a Repository) -> Self {
-        let (own_paths, failures, warnings) = Default::default();
-        Self { repository, own_paths, failures, warnings }
+        let (failures, warnings) = Default::default();
+        Self { repository, failures, warnings }
     }
 
     fn read_files<'d>(
@@ -127,15 +132,25 @@ impl<'a> PatternFiles<'a> {
     }
 
     /// Returns the derived files that follow from the `differences` of a commit. If one
-    /// `.gitattributes` is among them, all of the commit's are.
-    pub fn derive_files(&mut self, differences: &[Difference]) -> io::Result<Vec<Difference>> {
+    /// `.gitattributes` or a deleted pattern file is among them, all of the commit's files are.
+    /// It updates `own_paths` from those of the first parent.
+    pub fn derive_files(
+        &mut self,
+        differences: &[Difference],
+        own_paths: &mut OwnPaths,
+    ) -> io::Result<Vec<Difference>> {
+        for file in differences.iter().filter(|file| is_pattern_file(file)) {
+            match file.blob {
+                Some(_) => own_paths.insert(file.path.clone()),
+                None => own_paths.remove(&file.path),
+            };
+        }
         let describe = |directory: &[u8], name: &str, message: &str| Failure {
             path: format!("{}{name}", String::from_utf8_lossy(directory)),
             message: message.into(),
         };
         for name in [IGNORE_FILE, LOCKABLE_FILE] {
             for (directory, content) in self.read_files(differences, name)? {
-                self.own_paths.insert([directory, name.as_bytes()].concat());
                 if content.is_some_and(|content| remove_unusable_lines(&content) != content) {
                     let message = "is imported, but workspaces refuse it; save it as UTF-8";
                     self.failures.insert(describe(directory, name, message));
@@ -159,7 +174,7 @@ impl<'a> PatternFiles<'a> {
             let patterns = content.as_ref().and_then(|text| convert_attributes(text, &macros));
             derived_files.push(([directory, LOCKABLE_FILE.as_bytes()].concat(), patterns));
         }
-        derived_files.retain(|(path, _)| !self.own_paths.contains(path));
+        derived_files.retain(|(path, _)| !own_paths.contains(path));
         let create_difference = |(path, content): (_, Option<_>)| Difference {
             path,
             blob: content.map(Blob::from_derived_content),

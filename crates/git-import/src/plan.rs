@@ -5,26 +5,27 @@ use std::io;
 use std::sync::Arc;
 
 use deltastore_client::Progress;
-use deltastore_workspace::{Failure, IGNORE_FILE, LOCKABLE_FILE, split_entries};
+use deltastore_workspace::{Failure, split_entries};
 use rayon::prelude::*;
 
 use super::lfs;
-use super::patterns::PatternFiles;
+use super::patterns::{OwnPaths, PatternFiles, is_pattern_file};
 use crate::checkout::{ATTRIBUTES_FILE_NAME, Attributes, GitFile};
-use crate::commits::find_merge_times;
+use crate::commits::LineCommit;
 use crate::git::{Commit, Difference, Repository};
-use crate::history::{History, Manifest, NodeIndex};
+use crate::history::{History, NodeIndex};
 use crate::imported::Imported;
+use crate::manifest::Manifest;
 
 /// The work for one commit.
 pub(super) struct Step {
     pub commit: Commit,
-    /// See `find_merge_times`.
+    /// See `LineCommit`.
     pub merge_time_s: Option<i64>,
     /// Whether the commit starts a branch with copies of the main line's versions.
     pub is_branch_point: bool,
     pub attributes: Arc<Attributes>,
-    /// The versions of each change. A commit needs several only if it exceeds the limits of one.
+    /// The unsaved versions of each change. Only a commit that exceeds the limits needs several.
     pub changes: Vec<Vec<NodeIndex>>,
     pub tags: Vec<(String, Manifest)>,
 }
@@ -32,6 +33,8 @@ pub(super) struct Step {
 pub(super) struct Plan {
     pub history: History,
     pub steps: Vec<Step>,
+    /// The number of the last change under the prefix that the plan accounts for.
+    pub base_number: u64,
 }
 
 /// Returns the attributes of `commit`, and adds its unchanged files to `differences`, since their
@@ -55,7 +58,8 @@ fn split_into_changes(history: &History, start: NodeIndex) -> Vec<Vec<NodeIndex>
         |node| count_bytes(node) + history.nodes[node].copied_from.map_or(0, count_bytes);
     let path_bytes: Vec<_> = (start..history.nodes.len()).map(count_path_bytes).collect();
     let parts = split_entries(&path_bytes).into_iter();
-    parts.map(|part| (start + part.start..start + part.end).collect()).collect()
+    let is_pending = |node: &NodeIndex| history.nodes[*node].is_pending();
+    parts.map(|part| (start + part.start..start + part.end).filter(is_pending).collect()).collect()
 }
 
 impl Plan {
@@ -63,29 +67,35 @@ impl Plan {
     pub fn create(
         repository: &Repository,
         prefix: &str,
-        commits: Vec<Commit>,
+        commits: Vec<LineCommit>,
         branch_point: Option<&str>,
         tags: &HashMap<String, Vec<String>>,
+        imported: &Imported,
     ) -> io::Result<Self> {
-        let inputs =
-            repository.list_differences(&commits)?.into_iter().zip(find_merge_times(&commits));
-        let last_children: HashMap<_, _> = (commits.iter().enumerate())
+        let git_commits = Vec::from_iter(commits.iter().map(|line| &line.commit));
+        let inputs = repository.list_differences(&git_commits)?;
+        let last_children: HashMap<_, _> = (git_commits.iter().enumerate())
             .flat_map(|(index, commit)| commit.parents.iter().map(move |id| (id.clone(), index)))
             .collect();
-        let mut trees = HashMap::<String, (Manifest, Arc<Attributes>)>::new();
+        let mut trees = HashMap::<String, (Manifest, Arc<Attributes>, OwnPaths)>::new();
+        let no_versions = HashMap::new();
         let (mut history, mut steps) = (History::new(prefix), Vec::new());
         let mut pattern_files = PatternFiles::new(repository);
-        for (commit, (mut differences, merge_time_s)) in commits.into_iter().zip(inputs) {
-            let is_attributes_file =
-                |f: &Difference| f.strip_file_name(ATTRIBUTES_FILE_NAME).is_some();
-            let source =
-                commit.parents.first().filter(|_| !differences.iter().any(is_attributes_file));
+        for (line_commit, mut differences) in commits.into_iter().zip(inputs) {
+            let LineCommit { commit, merge_time_s, is_complete } = line_commit;
+            let affects_other_files = |file: &Difference| {
+                file.strip_file_name(ATTRIBUTES_FILE_NAME).is_some()
+                    || (file.blob.is_none() && is_pattern_file(file))
+            };
+            let first_parent = commit.parents.first();
+            let mut own_paths = first_parent.map(|id| trees[id].2.clone()).unwrap_or_default();
+            let source = first_parent.filter(|_| !differences.iter().any(affects_other_files));
             let attributes = match source {
                 Some(parent) => trees[parent].1.clone(),
                 None => read_attributes(repository, &commit, &mut differences)?,
             };
             // This also fetches the attribute files of a partial clone.
-            let derived_files = pattern_files.derive_files(&differences)?;
+            let derived_files = pattern_files.derive_files(&differences, &mut own_paths)?;
             attributes.set_conversions(&mut differences)?;
             differences.extend(derived_files);
             if source.is_none() {
@@ -97,49 +107,25 @@ impl Plan {
                 trees.remove(parent);
             }
             let start = history.nodes.len();
-            let manifest = history.add_commit(&parents, differences);
+            let stored = imported.commits.get(&commit.id).map_or(&no_versions, |c| &c.versions);
+            let manifest = history.add_commit(&parents, differences, stored, is_complete);
             let names = tags.get(&commit.id).into_iter().flatten();
             let tags = names.map(|name| (name.clone(), manifest.clone())).collect();
-            trees.insert(commit.id.clone(), (manifest, attributes.clone()));
+            trees.insert(commit.id.clone(), (manifest, attributes.clone(), own_paths));
             let changes = split_into_changes(&history, start);
             let is_branch_point = branch_point == Some(&commit.id);
             steps.push(Step { commit, merge_time_s, is_branch_point, attributes, changes, tags });
         }
+        if let Some(tip) = steps.last() {
+            history.report_stale_files(&trees[&tip.commit.id].0);
+        }
         history.failures.append(&mut pattern_files.failures);
         history.warnings = pattern_files.warnings;
-        Ok(Self { history, steps })
-    }
-
-    /// Removes the versions that `imported` has from the changes, and returns their count.
-    pub fn skip_imported(&mut self, imported: &Imported) -> usize {
-        let is_imported = |step: &Step| imported.versions.contains_key(&step.commit.id);
-        let Some(last_index) = self.steps.iter().rposition(is_imported) else { return 0 };
-        let (history, mut existing_count) = (&mut self.history, 0);
-        for (index, step) in self.steps[..=last_index].iter_mut().enumerate() {
-            // A complete commit lacks the derived pattern files, and the versions in which only
-            // the conversion is new, if it was imported by an earlier release or with other local
-            // attributes. Adding them now would make second heads.
-            let is_complete = index < last_index || step.changes.len() == 1;
-            let mut is_pending = |&node: &NodeIndex| {
-                let existing = imported.find_version(&step.commit.id, &history.nodes[node]);
-                existing_count += usize::from(existing.is_some());
-                let equal_parent = history.find_equal_parent(node);
-                let path = history.nodes[node].path.as_str();
-                let is_derived = equal_parent.is_some()
-                    || [IGNORE_FILE, LOCKABLE_FILE].iter().any(|name| path.ends_with(name));
-                if existing.is_none() && !(is_complete && is_derived) {
-                    return true;
-                }
-                history.nodes[node].stored = existing.or_else(|| equal_parent?.stored.clone());
-                false
-            };
-            step.changes.iter_mut().for_each(|change| change.retain(&mut is_pending));
-        }
-        existing_count
+        Ok(Self { history, steps, base_number: imported.number })
     }
 
     /// Returns an imported commit that this line lacks, if the line has versions to add beside it.
-    /// Other repositories' commits count only if they changed a file of this line.
+    /// The commits of an import to another prefix count only if they changed a file of this line.
     pub fn find_diverged_commit<'a>(
         &self,
         repository: &Repository,
@@ -148,12 +134,22 @@ impl Plan {
         self.steps.iter().flat_map(|step| &step.changes).flatten().next()?;
         let ids: HashSet<_> = self.steps.iter().map(|step| &step.commit.id).collect();
         let paths: HashSet<_> = self.history.nodes.iter().map(|n| n.path.get_folded()).collect();
-        let mut others = imported.versions.iter().filter(|(id, _)| !ids.contains(id));
-        let diverged = others.find(|(id, versions)| {
-            versions.keys().any(|path| paths.contains(path.as_str()))
+        let mut others = imported.commits.iter().filter(|(id, _)| !ids.contains(id));
+        let diverged = others.find(|(id, commit)| {
+            !commit.may_be_nested
+                || commit.versions.keys().any(|path| paths.contains(path.as_str()))
                 || repository.resolve_commit(id).is_ok()
         });
-        diverged.map(|(id, _)| id)
+        let find_foreign = || paths.iter().find_map(|&path| imported.foreign_commits.get(path));
+        diverged.map(|(id, _)| id).or_else(find_foreign)
+    }
+
+    /// Fails if a blob that is to be saved does not have its id, which a checkout does not notice.
+    pub fn verify_blobs(&self, repository: &Repository) -> io::Result<()> {
+        let steps = self.steps.iter().filter(|step| !step.is_branch_point);
+        let nodes = steps.flat_map(|step| step.changes.iter().flatten());
+        let blobs = nodes.filter_map(|&node| self.history.nodes[node].blob.as_ref());
+        repository.verify_blobs(blobs.filter(|blob| blob.derived_content.is_none()))
     }
 
     pub fn list_files(&self, nodes: &[NodeIndex]) -> Vec<GitFile> {

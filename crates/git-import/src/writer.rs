@@ -1,14 +1,17 @@
 //! Saving the changes and tags of a plan.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs::File;
+use std::io;
+use std::path::Path;
 
 use deltastore_client::{
-    Client, Progress, Result, SaveEntry, SaveRequest, SaveSource, Upload, UploadInput,
+    Client, Error, Progress, Result, SaveEntry, SaveRequest, SaveSource, Upload, UploadInput,
     VersionReference,
 };
 use deltastore_model::api::TagRequest;
 use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
-use deltastore_model::{IdempotencyKey, MERGE_TIME_ATTRIBUTE};
+use deltastore_model::{ChangeId, ContentHash, IdempotencyKey, MERGE_TIME_ATTRIBUTE};
 use deltastore_system::run_blocking;
 use deltastore_workspace::{Failure, FileMode, create_copy_source};
 use futures::{StreamExt, stream};
@@ -17,8 +20,11 @@ use jiff::Timestamp;
 use crate::ImportReport;
 use crate::checkout::{Checkout, GitFile};
 use crate::git::{EXECUTABLE_MODE, SYMBOLIC_LINK_MODE, describe_git_error};
-use crate::history::{History, Manifest, Node, NodeIndex, StoredVersion};
-use crate::imported::{BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, hash_prefix};
+use crate::history::{History, Node, NodeIndex, StoredVersion};
+use crate::imported::{
+    BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, PREFIX_ATTRIBUTE, hash_prefix, list_changes,
+};
+use crate::manifest::Manifest;
 use crate::plan::{Plan, Step};
 
 /// The changes whose files are in temporary files at one time.
@@ -32,7 +38,7 @@ pub(super) fn list_copy_sources(history: &History) -> CopySources {
         let key = (history.get_git_path(node).into(), node.blob.clone()?);
         Some((key, node.stored.clone()?.reference?))
     };
-    history.nodes.iter().filter_map(index_node).collect()
+    history.nodes.iter().filter(|node| !node.is_stale()).filter_map(index_node).collect()
 }
 
 fn truncate_text(text: &str, byte_count: usize) -> String {
@@ -41,6 +47,10 @@ fn truncate_text(text: &str, byte_count: usize) -> String {
 
 fn convert_time(time_s: i64) -> Timestamp {
     Timestamp::from_second(time_s).unwrap_or(Timestamp::UNIX_EPOCH)
+}
+
+fn hash_file(path: &Path) -> io::Result<ContentHash> {
+    Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into())
 }
 
 pub(super) struct Writer<'a> {
@@ -63,17 +73,17 @@ impl Writer<'_> {
             }
         }
         let mut checkouts = stream::iter(checkouts).buffered(CHECKOUT_COUNT_MAX);
-        let Plan { mut history, steps } = plan;
+        let Plan { mut history, steps, base_number } = plan;
+        let mut saved_changes = Vec::new();
         for step in &steps {
             for (index, nodes) in step.changes.iter().enumerate().filter(|(_, n)| !n.is_empty()) {
                 let checkout = checkouts.next().await.expect("each change has a checkout");
                 let checkout = checkout.map_err(describe_git_error)?;
                 let request = self.create_request(&history, step, index, &checkout);
-                let earlier = history.nodes[..nodes[0]].iter().rev();
-                let previous =
-                    Vec::from_iter(earlier.flat_map(|n| &n.stored).map(|s| s.change).take(1));
+                let previous = Vec::from_iter(saved_changes.last().copied());
                 let saved =
                     self.client.save_change_after(request, &previous, &Progress::default()).await?;
+                saved_changes.push(saved[0].version.change);
                 self.report.version_count += saved.len();
                 for (&node, saved) in nodes.iter().zip(&saved) {
                     history.nodes[node].stored = Some(StoredVersion::from_version(&saved.version));
@@ -84,7 +94,32 @@ impl Writer<'_> {
             }
             self.progress.add_bytes(1);
         }
+        if !saved_changes.is_empty() {
+            self.check_concurrent_imports(&history.prefix, base_number, &saved_changes).await?;
+        }
         Ok(history)
+    }
+
+    /// Fails if another run has put a change of its own before one of `saved_changes`.
+    async fn check_concurrent_imports(
+        &self,
+        prefix: &str,
+        base_number: u64,
+        saved_changes: &[ChangeId],
+    ) -> Result<()> {
+        let saved_ids = HashSet::<_>::from_iter(saved_changes);
+        let mut changes = list_changes(self.client, prefix, base_number).await?;
+        changes.truncate(changes.iter().rposition(|c| saved_ids.contains(&c.id)).unwrap_or(0));
+        changes.retain(|change| !saved_ids.contains(&change.id));
+        let others = Imported::fetch(self.client, prefix, &changes).await?.commits;
+        match others.iter().min_by_key(|(_, commit)| commit.number) {
+            None => Ok(()),
+            Some((id, commit)) => Err(Error::Workspace(format!(
+                "a concurrent import of another revision saved commit={id} to prefix={prefix:?}, \
+                 so the trees from number={} on may differ from git; import to a new prefix",
+                commit.number
+            ))),
+        }
     }
 
     async fn create_tag(
@@ -94,12 +129,16 @@ impl Writer<'_> {
         manifest: &Manifest,
     ) -> Result<()> {
         let name = [&history.prefix, name].concat();
-        let stored = manifest.list_nodes().filter_map(|node| history.nodes[node].stored.clone());
+        let stored = manifest
+            .list_nodes()
+            .filter_map(|node| history.nodes[node].get_stored_heads().first().cloned());
         let files: Vec<_> =
             stored.filter_map(|stored| Some((stored.reference?.path, stored.id))).collect();
         let mut request = TagRequest { prefix: history.prefix.clone(), ..TagRequest::default() };
-        if let Some(last) =
-            manifest.list_nodes().max().and_then(|node| history.nodes[node].stored.as_ref())
+        if let Some(last) = manifest
+            .list_nodes()
+            .max()
+            .and_then(|node| history.nodes[node].get_stored_heads().first())
         {
             request.number =
                 Some(self.client.get_position(&history.prefix, last.change).await?.number);
@@ -121,7 +160,10 @@ impl Writer<'_> {
     ) -> SaveRequest {
         let (commit, nodes) = (&step.commit, &step.changes[change_index]);
         let prefix_hash = hash_prefix(&history.prefix);
-        let mut attributes = BTreeMap::from([(COMMIT_ATTRIBUTE.into(), commit.id.clone())]);
+        let mut attributes = BTreeMap::from([
+            (COMMIT_ATTRIBUTE.into(), commit.id.clone()),
+            (PREFIX_ATTRIBUTE.into(), prefix_hash.clone()),
+        ]);
         if step.is_branch_point {
             attributes.insert(BRANCH_POINT_ATTRIBUTE.into(), prefix_hash.clone());
         }
@@ -132,10 +174,8 @@ impl Writer<'_> {
             let node = &history.nodes[index];
             let mut attributes = attributes.clone();
             attributes.extend(get_file_mode(node).to_attributes());
-            let mut parents = Vec::new();
-            for parent in node.parents.iter().filter_map(|&p| history.nodes[p].stored.as_ref()) {
-                parents.extend(Some(parent.id).filter(|id| !parents.contains(id)));
-            }
+            let parents =
+                history.list_stored_heads(&node.parents).iter().map(|head| head.id).collect();
             let source = self.create_source(history, node, checkout);
             SaveEntry { path: node.path.clone(), parents, attributes, source }
         };
@@ -158,12 +198,14 @@ impl Writer<'_> {
             return SaveSource::Copy(create_copy_source(source));
         };
         let origin = node.copied_from.or(node.parents.first().copied()).map(|n| &history.nodes[n]);
-        let base = origin.and_then(|origin| origin.stored.clone()?.reference);
-        // An earlier run may have converted the same blob under other git settings.
-        let is_unedited = origin.is_some_and(|origin| origin.blob == node.blob)
-            && file.metadata().ok().map(|file| file.len()) == base.as_ref().map(|b| b.content.size);
+        let base = origin.and_then(|origin| origin.get_stored_heads().first()?.reference.clone());
+        // A filter may use the path, and an earlier run may have had other git settings.
+        let is_unedited = || {
+            origin.is_some_and(|origin| origin.blob == node.blob)
+                && hash_file(file).ok() == base.as_ref().map(|base| base.content.hash)
+        };
         match node.copied_from.and(base.as_ref()).map(create_copy_source) {
-            Some(source) if is_unedited => SaveSource::Copy(source),
+            Some(source) if is_unedited() => SaveSource::Copy(source),
             copied_from => {
                 let input = UploadInput::File(file.clone());
                 SaveSource::Upload(Upload { input, base, copied_from, expected_hash: None })

@@ -42,7 +42,13 @@ _FOLLOW_WAIT_MS = 5000
 _STAGING_RESTART_COUNT_MAX = 3
 _LISTING_RESTART_COUNT_MAX = 8
 # `import git` marks single versions with the first three, and new content is no link's target.
-_UNINHERITED_ATTRIBUTES = ("git_commit", "git_branch_point", "merge_time", "symbolic_link")
+_UNINHERITED_ATTRIBUTES = (
+    "git_commit",
+    "git_prefix",
+    "git_branch_point",
+    "merge_time",
+    "symbolic_link",
+)
 
 
 def _format_directory(prefix: str) -> str:

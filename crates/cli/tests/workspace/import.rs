@@ -1,5 +1,7 @@
 //! `import git`.
 
+mod histories;
+
 use std::cell::Cell;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -419,4 +421,105 @@ fn an_edited_lfs_file_that_keeps_its_name_is_a_rename() {
     assert_eq!(get_source("b/hero.psd"), "game/a/hero.psd");
     assert!(get_source("b/rock.psd").is_null());
     assert_eq!(User::create_clone(&cluster, "b").read_text("b/hero.psd"), "first, edited");
+}
+
+#[test]
+fn a_renamed_file_has_the_checkout_of_its_new_path() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.run_git("config filter.name.smudge sed\0s,@,%f,");
+    git.commit_files(&[(".gitattributes", "*.txt filter=name\n"), ("1.txt", "name=@\n")]);
+    git.run_git("mv 1.txt 2.txt");
+    git.commit_files(&[]);
+    git.files.run_json(&git.get_arguments(), 0);
+    assert_eq!(User::create_clone(&cluster, "b").read_text("2.txt"), "name=2.txt\n");
+}
+
+#[test]
+fn a_colliding_path_is_left_out_only_while_it_collides() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("Hero", "old"), ("BUILD", "rules")]);
+    git.commit_files(&[("hero", "new"), ("build/run", "script")]);
+    let report = git.files.run_json(&git.get_arguments(), 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["BUILD", "hero"]);
+    let bob = User::create_clone(&cluster, "b");
+    assert_eq!(Vec::from_iter(bob.take_snapshot().into_keys()), ["Hero", "build/run"]);
+    git.run_git("rm Hero build/run");
+    let (_, expected) = git.commit_files(&[]);
+    git.files.run_json(&git.get_arguments(), 1);
+    bob.run_json(&["sync"], 0);
+    assert_eq!(bob.take_snapshot(), expected);
+}
+
+#[test]
+fn a_deleted_pattern_file_is_derived_again() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[(".gitignore", "*.o\n"), (".deltastoreignore", "*.tmp\n")]);
+    git.run_git("rm .deltastoreignore");
+    git.commit_files(&[]);
+    git.files.run_json(&git.get_arguments(), 0);
+    assert_eq!(User::create_clone(&cluster, "b").read_text(".deltastoreignore"), "*.o\n");
+}
+
+#[test]
+fn a_tag_is_not_taken_for_the_branch_of_its_name() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("main.c", "crash")]);
+    git.run_git("tag 1.0");
+    git.run_git("checkout -b 1.0");
+    git.commit_files(&[("main.c", "fixed")]);
+    git.run_git("checkout main");
+    let message = git.files.run_text(&["import", "git", ".", "game", "--revision", "1.0"], 1);
+    assert!(message.contains("refs/heads/1.0 or refs/tags/1.0"), "{message}");
+    git.files.run_json(&["import", "git", ".", "game", "--branch", "1.0"], 0);
+    git.files.run_json(&["get", "game-1.0/main.c", "-o", "fetched"], 0);
+    assert_eq!(git.files.read_text("fetched"), "fixed");
+}
+
+#[test]
+fn a_branch_from_an_empty_tree_keeps_its_branch_point() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("old", "1")]);
+    git.run_git("tag v1");
+    git.run_git("rm old");
+    git.commit_files(&[]);
+    git.run_git("checkout -b side");
+    git.commit_files(&[("new", "1")]);
+    git.run_git("checkout main");
+    for version_count in [3, 0] {
+        let report = git.files.run_json(&["import", "git", ".", "game", "--branch", "side"], 0);
+        assert_eq!(report["version_count"], version_count);
+        assert_eq!(report["tags"], serde_json::json!(["game/v1"]));
+    }
+}
+
+#[test]
+fn an_object_with_the_bytes_of_another_is_refused() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("a", "1"), ("b", "2")]);
+    let [source, target] = ["a", "b"].map(|path| {
+        let id = git.run_git(&format!("rev-parse HEAD:{path}"));
+        git.files.root.join(format!(".git/objects/{}/{}", &id[..2], &id[2..]))
+    });
+    fs::remove_file(&target).unwrap();
+    fs::copy(source, target).unwrap();
+    let message = git.files.run_text(&git.get_arguments(), 1);
+    assert!(message.contains("hash mismatch"), "{message}");
+    assert!(git.files.get_heads("a").is_empty());
+}
+
+#[test]
+fn a_tag_name_that_is_not_utf8_is_reported() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    let (id, _) = git.commit_files(&[("a", "1")]);
+    git.files.write_file(".git/packed-refs", [id.as_bytes(), b" refs/tags/caf\xe9\n"].concat());
+    let report = git.files.run_json(&git.get_arguments(), 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["caf\u{fffd}"]);
+    assert_eq!(report["version_count"], 1);
 }

@@ -1,0 +1,249 @@
+//! Imports that are repeated while the history changes, compared with git at every number.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::Repository;
+use crate::common::DevCluster;
+use crate::common::proxy::{Proxy, Verdict};
+use crate::user::{Snapshot, User, list_fields};
+
+const REFUSAL: &str = r#"{"error": "invalid_request", "message": "injected failure"}"#;
+const PATHS: [&str; 12] = [
+    "a.txt",
+    "b.txt",
+    "c",
+    "art/d.txt",
+    "art/e",
+    "Hero",
+    "hero",
+    "BUILD",
+    "build/run",
+    ".gitignore",
+    ".deltastoreignore",
+    ".gitattributes",
+];
+
+fn is_save_request(line: &str) -> bool {
+    line.starts_with("POST /v1/changes") || line.starts_with("PUT /v1/files")
+}
+
+fn count_changes(user: &User, depot: &str) -> usize {
+    let changes = user.run_json(&["changes", depot, "-n", "1000"], 0);
+    changes["changes"].as_array().unwrap().len()
+}
+
+/// Asserts that `actual` is `checkout` with the derived files and omissions of the manual.
+fn assert_equal_trees(actual: &Snapshot, mut checkout: Snapshot, label: &str) {
+    if let Some(file) = checkout.get(".gitignore").cloned() {
+        checkout.entry(".deltastoreignore".into()).or_insert(file);
+    }
+    for (kept, omitted) in [("build/run", "BUILD"), ("Hero", "hero"), ("hero", "Hero")] {
+        if actual.contains_key(kept) && checkout.contains_key(kept) {
+            checkout.remove(omitted);
+        }
+    }
+    assert_eq!(actual, &checkout, "{label}");
+}
+
+/// Asserts that each commit is one change, that the tree at its number is its checkout unless it has
+/// `merge_time`, and that the heads are the checkout of `tip`.
+fn assert_equals_git(cluster: &DevCluster, git: &Repository, depot: &str, tip: &str) {
+    let (reader, mut commits) = (User::new(cluster, "a"), HashSet::new());
+    reader.run_json(&["clone", depot, "."], 0);
+    assert_equal_trees(&reader.take_snapshot(), git.check_out_commit(cluster, tip), depot);
+    for number in (1..=count_changes(&git.files, depot)).map(|number| number.to_string()) {
+        let label = format!("depot={depot} number={number}");
+        let attributes = &reader.run_json(&["show", &number], 0)["versions"][0]["attributes"];
+        let commit = attributes["git_commit"].as_str().unwrap();
+        assert!(commits.insert(commit.to_owned()), "{label} repeats commit={commit}");
+        if attributes["merge_time"].is_null() {
+            reader.run_json(&["sync", "--exact", "--change", &number], 0);
+            let checkout = git.check_out_commit(cluster, commit);
+            assert_equal_trees(&reader.take_snapshot(), checkout, &label);
+        }
+    }
+}
+
+#[derive(Clone)]
+struct RandomCommit {
+    id: String,
+    files: BTreeMap<&'static str, String>,
+}
+
+fn create_random_commit(
+    git: &Repository,
+    random: &mut StdRng,
+    parents: &[&RandomCommit],
+) -> RandomCommit {
+    let mut files = parents.first().map(|parent| parent.files.clone()).unwrap_or_default();
+    for parent in parents.iter().skip(1) {
+        for (path, content) in &parent.files {
+            if !files.contains_key(path) || random.random_bool(0.7) {
+                files.insert(path, content.clone());
+            }
+        }
+    }
+    for _ in 0..random.random_range(0..[6, 4, 2][parents.len()]) {
+        let path = *PATHS.choose(random).unwrap();
+        let content = match (path, random.random_range(0..4)) {
+            (_, 0) => None,
+            (".gitattributes", 1) => Some("*.txt eol=crlf\n".into()),
+            (".gitattributes", _) => Some("*.txt ident\n".into()),
+            _ => Some(format!("$Id$\nline{}\n", random.random_range(0..6))),
+        };
+        files.remove(path);
+        files.extend(content.map(|content| (path, content)));
+    }
+    git.run_git("rm -r --force --ignore-unmatch .");
+    files.iter().for_each(|(path, content)| git.files.write_file(path, content));
+    git.run_git("add --all --force");
+    let options: String = parents.iter().map(|parent| format!(" -p {}", parent.id)).collect();
+    let (tree, message) = (git.run_git("write-tree"), random.random::<u64>());
+    RandomCommit { id: git.run_git(&format!("commit-tree {tree} -m {message}{options}")), files }
+}
+
+fn check_random_history(cluster: &DevCluster, seed: u64) {
+    let (git, random) = (&Repository::create(cluster), &mut StdRng::seed_from_u64(seed));
+    let (depot, url) = (format!("game{seed}"), format!("file://{}", git.files.root.display()));
+    let run_import = |user: &User, tip: &RandomCommit| {
+        git.run_git(&format!("update-ref refs/heads/main {}", tip.id));
+        let output = user.create_command(&["import", "git", &url, &depot]).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let mut commits = vec![create_random_commit(git, random, &[])];
+    for _ in 0..8 {
+        let tip = commits.last().unwrap().clone();
+        let mut side = commits.choose(random).unwrap().clone();
+        for _ in 0..random.random_range(1..3) {
+            side = create_random_commit(git, random, &[&side]);
+        }
+        let parent_lists = [vec![&tip], vec![&tip, &side], vec![&side, &tip]];
+        let parents = parent_lists.choose(random).unwrap();
+        let next = create_random_commit(git, random, parents);
+        if random.random_bool(0.7) {
+            let (save_count, save_count_max) = (AtomicUsize::new(0), random.random_range(1..7));
+            let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+                let is_refused = is_save_request(line)
+                    && save_count.fetch_add(1, Ordering::SeqCst) >= save_count_max;
+                if is_refused { Verdict::Refuse(REFUSAL) } else { Verdict::Forward }
+            });
+            let output = run_import(&git.files.use_proxy(&proxy), &next);
+            assert!(output.contains("Imported") || output.contains("injected"), "{output}");
+        }
+        commits.extend([side, next]);
+    }
+    let tip = commits.last().unwrap();
+    let mut extended = tip.clone();
+    extended.files.insert("cheats/debug.c", "added by mistake".into());
+    let dropped = create_random_commit(git, random, &[&extended]);
+    let output = run_import(&git.files, &dropped);
+    assert!(output.contains("Imported") && !output.contains("differs from git"), "{output}");
+    extended.files = BTreeMap::from([("after-force-push", "1".into())]);
+    let output = run_import(&git.files, &create_random_commit(git, random, &[&extended]));
+    assert!(output.contains("is no ancestor"), "seed={seed}: {output}");
+    assert_equals_git(cluster, git, &depot, &dropped.id);
+}
+
+/// `DELTASTORE_IMPORT_SEED_COUNT` raises the number of histories.
+#[test]
+fn random_histories_with_pulls_interruptions_and_force_pushes_equal_git() {
+    let cluster = DevCluster::start(2, 1);
+    let seed_count = std::env::var("DELTASTORE_IMPORT_SEED_COUNT");
+    for seed in 0..seed_count.map_or(4, |text| text.parse().unwrap()) {
+        check_random_history(&cluster, seed);
+    }
+}
+
+/// Creates `main` and the branch `pulled`, a merge whose second parent is `main`.
+fn create_pulled_history(cluster: &DevCluster) -> Repository {
+    let git = Repository::create(cluster);
+    git.commit_files(&[("a.txt", "1\n")]);
+    git.run_git("branch pulled");
+    git.commit_files(&[("level", "1"), ("wall", "1")]);
+    git.commit_files(&[("wall", "2")]);
+    git.run_git("checkout pulled");
+    git.commit_files(&[(".gitattributes", "*.txt eol=crlf\n"), (".gitignore", "*.tmp\n")]);
+    git.run_git("merge --no-edit main");
+    git
+}
+
+#[test]
+fn an_import_continues_after_its_tip_became_a_second_parent() {
+    let cluster = DevCluster::start(2, 1);
+    let git = create_pulled_history(&cluster);
+    for revision in ["main", "pulled"] {
+        git.files.run_json(&["import", "git", ".", "game", "--revision", revision], 0);
+    }
+    assert_equals_git(&cluster, &git, "game", "pulled");
+}
+
+#[test]
+fn a_whole_import_before_any_request_of_another_stores_each_commit_once() {
+    let cluster = DevCluster::start(2, 1);
+    let git = create_pulled_history(&cluster);
+    for request_index in 0..8 {
+        let depot = format!("game{request_index}");
+        git.files.run_json(&["import", "git", ".", &depot, "--revision", "main~"], 0);
+        let (user, other_depot, request_count) =
+            (git.files.clone(), depot.clone(), AtomicUsize::new(0));
+        let proxy = Proxy::start(&cluster.get_urls("a"), move |_| {
+            if request_count.fetch_add(1, Ordering::SeqCst) == request_index {
+                user.run_json(&["import", "git", ".", &other_depot], 0);
+            }
+            Verdict::Forward
+        });
+        git.files.use_proxy(&proxy).run_json(&["import", "git", ".", &depot], 0);
+        assert_equals_git(&cluster, &git, &depot, "pulled");
+    }
+}
+
+#[test]
+fn a_concurrent_import_in_another_order_is_reported() {
+    let cluster = DevCluster::start(2, 1);
+    let git = create_pulled_history(&cluster);
+    let (user, has_run) = (git.files.clone(), std::sync::Once::new());
+    let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+        if is_save_request(line) {
+            has_run.call_once(|| {
+                drop(user.run_json(&["import", "git", ".", "game", "--revision", "main"], 0))
+            });
+        }
+        Verdict::Forward
+    });
+    let message = git.files.use_proxy(&proxy).run_text(&git.get_arguments(), 1);
+    assert!(message.contains("a concurrent import"), "{message}");
+}
+
+#[test]
+fn the_next_commit_corrects_a_version_that_an_earlier_run_omitted() {
+    let cluster = DevCluster::start(2, 1);
+    let git = create_pulled_history(&cluster);
+    git.commit_files(&[("later", "1")]);
+    git.files.write_file(".git/info/attributes", "*.txt !eol\n");
+    git.files.run_json(&git.get_arguments(), 0);
+    git.files.write_file(".git/info/attributes", "");
+    let report = git.files.run_json(&git.get_arguments(), 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["a.txt"]);
+    git.commit_files(&[]);
+    for version_count in [1, 0] {
+        assert_eq!(git.files.run_json(&git.get_arguments(), 0)["version_count"], version_count);
+    }
+    assert_eq!(User::create_clone(&cluster, "b").read_text("a.txt"), "1\r\n");
+}
+
+#[test]
+fn a_visible_commit_is_not_confirmed_while_the_site_cannot_number_it() {
+    let cluster = DevCluster::start(2, 1);
+    let git = create_pulled_history(&cluster);
+    git.files.run_json(&git.get_arguments(), 0);
+    let proxy = Proxy::start(&cluster.get_urls("a"), |line| match line.contains("/v1/position") {
+        true => Verdict::Refuse(r#"{"error": "insufficient_sites", "message": "no majority"}"#),
+        false => Verdict::Forward,
+    });
+    git.files.use_failing_proxy(&proxy).run_json(&git.get_arguments(), 1);
+}
