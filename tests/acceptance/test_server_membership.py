@@ -169,7 +169,13 @@ async def test_erased_node_starts_from_the_layout_that_it_wrote() -> None:
         cluster.restart_nodes([first])
         await wait_for_problem(first.client, "cannot finish catching up without b1")
         await run_cli(first.client, "site", "mark-lost", "b", "--force", "--yes")
-        await wait_until_settled(first.client)
+
+        async def find_unexpected_problems() -> str | None:
+            problems = (await run_cli(first.client, "cluster", "status"))["problems"]
+            is_expected = len(problems) == 1 and "need two active sites" in problems[0]
+            return None if is_expected else repr(problems)
+
+        await wait_until(find_unexpected_problems)
         cluster.kill_nodes([first])
         cluster.wipe_nodes([first])
         cluster.restart_nodes([first, second])

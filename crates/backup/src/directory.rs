@@ -133,6 +133,12 @@ impl Backup {
         }
     }
 
+    /// Returns the paths of the backup's tags, purges, tokens and revocations.
+    pub fn list_system_paths(&self) -> Result<Vec<deltastore_model::FilePath>> {
+        let heads = self.list_heads(PathPrefix::create_system_prefix("")?)?;
+        Ok(heads.into_iter().flatten().map(|head| head.entry.path).collect())
+    }
+
     /// Removes and returns the first versions of `sequences`, parents first, or `None` at its end.
     pub(crate) fn take_versions(&self, sequences: &mut Range<u64>) -> Result<Option<Vec<Version>>> {
         if sequences.is_empty() {

@@ -1,7 +1,7 @@
 //! Tells every node of a purge or a revocation at once, and learns which nodes may not enforce it.
 //!
-//! A node confirms a record only when a quorum of its site has it too, since that is where it reads
-//! the records after a restart.
+//! A node confirms a record only when a quorum of its site has it too, and its own catalog is
+//! synced, since that is where the nodes read the records after a restart.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -46,7 +46,8 @@ impl Request for AnnounceRecords {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        timeout(RECORD_TIMEOUT, find_record).await.map_err(|_| Failure::Absent)
+        timeout(RECORD_TIMEOUT, find_record).await.map_err(|_| Failure::Absent)?;
+        announcer.catalog_reader.catalog.sync_store().await
     }
 }
 

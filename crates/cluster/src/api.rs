@@ -10,6 +10,7 @@ use deltastore_model::{
 use deltastore_store::{ContentInfo, ContentInput};
 use serde::{Deserialize, Serialize};
 
+pub use crate::catalog::{MergedRecords, RecordCoverage};
 use crate::content::{ContentName, Transfer, UploadStream};
 use crate::terms::Receipt;
 

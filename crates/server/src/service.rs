@@ -177,6 +177,9 @@ impl Service {
 
     async fn admit_request(&self, access: Access, principal: &Principal) -> Result<Permit> {
         let mut permit = self.admission.create_permit(principal.get_user());
+        if access != Access::Monitor {
+            self.node.check_membership()?;
+        }
         match access {
             Access::Monitor | Access::Recovery => {
                 self.revocations.load_without_quorum(&self.node).await?
@@ -188,7 +191,7 @@ impl Service {
                 self.node.wait_until_purges_loaded().await?;
             }
         }
-        self.revocations.check_token(principal)?;
+        self.revocations.check_token(&self.node, principal)?;
         if matches!(access, Access::Read | Access::Save) {
             self.node.check_restore()?;
         }

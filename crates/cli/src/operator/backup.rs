@@ -161,6 +161,12 @@ async fn restore_backup(
 ) -> anyhow::Result<ExitStatus> {
     let (client, backup) =
         (context.create_client()?, Backup::open(directory, options.allows_damage)?);
+    let token = crate::login::load_client_options()?.token;
+    anyhow::ensure!(
+        !deltastore_server::has_revocation(&backup.list_system_paths()?, &token),
+        "the backup has a revocation of this token; use another one, or create one with \
+         `deltastore token create --dir DIR --user NAME --admin`"
+    );
     let report = backup.restore_cluster(&client, &options, &create_reporter()).await?;
     wait_until_ready(&client).await;
     let is_intact = report.damaged_versions.is_empty()

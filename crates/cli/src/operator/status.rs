@@ -74,6 +74,18 @@ fn describe_divergence(reply: &ClusterReply, status: &StatusReply) -> String {
     )
 }
 
+/// A node counts only the purges that it has heard of. A lost site may have some that no other has.
+fn count_purged_contents(reply: &ClusterReply) -> u64 {
+    let sites = reply.layout.sites.iter().filter(|site| site.state != SiteState::Lost);
+    let statuses =
+        sites.flat_map(|site| &site.nodes).filter_map(|node| reply.find_status(&node.name));
+    statuses
+        .filter(|status| !status.is_abandoned)
+        .map(|status| status.purged_count)
+        .max()
+        .unwrap_or(0)
+}
+
 fn list_status_problems(reply: &ClusterReply, status: &StatusReply) -> Vec<String> {
     if status.is_abandoned {
         return vec![ABANDONED_PROBLEM.into()];
@@ -118,8 +130,8 @@ fn list_status_problems(reply: &ClusterReply, status: &StatusReply) -> Vec<Strin
     if status.is_restoring {
         problems.push("refuses saves until `deltastore backup restore` has finished".into());
     }
-    if status.erased_count < status.purged_count {
-        let (erased_count, purged_count) = (status.erased_count, status.purged_count);
+    let (erased_count, purged_count) = (status.erased_count, count_purged_contents(reply));
+    if erased_count < purged_count {
         problems.push(format!("has erased {erased_count} of {purged_count} purged contents"));
     }
     if problems.is_empty() && status.pending_replication > 0 {
@@ -174,6 +186,13 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
         }
         problems.extend(site.nodes.iter().flat_map(|node| list_node_problems(reply, node)));
     }
+    if reply.layout.sites.iter().filter(|site| site.state == SiteState::Active).count() < 2 {
+        problems.push(
+            "saves are refused, because they need two active sites; run `deltastore site rejoin` \
+             or `deltastore site add`"
+                .into(),
+        );
+    }
     problems
 }
 
@@ -214,9 +233,7 @@ fn write_table(rows: &[Vec<String>], text: &mut String) {
 
 /// A node that is unreachable, has a disk out of service or has not heard of a purge is not done.
 fn describe_erasure(reply: &ClusterReply, site: &Site) -> Option<String> {
-    let statuses = reply.nodes.iter().filter_map(|report| report.status.as_ref());
-    let purged_count =
-        statuses.map(|status| status.purged_count).max().filter(|&count| count > 0)?;
+    let purged_count = Some(count_purged_contents(reply)).filter(|&count| count > 0)?;
     let is_done = |status: &StatusReply| {
         status.erased_count == purged_count
             && status

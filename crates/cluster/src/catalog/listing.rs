@@ -153,18 +153,20 @@ impl CatalogReader {
         let view = self.rpc.get_view();
         let partition = view.layout.get_partition(prefix.get_depot().unwrap_or_default());
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
-        let list = |peer| async move { Ok(self.list_replica(&peer, partition, prefix).await?) };
+        let list = |peer| async move { Ok(self.list_replica(&peer, partition, prefix).await?.0) };
         replicas.map(list).collect::<FuturesUnordered<_>>()
     }
 
-    async fn list_replica(
+    /// Returns the files with `prefix` on `peer`, and whether that replica was ready.
+    pub(super) async fn list_replica(
         self: &Arc<Self>,
         peer: &Arc<Peer>,
         partition: Partition,
         prefix: &PathPrefix,
-    ) -> Outcome<Vec<FileHeads>> {
+    ) -> Outcome<(Vec<FileHeads>, bool)> {
         let view = self.rpc.get_view();
-        let position = self.rpc.call_peer(&view, peer, GetSnapshot(Vec::new())).await?.position;
+        let snapshot = self.rpc.call_peer(&view, peer, GetSnapshot(vec![partition])).await?;
+        let (position, is_ready) = (snapshot.position, snapshot.summaries.contains_key(&partition));
         let mut files = Vec::new();
         loop {
             let query = ListQuery {
@@ -179,7 +181,7 @@ impl CatalogReader {
             files.extend(page.files);
             if !page.has_more {
                 self.restore_messages(&mut files).await?;
-                return Ok(files);
+                return Ok((files, is_ready));
             }
         }
     }
@@ -197,14 +199,7 @@ impl CatalogReader {
         let mut partitions =
             only_partition.map_or_else(|| view.get_all_partitions(), |index| vec![index]);
         partitions.retain(|&index| cursor.is_none_or(|cursor| cursor.partition != index));
-        let mut pins = self.pin_partitions(view, site, &partitions, None).await;
-        // Revocations must load at a site that is catching up, so that it can serve reads by id.
-        for site in view.get_other_active_sites().filter(|_| request.prefix.is_system()) {
-            if pins.is_err() {
-                pins = self.pin_partitions(view, site, &partitions, None).await;
-            }
-        }
-        let mut pins = pins?;
+        let mut pins = self.pin_partitions(view, site, &partitions, None).await?;
         pins.extend(cursor.map(|cursor| (cursor.partition, cursor.pin.clone())));
 
         let query = ListQuery {

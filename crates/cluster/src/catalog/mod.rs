@@ -10,6 +10,7 @@ mod log_export;
 mod lookup;
 mod snapshot;
 mod state;
+mod system_records;
 
 pub(crate) use feed::ListChanges;
 pub(crate) use hash_search::SearchHashes;
@@ -19,3 +20,4 @@ pub(crate) use log_export::ExportLog;
 pub(crate) use lookup::FindVersions;
 pub(crate) use snapshot::{GetSnapshot, RepairFrom};
 pub(crate) use state::CatalogReader;
+pub use system_records::{MergedRecords, RecordCoverage};

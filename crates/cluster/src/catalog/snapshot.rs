@@ -22,7 +22,7 @@ pub(crate) struct Snapshot {
     pub(super) position: LogPosition,
     /// The ready partitions, with their summaries at `position` unless they were changing or
     /// need a repair.
-    summaries: BTreeMap<Partition, Option<Summary>>,
+    pub(super) summaries: BTreeMap<Partition, Option<Summary>>,
     deferred_repairs: Vec<DeferredRepair>,
 }
 

@@ -20,7 +20,7 @@ use crate::storage::Storage;
 pub(crate) struct CatalogReader {
     pub(super) executor: Arc<Executor>,
     pub(super) rpc: Arc<Rpc>,
-    pub(super) catalog: Arc<Storage<Catalog>>,
+    pub catalog: Arc<Storage<Catalog>>,
     pub(super) version_cache: Arc<VersionCache>,
     pub(super) replica: Arc<Replica>,
     pub(super) replicator: Arc<Replicator>,

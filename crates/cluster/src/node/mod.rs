@@ -6,6 +6,7 @@ mod dispatch;
 mod log_methods;
 mod methods;
 mod operator_methods;
+mod record_methods;
 mod startup;
 mod tree_methods;
 

@@ -18,7 +18,7 @@ use derive_new::new;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::announcement::Announcer;
-use crate::api::{EntryRequest, EntrySource, ListRequest};
+use crate::api::{EntryRequest, EntrySource};
 use crate::catalog::CatalogReader;
 use crate::content::{ContentId, ContentName};
 use crate::depot_log::DepotLog;
@@ -129,22 +129,8 @@ impl Purges {
     }
 
     pub async fn list_purges(&self) -> Result<Vec<PurgeDocument>> {
-        Ok(describe_purges(self.list_records().await?.0))
-    }
-
-    /// Returns all records, and the cursor of later ones.
-    async fn list_records(&self) -> Result<(Vec<Version>, Option<String>)> {
-        let (prefix, limit) = (create_purge_prefix(), PAGE_ENTRY_COUNT_DEFAULT);
-        let mut request = ListRequest { prefix, cursor: None, limit, includes_deleted: true };
-        let mut records = Vec::new();
-        loop {
-            let page = self.catalog_reader.list_files(request.clone()).await?;
-            records.extend(page.files.into_iter().flat_map(|file| file.0));
-            request.cursor = page.next_cursor;
-            if request.cursor.is_none() {
-                return Ok((records, page.feed_cursor));
-            }
-        }
+        let (files, _) = self.catalog_reader.list_records(&create_purge_prefix()).await?;
+        Ok(describe_purges(files.into_iter().flat_map(|file| file.0)))
     }
 
     /// Returns the records after `cursor`, and the next cursor.
@@ -185,11 +171,12 @@ impl PurgeLoader {
             self.cursor = cursor;
             return Ok(records);
         }
-        let (records, cursor) = self.purges.list_records().await?;
+        let reader = &self.purges.catalog_reader;
+        let (files, cursor) = reader.list_confirmed_records(&create_purge_prefix()).await?;
         self.cursor = cursor;
         // The replica of the cursor has restarted, and may have lost unacknowledged records.
         self.unnumbered.clear();
-        Ok(records)
+        Ok(files.into_iter().flat_map(|file| file.0).collect())
     }
 }
 

@@ -233,6 +233,10 @@ pub struct Identity {
     pub grant: Grant,
     /// Null if the token does not say.
     pub issued: Option<Timestamp>,
+    /// The history in which a node issued the token. Each restore of a backup begins another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub history: Option<crate::HistoryId>,
 }
 
 /// By site, the nodes that have not confirmed that they enforce a purge or a revocation. They do so

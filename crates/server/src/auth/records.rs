@@ -4,13 +4,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, Upload};
-use deltastore_model::api::{Identity, PAGE_ENTRY_COUNT_DEFAULT};
+use deltastore_cluster::{EntryRequest, EntrySource, Node, RecordCoverage, Upload};
+use deltastore_model::api::{Identity, UnconfirmedNodes};
 use deltastore_model::{ChangeHeader, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result};
 use deltastore_store::ContentInput;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
 
-/// Has a file for each issued token, whose message is the token's identity in JSON.
+/// Has a file for each issued token, whose message is a `TokenRecord` in JSON.
 const ISSUED_DIRECTORY: &str = "tokens/";
+
+#[derive(Serialize, Deserialize)]
+pub struct TokenRecord {
+    #[serde(flatten)]
+    pub identity: Identity,
+    /// Identifies the secret that signed the token. Versions up to 0.3.0 did not record it.
+    pub secret_id: Option<String>,
+}
 
 /// Saves an empty file, and returns its path.
 pub async fn save_record(
@@ -42,45 +52,40 @@ pub async fn save_record(
     node.save_change(header, vec![entry]).await.map(|_| path)
 }
 
-/// Returns the files under `prefix`, and the cursor of later changes.
-pub async fn list_records(
-    node: &Arc<Node>,
-    prefix: &PathPrefix,
-) -> Result<(Vec<FileHeads>, Option<String>)> {
-    let mut files = Vec::new();
-    let mut request = ListRequest {
-        prefix: prefix.clone(),
-        cursor: None,
-        limit: PAGE_ENTRY_COUNT_DEFAULT,
-        includes_deleted: true,
-    };
-    loop {
-        let page = node.list_files(request.clone()).await?;
-        files.extend(page.files);
-        request.cursor = page.next_cursor;
-        if request.cursor.is_none() {
-            return Ok((files, page.feed_cursor));
-        }
-    }
-}
-
-pub async fn record_token(node: &Arc<Node>, author: &str, identity: &Identity) -> Result<()> {
-    let message = serde_json::to_string(identity).expect("an identity is serializable");
-    save_record(node, author, &message, &format!("{ISSUED_DIRECTORY}{}", identity.id))
-        .await
-        .map(drop)
+pub async fn record_token(node: &Arc<Node>, author: &str, record: &TokenRecord) -> Result<()> {
+    let message = serde_json::to_string(record).expect("a record is serializable");
+    let name = format!("{ISSUED_DIRECTORY}{}", record.identity.id);
+    save_record(node, author, &message, &name).await.map(drop)
 }
 
 /// Returns each recorded token with the user who created it, oldest first.
-pub async fn list_issued_tokens(node: &Arc<Node>) -> Result<Vec<(Identity, String)>> {
+pub async fn list_issued_tokens(node: &Arc<Node>) -> Result<Vec<(TokenRecord, String)>> {
     let (files, _) =
-        list_records(node, &PathPrefix::create_system_prefix(ISSUED_DIRECTORY)?).await?;
+        node.list_records(&PathPrefix::create_system_prefix(ISSUED_DIRECTORY)?).await?;
+    Ok(parse_tokens(&files))
+}
+
+/// Returns the latest issue time of the tokens of `user` at any site, and the silent nodes that may
+/// know a later one.
+pub async fn find_latest_issue_time(
+    node: &Node,
+    user: &str,
+) -> Result<(Option<Timestamp>, UnconfirmedNodes)> {
+    let prefix = PathPrefix::create_system_prefix(ISSUED_DIRECTORY)?;
+    let merged = node.merge_records(&prefix, RecordCoverage::Acknowledged).await;
+    let tokens = parse_tokens(&merged.files).into_iter().map(|(record, _)| record.identity);
+    let time =
+        tokens.filter(|token| token.grant.user == user).filter_map(|token| token.issued).max();
+    Ok((time, merged.missing_nodes.unwrap_or_default()))
+}
+
+fn parse_tokens(files: &[FileHeads]) -> Vec<(TokenRecord, String)> {
     let heads = files.iter().filter_map(|file| file.0.first());
-    let mut tokens: Vec<(Identity, _)> = heads
+    let mut tokens: Vec<(TokenRecord, _)> = heads
         .filter_map(|head| {
             Some((serde_json::from_str(&head.message).ok()?, head.author.to_string()))
         })
         .collect();
-    tokens.sort_by_key(|(identity, _)| identity.issued);
-    Ok(tokens)
+    tokens.sort_by_key(|(record, _)| record.identity.issued);
+    tokens
 }

@@ -4,17 +4,21 @@
 //! |---|---|
 //! | `TOKEN_ID` | that token |
 //! | `USER_HASH/TIME_NS` | all tokens of a user until that time |
-//! | `restore-SECRET_ID/TIME_NS/TOKEN_ID` | all tokens of one secret until that time, but that one |
+//! | `restore-SECRET_ID/TIME_NS/TOKEN_ID/HISTORY` | all tokens of one secret until that time or of another history, but that one |
+//!
+//! Only the latest restore counts. The name of one by version 0.3.0 has no `HISTORY`.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_cluster::Node;
-use deltastore_model::api::{Identity, PAGE_ENTRY_COUNT_DEFAULT, UnconfirmedNodes};
+use deltastore_cluster::{Node, RecordCoverage};
+use deltastore_model::api::{
+    Identity, PAGE_ENTRY_COUNT_DEFAULT, UnconfirmedNodes, create_purge_prefix,
+};
 use deltastore_model::{
-    Change, ChangeHeader, ChangeRecord, Entry, Error, ErrorCode, FileHeads, FilePath, PathPrefix,
-    Result, Stamp,
+    Change, ChangeHeader, ChangeRecord, Entry, Error, ErrorCode, FileHeads, FilePath, HistoryId,
+    Name, PathPrefix, Result, Stamp,
 };
 use futures::StreamExt;
 use jiff::{SignedDuration, Timestamp};
@@ -22,8 +26,9 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex, Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::records::{list_records, save_record};
+use super::records::{find_latest_issue_time, list_issued_tokens, save_record};
 use super::rights::parse_token_id;
+use super::secret::read_identity;
 use super::{ClusterSecret, Principal, TokenId};
 
 const DIRECTORY: &str = "revocations/";
@@ -33,13 +38,44 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 const REPLICA_READ_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
+/// The paths in one announcement.
+const ANNOUNCED_PATH_COUNT_MAX: usize = 4096;
+
+/// The revocation of all earlier tokens by a restore. Its `time` is after those of earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RestoreRevocation {
+    time: Timestamp,
+    valid_id: TokenId,
+    history: Option<HistoryId>,
+}
+
+impl RestoreRevocation {
+    fn parse(name: &str) -> Option<Self> {
+        let mut segments = name.split('/');
+        Some(Self {
+            time: parse_time(segments.next()?)?,
+            valid_id: parse_token_id(segments.next()?).ok()?,
+            history: segments.next().and_then(|text| text.parse().ok()),
+        })
+    }
+
+    fn covers_token(&self, node: &Node, principal: &Principal) -> bool {
+        let (Identity { issued, history, .. }, (node_history, is_restoring)) =
+            (&principal.identity, node.get_history_state());
+        let is_current = self.history == Some(node_history);
+        // A record in the backup must not revoke the token that is restoring it.
+        if principal.token_id == self.valid_id || is_restoring && !is_current {
+            return false;
+        }
+        *issued <= Some(self.time) || is_current && history.is_some_and(|id| id != node_history)
+    }
+}
 
 #[derive(Default)]
 pub struct Revocations {
     /// The start of the names of the restores that concern this cluster's secret.
     restore_directory: String,
-    /// The time of each such restore, and the token that it has left valid.
-    restores: RwLock<HashSet<(Timestamp, TokenId)>>,
+    latest_restore: RwLock<Option<RestoreRevocation>>,
     ids: RwLock<HashSet<TokenId>>,
     /// The issue time through which tokens are revoked, by the hash of their user.
     user_times: RwLock<HashMap<blake3::Hash, Timestamp>>,
@@ -64,9 +100,17 @@ fn parse_time(time_ns: &str) -> Option<Timestamp> {
     Timestamp::from_nanosecond(time_ns.parse().ok()?).ok()
 }
 
+/// Returns whether `token revoke` has recorded one of the system `paths` for `token`.
+pub fn has_revocation(paths: &[FilePath], token: &str) -> bool {
+    let revocations = Revocations::new(&ClusterSecret::generate());
+    paths.iter().for_each(|path| _ = revocations.insert_path(path));
+    let principal = read_identity(token.trim()).and_then(|identity| Principal::new(identity).ok());
+    principal.is_some_and(|principal| revocations.is_revoked_by_name(&principal))
+}
+
 impl Revocations {
     pub fn new(secret: &ClusterSecret) -> Self {
-        let restore_directory = format!("restore-{:.32}/", secret.mask_value(b"restore").to_hex());
+        let restore_directory = format!("restore-{}/", secret.compute_id());
         Self { restore_directory, ..Self::default() }
     }
 
@@ -91,6 +135,19 @@ impl Revocations {
             _ = self.loaded.wait() => Ok(()),
             has_reply = self.read_replicas(node) => has_reply.then_some(()).ok_or_else(create_load_error),
         }
+    }
+
+    /// Like `wait_until_loaded`, for marking `site` lost, for which the other sites may be waiting.
+    pub async fn load_without_site(&self, node: &Node, site: &Name) -> Result<()> {
+        if self.is_loaded() {
+            return Ok(());
+        }
+        let coverage = RecordCoverage::ConfirmedWithout(site.clone());
+        let merged = node.merge_records(&create_prefix(), coverage).await;
+        self.insert_files(&merged.files);
+        (merged.missing_nodes.is_none() || self.is_loaded())
+            .then_some(())
+            .ok_or_else(create_load_error)
     }
 
     /// Returns whether any replica answered. Revocations are never undone, so a stale list has no
@@ -118,21 +175,33 @@ impl Revocations {
 
     /// Returns an issue time that no known revocation of `user` covers, even if this clock is slow.
     pub fn choose_issue_time(&self, user: &str) -> Timestamp {
-        let restore_time = self.restores.read().iter().map(|&(time, _)| time).max();
-        let latest = self.get_user_time(user).max(restore_time).unwrap_or_default();
+        self.choose_time_after(self.get_user_time(user))
+    }
+
+    /// Returns the present, or a later time that is after `time` and the latest restore.
+    fn choose_time_after(&self, time: Option<Timestamp>) -> Timestamp {
+        let restore_time = self.latest_restore.read().map(|restore| restore.time);
+        let latest = time.max(restore_time).unwrap_or_default();
         Timestamp::now().max(latest + SignedDuration::from_nanos(1))
     }
 
-    pub fn is_revoked(&self, principal: &Principal) -> bool {
+    /// Returns whether a revocation names the token of `principal` or its user.
+    fn is_revoked_by_name(&self, principal: &Principal) -> bool {
         let Identity { grant, issued, .. } = &principal.identity;
-        let covers_token = |&(time, id): &_| *issued <= Some(time) && id != principal.token_id;
         self.ids.read().contains(&principal.token_id)
-            || self.restores.read().iter().any(covers_token)
             || self.get_user_time(&grant.user).is_some_and(|time| *issued <= Some(time))
     }
 
-    pub fn check_token(&self, principal: &Principal) -> Result<()> {
-        if self.is_revoked(principal) {
+    pub fn is_revoked(&self, node: &Node, principal: &Principal) -> bool {
+        self.is_revoked_by_name(principal)
+            || self
+                .latest_restore
+                .read()
+                .is_some_and(|restore| restore.covers_token(node, principal))
+    }
+
+    pub fn check_token(&self, node: &Node, principal: &Principal) -> Result<()> {
+        if self.is_revoked(node, principal) {
             return Err(ErrorCode::Unauthenticated.with_message(format!(
                 "token id={} is revoked; ask an operator for a new one",
                 principal.identity.id
@@ -146,10 +215,10 @@ impl Revocations {
         &self,
         node: &Arc<Node>,
         author: &str,
-        name: &str,
+        (name, request_id): (&str, &str),
+        start_time: Instant,
     ) -> Result<UnconfirmedNodes> {
-        let start_time = Instant::now();
-        let path = save_record(node, author, "", &format!("{DIRECTORY}{name}")).await?;
+        let path = save_record(node, author, request_id, &format!("{DIRECTORY}{name}")).await?;
         self.insert_path(&path);
         Ok(node.announce_records(vec![path], start_time).await)
     }
@@ -160,69 +229,101 @@ impl Revocations {
         author: &str,
         id: &str,
     ) -> Result<UnconfirmedNodes> {
-        self.save_revocation(node, author, &hex::encode(parse_token_id(id)?)).await
+        self.save_revocation(node, author, (&hex::encode(parse_token_id(id)?), ""), Instant::now())
+            .await
     }
 
-    /// Like `revoke_token`, for every token of `user` that was issued until `time`.
+    /// Like `revoke_token`, for every token of `user`. A node that may know an uncovered token
+    /// counts as unconfirmed. A late repetition of `request_id` covers no newer token.
     pub async fn revoke_user(
         &self,
         node: &Arc<Node>,
         author: &str,
         user: &str,
-        time: Timestamp,
+        request_id: &str,
     ) -> Result<UnconfirmedNodes> {
-        let name = format!("{}/{}", blake3::hash(user.as_bytes()), time.as_nanosecond());
-        self.save_revocation(node, author, &name).await
+        let (start_time, user_hash) = (Instant::now(), blake3::hash(user.as_bytes()));
+        let prefix = PathPrefix::create_system_prefix(&format!("{DIRECTORY}{user_hash}/"))?;
+        let (earlier, latest_issue) = tokio::join!(
+            node.merge_records(&prefix, RecordCoverage::Acknowledged),
+            find_latest_issue_time(node, user)
+        );
+        // The clock of the node that issued a token may be ahead of this one.
+        let (issue_time, mut unconfirmed) = latest_issue?;
+        let time = Timestamp::now().max(issue_time.unwrap_or_default());
+        let new_name = format!("{user_hash}/{}", time.as_nanosecond());
+        let mut records = earlier.files.iter().flat_map(|file| &file.0);
+        let name = (records.find(|record| *record.message == *request_id))
+            .and_then(|record| record.entry.path.get_system_name()?.strip_prefix(DIRECTORY))
+            .unwrap_or(&new_name);
+        // A repetition must not reuse a time that may precede a token.
+        let request_id = if unconfirmed.is_empty() { request_id } else { "" };
+        unconfirmed
+            .extend(self.save_revocation(node, author, (name, request_id), start_time).await?);
+        Ok(unconfirmed)
     }
 
     /// Returns a change that revokes every present token but that of `principal`. A backup lacks the
     /// revocations that followed it, so a restore cannot tell which tokens are valid.
-    pub fn create_restore_record(
+    pub async fn create_restore_record(
         &self,
-        node: &Node,
+        node: &Arc<Node>,
         principal: &Principal,
     ) -> Result<ChangeRecord> {
-        let (time, directory, id) =
-            (Timestamp::now(), &self.restore_directory, &principal.identity.id);
-        let name = format!("{DIRECTORY}{directory}{}/{id}", time.as_nanosecond());
-        let path = FilePath::create_system_path(&name)?;
+        self.insert_files(&node.list_records(&create_prefix()).await?.0);
+        let (time, history) = (self.choose_time_after(None), node.get_history_state().0);
+        let (directory, id) = (&self.restore_directory, &principal.identity.id);
+        let mut names = vec![format!("{directory}{}/{id}/{history}", time.as_nanosecond())];
+        // A token of an earlier version has no history, and the clock of its node may have been ahead.
+        let tokens = list_issued_tokens(node).await?.into_iter().map(|(record, _)| record.identity);
+        let later_tokens = tokens.filter(|token| token.issued > Some(time) && token.id != *id);
+        names.extend(later_tokens.map(|token| token.id));
         let header = ChangeHeader {
             idempotency_key: Default::default(),
             author: principal.get_user().into(),
             message: "".into(),
             authored_time_us: None,
         };
-        let entry = Entry {
-            storage_key: path.compute_storage_key(),
-            path,
-            parents: Vec::new(),
-            content: None,
-            copied_from: None,
-            attributes: Default::default(),
+        let create_entry = |name: &String| {
+            let path = FilePath::create_system_path(&format!("{DIRECTORY}{name}"))?;
+            Ok(Entry {
+                storage_key: path.compute_storage_key(),
+                path,
+                parents: Vec::new(),
+                content: None,
+                copied_from: None,
+                attributes: Default::default(),
+            })
         };
-        let stamp =
-            Stamp { time_us: time.as_microsecond() as u64, site: node.get_site_name().clone() };
-        Ok(ChangeRecord { change: Change::new(header, vec![entry])?.into(), stamp })
+        let entries = names.iter().map(create_entry).collect::<Result<_>>()?;
+        let time_us = Timestamp::now().as_microsecond() as u64;
+        let stamp = Stamp { time_us, site: node.get_site_name().clone() };
+        Ok(ChangeRecord { change: Change::new(header, entries)?.into(), stamp })
     }
 
-    /// Makes every node of the active sites apply the revocations that a restore has stored.
+    /// Makes every node of the active sites apply the revocations and purges that a restore has stored.
     pub async fn announce_all(&self, node: &Arc<Node>) -> Result<()> {
-        let (start_time, files) = (Instant::now(), list_records(node, &create_prefix()).await?.0);
-        let paths = files.iter().map(|file| file.get_path().clone()).collect();
-        match node.announce_records(paths, start_time).await.into_values().flatten().next() {
-            None => Ok(()),
-            Some(name) => Err(ErrorCode::Unavailable.with_message(format!(
-                "the restore needs node={name}, which has not read the revoked tokens; run it again"
-            ))),
+        let mut files = node.list_records(&create_prefix()).await?.0;
+        files.extend(node.list_records(&create_purge_prefix()).await?.0);
+        for files in files.chunks(ANNOUNCED_PATH_COUNT_MAX) {
+            let paths = files.iter().map(|file| file.get_path().clone()).collect();
+            let unconfirmed = node.announce_records(paths, Instant::now()).await;
+            if let Some(name) = unconfirmed.into_values().flatten().next() {
+                return Err(ErrorCode::Unavailable.with_message(format!(
+                    "the restore needs node={name}, which has not read the revoked tokens and the \
+                     purges; run it again"
+                )));
+            }
         }
+        Ok(())
     }
 
     /// Applies the record `path`, if it is a revocation.
     pub fn insert_path(&self, path: &FilePath) -> Option<()> {
         let name = path.get_system_name()?.strip_prefix(DIRECTORY)?;
         if let Some(name) = name.strip_prefix(&self.restore_directory) {
-            let (time_ns, id) = name.split_once('/')?;
-            self.restores.write().insert((parse_time(time_ns)?, parse_token_id(id).ok()?));
+            let mut latest = self.latest_restore.write();
+            *latest = RestoreRevocation::parse(name).max(*latest);
         } else if let Some((user_hash, time_ns)) = name.split_once('/') {
             let (time, mut user_times) = (parse_time(time_ns)?, self.user_times.write());
             let latest = user_times.entry(user_hash.parse().ok()?).or_insert(time);
@@ -239,7 +340,7 @@ impl Revocations {
 
     /// Reads the whole list and returns the cursor of later changes.
     async fn read_list(&self, node: &Arc<Node>, prefix: &PathPrefix) -> Result<Option<String>> {
-        let (files, cursor) = list_records(node, prefix).await?;
+        let (files, cursor) = node.list_confirmed_records(prefix).await?;
         self.insert_files(&files);
         Ok(cursor)
     }

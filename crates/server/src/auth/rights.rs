@@ -192,7 +192,7 @@ mod tests {
         let convert = |texts: &[&str]| texts.iter().map(|text| text.to_string()).collect();
         let (read, write) = (convert(read), convert(write));
         let grant = Grant { user: "ada".into(), read, write, ..Grant::default() };
-        Principal::new(Identity { id: "0".repeat(32), grant, issued: None }).unwrap()
+        Principal::new(Identity { id: "0".repeat(32), grant, issued: None, history: None }).unwrap()
     }
 
     fn narrow_prefix(read: &[&str], prefix: &str) -> Result<Vec<String>> {

@@ -17,7 +17,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use deltastore_cluster::StagedContent;
 use deltastore_model::api::{Grant, Identity, TokenReply};
-use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
+use deltastore_model::{ErrorCode, FilePath, HistoryId, Result, VersionId};
 use quick_cache::sync::Cache;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
@@ -81,12 +81,13 @@ impl Signer {
 
 /// Returns the id of a token without checking its MAC, or `text` if that is an id.
 pub fn read_token_id(text: &str) -> Option<String> {
-    let Some(encoding) = text.strip_prefix(TOKEN_PREFIX) else {
-        return parse_token_id(text).ok().map(hex::encode);
-    };
-    let bytes = URL_SAFE_NO_PAD.decode(encoding).ok()?;
-    let identity: Identity = serde_json::from_slice(bytes.split_last_chunk::<32>()?.0).ok()?;
-    Some(identity.id)
+    parse_token_id(text).ok().map(hex::encode).or_else(|| Some(read_identity(text)?.id))
+}
+
+/// Returns the identity in `token` without checking its MAC.
+pub(super) fn read_identity(token: &str) -> Option<Identity> {
+    let bytes = URL_SAFE_NO_PAD.decode(token.strip_prefix(TOKEN_PREFIX)?).ok()?;
+    serde_json::from_slice(bytes.split_last_chunk::<32>()?.0).ok()
 }
 
 /// The 32 random bytes that all nodes of a cluster share.
@@ -133,22 +134,28 @@ impl ClusterSecret {
         hex::encode(self.bytes) + "\n"
     }
 
+    /// Returns a value that identifies this secret in stored records.
+    pub(crate) fn compute_id(&self) -> String {
+        format!("{:.32}", self.mask_value(b"restore").to_hex())
+    }
+
     pub(crate) fn derive_node_secret(&self) -> [u8; 32] {
         blake3::derive_key("deltastore 1 node", &self.bytes)
     }
 
     /// Returns a token that every node accepts. Nothing is stored.
     pub fn create_token(&self, grant: Grant) -> Result<TokenReply> {
-        self.create_token_at(grant, jiff::Timestamp::now())
+        self.create_token_at(grant, jiff::Timestamp::now(), None)
     }
 
     pub(crate) fn create_token_at(
         &self,
         grant: Grant,
         time: jiff::Timestamp,
+        history: Option<HistoryId>,
     ) -> Result<TokenReply> {
-        let identity =
-            Identity { id: hex::encode(rand::random::<TokenId>()), grant, issued: Some(time) };
+        let id = hex::encode(rand::random::<TokenId>());
+        let identity = Identity { id, grant, issued: Some(time), history };
         let payload = serde_json::to_vec(&identity).expect("an identity is serializable");
         let token = self.tokens.sign_payload(&[], payload);
         if token.len() > TOKEN_BYTES_MAX {

@@ -31,6 +31,7 @@ pub async fn get_status(call: &mut Call) -> HandlerResult {
 }
 
 pub fn check_health(service: &Service) -> HandlerResult {
+    service.node.check_membership()?;
     if describe_node(service).state != Readiness::Ready {
         Err(ErrorCode::Unavailable.with_message("this node is catching up; see /v1/status"))?;
     }
@@ -62,9 +63,14 @@ pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
 pub async fn change_membership(call: &mut Call) -> HandlerResult {
     let MembershipQuery { epoch } = call.parse_query()?;
     let change: MembershipChange = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
-    if !matches!(change, MembershipChange::MarkLost { .. }) {
-        call.service.revocations.wait_until_loaded().await?;
+    let Service { node, revocations, .. } = &*call.service;
+    match &change {
+        MembershipChange::MarkLost { site, .. } => {
+            revocations.load_without_site(node, site).await?
+        }
+        _ => revocations.wait_until_loaded().await?,
     }
+    revocations.check_token(node, &call.principal)?;
     tracing::info!(user = ?call.principal.get_user(), ?change, "changing the membership");
     let layout = call.service.node.change_membership_since(change, epoch).await?;
     reply_layout(call, &layout)

@@ -57,7 +57,7 @@ pub async fn run_restore_step(call: &mut Call) -> HandlerResult {
     let Service { node, revocations, .. } = &*call.service;
     if let RestoreStep::Finish { keeps_tokens } = request.step {
         if !keeps_tokens {
-            let changes = vec![revocations.create_restore_record(node, &call.principal)?];
+            let changes = vec![revocations.create_restore_record(node, &call.principal).await?];
             let step = RestoreStep::Apply { changes, entries: Vec::new(), progress: 0 };
             node.run_restore_step(RestoreRequest { id: request.id, step }).await?;
         }

@@ -6,10 +6,10 @@ use deltastore_model::api::{
     UnconfirmedNodes, header,
 };
 use hyper::StatusCode;
-use jiff::Timestamp;
 
 use super::administration::ADMINISTRATION_BODY_BYTES_MAX;
-use crate::auth::{Principal, list_issued_tokens, record_token};
+use super::tag_creation::compute_request_id;
+use crate::auth::{Principal, TokenRecord, list_issued_tokens, record_token};
 use crate::http::*;
 use crate::service::Call;
 
@@ -21,17 +21,21 @@ pub async fn create_token(call: &mut Call) -> HandlerResult {
     let grant: Grant = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
     let (service, user) = (&call.service, call.principal.get_user());
     let time = service.revocations.choose_issue_time(&grant.user);
-    let reply = service.secret.create_token_at(grant.clone(), time)?;
-    let identity = Identity { id: reply.id.clone(), grant, issued: Some(time) };
-    record_token(&service.node, user, &identity).await?;
+    let history = Some(service.node.get_history_state().0);
+    let reply = service.secret.create_token_at(grant.clone(), time, history)?;
+    let identity = Identity { id: reply.id.clone(), grant, issued: Some(time), history };
+    let record = TokenRecord { identity, secret_id: Some(service.secret.compute_id()) };
+    record_token(&service.node, user, &record).await?;
     tracing::info!(?user, token_id = reply.id, grant = ?reply.grant, "created a token");
     Ok(create_json_response(StatusCode::CREATED, &reply))
 }
 
 pub async fn list_tokens(call: &mut Call) -> HandlerResult {
-    let describe_token = |(identity, created_by)| {
+    let current_id = call.service.secret.compute_id();
+    let describe_token = |(TokenRecord { identity, secret_id }, created_by)| {
         let principal = Principal::new(identity)?;
-        let revoked = call.service.revocations.is_revoked(&principal);
+        let revoked = secret_id.is_some_and(|id| id != current_id)
+            || call.service.revocations.is_revoked(&call.service.node, &principal);
         Ok(TokenDocument { identity: principal.identity, created_by, revoked })
     };
     let tokens = list_issued_tokens(&call.service.node).await?.into_iter().map(describe_token);
@@ -60,11 +64,8 @@ pub async fn revoke_token(call: &mut Call) -> HandlerResult {
 pub async fn revoke_user_tokens(call: &mut Call) -> HandlerResult {
     let (node, user, owner) =
         (&call.service.node, call.principal.get_user(), call.get_parameter()?);
-    // The clock of the node that issued a token may be ahead of this one.
-    let tokens = list_issued_tokens(node).await?.into_iter().map(|(identity, _)| identity);
-    let issue_times = tokens.filter(|token| token.grant.user == owner).filter_map(|t| t.issued);
-    let time = issue_times.fold(Timestamp::now(), Timestamp::max);
-    let nodes = call.service.revocations.revoke_user(node, user, &owner, time).await?;
+    let request_id = compute_request_id(call, &owner).to_hex();
+    let nodes = call.service.revocations.revoke_user(node, user, &owner, &request_id).await?;
     tracing::info!(?user, ?owner, "revoked a user's tokens");
     reply_revocation(call, nodes)
 }

@@ -1,0 +1,139 @@
+//! Reading records of the system depot that are never undone, such as purges and revocations. A stale
+//! replica has no false entry, so the union of enough replicas' lists does without a local quorum.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::api::{PAGE_ENTRY_COUNT_DEFAULT, UnconfirmedNodes};
+use deltastore_model::{FileHeads, Name, Partition, PathPrefix, Result, Site};
+use futures::future::{FutureExt, select_ok};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::sleep;
+
+use super::state::CatalogReader;
+use crate::api::ListRequest;
+use crate::rpc::{Failure, Peer, View};
+
+/// How long a silent replica is awaited.
+const MERGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a quorum of this site has before the other sites are asked too.
+const LOCAL_READ_DURATION: Duration = Duration::from_millis(100);
+
+/// The records that a union of lists must include.
+pub enum RecordCoverage {
+    /// Those that all sites confirmed, despite a disk fault, and those that this site confirmed.
+    Confirmed,
+    /// Those that all sites confirmed, by the replicas that vote on marking this site lost.
+    ConfirmedWithout(Name),
+    /// Those that any site acknowledged.
+    Acknowledged,
+}
+
+/// The union of some replicas' lists.
+pub struct MergedRecords {
+    /// A file appears once for each replica that has it.
+    pub files: Vec<FileHeads>,
+    /// Unless the coverage is met: the replicas that were silent or not ready.
+    pub missing_nodes: Option<UnconfirmedNodes>,
+}
+
+impl RecordCoverage {
+    /// `readiness` has an entry for each replica of `partition` that has answered.
+    fn is_met(&self, view: &View, partition: Partition, readiness: &BTreeMap<Name, bool>) -> bool {
+        let has_quorum =
+            |site: &Site| site.has_quorum(partition, |name| readiness.contains_key(name));
+        let has_ready_quorum =
+            |site: &Site| site.has_quorum(partition, |name| readiness.get(name) == Some(&true));
+        match self {
+            Self::Confirmed => {
+                let others = Vec::from_iter(view.get_other_active_sites());
+                let has_all_others = others.iter().copied().all(has_quorum);
+                match has_quorum(view.get_site()) {
+                    true => has_all_others || others.iter().copied().any(has_ready_quorum),
+                    false => has_all_others && !others.is_empty(),
+                }
+            }
+            Self::ConfirmedWithout(name) => {
+                let survivors = || view.get_active_sites().filter(|site| site.name != *name);
+                // The disks of one site may be new.
+                survivors().filter(|site| has_quorum(site)).count() >= survivors().count().min(2)
+            }
+            Self::Acknowledged => {
+                view.get_source_sites().filter(|site| !has_ready_quorum(site)).count() <= 1
+                    && has_ready_quorum(view.get_site())
+            }
+        }
+    }
+}
+
+impl CatalogReader {
+    /// Lists `prefix` on the replicas of all sites that are not marked lost, until `coverage` is met.
+    pub async fn merge_records(
+        self: &Arc<Self>,
+        prefix: &PathPrefix,
+        coverage: RecordCoverage,
+    ) -> MergedRecords {
+        let view = self.rpc.get_view();
+        let partition = view.layout.get_partition(prefix.get_depot().unwrap_or_default());
+        let list = |peer: Arc<Peer>| async move {
+            (peer.name.clone(), self.list_replica(&peer, partition, prefix).await)
+        };
+        let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
+        let lists = FuturesUnordered::from_iter(replicas.map(list));
+        let mut lists = std::pin::pin!(lists.take_until(sleep(MERGE_TIMEOUT)));
+        let (mut files, mut readiness) = (Vec::new(), BTreeMap::new());
+        while let Some((name, outcome)) = lists.next().await {
+            let Ok((list, is_ready)) = outcome else { continue };
+            files.extend(list);
+            readiness.insert(name, is_ready);
+            if coverage.is_met(&view, partition, &readiness) {
+                return MergedRecords { files, missing_nodes: None };
+            }
+        }
+        let mut missing_nodes = UnconfirmedNodes::new();
+        for site in view.get_source_sites() {
+            for node in site.get_replicas(partition) {
+                if readiness.get(&node.name) != Some(&true) {
+                    missing_nodes.entry(site.name.clone()).or_default().push(node.name.clone());
+                }
+            }
+        }
+        MergedRecords { files, missing_nodes: Some(missing_nodes) }
+    }
+
+    /// Returns all files with `prefix` at this site, deleted or not, and the cursor of later changes.
+    pub async fn list_records(
+        self: &Arc<Self>,
+        prefix: &PathPrefix,
+    ) -> Result<(Vec<FileHeads>, Option<String>)> {
+        let (prefix, limit) = (prefix.clone(), PAGE_ENTRY_COUNT_DEFAULT);
+        let mut request = ListRequest { prefix, cursor: None, limit, includes_deleted: true };
+        let mut files = Vec::new();
+        loop {
+            let page = self.list_files(request.clone()).await?;
+            files.extend(page.files);
+            request.cursor = page.next_cursor;
+            if request.cursor.is_none() {
+                return Ok((files, page.feed_cursor));
+            }
+        }
+    }
+
+    /// Like `list_records`, but a site that is catching up gets the confirmed records, without a
+    /// cursor, so that it can serve reads by id.
+    pub async fn list_confirmed_records(
+        self: &Arc<Self>,
+        prefix: &PathPrefix,
+    ) -> Result<(Vec<FileHeads>, Option<String>)> {
+        let merge = async {
+            sleep(LOCAL_READ_DURATION).await;
+            let merged = self.merge_records(prefix, RecordCoverage::Confirmed).await;
+            match merged.missing_nodes {
+                None => Ok((merged.files, None)),
+                Some(_) => Err(Failure::NotReady.into()),
+            }
+        };
+        Ok(select_ok([self.list_records(prefix).boxed(), merge.boxed()]).await?.0)
+    }
+}

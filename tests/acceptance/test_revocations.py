@@ -1,0 +1,210 @@
+"""A confirmed revocation or purge holds after restarts and restores, and with wrong clocks."""
+
+import asyncio
+import json
+
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from cluster import Client, build_target, wait_until
+from faults import pause_until_down, restart_with_clock_offset
+from operations import create_user, open_dev, run_cli, send_json
+
+REPRESENTATION = {"Prefer": "return=representation"}
+
+
+def connect_user(user, node):
+    return Client(user.session, node.client.url, user.token)
+
+
+async def get_statuses(cluster, user):
+    clients = [connect_user(user, node) for node in cluster.nodes]
+    return {(await client.send_request("GET", "/v1/whoami")).status for client in clients}
+
+
+async def wipe_cluster(cluster):
+    cluster.kill_nodes(cluster.nodes)
+    cluster.wipe_nodes(cluster.nodes)
+    cluster.restart_nodes(cluster.nodes)
+    await cluster.wait_until_ready()
+
+
+async def test_restarted_site_keeps_the_records_that_the_only_reachable_site_lacks():
+    async with open_dev(sites=3) as cluster:
+        first, lagging, restarted = cluster.nodes
+        admin = restarted.client
+        user = await create_user(admin, read=[""])
+        version = await admin.save_file("game/key", b"secret")
+        await cluster.wait_until_converged()
+        await pause_until_down(cluster, lagging)
+        await admin.send_request("DELETE", "/v1/user-tokens/ada")
+        reply = await send_json(
+            admin, "POST", "/v1/purges", path="game/key", versions=[version["id"]]
+        )
+        assert list(reply.get_json(201)["unconfirmed_nodes"]) == [lagging.site]
+        (await send_json(admin, "PUT", "/v1/tags/release", prefix="game/")).get_json(201)
+        cluster.kill_nodes([first, restarted])
+        cluster.restart_nodes([restarted])
+        assert (await admin.get_status())["state"] == "catching_up"
+        cluster.resume_nodes([lagging])
+        target = build_target("files", "game/key", version=version["id"])
+        replies = await asyncio.gather(
+            user.send_request("GET", "/v1/whoami"), admin.send_request("GET", target)
+        )
+        assert [reply.status for reply in replies] == [401, 410]
+        (await admin.send_once("GET", "/v1/tags")).check_error(503, "unavailable")
+
+
+async def test_node_with_an_empty_disk_lets_no_revoked_token_mark_a_site_lost():
+    async with open_dev(sites=3) as cluster:
+        wiped, *others = cluster.nodes
+        token = await run_cli(wiped.client, "token", "create", "--user", "ada", "--admin")
+        user = Client(cluster.session, wiped.client.url, token["token"])
+        await run_cli(wiped.client, "token", "revoke", token["id"])
+        await cluster.wait_until_converged()
+        cluster.kill_nodes([wiped])
+        cluster.wipe_nodes([wiped])
+        cluster.pause_nodes(others)
+        cluster.restart_nodes([wiped])
+        await wiped.client.get_status()
+        body = json.dumps(
+            {"operation": "mark_lost", "site": others[1].site, "force": False}
+        ).encode()
+        (await user.send_once("POST", "/v1/membership", body)).check_error(503, "unavailable")
+        cluster.resume_nodes(others)
+        (await user.send_request("POST", "/v1/membership", body)).check_error(
+            401, "unauthenticated"
+        )
+        layout = (await others[0].client.send_request("GET", "/v1/layout")).get_json()["layout"]
+        assert {site["state"] for site in layout["sites"]} == {"active"}
+
+
+async def test_revocation_at_a_lagging_site_with_a_slow_clock_covers_every_token_of_the_user():
+    async with open_dev("--wan-rtt-ms", "80", sites=3) as cluster:
+        first, _, slow = cluster.nodes
+        await restart_with_clock_offset(cluster, slow, -600)
+        await pause_until_down(cluster, slow)
+        user = await create_user(first.client, read=[""])
+        cluster.resume_nodes([slow])
+        reply = await slow.client.send_request(
+            "DELETE", "/v1/user-tokens/ada", None, REPRESENTATION
+        )
+
+        async def find_unconfirmed_nodes():
+            nonlocal reply
+            if not (nodes := reply.get_json()["unconfirmed_nodes"]):
+                return None
+            reply = await slow.client.send_request(
+                "DELETE", "/v1/user-tokens/ada", None, REPRESENTATION
+            )
+            return repr(nodes)
+
+        await wait_until(find_unconfirmed_nodes)
+        assert await get_statuses(cluster, user) == {401}
+
+
+async def test_removed_node_is_unhealthy_and_serves_no_file():
+    async with open_dev(nodes=4) as cluster:
+        admin, removed = cluster.nodes[0].client, cluster.sites[0][3]
+        await admin.save_file("game/file", b"content")
+        await run_cli(admin, "node", "remove", removed.name)
+        epoch = (await run_cli(admin, "cluster", "status", "--wait", "90"))["layout"]["epoch"]
+        await wait_until(lambda: cluster.find_status_problem([removed], epoch=epoch))
+        for target in ("/healthz", "/v1/files/game/file"):
+            (await removed.client.send_once("GET", target)).check_error(503, "unavailable")
+
+
+async def test_restore_revokes_the_tokens_of_a_node_with_a_fast_clock(tmp_path):
+    async with open_dev() as cluster:
+        admin, fast = cluster.nodes[0].client, cluster.nodes[1]
+        await restart_with_clock_offset(cluster, fast, 3600)
+        early = await create_user(fast.client, "early")
+        await run_cli(admin, "backup", "create", tmp_path / "backup")
+        late = await create_user(fast.client, "late")
+        await wipe_cluster(cluster)
+        await run_cli(admin, "backup", "restore", tmp_path / "backup")
+        users = (early, late, admin, await create_user(admin, "late"))
+        assert [await get_statuses(cluster, user) for user in users] == [{401}, {401}, {200}, {200}]
+        tokens = (await admin.send_request("GET", "/v1/tokens")).get_json()["tokens"]
+        assert {t["grant"]["user"]: t["revoked"] for t in tokens} == {"early": True, "late": False}
+
+
+async def test_second_restore_keeps_its_own_token_and_revokes_that_of_the_first(tmp_path):
+    async with open_dev() as cluster:
+        admin, backup = cluster.nodes[0].client, tmp_path / "backup"
+        token = await run_cli(admin, "token", "create", "--user", "operator", "--admin")
+        operator = Client(cluster.session, admin.url, token["token"])
+        for client in (operator, admin):
+            await run_cli(operator, "backup", "create", backup)
+            await wipe_cluster(cluster)
+            await run_cli(client, "backup", "restore", backup)
+        assert [await get_statuses(cluster, user) for user in (admin, operator)] == [{200}, {401}]
+
+
+async def test_restore_refuses_a_token_that_the_backup_revokes(tmp_path):
+    async with open_dev() as cluster:
+        admin, backup = cluster.nodes[0].client, tmp_path / "backup"
+        token = await run_cli(admin, "token", "create", "--user", "ada", "--admin")
+        await run_cli(admin, "token", "revoke", "--user", "ada")
+        await run_cli(admin, "backup", "create", backup)
+        await wipe_cluster(cluster)
+        user = Client(cluster.session, admin.url, token["token"])
+        refusal = await run_cli(user, "backup", "restore", backup, expected_status=1)
+        assert "revocation of this token" in refusal["message"]
+        assert (await admin.send_request("GET", "/v1/list")).get_json()["files"] == []
+
+
+async def test_late_repetition_of_a_revocation_covers_no_newer_token():
+    async with open_dev() as cluster:
+        first, second = (node.client for node in cluster.nodes)
+        request = ("DELETE", "/v1/user-tokens/ada", None, {"Idempotency-Key": "revocation"})
+        old = await create_user(first)
+        assert (await first.send_request(*request)).status == 204
+        new = await create_user(first)
+        assert (await second.send_request(*request)).status == 204
+        assert [await get_statuses(cluster, user) for user in (old, new)] == [{401}, {200}]
+
+
+async def replace_secret(cluster):
+    """Restart the nodes with another secret, and give their clients a new token."""
+    await cluster.wait_until_converged()
+    cluster.kill_nodes(cluster.nodes)
+    directory = cluster.directory / "cluster"
+    for path in directory.rglob("cluster.secret"):
+        path.write_text("ab" * 32)
+    arguments = ("--dir", directory, "--user", "admin", "--admin", "--write", "")
+    token = (await run_cli(None, "token", "create", *arguments))["token"]
+    for node in cluster.nodes:
+        node.client = Client(cluster.session, node.client.url, token)
+    cluster.restart_nodes(cluster.nodes)
+    await cluster.wait_until_converged()
+
+
+async def test_token_of_a_replaced_secret_is_listed_as_revoked():
+    async with open_dev() as cluster:
+        await create_user(cluster.nodes[0].client, "old")
+        await replace_secret(cluster)
+        await create_user(cluster.nodes[0].client, "new")
+        tokens = (await run_cli(cluster.nodes[0].client, "token", "list"))["tokens"]
+        assert {t["grant"]["user"]: t["revoked"] for t in tokens} == {"old": True, "new": False}
+
+
+async def test_status_names_a_node_that_has_not_heard_of_a_purge():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await cluster.wait_until_converged()
+        document = (await admin.send_request("GET", "/v1/cluster")).get_json()
+        informed, uninformed = document["nodes"]
+        informed["status"] |= {"purged_count": 1, "erased_count": 1}
+
+        async def reply_status(request):
+            if request.path == "/v1/cluster":
+                return web.json_response(document)
+            return web.json_response((await admin.send_request("GET", request.path)).get_json())
+
+        async with RawTestServer(reply_status) as server:
+            mock = Client(cluster.session, f"http://127.0.0.1:{server.port}", admin.token)
+            problems = (
+                await run_cli(mock, "cluster", "status", DELTASTORE_DISCOVER_NODES="false")
+            )["problems"]
+        assert f"node {uninformed['name']} has erased 0 of 1 purged contents" in problems
