@@ -120,6 +120,11 @@ pub fn load_client_options() -> anyhow::Result<ClientOptions> {
     apply_tuning_variables(options)
 }
 
+/// Returns whether a variable or a saved login names a cluster.
+pub fn has_cluster() -> anyhow::Result<bool> {
+    Ok(get_variable("DELTASTORE_URL").is_some() || read_login()?.is_some())
+}
+
 fn read_token() -> io::Result<String> {
     if io::stdin().is_terminal() {
         return rpassword::prompt_password("Token: ");

@@ -30,6 +30,11 @@ pub fn is_reserved(folded_name: &str) -> bool {
         || folded_name.starts_with(TEMPORARY_PREFIX)
 }
 
+/// Returns whether `name` is that of a temporary file of `get` or of the Python client.
+pub fn is_partial_download(name: &str) -> bool {
+    name.starts_with(".deltastore-") && name.contains(".partial")
+}
+
 fn refuse_name(name: &str, cause: Option<&str>, remedy: &str) -> Result<()> {
     cause
         .map_or(Ok(()), |cause| Err(Error::Workspace(format!("the name {name:?} {cause}{remedy}"))))

@@ -95,7 +95,7 @@ impl State {
         let mut state = Self { file: file.clone(), table };
         match state.table.get_format() {
             1 => return Self::create(file, migration::convert_state(&state)?),
-            2 => state.table.write_snapshot().map_err(convert_error)?,
+            2 | 3 => state.table.write_snapshot().map_err(convert_error)?,
             _ => {}
         }
         Ok(state)

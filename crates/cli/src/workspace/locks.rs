@@ -13,6 +13,7 @@ use super::store_paths::{
 use super::{Printer, Session};
 use crate::context::Context;
 use crate::exit_status::{ExitStatus, UsageError};
+use crate::login::has_cluster;
 use crate::output::{print_warning, write_line};
 
 fn get_label(lock: &Lock) -> &'static str {
@@ -171,10 +172,7 @@ pub fn run_edit(
             commands::close_paths(workspace, depot, paths).await
         });
     }
-    if is_local
-        || (session.context.create_client().is_err()
-            && !commands::has_lockable_files(&session.workspace, paths)?)
-    {
+    if is_local || (!has_cluster()? && !commands::has_lockable_files(&session.workspace, paths)?) {
         return Ok(LockReport {
             open: commands::mark_files(&mut session.workspace, paths)?,
             ..LockReport::default()

@@ -7,6 +7,7 @@ use deltastore_workspace::{Depot, Selection, Workspace};
 
 use super::{Printer, run_with_bars};
 use crate::context::Context;
+use crate::login::has_cluster;
 use crate::output::ProgressBar;
 
 /// Runs `operation` with the part of the cluster that `workspace` tracks.
@@ -74,12 +75,10 @@ impl<'a> Session<'a> {
         is_offline: bool,
         operation: impl AsyncFnOnce(&mut Workspace, Option<&Depot<'_>>) -> deltastore_client::Result<T>,
     ) -> anyhow::Result<T> {
-        match self.context.create_client() {
-            Ok(_) if !is_offline => self.run_online("write", async |workspace, depot| {
-                operation(workspace, Some(depot)).await
-            }),
-            _ => Ok(self.context.block_on(operation(&mut self.workspace, None))?),
+        if is_offline || !has_cluster()? {
+            return Ok(self.context.block_on(operation(&mut self.workspace, None))?);
         }
+        self.run_online("write", async |workspace, depot| operation(workspace, Some(depot)).await)
     }
 
     pub fn convert_path(&self, path: &Path) -> anyhow::Result<String> {

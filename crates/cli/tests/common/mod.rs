@@ -105,6 +105,10 @@ impl DevCluster {
         self.signal_node(name, Signal::KILL);
         let address = self.get_node(name).url.trim_start_matches("http://");
         wait_until("the node has exited", || std::net::TcpStream::connect(address).is_err());
+        // An exiting process may close its sockets before it releases the lock that a restart needs.
+        let path = self.get_directory().join(format!("cluster/{name}/data/LOCK"));
+        let lock = std::fs::File::open(path).unwrap();
+        lock.lock().and_then(|()| lock.unlock()).unwrap();
     }
 
     /// Sends a signal such as `Signal::STOP` to a node that `deltastore dev` started.

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -129,10 +129,16 @@ impl FaultyCluster {
             self.cut_site(site, false);
             let mut command = Command::new(BINARY);
             command.args(["node", "--config"]).arg(self.get_path(site, "node.toml"));
-            self.nodes.push(command.stderr(Stdio::null()).spawn().unwrap());
+            let log = fs::File::create(self.get_path(site, "restart.log")).unwrap();
+            self.nodes.push(command.stderr(log).spawn().unwrap());
         }
-        let are_ready = || SITES.iter().all(|site| is_ready(&self.cluster.get_urls(site)));
-        wait_until("all nodes are ready", are_ready);
+        let log_paths = SITES.map(|site| self.get_path(site, "restart.log"));
+        wait_until("all nodes are ready", || {
+            for (node, path) in self.nodes.iter_mut().zip(&log_paths) {
+                assert_eq!(node.try_wait().unwrap(), None, "{:?}", fs::read_to_string(path));
+            }
+            SITES.iter().all(|site| is_ready(&self.cluster.get_urls(site)))
+        });
     }
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::common::proxy::{Proxy, Verdict};
 use crate::common::wait_until;
-use crate::faults::FaultyCluster;
+use crate::faults::{FaultyCluster, SITES};
 use crate::user::{User, list_differences, list_fields, start_pair};
 
 #[test]
@@ -218,4 +218,60 @@ fn versions_that_were_lost_after_the_last_sync_are_found_without_a_sync() {
     let report = users[3].run_json(&["status", "--remote"], 0);
     assert_eq!(list_fields(&report["files"], "path"), ["status"]);
     assert!(users[4].run_text(&["undo", "1"], 1).contains("unsaved"));
+}
+
+#[test]
+fn a_new_file_keeps_the_parent_that_a_lagging_site_lacks() {
+    let faults = FaultyCluster::start();
+    let at_c = User::create_clone(&faults.cluster, "c");
+    let save_deletion = |user: &User, path| {
+        user.run_json(&["rm", path], 0);
+        user.run_json(&["save", "-m", "delete"], 0)["files"][0]["id"].clone()
+    };
+    ["restored", "reused"].iter().for_each(|path| _ = at_c.save_file(path, "1", 0));
+    save_deletion(&at_c, "reused");
+    let (at_a, mut parents) = (at_c.use_site(&faults.cluster, "a"), Vec::new());
+    at_a.run_json(&["changes"], 0);
+    faults.run_without_site_c(|| {
+        at_a.save_file("reused", "2", 0);
+        parents.extend(["restored", "reused"].map(|path| (path, save_deletion(&at_a, path))));
+    });
+    ["restored", "reused"].iter().for_each(|path| at_c.write_file(path, "1"));
+    // The parents are recorded before the change is sent, which an isolated site cannot store.
+    let proxy = Proxy::start(&faults.cluster.get_urls("c"), |line| {
+        if line.starts_with("GET") { Verdict::Forward } else { Verdict::DropRequest }
+    });
+    let mut command = at_c.use_failing_proxy(&proxy).create_command(&["save", "-m", "isolated"]);
+    assert!(!command.output().unwrap().status.success());
+    SITES.iter().for_each(|site| faults.cut_site(site, false));
+    let mut command = at_a.create_command(&["save", "-m", "add"]);
+    wait_until("site a stores the change", || command.output().unwrap().status.success());
+    for (path, parent) in parents {
+        let heads = at_a.get_heads(path);
+        assert_eq!((heads.len(), &heads[0]["parents"][0]), (1, &parent), "path={path}");
+    }
+}
+
+#[test]
+fn a_visible_change_without_a_confirmation_is_not_reported_as_saved() {
+    let (cluster, ann, _) = start_pair(&[("hero", "1")]);
+    let url = cluster.get_urls("a");
+    let drop_reply =
+        |line: &str| if line.starts_with("PUT") { Verdict::DropReply } else { Verdict::Forward };
+    ann.write_file("hero", "2");
+    ann.use_failing_proxy(&Proxy::start(&url, drop_reply)).run_json(&["save", "-m", "rig"], 4);
+    wait_until("the change is visible", || ann.get_log("hero").len() == 2);
+    // The answers of a site that is alone.
+    let proxy = Proxy::start(&url, |line| {
+        match line.starts_with("PUT") || line.starts_with("GET /v1/position") {
+            true => Verdict::Refuse(r#"{"error":"unavailable","message":"one site"}"#),
+            false => Verdict::Forward,
+        }
+    });
+    let isolated = ann.use_failing_proxy(&proxy);
+    isolated.run_json(&["save", "-m", "other message"], 4);
+    isolated.run_json(&["sync"], 0);
+    isolated.run_json(&["save", "-m", "rig"], 4);
+    ann.run_json(&["save", "-m", "other message"], 0);
+    assert_eq!((ann.get_log("hero").len(), ann.list_unsaved()), (2, vec![]));
 }

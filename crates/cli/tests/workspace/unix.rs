@@ -378,3 +378,27 @@ fn the_repetition_of_a_save_that_was_killed_at_its_end_completes_it() {
     assert_eq!(list_fields(&report["conflicts"], "path"), ["notes"]);
     assert!(path.metadata().unwrap().permissions().readonly());
 }
+
+#[test]
+fn edit_fails_if_the_file_stays_read_only() {
+    let (_cluster, ann, bob) = start_pair(&[(".deltastorelockable", "*.map"), ("a.map", "1")]);
+    let output = run_with_injection(&bob, "/chmod:error=EPERM", &["edit", "a.map"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("writable"), "{output:?}");
+    assert_eq!(output.status.code(), Some(1));
+    ann.run_json(&["edit", "a.map"], 0);
+}
+
+#[test]
+fn an_invalid_connection_setting_skips_no_lock() {
+    let (_cluster, _, bob) = start_pair(&[(".deltastorelockable", "*.map"), ("a.map", "1")]);
+    let mut command = bob.create_command(&["rm", "a.map"]);
+    assert!(!command.env("DELTASTORE_CA_FILE", "absent.pem").output().unwrap().status.success());
+    assert_eq!(bob.read_text("a.map"), "1");
+}
+
+#[test]
+fn a_partial_download_is_not_saved() {
+    let (_cluster, ann, _) = start_pair(&[]);
+    ann.write_file(".deltastore-0123.partial", "1");
+    assert!(list_fields(&ann.run_json(&["save", "-m", "none"], 0)["files"], "path").is_empty());
+}

@@ -1,6 +1,6 @@
 //! `edit`: marking files as open in an editor.
 
-use deltastore_client::{Result, describe_causes};
+use deltastore_client::{Error, Result, describe_causes};
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::permissions::update_permissions;
@@ -18,6 +18,7 @@ use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
 use crate::report::{LockReport, Rename};
 use crate::selection::Selection;
 use crate::state::Update;
+use crate::working_copy::locator::Locator;
 use crate::workspace::Workspace;
 
 /// Returns the selected working files: the lockable ones, and the others.
@@ -35,6 +36,23 @@ pub fn has_lockable_files(workspace: &Workspace, paths: &[String]) -> Result<boo
     Ok(!list_editable_files(workspace, &Selection::new(paths))?.0.is_empty())
 }
 
+/// Makes the lockable files among `keys` writable. Unlike `update_permissions`, it reports a failure.
+fn make_writable<'a>(workspace: &Workspace, keys: impl Iterator<Item = &'a String>) -> Result<()> {
+    let (constraints, mut locator) =
+        (load_constraints(workspace)?, Locator::new(&*workspace.files));
+    for key in keys.filter(|key| constraints.is_lockable(key)) {
+        if let Some(location) = locator.find_file(key)?
+            && !workspace.files.get_path(&location).is_symlink()
+            && let Err(error) = workspace.files.set_read_only(&location, false)
+        {
+            return Err(Error::Workspace(format!(
+                "cannot make path={location:?} writable: {error}; check its owner"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Marks the selected files as open, or removes that mark, and returns them.
 pub fn set_marks(
     workspace: &mut Workspace,
@@ -46,6 +64,9 @@ pub fn set_marks(
         false => workspace.state.list_files(selection, |summary| summary.is_marked)?,
     };
     files.retain(|(key, file)| (is_open || file.is_open) && !is_marker(key));
+    if is_open {
+        make_writable(workspace, files.iter().map(|(key, _)| key))?;
+    }
     let mut update = Update::default();
     for (key, file) in &mut files {
         file.is_open = is_open;

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use crate::names::{
     DIRECTORY_MARKER, IGNORE_FILE, LOST_AND_FOUND, STATE_DIRECTORY, check_portable_path,
-    is_reserved,
+    is_partial_download, is_reserved,
 };
 use crate::paths::{join_path, split_path};
 use crate::plan::spelling::apply_local_spelling;
@@ -238,6 +238,9 @@ impl Scanner<'_> {
                 return Ok(());
             }
         } else if !is_tracked {
+            if is_partial_download(&text) {
+                return Ok(());
+            }
             check_encoding(name)?;
             self.workspace.prefix.get_server_path(&get_location())?;
             check_portable_path(&get_location())?;

@@ -12,6 +12,7 @@ use crate::commands::save::stale::{StaleEdit, find_stale_edits};
 use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
 use crate::paths::list_directories;
 use crate::plan::WorkingFile;
+use crate::plan::history::collect_ancestors;
 use crate::plan::resolve::find_decided_heads;
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
@@ -134,6 +135,23 @@ pub async fn choose_parents(
     commit_files(workspace, changed)
 }
 
+/// Returns whether `heads` are or succeed the parents of `file`. Those of a lagging site may not.
+async fn descends_from_parents(
+    depot: &Depot<'_>,
+    key: &str,
+    file: &FileState,
+    heads: &[Head],
+) -> Result<bool> {
+    let mut parents = file.get_parents();
+    parents.retain(|id| heads.iter().all(|head| head.base.id != *id && !head.parents.contains(id)));
+    if parents.is_empty() {
+        return Ok(true);
+    }
+    let log = depot.fetch_log(key, None).await?;
+    let ancestors = collect_ancestors(&log, heads.iter().map(|head| head.base.id));
+    Ok(parents.iter().all(|id| ancestors.contains(id)))
+}
+
 /// Returns the state of a new file that has `heads` on the server. One that is equal there needs
 /// no save, an old version is only outdated, and any other continues a history that was deleted.
 async fn adopt_heads(
@@ -145,6 +163,9 @@ async fn adopt_heads(
     let (WorkingFile { key, local: Some(local), .. }, [.., head]) = (unsaved, heads) else {
         return Ok(unsaved.file.clone());
     };
+    if !descends_from_parents(depot, key, &unsaved.file, heads).await? {
+        return Ok(unsaved.file.clone());
+    }
     let (mut file, adopted) = (unsaved.file.clone(), FileState::create_at_head(head, heads));
     if !is_conflict(heads) && head.base.value == Some(local.value) {
         // Without its new path, a rename would be a deletion, and two opposite ones would leave no file.

@@ -16,8 +16,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::held_locks::{create_lock_refusal, renew_ending_locks};
 use crate::plan::save::{create_copy_source, list_saved_renames};
-use crate::remote::CONCURRENT_REQUEST_COUNT;
 use crate::remote::depot::Depot;
+use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
 use crate::report::{ChangeKind, Conflict, FileChange, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{FileState, is_conflict};
@@ -192,7 +192,7 @@ pub async fn settle_pending_save(
     }
 }
 
-/// Records a save whose outcome is unknown if this site has it, and otherwise leaves it pending.
+/// Records a save whose outcome is unknown if it is numbered, and otherwise leaves it pending.
 /// Every command that changes files or locks does this first, so that it starts from their versions.
 pub async fn record_stored_save(
     workspace: &mut Workspace,
@@ -207,7 +207,8 @@ pub async fn record_stored_save(
     record_versions(workspace, depot, save, versions, &mut SaveReport::default()).await
 }
 
-/// Returns the versions of `save`, if this site has a change with the same entries.
+/// Returns the versions of `save`, if this site has a change with the same entries. It fails while that
+/// change has no number.
 async fn find_saved_versions(
     workspace: &Workspace,
     depot: &Depot<'_>,
@@ -243,6 +244,9 @@ async fn find_saved_versions(
         if let Some(versions) = ignore_error(versions.await, ErrorCode::NotFound)?
             && save.entries.iter().zip(&versions).all(|(e, v)| e.matches_version(&v.version))
         {
+            // A visible change may be at one site only. One with a number is durable.
+            let change = candidate.change.into();
+            limit_wait(depot.cluster.get_position(workspace.prefix.as_str(), change)).await?;
             return Ok(Some(versions));
         }
     }
