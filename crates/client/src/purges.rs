@@ -53,6 +53,7 @@ impl Client {
     pub async fn revoke_tokens(&self, resource: &str, name: &str) -> Result<UnconfirmedNodes> {
         let target = format!("/v1/{resource}/{}", crate::encode_url_text(name));
         let request = Request::new(Method::DELETE, &target)
+            .with_header(header::IDEMPOTENCY_KEY, crate::create_idempotency_key())
             .with_header(header::PREFER, REPRESENTATION_PREFERENCE);
         let reply: RevocationReply = self.request_json(Route::Any, request).await?;
         Ok(reply.unconfirmed_nodes)

@@ -3,11 +3,13 @@
 
 mod expansion;
 mod manifest;
+mod outcomes;
 mod owner;
 mod verification;
 mod visibility;
 
 pub use expansion::ConflictPolicy;
 pub use manifest::{BaseTree, Manifest, ManifestLine, ManifestWriter, TagHasher};
+pub use outcomes::OutcomeRecord;
 pub use owner::{StoredTag, TagAttributes, TagName};
 pub use verification::VerifiedTags;

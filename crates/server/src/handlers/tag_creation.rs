@@ -128,7 +128,6 @@ async fn append_heads(
 /// A tag that is ready to be saved.
 struct PreparedTag {
     manifest_hash: ContentHash,
-    request_id: String,
     header: ChangeHeader,
     entry: EntryRequest,
 }
@@ -164,28 +163,28 @@ impl PreparedTag {
     async fn create(
         call: &Call,
         name: &TagName,
-        request: TagRequest,
-        request_id: String,
+        request: &TagRequest,
+        request_id: &str,
     ) -> Result<Self> {
         let base =
-            find_base(&call.service.node, PathPrefix::parse(&request.prefix)?, &request).await?;
-        let (writer, hasher) = write_manifest(call, base.clone(), &request).await?;
+            find_base(&call.service.node, PathPrefix::parse(&request.prefix)?, request).await?;
+        let (writer, hasher) = write_manifest(call, base.clone(), request).await?;
         let (entry_count, manifest_hash) = (hasher.entry_count, hasher.finish());
         let attributes = TagAttributes {
-            prefix: request.prefix,
+            prefix: request.prefix.clone(),
             entry_count,
             hash: manifest_hash,
             number: base.number,
             difference_count: if base.number > 0 { writer.line_count } else { 0 },
             is_partial: base.includes.iter().any(|included| *included != base.prefix),
-            request_id: request_id.clone(),
+            request_id: request_id.into(),
         };
         let needs_manifest = writer.line_count > 0 || !base.includes.is_empty();
         let (blob, content_hash) = writer.finish()?;
         let header = ChangeHeader {
             idempotency_key: IdempotencyKey::compute(&manifest_hash.0),
             author: call.principal.get_user().into(),
-            message: request.message.into(),
+            message: request.message.as_str().into(),
             authored_time_us: None,
         };
         let (input, expected_hash) = (ContentInput::Raw(blob), Some(content_hash));
@@ -195,7 +194,7 @@ impl PreparedTag {
             if needs_manifest { EntrySource::Upload(upload) } else { EntrySource::Deletion };
         let (path, attributes) = (name.0.clone(), attributes.into());
         let entry = EntryRequest { path, parents: Vec::new(), attributes, source };
-        Ok(Self { manifest_hash, request_id, header, entry })
+        Ok(Self { manifest_hash, header, entry })
     }
 
     /// Saves the tag, and returns the owner of the name, which may be a concurrent request.
@@ -208,23 +207,55 @@ impl PreparedTag {
             ))
         })
     }
+}
 
-    /// Fails unless `owner` is an attempt of this request, or has its prefix and versions.
-    async fn check_equal(&self, call: &Call, owner: &StoredTag) -> Result<()> {
-        let TagDocument { name, manifest, author, site, time, .. } =
-            Viewer::new(call).describe_tag(owner);
-        if owner.get_manifest_hash() == self.manifest_hash
-            || owner.get_request_id() == self.request_id
-        {
-            return Ok(());
-        }
-        let mut subject = "other versions".to_owned();
-        if owner.is_visible(&call.service.node, &call.principal).await? {
-            subject += &format!(", in manifest={manifest} by {author:?} at site={site} on {time}");
-        }
-        let message = format!("tag={name:?} already names {subject}; use another name");
-        Err(ErrorCode::MultipleHeads.with_message(message))
+/// Returns the error for a request whose versions differ from those of `owner`.
+async fn describe_conflict(call: &Call, owner: &StoredTag) -> Result<deltastore_model::Error> {
+    let TagDocument { name, manifest, author, site, time, .. } =
+        Viewer::new(call).describe_tag(owner);
+    let mut subject = "other versions".to_owned();
+    if owner.is_visible(&call.service.node, &call.principal).await? {
+        subject += &format!(", in manifest={manifest} by {author:?} at site={site} on {time}");
     }
+    let message = format!("tag={name:?} already names {subject}; use another name");
+    Ok(ErrorCode::MultipleHeads.with_message(message))
+}
+
+/// Returns the owner of `name`, and whether it is an attempt of `request` or had its versions.
+async fn decide_request(
+    call: &Call,
+    name: &TagName,
+    request: &TagRequest,
+    request_id: &str,
+) -> Result<(StoredTag, bool)> {
+    let node = &call.service.node;
+    let prepare_tag = || PreparedTag::create(call, name, request, request_id);
+    let (owner, prepared) = match &name.list_candidates(node).await?[..] {
+        [] => {
+            let prepared = prepare_tag().await?;
+            (prepared.claim_name(node, name).await?, Some(prepared))
+        }
+        candidates => (name.select_owner(node, candidates).await?, None),
+    };
+    if owner.get_request_id() == request_id {
+        return Ok((owner, true));
+    }
+    let needs_record = request.number.is_none()
+        && request.entries.is_none()
+        && call.parts.headers.contains_key(header::IDEMPOTENCY_KEY);
+    let record = OutcomeRecord::new(name, request_id);
+    if needs_record && let Some(is_equal) = record.find_outcome(node).await? {
+        return Ok((owner, is_equal));
+    }
+    let prepared = match prepared {
+        Some(prepared) => prepared,
+        None => prepare_tag().await?,
+    };
+    let is_equal = owner.get_manifest_hash() == prepared.manifest_hash;
+    if needs_record {
+        record.save_outcome(node, call.principal.get_user(), is_equal).await?;
+    }
+    Ok((owner, is_equal))
 }
 
 /// Returns an id that only the retries of this request share.
@@ -243,25 +274,11 @@ pub async fn create_tag(call: &mut Call) -> HandlerResult {
     let request: TagRequest = call.read_json(JSON_BODY_BYTES_MAX).await?;
     call.principal.check_write_all(&PathPrefix::parse(&request.prefix)?)?;
     call.permit.reserve_memory(TAG_MEMORY_BYTES)?;
-    let (node, request_id) = (
-        &call.service.node,
-        run_inline(true, || IdempotencyKey::from(compute_request_id(call, &request)).to_string()),
-    );
-    let existing = match &name.list_candidates(node).await?[..] {
-        [] => None,
-        candidates => Some(name.select_owner(node, candidates).await?),
-    };
-    let owner = match existing {
-        Some(owner) if owner.get_request_id() == request_id => owner,
-        existing => {
-            let prepared = PreparedTag::create(call, &name, request, request_id).await?;
-            let owner = match existing {
-                Some(owner) => owner,
-                None => prepared.claim_name(node, &name).await?,
-            };
-            prepared.check_equal(call, &owner).await?;
-            owner
-        }
-    };
+    let request_id =
+        run_inline(true, || IdempotencyKey::from(compute_request_id(call, &request)).to_string());
+    let (owner, is_equal) = decide_request(call, &name, &request, &request_id).await?;
+    if !is_equal {
+        return Err(describe_conflict(call, &owner).await?.into());
+    }
     Ok(create_json_response(StatusCode::CREATED, &Viewer::new(call).describe_tag(&owner)))
 }

@@ -1,5 +1,6 @@
 //! Reading and listing tags.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -144,11 +145,16 @@ pub async fn list_tags(call: &mut Call) -> HandlerResult {
         includes_deleted: true,
     };
     let (node, mut tags) = (&call.service.node, Vec::new());
+    let depot = request.prefix.get_depot().unwrap_or_default().to_owned();
+    // The listing has every version up to this number, so the only one of a name owns it.
+    let number = node.find_quorum_number(&depot).await?.number;
     let page = node.list_files(request).await?;
+    let ids = page.files.iter().map(|file| file.0[0].change_id).collect();
+    let numbered_ids = HashSet::<_>::from_iter(node.select_numbered(depot, number, ids).await?);
     for file in page.files {
         let name = TagName(file.get_path().clone());
         tags.push(match &Vec::from_iter(file.0.into_iter().map(StoredTag))[..] {
-            [only] => only.clone(),
+            [only] if numbered_ids.contains(&only.0.change_id) => only.clone(),
             candidates => name.select_owner(node, candidates).await?,
         });
     }

@@ -1,0 +1,42 @@
+"""A list shows only the owner of a tag name, and a repeated request gets its first outcome."""
+
+import json
+
+from cluster import build_target
+from operations import open_dev
+
+
+async def send_tag_request(client, key, **request):
+    body = json.dumps({"prefix": "game/", **request}).encode()
+    return await client.send_request("PUT", "/v1/tags/release", body, {"Idempotency-Key": key})
+
+
+async def test_list_shows_no_tag_whose_owner_is_undecided():
+    async with open_dev(sites=4) as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/map", b"map")
+        await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.nodes[2:])
+        entries = [{"path": "game/map", "id": version["id"]}]
+        body = json.dumps({"prefix": "game/", "entries": entries}).encode()
+        (await admin.send_once("PUT", "/v1/tags/release", body)).check_error(504, "outcome_unknown")
+        (await admin.send_once("GET", "/v1/tags")).check_error(503, "unavailable")
+        cluster.restart_nodes(cluster.nodes[2:])
+        await cluster.wait_until_ready()
+        tags = (await admin.send_request("GET", "/v1/tags")).get_json()["tags"]
+        assert [tag["name"] for tag in tags] == ["release"]
+
+
+async def test_repeated_request_for_the_current_heads_gets_its_first_outcome():
+    async with open_dev() as cluster:
+        first, second = (node.client for node in cluster.nodes)
+        await first.save_file("game/map", b"map")
+        for key in ("owner", "equal"):
+            assert (await send_tag_request(first, key)).status == 201
+        added = await first.save_file("game/added", b"added")
+        assert (await send_tag_request(second, "equal")).status == 201
+        assert (await send_tag_request(first, "different")).status == 409
+        target = build_target("files", "game/added", parent=added["id"])
+        (await first.send_request("DELETE", target)).get_json(201)
+        assert (await send_tag_request(second, "different")).status == 409
+        assert (await send_tag_request(second, "new")).status == 201
