@@ -86,7 +86,13 @@ pytestmark = pytest.mark.parametrize("list_files", [list_with_package, list_with
 
 @pytest.mark.parametrize(
     ("no_proxy", "uses_proxy"),
-    [("", True), (".example.com", True), ("a.test, 127.0.0.0/8", False), ("*", False)],
+    [
+        ("", True),
+        (".example.com", True),
+        ("a.test, 127.0.0.0/8", False),
+        ("a.test 127.0.0.1", False),
+        ("*", False),
+    ],
 )
 def test_proxy_is_used_unless_the_host_is_excluded(
     proxy, list_files, no_proxy, uses_proxy, monkeypatch
@@ -94,6 +100,11 @@ def test_proxy_is_used_unless_the_host_is_excluded(
     monkeypatch.setenv("NO_PROXY", no_proxy)
     assert list_files() == ""
     assert bool(proxy.targets) == uses_proxy
+
+
+def test_credentials_may_have_an_unescaped_at_sign(proxy, list_files, monkeypatch):
+    monkeypatch.setenv("HTTPS_PROXY", f"http://ada:p@ss@127.0.0.1:{proxy.server_port}")
+    assert list_files() == "" and proxy.targets
 
 
 @pytest.mark.parametrize("scheme", ["http", "socks5"])

@@ -1,6 +1,10 @@
 """Uploads behind a load balancer, and changes with long messages."""
 
 import json
+import socket
+import struct
+from contextlib import closing
+from http.client import HTTPConnection
 from itertools import cycle
 from random import Random
 
@@ -93,6 +97,31 @@ async def test_concurrent_creations_give_one_upload() -> None:
             reply = await clients[0].send_save("PUT", f"a/{index}", upload=index)
             # An append does not remove the duplicate of a node that it suspects.
             assert reply.status == 404 or reply.get_json(201)["hash"] == compute_hash(b"content")
+
+
+async def test_cancelled_append_keeps_the_upload() -> None:
+    async with open_dev() as cluster:
+        node, target = cluster.nodes[0], "/v1/uploads/u"
+        client, headers = node.client, {"Authorization": f"Bearer {node.client.token}"}
+        (await client.send_once("PUT", f"{target}?path=a/b")).get_json()
+        (await client.send_once("PATCH", f"{target}?offset=0", bytes(8 * MIB))).get_json()
+        size = 8 * MIB + 10
+        for offset in range(8 * MIB, size):
+            with closing(HTTPConnection(client.url.removeprefix("http://"))) as connection:
+                connection.request("GET", target, headers=headers)
+                assert json.load(connection.getresponse())["offset"] == offset
+                cluster.pause_nodes([node])
+                # After the reset, the node's `100 Continue` fails, which cancels the handler.
+                expectation = {"Content-Length": "1", "Expect": "100-continue"}
+                connection.request(
+                    "PATCH", f"{target}?offset={offset}", None, headers | expectation
+                )
+                linger = struct.pack("ii", 1, 0)
+                connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+            cluster.resume_nodes([node])
+            await client.get_status()
+            (await client.send_request("PATCH", f"{target}?offset={offset}", b"x")).get_json()
+        assert (await client.send_save("PUT", "a/b", upload="u")).get_json(201)["size"] == size
 
 
 async def test_no_page_grows_with_message_length_times_file_count() -> None:

@@ -34,7 +34,12 @@ impl ProxyConnector {
     /// Fails if one of `urls` needs a proxy that is not an HTTP proxy.
     pub fn new(tcp: HttpConnector, urls: &[String]) -> Result<Self> {
         let create_matcher = |proxy_url: &str| {
-            Matcher::builder().https(proxy_url).no(get_variable("NO_PROXY")).build_lossy()
+            // The host follows the last `@`, and `Matcher` splits at the first.
+            let proxy_url =
+                proxy_url.replacen('@', "%40", proxy_url.matches('@').count().saturating_sub(1));
+            let exclusions = get_variable("NO_PROXY").replace(',', " ");
+            let exclusions = Vec::from_iter(exclusions.split_whitespace()).join(",");
+            Matcher::builder().https(proxy_url).no(exclusions).build_lossy()
         };
         let matcher = create_matcher(&get_variable("HTTPS_PROXY"));
         let valid_matcher = create_matcher("http://proxy");

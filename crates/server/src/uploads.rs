@@ -66,6 +66,15 @@ fn create_offset_error(offset: u64, state: UploadReply) -> Error {
     create_request_error(format!("{UPLOAD_OFFSET_MESSAGE}={offset}; {remedy}"))
 }
 
+/// Runs `operation` to its end even if its request is cancelled, which would drop the upload's writer.
+async fn run_to_completion<T: Send + 'static>(
+    operation: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    tokio::spawn(operation)
+        .await
+        .map_err(|error| ErrorCode::Unavailable.with_message(error.to_string()))?
+}
+
 impl Upload {
     fn new(writer: BlobWriter, stream: Option<UploadStream>, stated_size: Option<u64>) -> Self {
         Self {
@@ -109,7 +118,12 @@ impl Upload {
     }
 
     /// Appends `body`, which starts at `offset`.
-    pub async fn append_body(&self, offset: u64, body: &mut RequestBody) -> Result<()> {
+    pub async fn append_body(self: &Arc<Self>, offset: u64, body: &mut RequestBody) -> Result<()> {
+        let body = std::mem::replace(body, RequestBody::from_relayed(Default::default()));
+        run_to_completion(self.clone().write_body(offset, body)).await
+    }
+
+    async fn write_body(self: Arc<Self>, offset: u64, mut body: RequestBody) -> Result<()> {
         // The previous append may hang on a connection that its client has given up.
         self.lock_requests.send_replace(());
         let mut lock_requests = self.lock_requests.subscribe();
@@ -144,7 +158,11 @@ impl Upload {
     }
 
     /// Ends the upload and returns its bytes; a repeated call returns them again.
-    async fn seal(&self) -> Result<SealedUpload> {
+    async fn seal(self: &Arc<Self>) -> Result<SealedUpload> {
+        run_to_completion(self.clone().finish_writer()).await
+    }
+
+    async fn finish_writer(self: Arc<Self>) -> Result<SealedUpload> {
         self.lock_requests.send_replace(());
         let mut state = self.state.lock().await;
         let blob = match std::mem::replace(&mut *state, State::Lost) {

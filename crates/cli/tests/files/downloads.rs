@@ -88,3 +88,20 @@ fn output_to_a_descriptor_keeps_the_file_behind_it() {
         assert_eq!(fs::read_to_string(&log_path).unwrap(), "earlier content");
     }
 }
+
+#[test]
+fn stalled_download_is_rebuilt_without_another_transfer() {
+    let (cluster, content) = (DevCluster::start(2, 1), create_content(1, 12 << 20));
+    save_content(&cluster, "art/a", None, &content);
+    let stall = std::sync::Once::new();
+    let filter = move |byte_count, _: &mut [u8]| {
+        if byte_count > 4 << 20 {
+            stall.call_once(|| std::thread::sleep(std::time::Duration::from_secs(3)));
+        }
+        true
+    };
+    let proxy = Proxy::start_with_filter(&cluster.get_urls("a"), |_| Verdict::Forward, filter);
+    run_command(create_proxied_command(&cluster, &proxy), &["get", "art/a", "-o", "output"], 0);
+    assert!(fs::read(cluster.get_directory().join("output")).unwrap() == content);
+    assert!(proxy.take_byte_count() < 13 << 20);
+}

@@ -71,7 +71,7 @@ async fn receive_upload(
     let upload = match (id, offset) {
         (None, None) => {
             prepare_spooling(call, 0)?;
-            let upload = begin_upload(call, plan).await;
+            let upload = std::sync::Arc::new(begin_upload(call, plan).await);
             upload.append_body(0, &mut call.body).await?;
             return Ok((upload.seal().await?, None));
         }
