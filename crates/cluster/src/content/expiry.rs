@@ -7,7 +7,7 @@ use derive_new::new;
 
 use super::payload::Payloads;
 use super::receiver::PushReceiver;
-use super::registry::IDLE_TIMEOUT;
+use super::registry::{IDLE_TIMEOUT, KeyFilter};
 use crate::executor::Executor;
 use crate::rpc::Outcome;
 use crate::worker::{Worker, WorkerState};
@@ -21,9 +21,11 @@ pub(crate) struct ExpiryWorker {
 }
 
 impl ExpiryWorker {
-    pub async fn remove_idle_transfers(&self, idle_timeout: Duration) {
-        let expired =
-            (self.payloads.remove_expired(idle_timeout), self.pushes.remove_expired(idle_timeout));
+    pub async fn remove_idle_transfers(&self, idle_timeout: Duration, is_selected: KeyFilter<'_>) {
+        let expired = (
+            self.payloads.remove_expired(idle_timeout, is_selected),
+            self.pushes.remove_expired(idle_timeout, is_selected),
+        );
         self.executor.run_blocking(move || drop(expired)).await;
     }
 }
@@ -33,7 +35,7 @@ impl Worker for ExpiryWorker {
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
-        self.remove_idle_transfers(IDLE_TIMEOUT).await;
+        self.remove_idle_transfers(IDLE_TIMEOUT, &|_| true).await;
         Ok(WorkerState::Idle)
     }
 

@@ -111,9 +111,12 @@ impl Request for ExportForSignature {
             let signature = exporter
                 .store
                 .check_result(signature.read_bytes(0, signature.get_length() as usize))?;
-            exporter.payloads.publish_blob(exporter.store.access_content((key, hash), |store| {
-                store.export_for_signature(key, hash, &signature)
-            })?)
+            exporter.payloads.publish_content(
+                key,
+                exporter.store.access_content((key, hash), |store| {
+                    store.export_for_signature(key, hash, &signature)
+                })?,
+            )
         };
         exporter.executor.run_queued_job(exporter, self.name.content.size, export).await
     }
@@ -148,8 +151,8 @@ pub(crate) struct Exporter {
 }
 
 impl Exporter {
-    pub(crate) fn publish_encoding(&self, encoded: Encoded) -> Outcome<Transfer> {
-        let payload = self.payloads.publish_blob(encoded.blob)?;
+    pub(crate) fn publish_encoding(&self, key: StorageKey, encoded: Encoded) -> Outcome<Transfer> {
+        let payload = self.payloads.publish_content(key, encoded.blob)?;
         Ok(Transfer { base: encoded.base, payload, is_unverified: false })
     }
 
@@ -173,7 +176,8 @@ impl Exporter {
     ) -> Outcome<Payload> {
         let (key, hash) = name.get_id();
         let compute = move |exporter: &Exporter| {
-            exporter.payloads.publish_blob(
+            exporter.payloads.publish_content(
+                key,
                 exporter
                     .store
                     .access_content((key, hash), |store| get_signature(store, key, hash))?,
@@ -195,10 +199,11 @@ impl Exporter {
                 |delta: &Encoded| delta.base.is_some_and(|base| item.bases.contains(&base));
             let delta = self.store.get_cache().get_item(((key, hash), CacheItem::ClientDelta));
             let delta = delta.filter(has_base);
-            let transfer = self.publish_encoding(delta.ok_or(Failure::MissingBase)?)?;
+            let transfer = self.publish_encoding(key, delta.ok_or(Failure::MissingBase)?)?;
             return Ok(Transfer { is_unverified: true, ..transfer });
         }
         self.publish_encoding(
+            key,
             self.store.access_content((key, hash), |store| store.export(key, hash, &item.bases))?,
         )
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltastore_model::{ContentHash, Name};
+use deltastore_model::{ContentHash, Name, StorageKey};
 use deltastore_runtime::{Priority, watch};
 use deltastore_store::{Blob, StoreError};
 use derive_new::new;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::name::ContentName;
-use super::registry::Registry;
+use super::registry::{KeyFilter, Registry};
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
 use crate::rpc::{Failure, Outcome, Request, Rpc, View, compute_transfer_timeout, retry_until};
@@ -168,6 +168,15 @@ impl Payloads {
         Ok(Payload::Published { node, handle, length, receivers: Vec::new() })
     }
 
+    /// Like `publish_blob`, for bytes that a purge under `key` removes if their user has gone.
+    pub(crate) fn publish_content(&self, key: StorageKey, blob: Blob) -> Outcome<Payload> {
+        let payload = self.publish_blob(blob)?;
+        if let Payload::Published { handle, .. } = payload {
+            self.published.set_key(handle, key);
+        }
+        Ok(payload)
+    }
+
     fn register_blob(&self, blob: Blob) -> u64 {
         let handle = self.executor.generate_random();
         let create_entry = || watch::Sender::new(Prefix { blob, end: None });
@@ -175,8 +184,9 @@ impl Payloads {
     }
 
     /// Returns the handle of an empty payload, for `extend_payload`.
-    pub(crate) fn publish_growing_blob(self: &Arc<Self>) -> (u64, PayloadLease) {
+    pub(crate) fn publish_growing_blob(self: &Arc<Self>, key: StorageKey) -> (u64, PayloadLease) {
         let handle = self.register_blob(Bytes::new().into());
+        self.published.set_key(handle, key);
         (handle, PayloadLease(Some((self.clone(), self.rpc.name.clone(), handle))))
     }
 
@@ -282,8 +292,12 @@ impl Payloads {
         self.store.check_result(writer.finish().map_err(StoreError::from))
     }
 
-    pub(crate) fn remove_expired(&self, idle_timeout: Duration) -> impl Send + use<> {
-        self.published.remove_expired(idle_timeout)
+    pub(crate) fn remove_expired(
+        &self,
+        idle_timeout: Duration,
+        is_selected: KeyFilter,
+    ) -> impl Send + use<> {
+        self.published.remove_expired(idle_timeout, is_selected)
     }
 
     /// Keeps a payload from expiring.

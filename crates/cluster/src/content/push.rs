@@ -168,7 +168,7 @@ impl PushSender {
     /// Starts to push an empty payload: an upload to the holder at this site, and anything else to
     /// the holder at each other site.
     pub(crate) fn start_push(self: &Arc<Self>, view: &View, plan: PushPlan) -> OutgoingPush {
-        let (handle, lease) = self.payloads.publish_growing_blob();
+        let (handle, lease) = self.payloads.publish_growing_blob(plan.key);
         let push_to_site = |site| {
             let peer = view.find_acting_holder(site, plan.key)?;
             let name = peer.name.clone();

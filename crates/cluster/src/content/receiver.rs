@@ -22,7 +22,7 @@ use super::holder::Holder;
 use super::name::{ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
 use super::payload::{Payload, PushEnd};
 use super::push::{OutgoingPush, PushPlan, PushSender, WINDOW_BYTES};
-use super::registry::Registry;
+use super::registry::{KeyFilter, Registry};
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge};
 use crate::rpc::{Failure, Outcome, Request, Rpc, View, compute_transfer_timeout};
@@ -112,7 +112,9 @@ impl Request for PushChunk {
     }
 
     async fn serve(self, receiver: &Arc<PushReceiver>, _: &Arc<View>) -> Outcome<u64> {
-        let (push, Self { plan, offset, bytes, end, .. }) = (receiver.open_push(self.handle), self);
+        let (push, Self { plan, handle, offset, bytes, end }) =
+            (receiver.open_push(self.handle), self);
+        receiver.incoming.set_key(handle, plan.key);
         let is_next =
             |state: &_| !matches!(state, PushState::Receiving { length, .. } if *length < offset);
         let _ = timeout(compute_transfer_timeout(WINDOW_BYTES), push.subscribe().wait_for(is_next))
@@ -411,7 +413,11 @@ impl PushReceiver {
         }
     }
 
-    pub(crate) fn remove_expired(&self, idle_timeout: Duration) -> impl Send + use<> {
-        self.incoming.remove_expired(idle_timeout)
+    pub(crate) fn remove_expired(
+        &self,
+        idle_timeout: Duration,
+        is_selected: KeyFilter,
+    ) -> impl Send + use<> {
+        self.incoming.remove_expired(idle_timeout, is_selected)
     }
 }

@@ -3,13 +3,23 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use deltastore_model::StorageKey;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The time without a use after which an entry is dropped.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
-pub(super) struct Registry<T>(Mutex<BTreeMap<u64, (T, Instant)>>);
+/// Selects entries by the storage key of their bytes, which not all of them have.
+pub(crate) type KeyFilter<'a> = &'a (dyn Fn(Option<StorageKey>) -> bool + Sync);
+
+struct Entry<T> {
+    value: T,
+    last_use_time: Instant,
+    key: Option<StorageKey>,
+}
+
+pub(super) struct Registry<T>(Mutex<BTreeMap<u64, Entry<T>>>);
 
 impl<T> Default for Registry<T> {
     fn default() -> Self {
@@ -26,25 +36,32 @@ impl<T> Registry<T> {
         access: impl FnOnce(&T) -> R,
     ) -> R {
         let (mut entries, now) = (self.0.lock(), Instant::now());
-        let (entry, last_use_time) = entries.entry(handle).or_insert_with(|| (create(), now));
-        *last_use_time = now;
-        access(entry)
+        let create_entry = || Entry { value: create(), last_use_time: now, key: None };
+        let entry = entries.entry(handle).or_insert_with(create_entry);
+        entry.last_use_time = now;
+        access(&entry.value)
     }
 
     pub fn use_entry<R>(&self, handle: u64, access: impl FnOnce(&T) -> R) -> Option<R> {
         let mut entries = self.0.lock();
-        let (entry, last_use_time) = entries.get_mut(&handle)?;
-        *last_use_time = Instant::now();
-        Some(access(entry))
+        let entry = entries.get_mut(&handle)?;
+        entry.last_use_time = Instant::now();
+        Some(access(&entry.value))
+    }
+
+    pub fn set_key(&self, handle: u64, key: StorageKey) {
+        self.0.lock().entry(handle).and_modify(|entry| entry.key = Some(key));
     }
 
     pub fn remove_entry(&self, handle: u64) -> Option<T> {
-        self.0.lock().remove(&handle).map(|(entry, _)| entry)
+        self.0.lock().remove(&handle).map(|entry| entry.value)
     }
 
-    pub fn remove_expired(&self, idle_timeout: Duration) -> Vec<T> {
+    pub fn remove_expired(&self, idle_timeout: Duration, is_selected: KeyFilter) -> Vec<T> {
         let mut entries = self.0.lock();
-        let expired = entries.extract_if(.., |_, (_, time)| time.elapsed() >= idle_timeout);
-        expired.map(|(_, (entry, _))| entry).collect()
+        let expired = entries.extract_if(.., |_, entry| {
+            entry.last_use_time.elapsed() >= idle_timeout && is_selected(entry.key)
+        });
+        expired.map(|(_, entry)| entry.value).collect()
     }
 }

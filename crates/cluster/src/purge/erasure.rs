@@ -21,8 +21,8 @@ use crate::worker::{Worker, WorkerState};
 
 /// How soon a disk that has returned or recovered is erased.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A spool's content is unknown before its end. So all that are idle for this long are dropped, and
-/// their transfers start again if they resume.
+/// A spool's content is unknown before its end. So all of a purged storage key that are idle for
+/// this long are dropped, and their transfers start again if they resume.
 const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(new)]
@@ -92,7 +92,8 @@ impl Eraser {
         }
         join_all(erasures).await.into_iter().collect::<Outcome<()>>()?;
         sleep(TRANSFER_IDLE_TIMEOUT).await;
-        self.transfers.remove_idle_transfers(TRANSFER_IDLE_TIMEOUT).await;
+        let is_purged = |key: Option<_>| key.is_some_and(|key| contents.contains_key(&key));
+        self.transfers.remove_idle_transfers(TRANSFER_IDLE_TIMEOUT, &is_purged).await;
         // A read that overlapped the purge may have cached bytes since, in any scope.
         let remove = move |store: &ContentDisks| {
             contents.keys().for_each(|&key| store.data_disk.store.get_cache().remove_key(key));

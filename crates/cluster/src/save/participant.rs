@@ -169,7 +169,7 @@ impl StoreContent {
         let (transfer, lease) = pushed.unzip();
         lease.into_iter().for_each(PayloadLease::hand_over);
         let published =
-            is_returned.then(|| participant.exporter.publish_encoding(inserted.transfer));
+            is_returned.then(|| participant.exporter.publish_encoding(key, inserted.transfer));
         let transfer = published.transpose()?.or(transfer);
         Ok(StoredContent { content: inserted.content, receipt, transfer })
     }
