@@ -1,6 +1,7 @@
 /* An LD_PRELOAD library. While the file $HUNG_DIRECTORY.syncs exists, it blocks every sync below
    $HUNG_DIRECTORY, as a hung device does. While $HUNG_DIRECTORY.writes exists, it blocks every
-   write there, as a frozen file system does. */
+   write there, as a frozen file system does. $HUNG_DIRECTORY.reads blocks reads above 1 MiB,
+   as a hung device does while the page cache holds the catalog. */
 #define _GNU_SOURCE
 #include <limits.h>
 #include <stdio.h>
@@ -37,4 +38,9 @@ int ftruncate64(int descriptor, off64_t length) {
 ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
     wait_while_hung(descriptor, "writes");
     return syscall(SYS_pwrite64, descriptor, bytes, length, offset);
+}
+
+ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t offset) {
+    if (length > 1 << 20) wait_while_hung(descriptor, "reads");
+    return syscall(SYS_pread64, descriptor, bytes, length, offset);
 }

@@ -139,19 +139,42 @@ async def test_swapped_disks_are_used_and_copied_or_foreign_ones_are_refused(tmp
         await gather_results(map(node.client.check_version, versions))
 
 
-@pytest.mark.parametrize("call_kind", ["syncs", "writes"])
-async def test_site_saves_while_a_data_disk_hangs_and_the_node_resumes(tmp_path, call_kind):
-    """With only its syncs blocked, a node stayed `ready`, and the saves of its files never ended."""
+async def restart_with_hung_disk_library(cluster, node, tmp_path):
     library, source = tmp_path / "hung_disk.so", Path(__file__).with_name("hung_disk.c")
     await asyncio.to_thread(
         subprocess.check_call, ["cc", "-shared", "-fPIC", "-o", library, source]
     )
+    cluster.kill_nodes([node])
+    node.command[:0] = ["env", f"LD_PRELOAD={library}", f"HUNG_DIRECTORY={node.data_directory}"]
+    cluster.restart_nodes([node])
+    await cluster.wait_until_converged()
+
+
+async def test_read_continues_at_another_site_while_reads_of_a_data_disk_hang(tmp_path):
+    async with open_dev(sites=2, nodes=3) as cluster:
+        client = cluster.sites[0][0].client
+        version = await client.save_file("game/level", Random(0).randbytes(6 * MIB))
+        await cluster.wait_until_converged()
+        reply = await client.send_request("GET", "/v1/inspect/game/level")
+        names = [holder["node"] for holder in reply.get_json()["holders"]]
+        healthy, _, owner = sorted(cluster.sites[0], key=lambda node: node.name in names)
+        await restart_with_hung_disk_library(cluster, owner, tmp_path)
+        marker = Path(f"{owner.data_directory}.reads")
+        marker.touch()
+        try:
+            await healthy.client.check_version(version)
+            await wait_until(lambda: find_log_problem(cluster, "data_directory hangs"))
+        finally:
+            marker.unlink()
+        await cluster.wait_until_converged()
+
+
+@pytest.mark.parametrize("call_kind", ["syncs", "writes"])
+async def test_site_saves_while_a_data_disk_hangs_and_the_node_resumes(tmp_path, call_kind):
+    """With only its syncs blocked, a node stayed `ready`, and the saves of its files never ended."""
     async with open_dev(sites=2, nodes=3) as cluster:
         node, healthy, _ = cluster.sites[0]
-        cluster.kill_nodes([node])
-        node.command[:0] = ["env", f"LD_PRELOAD={library}", f"HUNG_DIRECTORY={node.data_directory}"]
-        cluster.restart_nodes([node])
-        await cluster.wait_until_converged()
+        await restart_with_hung_disk_library(cluster, node, tmp_path)
         workspaces = [tmp_path / f"workspace{index}" for index in range(16)]
 
         async def run_command(*arguments, cwd=tmp_path):

@@ -83,7 +83,9 @@ impl StatusReporter {
         let was_audit_pending = self.audit.is_pending();
         // One site alone cannot confirm a purge.
         let awaits_purges = !self.purged.is_settled() && view.get_active_sites().count() > 1;
+        // A full replica fetches no records, so it does not know how many it lacks.
         let check_count = u64::from(awaits_site)
+            + u64::from(self.catalog.check_reserve().is_err())
             + u64::from(self.follower.is_behind(&view))
             + u64::from(awaits_purges)
             + u64::from(is_abandoned);

@@ -190,6 +190,10 @@ impl<S: Store> Storage<S> {
                 let message = format!("the content has hash={actual}, not the expected one");
                 ErrorCode::HashMismatch.with_message(message + "; send it again").into()
             }
+            error @ StoreError::DamagedInput(_) => {
+                tracing::warn!(store = S::NAME, %error, "an upload was refused");
+                ErrorCode::HashMismatch.with_message(format!("{error}; send them again")).into()
+            }
             StoreError::Io(error) if error.kind() == std::io::ErrorKind::ResourceBusy => {
                 Failure::Storage(format!("node={}: {error}", self.node_name))
             }

@@ -47,6 +47,11 @@ pub trait DiskFile: Send + Sync + 'static {
     fn start_read(&self, _range: std::ops::Range<u64>) {}
     /// Hints that `range` will be synced. Promises nothing, and leaves any error to `sync`.
     fn start_writeback(&self, _range: std::ops::Range<u64>) {}
+    /// Writes zeros to `range` by deallocating its blocks. The length stays. Fails with
+    /// `ErrorKind::Unsupported`, and changes nothing, if the file system cannot do that.
+    fn punch_hole(&self, _range: std::ops::Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rand::rngs::SmallRng;
@@ -39,12 +39,15 @@ struct DiskState {
     directory: Directory,
     durable_directory: Directory,
     unsynced: Vec<DirectoryUpdate>,
+    last_temporary_file: Weak<Mutex<FileState>>,
     capacity_bytes: Option<u64>,
     failing_sync_count: u32,
     /// Set while syncs are suspended, and notified when they resume.
     sync_resumption: Option<Arc<Condvar>>,
     /// The same for writes.
     write_resumption: Option<Arc<Condvar>>,
+    /// The same for reads, and for opening a file.
+    read_resumption: Option<Arc<Condvar>>,
     operations_until_crash: Option<u64>,
 }
 
@@ -90,7 +93,7 @@ impl DiskState {
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.directory.values().map(|inode| inode.lock().cached.len() as u64).sum()
+        self.directory.values().map(|inode| inode.lock().get_used_bytes()).sum()
     }
 
     fn get_free_bytes(&self) -> u64 {
@@ -121,10 +124,12 @@ impl MemoryDisk {
             directory: Directory::new(),
             durable_directory: Directory::new(),
             unsynced: Vec::new(),
+            last_temporary_file: Weak::new(),
             capacity_bytes: None,
             failing_sync_count: 0,
             sync_resumption: None,
             write_resumption: None,
+            read_resumption: None,
             operations_until_crash: None,
         };
         Self { state: Arc::new(Mutex::new(state)) }
@@ -194,6 +199,12 @@ impl MemoryDisk {
         }
     }
 
+    /// Like `flip_byte`, in the latest temporary file.
+    pub fn flip_temporary_byte(&self, offset: u64) {
+        let inode = self.state.lock().last_temporary_file.upgrade().expect("the file is open");
+        inode.lock().cached[offset as usize] ^= 1;
+    }
+
     /// Makes reads that overlap `range` of `name` fail with `EIO`, until the file is truncated or
     /// the next call replaces the range.
     pub fn set_unreadable_range(&self, name: &str, range: std::ops::Range<u64>) {
@@ -259,6 +270,21 @@ impl MemoryDisk {
         Suspension(self.clone())
     }
 
+    /// Blocks every thread that reads a file or calls `open_file`, until the result is dropped.
+    pub fn suspend_reads(&self) -> impl Send + use<> {
+        self.state.lock().read_resumption = Some(Arc::default());
+        Suspension(self.clone())
+    }
+
+    /// Returns the number of threads that `suspend_reads` blocks.
+    pub fn count_blocked_reads(&self) -> usize {
+        self.state
+            .lock()
+            .read_resumption
+            .as_ref()
+            .map_or(0, |condition| Arc::strong_count(condition) - 1)
+    }
+
     /// Makes the writes that failed syncs lost unreadable.
     pub fn evict_cache(&self) {
         for inode in self.state.lock().directory.values() {
@@ -272,7 +298,11 @@ struct Suspension(MemoryDisk);
 impl Drop for Suspension {
     fn drop(&mut self) {
         let state = &mut *self.0.state.lock();
-        for resumption in [state.sync_resumption.take(), state.write_resumption.take()] {
+        for resumption in [
+            state.sync_resumption.take(),
+            state.write_resumption.take(),
+            state.read_resumption.take(),
+        ] {
             resumption.inspect(|resumption| _ = resumption.notify_all());
         }
     }
@@ -290,6 +320,14 @@ impl Mount {
         if state.boot_number == self.boot_number { Ok(state) } else { Err(create_crash_error()) }
     }
 
+    fn lock_for_read(&self) -> io::Result<MutexGuard<'_, DiskState>> {
+        let mut state = self.lock_state()?;
+        while let Some(resumption) = state.read_resumption.clone() {
+            resumption.wait(&mut state);
+        }
+        Ok(state)
+    }
+
     fn create_handle(&self, inode: Inode) -> Arc<dyn DiskFile> {
         Arc::new(MemoryFile { mount: self.clone(), inode })
     }
@@ -297,7 +335,7 @@ impl Mount {
 
 impl Disk for Mount {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let mut state = self.lock_state()?;
+        let mut state = self.lock_for_read()?;
         if !state.directory.contains_key(name) {
             let added = Some((name.to_owned(), Inode::default()));
             state.update_directory(DirectoryUpdate { removed: None, added })?;
@@ -310,7 +348,9 @@ impl Disk for Mount {
     }
 
     fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>> {
-        self.lock_state().map(|_| self.create_handle(Inode::default()))
+        let inode = Inode::default();
+        self.lock_state()?.last_temporary_file = Arc::downgrade(&inode);
+        Ok(self.create_handle(inode))
     }
 
     fn list_directory(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -352,7 +392,7 @@ struct MemoryFile {
 
 impl DiskFile for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let mut state = self.mount.lock_state()?;
+        let mut state = self.mount.lock_for_read()?;
         state.read_count += 1;
         let file = self.inode.lock();
         if offset.max(file.unreadable.start) < file.unreadable.end.min(offset + buffer.len() as u64)
@@ -390,6 +430,13 @@ impl DiskFile for MemoryFile {
             return Err(io::Error::other("simulated fsync failure"));
         }
         self.inode.lock().sync();
+        Ok(())
+    }
+
+    fn punch_hole(&self, range: std::ops::Range<u64>) -> io::Result<()> {
+        let mut state = self.mount.lock_state()?;
+        state.begin_operation()?;
+        self.inode.lock().punch_hole(range.start as usize..range.end as usize);
         Ok(())
     }
 

@@ -1,11 +1,13 @@
 //! One file of a `MemoryDisk`: a page cache in front of durable bytes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 const SECTOR_BYTES: usize = 512;
+const PAGE_BYTES: usize = 4 << 10;
 
 enum Update {
     Write { offset: usize, bytes: Vec<u8> },
@@ -21,6 +23,8 @@ pub struct FileState {
     /// The offsets at which a read fails, as at a bad sector.
     pub unreadable: Range<u64>,
     unsynced: Vec<Update>,
+    /// The indexes of the pages that take no space.
+    holes: BTreeSet<usize>,
 }
 
 fn copy_bytes(target: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
@@ -39,12 +43,25 @@ impl FileState {
 
     pub fn write_bytes(&mut self, offset: usize, bytes: &[u8]) {
         if !bytes.is_empty() {
+            let page_indexes = offset / PAGE_BYTES..(offset + bytes.len()).div_ceil(PAGE_BYTES);
+            self.holes.retain(|index| !page_indexes.contains(index));
             copy_bytes(&mut self.cached, offset, bytes);
             self.unsynced.push(Update::Write { offset, bytes: bytes.to_vec() });
         }
     }
 
+    pub fn punch_hole(&mut self, range: Range<usize>) {
+        let range = range.start..range.end.min(self.cached.len());
+        self.write_bytes(range.start, &vec![0; range.len()]);
+        self.holes.extend(range.start.div_ceil(PAGE_BYTES)..range.end / PAGE_BYTES);
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        (self.cached.len() - self.holes.len() * PAGE_BYTES) as u64
+    }
+
     pub fn set_length(&mut self, length: usize) {
+        self.holes.retain(|&index| index < length / PAGE_BYTES);
         self.cached.resize(length, 0);
         self.unreadable.end = self.unreadable.end.min(length as u64);
         self.unsynced.push(Update::SetLength(length));
@@ -84,6 +101,8 @@ impl FileState {
         }
         self.unsynced.clear();
         self.cached.clone_from(&self.durable);
+        let pages = self.durable.as_chunks().0;
+        self.holes.retain(|&index| pages.get(index) == Some(&[0; PAGE_BYTES]));
     }
 
     fn persist_updates(&mut self, update_count: usize) {

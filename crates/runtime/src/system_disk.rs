@@ -4,7 +4,7 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 #[cfg(target_os = "linux")]
 use crate::ordered_reads::BlockLoader;
@@ -20,7 +20,15 @@ pub struct SystemDisk {
     /// The operating system releases the lock when this handle closes or the process ends.
     _lock: File,
     block_loader: Arc<BlockLoader>,
-    sync_count: Arc<AtomicU64>,
+    counters: Arc<Counters>,
+}
+
+#[derive(Default)]
+struct Counters {
+    sync_count: AtomicU64,
+    read_generation: AtomicUsize,
+    /// The reads in progress, by the parity of the generation in which they began.
+    read_counts: [AtomicUsize; 2],
 }
 
 impl SystemDisk {
@@ -38,12 +46,22 @@ impl SystemDisk {
         if let Err(error) = platform::restrict_directory(&path) {
             tracing::warn!(%error, "cannot make data directory {} private", path.display());
         }
-        Ok(Self { path, _lock: lock, block_loader: Arc::default(), sync_count: Arc::default() })
+        Ok(Self { path, _lock: lock, block_loader: Arc::default(), counters: Arc::default() })
     }
 
     /// Returns how many syncs of this directory's files have ended, with or without an error.
     pub fn get_sync_count(&self) -> u64 {
-        self.sync_count.load(Ordering::Relaxed)
+        self.counters.sync_count.load(Ordering::Relaxed)
+    }
+
+    /// Starts a new generation of reads and returns true, unless a read of the generation before the
+    /// current one is still in progress. Only one thread may call it.
+    pub fn advance_read_generation(&self) -> bool {
+        let Counters { read_generation, read_counts, .. } = &*self.counters;
+        let previous_count = &read_counts[(read_generation.load(Ordering::Relaxed) + 1) % 2];
+        let has_ended = previous_count.load(Ordering::Relaxed) == 0;
+        read_generation.fetch_add(has_ended.into(), Ordering::Relaxed);
+        has_ended
     }
 
     fn get_subdirectory(&self, name: &str) -> Option<PathBuf> {
@@ -107,19 +125,19 @@ fn normalize_error(error: io::Error) -> io::Error {
 impl Disk for SystemDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let file = open_or_create(&self.path.join(name)).map_err(normalize_error)?;
-        Ok(Arc::new(SystemFile(file, None, self.sync_count.clone())))
+        Ok(Arc::new(SystemFile(file, None, self.counters.clone())))
     }
 
     fn open_existing_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let file = OpenOptions::new().read(true).write(true).open(self.path.join(name))?;
-        Ok(Arc::new(SystemFile(file, Some(self.block_loader.clone()), self.sync_count.clone())))
+        Ok(Arc::new(SystemFile(file, Some(self.block_loader.clone()), self.counters.clone())))
     }
 
     fn create_temporary_file(&self) -> io::Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(SystemFile(
             tempfile::tempfile_in(&self.path).map_err(normalize_error)?,
             None,
-            self.sync_count.clone(),
+            self.counters.clone(),
         )))
     }
 
@@ -167,17 +185,20 @@ impl Disk for SystemDisk {
 struct SystemFile(
     File,
     #[cfg_attr(not(target_os = "linux"), expect(dead_code))] Option<Arc<BlockLoader>>,
-    /// The `sync_count` of its disk.
-    Arc<AtomicU64>,
+    Arc<Counters>,
 );
 
 impl DiskFile for SystemFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let read_count = &self.2.read_counts[self.2.read_generation.load(Ordering::Relaxed) % 2];
+        read_count.fetch_add(1, Ordering::Relaxed);
         #[cfg(target_os = "linux")]
         if let Some(loader) = &self.1 {
             loader.load_range(&self.0, offset..offset + buffer.len() as u64);
         }
-        deltastore_system::read_exact_at(&self.0, buffer, offset)
+        let result = deltastore_system::read_exact_at(&self.0, buffer, offset);
+        read_count.fetch_sub(1, Ordering::Relaxed);
+        result
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -187,7 +208,7 @@ impl DiskFile for SystemFile {
     /// `fdatasync` also persists a changed file length.
     fn sync(&self) -> io::Result<()> {
         let result = self.0.sync_data();
-        self.2.fetch_add(1, Ordering::Relaxed);
+        self.2.sync_count.fetch_add(1, Ordering::Relaxed);
         result
     }
 
@@ -210,6 +231,18 @@ impl DiskFile for SystemFile {
         let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
         // SAFETY: the descriptor is open. Without a wait flag, the call consumes no write error.
         unsafe { libc::sync_file_range(descriptor, offset, length, libc::SYNC_FILE_RANGE_WRITE) };
+    }
+
+    #[cfg(target_os = "linux")]
+    fn punch_hole(&self, range: std::ops::Range<u64>) -> io::Result<()> {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.0);
+        let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
+        let mode = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+        // SAFETY: the descriptor is open.
+        match unsafe { libc::fallocate(descriptor, mode, offset, length) } {
+            0 => Ok(()),
+            _ => Err(normalize_error(io::Error::last_os_error())),
+        }
     }
 
     fn get_length(&self) -> io::Result<u64> {

@@ -13,8 +13,8 @@ use deltastore_runtime::{Disk, SystemDisk};
 use parking_lot::RwLock;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// The intervals without a completed sync after which the node pauses. They are counted, not
-/// measured, so that a pause of the process does not count against the disk.
+/// The intervals without a completed sync, or with one pending read, after which the node pauses. They
+/// are counted, not measured, so that a pause of the process does not count against the disk.
 const MISSED_INTERVAL_COUNT_MAX: usize = 5;
 
 #[derive(Default)]
@@ -47,13 +47,15 @@ impl DataDiskMonitor {
         loop {
             let sync_count = count_syncs();
             thread::sleep(PROBE_INTERVAL);
-            missed_count = if count_syncs() == sync_count { missed_count + 1 } else { 0 };
+            let has_hung_read = !disk.advance_read_generation();
+            missed_count =
+                if has_hung_read || count_syncs() == sync_count { missed_count + 1 } else { 0 };
             if missed_count == MISSED_INTERVAL_COUNT_MAX {
                 // The log may be on the same disk, so the pause comes first.
                 pause = Some(self.pause_lock.write());
-                tracing::error!("data_directory hangs; the node pauses until a sync completes");
+                tracing::error!("data_directory hangs; the node pauses until it answers");
             } else if missed_count == 0 && pause.take().is_some() {
-                tracing::warn!("data_directory completed a sync; the node resumes");
+                tracing::warn!("data_directory answers again; the node resumes");
             }
         }
     }
@@ -66,9 +68,10 @@ fn run_probes(disk: &SystemDisk, probe_count: &AtomicU64) {
     loop {
         thread::sleep(PROBE_INTERVAL);
         file = file.or_else(|| disk.create_temporary_file().ok());
-        if let Some(file) = &file {
-            let _ = file.write_all_at(&[0], 0).and_then(|()| file.sync());
-        }
+        let _ = match &file {
+            Some(file) => file.write_all_at(&[0], 0).and_then(|()| file.sync()),
+            None => disk.sync_directory(),
+        };
         probe_count.fetch_add(1, Ordering::Relaxed);
     }
 }

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use deltastore_cluster::Node;
 use deltastore_model::{Name, SiteState};
 use deltastore_runtime::DiskSnapshot;
 use tokio::time::{Instant, sleep};
 
 use crate::faults::draw_duration;
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
-use crate::verdict::count_event;
+use crate::verdict::{Checker, count_event, report_violation};
 use crate::world::{Machine, World};
 
 pub(crate) type Backups = BTreeMap<Name, Vec<DiskSnapshot>>;
@@ -50,6 +51,7 @@ impl World {
         let machines = self.list_site_machines(site);
         let has_volumes = machines.iter().any(|machine| !machine.list_volumes().is_empty());
         match draw_in(0..if has_volumes { 18 } else { 8 }) {
+            0..3 if draw_bool(0.3) => self.restart_after_found_damage(site).await,
             0..3 => self.corrupt_disks(site).await,
             3 => self.fail_reads(site).await,
             4..8 => self.revert_disks(site, backups).await,
@@ -117,6 +119,50 @@ impl World {
         }
         futures::future::join_all(machines.iter().map(|machine| self.wait_until_scrubbed(machine)))
             .await;
+    }
+
+    /// Flips a byte of a content, has reads find it, and restarts the node before the repair. Once the
+    /// site reports no pending work, those versions must rebuild from its disks.
+    async fn restart_after_found_damage(&self, site: &str) {
+        let machine = draw_item(&self.list_site_machines(site));
+        let flip = machine.draw_disk().flip_random_byte(|name| {
+            name.starts_with("content") && (name.ends_with(".log") || name.ends_with(".large"))
+        });
+        tracing::info!("{} has a flipped byte: {flip:?}", machine.name);
+        let ids = self.history.lock().list_acknowledged_ids();
+        let verify = |id| {
+            let path = self.history.lock().get_entry(id).path.clone();
+            machine.send_request(("verify", 0), async move |node: Arc<Node>| {
+                let version = node.get_version(&path, id).await?;
+                let is_damaged = node.verify_version(&version).await.into_iter().any(|check| {
+                    *check.site == *site
+                        && check
+                            .result
+                            .is_err_and(|error| error.message.contains("stored data is damaged"))
+                });
+                Ok(is_damaged.then_some(version))
+            })
+        };
+        let results =
+            futures::future::join_all(ids.into_iter().filter(|_| draw_bool(0.5)).map(verify)).await;
+        let mut versions = Vec::from_iter(results.into_iter().flatten().flatten());
+        machine.disk.crash();
+        machine.schedule_restart(draw_ms(0..300));
+        self.wait_until_repaired(site).await;
+        versions.iter().for_each(|_| count_event("repairs checked after a restart"));
+        // A repair by a save that is still in progress may not be synced.
+        for machine in self.list_site_machines(site) {
+            machine.flush_stores().await;
+        }
+        self.retain_unreadable(site, &mut versions);
+        if let Some(version) = versions.first()
+            && self.list_sites(|state| state != SiteState::Lost).contains(&machine.site)
+        {
+            let message =
+                format!("site={site} reports no pending work, but lacks version={}", version.id);
+            report_violation(Checker::Durability, message);
+        }
+        self.wait_until_scrubbed(&machine).await;
     }
 
     /// Makes parts of a node's files unreadable for a while, so records that it has skipped come

@@ -108,6 +108,15 @@ impl World {
         self.list_sites(|_| true).into_iter().filter(holds_change).collect()
     }
 
+    /// Removes the `versions` that may be purged, or whose content rebuilds from the disks of `site`.
+    pub(crate) fn retain_unreadable(&self, site: &str, versions: &mut Vec<Version>) {
+        versions.retain(|version| !self.history.lock().purges.may_be_purged(version));
+        for machine in self.list_site_machines(site) {
+            let stores = DurableStores::open(&machine, &self.get_layout());
+            versions.retain(|version| !stores.has_content(version));
+        }
+    }
+
     pub(crate) fn check_durable_copies(&self, versions: &[Version], purges: &PurgeHistory) {
         count_event("durability checks");
         if self.find_holding_sites(versions, purges).len() < 2 {

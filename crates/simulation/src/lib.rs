@@ -9,6 +9,7 @@ mod content_disks;
 mod depot_log;
 mod disk_faults;
 mod faults;
+mod full_sites;
 mod history;
 mod inspection;
 mod network;

@@ -128,6 +128,13 @@ async fn run_random_scenario(world: Arc<World>) {
         world.mark_site_lost(&site).await;
     }
     actors.join_all().await;
+    if draw_bool(0.03) {
+        world.wait_until_settled().await;
+        if let [site, .., origin] = &world.list_sites(|state| state == SiteState::Active)[..] {
+            world.fill_site(site, origin).await;
+            world.replace_site_nodes(site).await;
+        }
+    }
 }
 
 /// Runs `seeds` on `thread_count` threads and gives each report to `handle_report`.

@@ -10,6 +10,7 @@ use deltastore_runtime::{Disk, DiskFile};
 use parking_lot::{Mutex, RwLock};
 
 use crate::Result;
+use crate::checksummed_file::ChecksummedFile;
 use crate::content::{Attachment, RebuiltContent};
 
 /// A `BlobWriter` holds at most this many bytes in memory.
@@ -287,7 +288,7 @@ impl io::Write for BlobWriter {
             {
                 self.disk = disk;
             }
-            self.file = Some(self.disk.create_temporary_file()?);
+            self.file = Some(Arc::new(ChecksummedFile::new(self.disk.create_temporary_file()?)));
         }
         if self.file.is_some() && bytes.len() >= WRITE_BUFFER_BYTES {
             self.flush()?;

@@ -37,6 +37,7 @@ use crate::cache::{MemoryCache, create_cache};
 use crate::index::{Index, IndexOptions, compute_prefix_end};
 use crate::log::Log;
 use crate::replay::flush_index;
+use crate::reserve::Reserve;
 use crate::{Result, StoreError};
 use closed_times::ClosedTimeFile;
 pub use depot_log::AppliedEntry;
@@ -98,6 +99,7 @@ pub struct Catalog {
     recent_restamps: Mutex<RecentRestamps>,
     tables: Tables,
     closed_times: ClosedTimeFile,
+    reserve: Reserve,
     /// By session and address. Every save reports the ids of all other heads of its file.
     head_ids: MemoryCache<(u64, u64), VersionId>,
 }
@@ -133,6 +135,7 @@ impl Catalog {
                 .map(|partition| Mutex::new(Timeline::new(partition)))
                 .collect(),
             recent_restamps: Mutex::default(),
+            reserve: Reserve::new(disk.clone(), 0),
             closed_times: ClosedTimeFile::open(disk)?,
             head_ids: create_cache(cache_bytes / 8, 1 << 20),
             tables: Tables {
@@ -145,6 +148,17 @@ impl Catalog {
         };
         *catalog.session.write() = Some(catalog.begin_session(session)?);
         Ok(catalog)
+    }
+
+    /// Makes all writes but `put_reserved_metadata` leave about `reserved_bytes` free.
+    pub fn with_reserve(mut self, reserved_bytes: u64) -> Self {
+        self.reserve.reserved_bytes = reserved_bytes;
+        self
+    }
+
+    /// Fails with `Full` if only the reserve is free.
+    pub fn check_reserve(&self) -> Result<()> {
+        self.reserve.check_append(self.tables.log.get_end(), 0)
     }
 
     /// Continues after `NeedsRecovery` as if the process had restarted: discards what a failed
@@ -228,9 +242,15 @@ impl Catalog {
     }
 
     pub fn put_metadata(&self, name: &str, value: &[u8]) -> Result<()> {
+        self.check_reserve()?;
+        self.put_reserved_metadata(name, value)
+    }
+
+    /// Like `put_metadata`, for a value without which a full node could not be relieved.
+    pub fn put_reserved_metadata(&self, name: &str, value: &[u8]) -> Result<()> {
         let _session = self.enter_session()?;
         let mut writer = self.lock_writer();
-        writer.prepare_append()?;
+        writer.prepare_reserved_append()?;
         let appended = self.tables.log.append(&[&record::encode_metadata(name, value)])?;
         writer.commit_metadata(name, appended.address, appended.end);
         Ok(())

@@ -65,6 +65,7 @@ pub(crate) use self::spool::Attachment;
 use self::storage::{FILE_PREFIX, Storage};
 pub use self::types::*;
 use crate::replay::flush_index;
+use crate::reserve::Reserve;
 use crate::{BlobWriter, Result, StoreError};
 
 /// Synchronous and thread-safe. A write is durable after the next `sync`.
@@ -75,6 +76,7 @@ pub struct ContentStore {
     storage: Storage,
     caches: Caches,
     read_ahead: Arc<BlockPool>,
+    inline_reserve: Reserve,
     damage: DamageSet,
     damage_marks: StoredMarks,
     drops: Arc<DropRegistry>,
@@ -102,6 +104,7 @@ impl ContentStore {
             storage: Storage::open(disk.clone(), index_disk.clone(), index_prefix, &options)?,
             caches: Caches::new(&options.cache),
             read_ahead: Arc::default(),
+            inline_reserve: Reserve::new(disk.clone(), options.get_inline_reserve()),
             disk,
             index_disk,
             options,
@@ -245,20 +248,43 @@ impl ContentStore {
     }
 
     /// Drops all contents of the ticket's key and returns true, unless an insert or a verification
-    /// under that key was in flight at `begin_drop` or began later. Reads in flight finish.
+    /// under that key was in flight at `begin_drop` or began later. Reads in flight finish, unless
+    /// the disk is nearly full.
     pub fn finish_drop(&self, ticket: DropTicket) -> Result<bool> {
         ticket.drop_if_valid(|key| {
             let entries = self.storage.list_entries(key)?;
-            self.storage.lock_writer()?.append_drop(key)?;
+            let append_drop = || self.storage.lock_writer()?.append_drop(key);
+            match append_drop() {
+                Err(StoreError::Full) => {
+                    self.discard_encodings(key).and_then(|()| append_drop())?
+                }
+                result => result?,
+            }
             entries.iter().for_each(|entry| self.caches.remove(entry));
             self.damage.remove_key(key);
             Ok(())
         })
     }
 
+    /// For a drop that must wait for another write: makes space for that on a disk without any, at
+    /// the cost of the ticket's contents, which then count as damaged.
+    pub fn prepare_drop(&self, ticket: DropTicket) -> Result<()> {
+        ticket.drop_if_valid(|key| self.discard_encodings(key)).map(drop)
+    }
+
     /// Returns contents that failed to rebuild, bases before dependants.
     pub fn list_damaged(&self, limit: usize) -> Vec<(StorageKey, Content)> {
         self.damage.list_contents(limit)
+    }
+
+    /// Returns whether `list_damaged` has any content.
+    pub fn awaits_repair(&self) -> bool {
+        self.damage.awaits_repair()
+    }
+
+    /// Returns the number of contents that are known to be damaged, with the dismissed ones.
+    pub fn get_damage_count(&self) -> usize {
+        self.damage.get_length()
     }
 
     /// Leaves a damaged content out of `list_damaged` and `damaged_count` until the next `open` or

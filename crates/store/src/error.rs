@@ -4,6 +4,8 @@ use std::io;
 
 use deltastore_model::ContentHash;
 
+use crate::checksummed_file::ChecksumError;
+
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +20,8 @@ pub enum StoreError {
     HashMismatch { actual: ContentHash },
     #[error("{0}")]
     InvalidInput(String),
+    #[error("this node's copy of the sent bytes is damaged: {0}")]
+    DamagedInput(String),
     /// One content or record is damaged; the rest of the store is usable.
     #[error("stored data is damaged: {0}")]
     Corrupt(String),
@@ -35,6 +39,9 @@ impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ if error.get_ref().is_some_and(|inner| inner.is::<ChecksumError>()) => {
+                Self::Corrupt(error.to_string())
+            }
             _ => Self::Io(error),
         }
     }

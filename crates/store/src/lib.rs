@@ -3,12 +3,14 @@
 mod blob;
 pub mod cache;
 mod catalog;
+mod checksummed_file;
 mod content;
 pub mod encoding;
 mod error;
 pub mod index;
 pub mod log;
 pub mod replay;
+mod reserve;
 
 pub use blob::{BLOB_MEMORY_BYTES_MAX, Blob, BlobWriter};
 pub use catalog::trees::*;

@@ -105,7 +105,7 @@ impl Consensus {
 
     /// The caller holds the lock of `state`, so writes are in the order of their changes.
     fn write_membership(&self, state: &StoredMembership) -> Result<(), StoreError> {
-        self.catalog.put_metadata(METADATA_NAME, &encode_value(state))
+        self.catalog.put_reserved_metadata(METADATA_NAME, &encode_value(state))
     }
 
     /// Returns the votes that a peer takes over in its catch-up. The caller has ended the

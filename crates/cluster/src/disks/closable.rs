@@ -112,9 +112,9 @@ impl DiskFile for ClosableFile {
         {
             self.directory.watchdog.yield_to_requests(part.len());
             let mut bytes = vec![0; part.len()];
-            let read =
-                move |file: &dyn DiskFile| file.read_exact_at(&mut bytes, offset).map(|()| bytes);
-            part.copy_from_slice(&self.run_call(read)?);
+            let file = self.file.clone();
+            let read = move || file.read_exact_at(&mut bytes, offset).map(|()| bytes);
+            part.copy_from_slice(&self.directory.watchdog.run_read(read)?);
         }
         Ok(())
     }
@@ -151,11 +151,39 @@ impl DiskFile for ClosableFile {
         });
     }
 
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.run_call(move |file| file.punch_hole(range))
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         self.run_call(|file| file.get_length())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.run_call(move |file| file.set_length(length))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_runtime::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn hung_read_releases_its_pool_thread() {
+        let (disk, watchdog) = (MemoryDisk::new(0), Arc::new(Watchdog::new(Some(60))));
+        let directory = ClosableDisk::new(disk.mount(), disk.mount(), watchdog.clone());
+        let file = directory.open_file("file").unwrap();
+        file.write_all_at(&[1], 0).unwrap();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        let read_in_pool = || pool.install(|| file.read_exact_at(&mut [0], 0));
+        let suspension = disk.suspend_reads();
+        assert!(read_in_pool().is_err() && read_in_pool().is_err());
+        assert!(watchdog.check_open().is_ok() && disk.count_blocked_reads() <= 1);
+        drop(suspension);
+        while read_in_pool().is_err() {
+            watchdog.check_open().unwrap();
+        }
     }
 }

@@ -20,7 +20,7 @@ pub(crate) struct ContentDisk {
     /// Does not wait for a content disk, which may hang.
     read_free_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     /// The free space below which the disk counts as full.
-    free_bytes_min: u64,
+    pub free_bytes_min: u64,
     /// The end of the last scrub cycle in microseconds since the Unix epoch, or 0.
     #[new(default)]
     pub last_scrub_time_us: AtomicU64,

@@ -10,7 +10,7 @@ use deltastore_store::{ContentInfo, ContentStore, DropTicket, Result, SlotSummar
 use futures::future::try_join_all;
 
 use super::disk::ContentDisk;
-use crate::rpc::Outcome;
+use crate::rpc::{Failure, Outcome};
 
 pub(crate) struct DiskSet {
     /// The first is the store in the data directory, which is always in service.
@@ -129,17 +129,33 @@ impl DiskSet {
         Ok(is_dropped)
     }
 
+    /// See `ContentStore::prepare_drop`.
+    pub fn prepare_drop(&self, tickets: Vec<DropTicket>) -> Outcome<()> {
+        let mut pairs = self.disks.iter().zip(tickets);
+        pairs.try_for_each(|(disk, ticket)| {
+            disk.store.access_store(|store| store.prepare_drop(ticket))
+        })
+    }
+
     fn compute_digest(&self) -> [u8; 8] {
         self.disks.iter().filter_map(|disk| disk.id).fold(0, u64::wrapping_add).to_le_bytes()
     }
 
     /// Stores a value that describes the contents of all disks together. `write_id` is random.
+    /// If only some disks are full, this succeeds and withdraws the previous value.
     pub fn put_shared_metadata(&self, name: &str, value: &[u8], write_id: u64) -> Outcome<()> {
         let stored = match self.has_directories {
             true => [&self.compute_digest(), &write_id.to_le_bytes(), value].concat(),
             false => value.to_vec(),
         };
-        self.access_all(|store| store.put_metadata(name, &stored)).map(drop)
+        let (mut full_count, put) = (0, |store: &ContentStore| store.put_metadata(name, &stored));
+        for disk in &self.disks {
+            match disk.store.access_store(put) {
+                Err(Failure::Full(_)) if full_count + 1 < self.disks.len() => full_count += 1,
+                outcome => outcome?,
+            }
+        }
+        Ok(())
     }
 
     /// Returns a value only if exactly these disks stored it, in one call. So a disk that is absent,

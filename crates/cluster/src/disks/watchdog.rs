@@ -12,10 +12,12 @@ use std::time::{Duration, Instant};
 use derive_new::new;
 use parking_lot::Mutex;
 
-use crate::executor::{JobPermit, get_job_permit, stop_yielding, yield_if_background};
+use crate::executor::{Gauge, JobPermit, get_job_permit, stop_yielding, yield_if_background};
 
 /// A disk is stalled while one of its calls has taken longer than this.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a read may hold a thread of the pool that the passes over all disks' contents share.
+const POOL_READ_TIMEOUT_S: u64 = 3;
 /// The jobs that may wait for a stalled disk, each on a thread of its own.
 const STALLED_JOB_COUNT_MAX: usize = 32;
 
@@ -40,6 +42,20 @@ fn spawn_helper() -> io::Result<mpsc::Sender<Call>> {
     Ok(sender)
 }
 
+/// Passes `call` to this thread's helper, which the caller puts back after the result has arrived.
+fn start_call<T: Send + 'static>(
+    call: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<(mpsc::Sender<Call>, mpsc::Receiver<T>)> {
+    let helper = HELPER.take().map_or_else(spawn_helper, Ok)?;
+    let (sender, receiver) = mpsc::sync_channel(1);
+    helper.send(Box::new(move || drop(sender.send(call())))).expect("the helper thread runs");
+    Ok((helper, receiver))
+}
+
+fn create_stall_error() -> io::Error {
+    io::Error::new(io::ErrorKind::ResourceBusy, "a content disk does not answer")
+}
+
 pub(super) fn create_timeout_error(timeout_s: u64) -> io::Error {
     let message = format!("it did not answer within disk_timeout_s={timeout_s}");
     io::Error::new(io::ErrorKind::TimedOut, message)
@@ -54,6 +70,9 @@ pub(crate) struct Watchdog {
     is_closed: AtomicBool,
     #[new(default)]
     stalled_count: AtomicUsize,
+    /// The reads that exceeded `POOL_READ_TIMEOUT_S` and have not ended.
+    #[new(default)]
+    abandoned_count: Gauge,
     /// One element for each job that uses the disk, with its permit.
     #[new(default)]
     jobs: Mutex<Vec<Weak<Option<Arc<JobPermit>>>>>,
@@ -91,8 +110,7 @@ impl Watchdog {
         jobs.retain(|job| job.strong_count() > 0);
         if self.is_stalled() {
             if jobs.len() >= STALLED_JOB_COUNT_MAX {
-                let message = "a content disk does not answer";
-                return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
+                return Err(create_stall_error());
             }
             job.iter().for_each(|permit| permit.release());
         }
@@ -123,15 +141,43 @@ impl Watchdog {
     ) -> io::Result<T> {
         self.check_open()?;
         let Some(timeout_s) = self.timeout_s else { return call() };
-        let helper = HELPER.take().map_or_else(spawn_helper, Ok)?;
-        let (sender, receiver) = mpsc::sync_channel(1);
-        helper.send(Box::new(move || drop(sender.send(call())))).expect("the helper thread runs");
+        let (helper, receiver) = start_call(call)?;
         let result = match receiver.recv_timeout(STALL_TIMEOUT) {
             Ok(result) => result,
             Err(_) => self.wait_while_stalled(&receiver, timeout_s)?,
         };
         HELPER.set(Some(helper));
         result
+    }
+
+    /// Like `run_call`, for a call without effects. A thread of the pool gives up on it early, and
+    /// starts no other until it has ended.
+    pub fn run_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let Some(timeout_s) = self.timeout_s.filter(|_| rayon::current_thread_index().is_some())
+        else {
+            return self.run_call(read);
+        };
+        self.check_open()?;
+        if self.abandoned_count.get_sum() > 0 {
+            return Err(create_stall_error());
+        }
+        let (helper, receiver) = start_call(read)?;
+        if let Some(result) =
+            (0..POOL_READ_TIMEOUT_S).find_map(|_| receiver.recv_timeout(STALL_TIMEOUT).ok())
+        {
+            HELPER.set(Some(helper));
+            return result;
+        }
+        let (watchdog, guard) = (self.clone(), self.abandoned_count.add_value(1));
+        std::thread::Builder::new().name("content-disk".into()).spawn(move || {
+            let _ = watchdog
+                .wait_while_stalled(&receiver, timeout_s.saturating_sub(POOL_READ_TIMEOUT_S));
+            drop(guard);
+        })?;
+        Err(create_stall_error())
     }
 
     /// The timeout counts wake-ups, so a pause of the process fails no disk.

@@ -220,5 +220,10 @@ fn open_stores(
     let content_options = settings.create_content_options(cache, content_directories.len());
     let catalog = Catalog::open(disk.clone(), catalog_options, host.generate_random());
     let store = ContentStore::open(disk.clone(), content_options);
-    Ok((catalog.map_err(describe_error)?, store.map_err(describe_error)?))
+    // Membership votes and drops need the rest.
+    let reserved_bytes = settings.get_reserved_free_bytes() / 4;
+    Ok((
+        catalog.map_err(describe_error)?.with_reserve(reserved_bytes),
+        store.map_err(describe_error)?,
+    ))
 }

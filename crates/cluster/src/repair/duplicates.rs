@@ -1,11 +1,12 @@
 //! Removes the second copy of a key, which a disk leaves when it returns after its share was fetched.
+//! It also moves keys from a full data directory, where the catalog needs the space, to a content disk.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ContentHash, StorageKey};
-use deltastore_store::ContentStore;
+use deltastore_store::{ContentInput, ContentStore, InsertRequest};
 use derive_new::new;
 
 use super::missing::MissingContents;
@@ -31,6 +32,28 @@ pub(crate) struct DuplicateWorker {
     /// `None` at the end of the pass.
     #[new(default)]
     next_key: Option<StorageKey>,
+    /// The next key of the data directory to move.
+    #[new(default)]
+    next_moved_key: StorageKey,
+}
+
+fn get_next_key(key: StorageKey) -> Option<StorageKey> {
+    u64::from_be_bytes(key.0).checked_add(1).map(|key| StorageKey(key.to_be_bytes()))
+}
+
+/// Copies the contents of `key` that `target` lacks, in their stored form.
+fn copy_key(key: StorageKey, source: &ContentDisk, target: &ContentDisk) -> Outcome<()> {
+    for info in source.store.access_store(|store| store.list_contents(key))? {
+        let (hash, parent) = (info.content.hash, info.base);
+        if !target.has_content(key, hash) {
+            let encoded =
+                source.access_contents(|store| store.export(key, hash, parent.as_slice()))?;
+            let input = ContentInput::Encoded(encoded);
+            let request = InsertRequest { key, parent, expected_hash: Some(hash), input };
+            target.access_contents(|store| store.insert_replicated(request))?;
+        }
+    }
+    Ok(())
 }
 
 /// Checks a few keys from `start`. Returns those that are on several disks, and the next start.
@@ -46,7 +69,7 @@ fn find_shared_keys(
         if set.disks.iter().filter(|disk| disk.may_have_key(key)).count() > 1 {
             shared_keys.push(key);
         }
-        next = u64::from_be_bytes(key.0).checked_add(1).map(|key| StorageKey(key.to_be_bytes()));
+        next = get_next_key(key);
     }
     Ok((shared_keys, next))
 }
@@ -79,6 +102,26 @@ impl DuplicateWorker {
         source.store.run_job(false, finish).await.map(drop)
     }
 
+    /// Moves one key if the data directory is full, and returns whether it tried to.
+    async fn move_next_key(&mut self, incarnation: u64) -> Outcome<bool> {
+        let (source, start) =
+            (self.store.data_disk.clone(), std::mem::take(&mut self.next_moved_key));
+        let target = self.store.find_emptiest_disk();
+        if target.id.is_none() || target.is_full() || !source.is_full() {
+            return Ok(false);
+        }
+        let Some(key) =
+            source.store.run_job(false, move |store| store.find_next_key(start)).await?
+        else {
+            return Ok(false);
+        };
+        self.next_moved_key = get_next_key(key).unwrap_or_default();
+        let copy = move |target: &ContentDisk| copy_key(key, &source, target);
+        self.executor.run_job(&target, false, copy).await?;
+        self.drop_if_covered(key, &self.store.data_disk, &target, incarnation).await?;
+        Ok(true)
+    }
+
     async fn remove_duplicates(&self, key: StorageKey, incarnation: u64) {
         let mut disks = self.store.get_set().disks.clone();
         disks.retain(|disk| disk.may_have_key(key));
@@ -104,6 +147,9 @@ impl Worker for DuplicateWorker {
         let incarnation = self.holder.get_incarnation();
         if self.incarnation.replace(incarnation) != Some(incarnation) {
             self.next_key = (self.store.get_set().disks.len() > 1).then(StorageKey::default);
+        }
+        if self.move_next_key(incarnation).await? {
+            return Ok(WorkerState::Busy);
         }
         // Fetches that began before a disk returned still add second copies.
         let is_due =

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::missing::{MissingContents, QUEUE_LENGTH_MAX};
 use crate::audit::{Audit, PassKind};
 use crate::content::{ContentName, Holder};
-use crate::disks::ContentDisks;
+use crate::disks::{ContentDisks, DiskSet};
 use crate::executor::{Executor, PollTimer};
 use crate::replication::{Replicator, ScanContents};
 use crate::rpc::{
@@ -207,7 +207,10 @@ impl Follower {
         let empty = Cursors { placement_digest: digest, positions: BTreeMap::new() };
         let is_complete = self.missing.get_length() == 0;
         let bytes = encode_value(if is_complete { &progress.cursors } else { &empty });
-        set.put_shared_metadata(METADATA_NAME, &bytes, self.executor.generate_random())?;
+        let write_id = self.executor.generate_random();
+        // A hung disk must not take an async thread with it.
+        let write = move |set: &DiskSet| set.put_shared_metadata(METADATA_NAME, &bytes, write_id);
+        self.executor.run_job(&set, false, write).await?;
         set.sync_all().await?;
         progress.is_stored = is_complete;
         *self.stored_digest.lock() = Some(digest);

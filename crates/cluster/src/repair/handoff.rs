@@ -194,7 +194,8 @@ impl Handoff {
                 if handoff.follower.permits_drops(&view) {
                     set.finish_drop(key, tickets)
                 } else {
-                    Ok(false)
+                    // The follower may lack the space for its cursors.
+                    set.prepare_drop(tickets).map(|()| false)
                 }
             };
             // This node must not become the owner meanwhile.

@@ -17,7 +17,7 @@ use crate::content::{ContentId, ContentName, FetchOptions, Fetcher, Holder};
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
 use crate::purged_contents::PurgedContents;
-use crate::rpc::{Outcome, Rpc};
+use crate::rpc::{Failure, Outcome, Rpc};
 use crate::worker::{Worker, WorkerState};
 
 /// One key has one shard, which fetches one batch at a time, so its bases arrive before their deltas.
@@ -47,6 +47,8 @@ struct Item {
     queue_time: Instant,
     due_time: Instant,
     failure_count: u32,
+    /// After a fetch that found the node full: the free space that another one waits for.
+    free_bytes_min: u64,
 }
 
 impl Item {
@@ -103,7 +105,14 @@ impl MissingContents {
         if queue.ids.insert(name.get_id()) {
             let (number, due_time) = (queue.next_number, now + INITIAL_DELAY);
             queue.next_number += 1;
-            let item = Item { name, parent, queue_time: now, due_time, failure_count: 0 };
+            let item = Item {
+                name,
+                parent,
+                queue_time: now,
+                due_time,
+                failure_count: 0,
+                free_bytes_min: 0,
+            };
             let shard = queue.shards.entry(get_shard_index(name.key)).or_default();
             shard.cost_bytes += item.compute_cost();
             shard.due_time = shard.due_time.min(Some(due_time));
@@ -122,11 +131,12 @@ impl MissingContents {
         });
     }
 
-    /// Returns the contents whose fetch has failed at least `failure_count` times.
+    /// Returns the contents whose fetch has failed at least `failure_count` times, and not for space.
     pub(super) fn list_failing(&self, failure_count: u32) -> BTreeSet<ContentId> {
         let queue = self.queue.lock();
         let items = queue.shards.values().flat_map(|shard| shard.items.values());
-        let failing = items.filter(|item| item.failure_count >= failure_count);
+        let failing =
+            items.filter(|item| item.failure_count >= failure_count && item.free_bytes_min == 0);
         failing.map(|item| item.name.get_id()).collect()
     }
 
@@ -264,6 +274,21 @@ impl ContentRepair {
         is_deferred
     }
 
+    /// Keeps a full node from transferring a content again and again.
+    fn update_required_space(&self, number: u64, item: &Item, failure: &Failure) {
+        let (size, reserved_bytes) = (item.name.content.size, self.store.data_disk.free_bytes_min);
+        let increased_bytes = self.store.get_set().get_free_bytes() + size.min(reserved_bytes / 16);
+        // A transfer may need a temporary file too.
+        let sufficient_bytes = size.saturating_mul(2).saturating_add(reserved_bytes);
+        let is_full = matches!(failure, Failure::Full(_));
+        let free_bytes_min = if is_full { increased_bytes.min(sufficient_bytes) } else { 0 };
+        if let Some(shard) =
+            self.missing.queue.lock().shards.get_mut(&get_shard_index(item.name.key))
+        {
+            shard.items.entry(number).and_modify(|item| item.free_bytes_min = free_bytes_min);
+        }
+    }
+
     /// Returns for each item whether it can leave the queue.
     async fn fetch_batch(self: &Arc<Self>, batch: Batch) -> Vec<(u64, bool)> {
         let (view, incarnation) = (self.rpc.get_view(), self.holder.get_incarnation());
@@ -277,9 +302,12 @@ impl ContentRepair {
             return Vec::new();
         };
         let (mut needed, mut foreign, mut guards) = (Vec::new(), Vec::new(), Vec::new());
+        let get_free_bytes = || self.store.get_set().get_free_bytes();
         for (number, item) in absent {
             if !view.is_owner(item.name.key) {
                 foreign.push((number, item.name.key));
+            } else if item.free_bytes_min > 0 && get_free_bytes() < item.free_bytes_min {
+                results.insert(number, false);
             } else if self.defer_behind_base(number, &item) {
                 results.remove(&number);
             } else if let Some(guard) = self.fetcher.try_begin_insert(item.name.get_id()) {
@@ -327,6 +355,7 @@ impl ContentRepair {
             results.insert(*number, outcome.is_ok());
             if let Err(failure) = &outcome {
                 tracing::debug!(hash = %item.name.content.hash, %failure, "a content was not fetched");
+                self.update_required_space(*number, item, failure);
             }
             if outcome.is_ok() {
                 self.missing.fetched_count.fetch_add(1, Ordering::Relaxed);

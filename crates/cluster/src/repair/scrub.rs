@@ -28,6 +28,8 @@ const DELAY_MIN: Duration = Duration::from_millis(500);
 const STORE_INTERVAL: Duration = Duration::from_secs(5);
 /// The failures in series after which an item is skipped, so that the others are still checked.
 const FAILURE_COUNT_MAX: u32 = 3;
+/// Each damaged content takes memory and a file. Above this many, the scrubber gives their repair time.
+const DAMAGE_COUNT_MAX: usize = 500_000;
 
 /// A position in a cycle, which checks the catalog and then the contents.
 #[derive(Clone, Copy)]
@@ -123,8 +125,8 @@ struct ScrubWorker {
     scrubber: Arc<Scrubber>,
     interval: Duration,
     progress: ScrubProgress,
-    /// The latest position at which no damage awaited repair. The store remembers a bounded number
-    /// of damaged contents, so a restart continues from here.
+    /// The latest position at which no damage awaited repair. The latest marks of much damage
+    /// may not be durable yet, so a restart continues from here.
     checkpoint: ScrubProgress,
     store_time: Instant,
     /// The pause that is due before the next step.
@@ -179,7 +181,10 @@ impl Worker for ScrubWorker {
             disk.last_scrub_time_us.store(self.progress.last_cycle_time_us, Ordering::Relaxed);
             self.delay = self.interval.max(DELAY_MIN);
         }
-        if disk.store.list_damaged(1).is_empty() {
+        if disk.store.get_damage_count() > DAMAGE_COUNT_MAX {
+            self.delay += STORE_INTERVAL;
+        }
+        if !disk.store.awaits_repair() {
             self.checkpoint = self.progress;
         }
         if next.is_none() || self.store_time.elapsed() > STORE_INTERVAL {

@@ -142,6 +142,7 @@ impl Replicator {
         source: &Arc<Peer>,
     ) -> Outcome<()> {
         while self.get_log_head(partition)?.length < head.length {
+            self.catalog.access_store(Catalog::check_reserve)?;
             let transfer = pin!(async {
                 let mut suffix = self.get_log_state(partition)?.into_suffix();
                 suffix.entries.retain(|entry| entry.previous.length < head.length);

@@ -393,6 +393,10 @@ impl Replicator {
         let options = PullOptions { source: Some(peer), is_background };
         let is_throttled = self.is_pull_throttled(is_background);
         let _pending = self.missing_record_count.add_value(keys.len() as u64);
+        // A full replica would transfer the same records in every round.
+        if !keys.is_empty() {
+            self.catalog.access_store(|catalog| catalog.check_reserve())?;
+        }
         let start_request = |keys: Vec<ChangeKey>| {
             let version_ids = keys.iter().map(|key| key.id.get_version_id(0)).collect();
             let request = FetchChanges { version_ids, ancestor_count: 0, is_background };

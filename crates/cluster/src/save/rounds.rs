@@ -136,6 +136,8 @@ impl SaveCoordinator {
                     self.continue_deliveries(&delivery, deliveries);
                     return Ok(receipts);
                 }
+                // That site takes the next round, which a final failure of another would prevent.
+                Err(_) if matches!(failure, Failure::OwnerDown) => {}
                 Err(next) => failure = next,
             }
         }

@@ -100,3 +100,19 @@ fn crash_of_the_fallback_holder_during_its_fetch_fails_no_read() {
         holders[0].switch_on();
     });
 }
+
+#[test]
+fn edit_is_saved_at_a_fallback_holder_while_the_third_site_is_full() {
+    check_scenario(&[3, 1, 3], async |world| {
+        let mut file = EditedFile::save_and_stop_owner(world).await;
+        let machines = world.list_site_machines("c");
+        machines.iter().for_each(|machine| machine.disk.set_capacity(Some(0)));
+        for _ in 0..5 {
+            file.content[draw_in(0..SIZE / 2)..][..200_000].copy_from_slice(&draw_bytes(200_000));
+            let intent = create_intent(world, Some(&file.head), file.content.clone());
+            file.head = attempt_save(world, "b1", &intent).await.unwrap();
+        }
+        machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+        list_holders(world, "a")[0].switch_on();
+    });
+}

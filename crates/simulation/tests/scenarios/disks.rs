@@ -1,5 +1,7 @@
 //! Nodes with several content disks.
 
+mod full;
+
 use std::sync::Arc;
 
 use deltastore_model::api::DiskState;

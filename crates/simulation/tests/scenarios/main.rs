@@ -329,6 +329,10 @@ fn full_disk_and_failed_sync_give_errors_and_then_recover() {
 #[test]
 fn version_that_cannot_be_replicated_blocks_no_other() {
     check_scenario(&[1, 1, 1], async |world| {
+        // The reserve follows from this setting, and must be less than the capacity below.
+        world.update_settings(|settings| settings.inline_bytes_max = 64);
+        world.get_machine("c1").disk.close_handles();
+        world.wait_until_settled().await;
         let (partition, disk) = (isolate_site(world, "c"), world.get_machine("c1").disk.clone());
         let large = retry_save(world, "a1", &create_intent(world, None, draw_bytes(400_000))).await;
         let small =

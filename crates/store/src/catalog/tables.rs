@@ -233,10 +233,8 @@ impl Tables {
                     }
                 }
                 ScanItem::Damage(damage) | ScanItem::Gap(damage) => {
-                    let is_known = self.get_number(&keys::create_damage_key(damage.start))?
-                        == Some(damage.end);
                     // A forged or stale cursor can point into a valid record.
-                    if !is_known
+                    if !self.is_known_damage(&damage)?
                         && (damage.start > range.start || self.log.is_boundary(range.start)?)
                     {
                         return Err(self.report_damage(format!(
@@ -247,6 +245,16 @@ impl Tables {
             }
         }
         Ok(range.end)
+    }
+
+    /// Returns whether a replay has skipped `damage`. A scan may start inside the skipped range.
+    fn is_known_damage(&self, damage: &Range<u64>) -> Result<bool> {
+        let key = keys::create_damage_key(damage.start);
+        if self.get_number(&key)? == Some(damage.end) {
+            return Ok(true);
+        }
+        let rows = self.index.scan(&keys::create_damage_key(0), Some(&key), usize::MAX)?;
+        Ok(rows.last().is_some_and(|(_, end)| *end == keys::encode_number(damage.end)))
     }
 
     /// Like `scan_records`, for the entries of the changes that are applied.

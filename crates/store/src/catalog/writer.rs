@@ -235,6 +235,12 @@ impl Writer<'_> {
 
     /// Does what must precede an append.
     pub fn prepare_append(&mut self) -> Result<()> {
+        self.catalog.check_reserve()?;
+        self.prepare_reserved_append()
+    }
+
+    /// Like `prepare_append`, for an append that may use the reserve.
+    pub fn prepare_reserved_append(&mut self) -> Result<()> {
         if self.get_tables().index.is_memtable_full() {
             self.freeze_memtable()?;
         }

@@ -4,20 +4,24 @@
 //! A read that loses the race for the old address finds the new one in the index (`use_chain`).
 
 mod erasure;
+mod holes;
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use super::ContentStore;
 use super::record::*;
-use crate::Result;
 use crate::log::{Record, ScanItem};
+use crate::{Result, StoreError};
 
 /// A segment is compacted once its garbage reaches its length divided by this.
 const GARBAGE_DIVISOR: u64 = 4;
 /// The active segment is sealed for compaction only if its garbage also reaches the configured
 /// segment length divided by this, so that metadata updates do not seal it again and again.
 const ACTIVE_GARBAGE_DIVISOR: u64 = 256;
+/// Drop records and control frames never count as garbage. So a segment with less live bytes than the
+/// reserve divided by this may need no space at all.
+const UNCOUNTED_GARBAGE_DIVISOR: u64 = 8;
 const STEP_BYTES: u64 = 4 << 20;
 const ATTACHMENT_STEP_COUNT: usize = 64;
 
@@ -26,6 +30,7 @@ pub struct Compaction {
     /// The segment in progress and the address of its next record.
     current: Option<(Range<u64>, u64)>,
     erasure: erasure::ErasureCursor,
+    holes: holes::HoleCursor,
 }
 
 impl ContentStore {
@@ -54,11 +59,35 @@ impl ContentStore {
         // After an error, such as a full disk, the next step selects a segment again.
         let (segment, address) = match compaction.current.take() {
             Some(current) => current,
-            None => match self.select_segment()? {
-                Some(segment) => (segment.clone(), segment.start),
-                None => return Ok(false),
-            },
+            None => {
+                let selected = self.select_segment()?;
+                let fits = selected
+                    .as_ref()
+                    .map_or(Ok(true), |segment| self.fits_live_records(segment))?;
+                let is_nearly_full =
+                    self.disk.get_free_bytes()? / 2 < self.options.reserved_free_bytes;
+                if (!fits || is_nearly_full) && self.punch_garbage(&mut compaction.holes)? {
+                    return Ok(true);
+                }
+                let Some(Range { start, .. }) = selected.filter(|_| fits) else { return Ok(false) };
+                let log = &self.storage.log;
+                if start == log.get_active_segment()?.start {
+                    log.seal_segment()?;
+                }
+                match log.list_sealed_segments().into_iter().find(|segment| segment.start == start)
+                {
+                    Some(segment) => (segment, start),
+                    None => return Ok(false),
+                }
+            }
         };
+        // The compaction for a purge need not fit. It continues once the moved records are holes.
+        if self.disk.get_free_bytes()? < self.options.reserved_free_bytes / 8 * 3
+            && !self.fits_live_records(&segment)?
+        {
+            self.storage.has_new_garbage.store(true, Ordering::SeqCst);
+            return Err(StoreError::Full);
+        }
         match self.move_live_records(&segment, address)? {
             Some(next_address) => compaction.current = Some((segment, next_address)),
             None => {
@@ -111,14 +140,22 @@ impl ContentStore {
             };
             let length = segment.end - segment.start;
             if garbage_bytes >= length / GARBAGE_DIVISOR {
-                candidates.push((length.saturating_sub(garbage_bytes), start));
+                candidates.push((length.saturating_sub(garbage_bytes), start, segment.end));
             }
         }
-        let Some((_, start)) = candidates.into_iter().min() else { return Ok(None) };
-        if start == active.start {
-            log.seal_segment()?;
-        }
-        Ok(log.list_sealed_segments().into_iter().find(|segment| segment.start == start))
+        Ok(candidates.into_iter().min().map(|(_, start, end)| start..end))
+    }
+
+    /// Returns whether the disk has space for the live records of `segment`. A short compaction may
+    /// use the reserve, since it soon releases more than it takes.
+    fn fits_live_records(&self, segment: &Range<u64>) -> Result<bool> {
+        let garbage_bytes =
+            self.storage.get_value(&encode_number_key(GARBAGE_TAG, segment.start))?;
+        let live_bytes = (segment.end - segment.start).saturating_sub(garbage_bytes.unwrap_or(0));
+        let reserved_bytes = self.options.get_inline_reserve();
+        Ok(reserved_bytes == 0
+            || live_bytes < reserved_bytes / UNCOUNTED_GARBAGE_DIVISOR
+            || self.disk.get_free_bytes()? >= live_bytes + live_bytes.min(reserved_bytes))
     }
 
     /// Returns the address to continue from, or `None` if the segment has no live record left.
@@ -152,6 +189,7 @@ impl ContentStore {
                 let metadata = self.storage.get_metadata(name)?;
                 metadata.is_some_and(|metadata| metadata.address == stored.address)
             }
+            holes::EMPTY_RECORD => false,
             // Without it, a replay would revive contents from the checkpoint or an older segment.
             LogRecord::Drop { before, .. } => {
                 let oldest_start = self.storage.log.find_oldest_segment(segment.start);
@@ -160,6 +198,8 @@ impl ContentStore {
             LogRecord::Damage | LogRecord::Tombstone { .. } => true,
         };
         if is_live {
+            // See `discard_encodings`.
+            let body = if record == LogRecord::Damage { &[] } else { body };
             writer.append(&record, body)?;
             self.rewritten_bytes.fetch_add(stored.payload.len() as u64, Ordering::Relaxed);
         }

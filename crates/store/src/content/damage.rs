@@ -14,8 +14,8 @@ use super::record::{ContentId, Entry};
 use crate::error::is_unreadable;
 use crate::{Blob, Result, StoreError};
 
-/// Bounds the memory of the set. Later reads and scrubs find the rest again.
-const DAMAGE_COUNT_MAX: usize = 100_000;
+/// Beyond this many damaged contents, maintenance stores the marks, with one sync for many.
+const IMMEDIATE_MARK_COUNT_MAX: usize = 1024;
 
 struct Damage {
     content: Content,
@@ -66,6 +66,10 @@ impl DamageSet {
         self.0.read().keys().copied().collect()
     }
 
+    pub fn awaits_repair(&self) -> bool {
+        self.0.read().values().any(|damage| !damage.is_dismissed)
+    }
+
     pub fn get_count(&self) -> u64 {
         self.0.read().values().filter(|damage| !damage.is_dismissed).count() as u64
     }
@@ -82,17 +86,25 @@ impl DamageSet {
         let damages = self.0.read();
         let mut sorted: Vec<_> =
             damages.iter().filter(|(_, damage)| !damage.is_dismissed).collect();
-        sorted.sort_by_key(|(id, damage)| (damage.cause != Some(**id), damage.rank));
-        sorted.iter().take(limit).map(|(id, damage)| (id.key, damage.content)).collect()
+        let get_order =
+            |(id, damage): &(&ContentId, &Damage)| (damage.cause != Some(**id), damage.rank, **id);
+        if limit < sorted.len() {
+            sorted.select_nth_unstable_by_key(limit, get_order);
+            sorted.truncate(limit);
+        }
+        sorted.sort_by_key(get_order);
+        sorted.iter().map(|(id, damage)| (id.key, damage.content)).collect()
     }
 
     fn insert(&self, entry: &Entry, cause: ContentId) {
         let mut damages = self.0.write();
-        let previous = damages.get(&entry.id);
-        if previous.is_some() || damages.len() < DAMAGE_COUNT_MAX {
-            let is_dismissed = previous.is_some_and(|damage| damage.is_dismissed);
-            damages.insert(entry.id, Damage { is_dismissed, ..Damage::new(entry, Some(cause)) });
-        }
+        let is_dismissed = damages.get(&entry.id).is_some_and(|damage| damage.is_dismissed);
+        damages.insert(entry.id, Damage { is_dismissed, ..Damage::new(entry, Some(cause)) });
+    }
+
+    /// Includes the dismissed contents.
+    pub fn get_length(&self) -> usize {
+        self.0.read().len()
     }
 
     /// Removes `id`, and the contents that were damaged because of it.
@@ -210,11 +222,18 @@ impl ContentStore {
             ids.push(entry.id);
         }
         drop(writer);
-        ids.retain(|&id| self.damage.contains(id));
-        if let Err(error) = self.store_damage_marks(&ids) {
+        if self.damage.get_length() <= IMMEDIATE_MARK_COUNT_MAX
+            && let Err(error) = self.store_damage_marks(&ids)
+        {
             tracing::warn!(%error, "a damage mark was not stored; maintenance retries that");
         }
         Ok(true)
+    }
+
+    /// Durably records that the stored bytes of `entry` are damaged.
+    pub(super) fn mark_damaged(&self, entry: &Entry) -> Result<()> {
+        self.damage.insert(entry, entry.id);
+        self.store_damage_marks(&[entry.id])
     }
 
     /// Runs `read`, which reads stored links of a content outside `use_chain`, and records the damage

@@ -1,7 +1,5 @@
 //! Inserts: chooses the stored form of a content, and the encoding for other sites.
 
-use std::io;
-
 use deltastore_delta::{EncodeSummary, Encoding, convert_to_snapshot, refine_delta};
 
 use super::cache::CacheItem;
@@ -76,7 +74,7 @@ impl ContentStore {
                     (_, Input::Received(_)) => {
                         return Err(StoreError::InvalidInput(get_message(error)));
                     }
-                    (_, Input::Raw(_)) => return Err(io::Error::other(get_message(error)).into()),
+                    (_, Input::Raw(_)) => return Err(StoreError::DamagedInput(get_message(error))),
                 },
                 Err(error) => return Err(error),
             }

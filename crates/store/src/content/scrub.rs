@@ -209,7 +209,8 @@ impl ContentStore {
                     }),
                 )?;
             }
-            result => drop(result?),
+            // After a failure, such as a full disk, the next cycle adds the trailer.
+            result => result.map(|_| drop(self.add_trailer(entry)))?,
         }
         Ok(entry.header.stored_bytes)
     }

@@ -243,7 +243,13 @@ impl ContentStore {
                 writer.write_all(&checksum)?;
                 Some((self.storage.log.sync_attachment(writer)?, checksum))
             }
-            None => None,
+            // A repair or a purge replaces a record, whose space is then released.
+            None if precondition.previous.is_some() && !is_recompressed => None,
+            None => {
+                let length = staged.blob.get_length();
+                self.inline_reserve.check_append(self.storage.log.get_end(), length)?;
+                None
+            }
         };
         let id = target.id;
         let writer = self.storage.lock_writer()?;

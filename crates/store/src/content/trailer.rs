@@ -5,7 +5,8 @@
 
 use deltastore_runtime::DiskFile;
 
-use super::record::Attachment;
+use super::ContentStore;
+use super::record::{Attachment, Entry};
 use crate::{Result, StoreError};
 
 /// Returns whether `file` has its trailer after `stored_bytes`, and fails if it has another one.
@@ -29,4 +30,16 @@ pub fn check_trailer(
         return Err(StoreError::Corrupt(message));
     }
     Ok(trailer == attachment.checksum)
+}
+
+impl ContentStore {
+    /// Adds the trailer that releases before 0.3.1 did not write. The caller has checked the file.
+    pub(super) fn add_trailer(&self, entry: &Entry) -> Result<()> {
+        let Some(attachment) = entry.header.attachment else { return Ok(()) };
+        let file = self.storage.log.open_attachment(attachment.id)?;
+        if !check_trailer(&*file, entry.header.stored_bytes, attachment)? {
+            file.write_all_at(&attachment.checksum, entry.header.stored_bytes)?;
+        }
+        Ok(())
+    }
 }

@@ -21,7 +21,8 @@ pub struct ContentOptions {
     /// A longer encoding is stored in a file of its own, so that it never holds the log's mutex
     /// or delays the sync of small inserts.
     pub inline_bytes_max: usize,
-    /// An encoding over `inline_bytes_max` is refused if it would leave less free space.
+    /// An encoding over `inline_bytes_max` is refused if it would leave less free space. Other
+    /// writes leave fractions of it. With 0, no holes are punched either.
     pub reserved_free_bytes: u64,
     /// Whether found damage outlasts `open` and `recover`. The caller then runs `confirm_damage`.
     pub stores_damage_marks: bool,

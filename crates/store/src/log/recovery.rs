@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use deltastore_runtime::DiskFile;
 
-use super::frame::Control;
+use super::frame::{Control, HEADER_BYTES_MAX};
 use super::scan::{FrameItem, LogScan};
 use super::segments::Segments;
 use super::{FORMAT_VERSION, Writer};
@@ -42,12 +42,16 @@ pub(super) fn check_format_version(segments: &Segments) -> Result<Option<u64>> {
 /// A frame ends with a checksum, so a checkpoint after zeros is in the padding of a log that was
 /// rolled back apart from its index.
 fn follows_zeros(segments: &Segments, checkpoint: u64) -> bool {
-    let mut checksum = [0; CHECKSUM_BYTES];
-    checkpoint.checked_sub(CHECKSUM_BYTES as u64).is_some_and(|address| {
-        segments.find_segment(address).is_ok_and(|segment| {
-            let result = segment.file.read_exact_at(&mut checksum, address - segment.range.start);
-            result.is_ok() && checksum == [0; CHECKSUM_BYTES]
-        })
+    let address = checkpoint.checked_sub(CHECKSUM_BYTES as u64);
+    address.is_some_and(|address| has_zeros::<CHECKSUM_BYTES>(segments, address))
+}
+
+/// Returns whether `LENGTH` readable zeros start at `address`.
+fn has_zeros<const LENGTH: usize>(segments: &Segments, address: u64) -> bool {
+    let mut bytes = [0; LENGTH];
+    segments.find_segment(address).is_ok_and(|segment| {
+        let result = segment.file.read_exact_at(&mut bytes, address - segment.range.start);
+        result.is_ok() && bytes == [0; LENGTH]
     })
 }
 
@@ -64,6 +68,7 @@ pub(super) fn find_tail(
     let mut tail = Tail { watermark: start, end: start, attachments: Vec::new() };
     // The start of each invalid range above the watermark, and the batch boundary before it.
     let mut tears: Vec<(u64, u64)> = Vec::new();
+    let mut frames_end = start;
     let mut scan = LogScan::new(segments, start..file_end, file_end).with_long_reads();
     while let Some(item) = scan.read_frame()? {
         match item {
@@ -74,6 +79,7 @@ pub(super) fn find_tail(
                 tears.clear();
             }
             FrameItem::Frame(header, payload) => {
+                frames_end = header.get_end();
                 if let Some(watermark) = header.watermark {
                     tail.watermark = tail.watermark.max(watermark);
                     tears.retain(|&(start, _)| start >= tail.watermark);
@@ -97,7 +103,13 @@ pub(super) fn find_tail(
     }
     tail.watermark = tail.watermark.max(stored_watermark);
     // The page may hold acknowledged records and become readable again, so it is never cut off.
-    if scan.unreadable_pages.overlaps(tail.watermark..u64::MAX) {
+    // Only padding follows the zeros after the last frame.
+    let is_padded = frames_end >= tail.watermark
+        && segments.find_next_start(frames_end).is_none()
+        && has_zeros::<HEADER_BYTES_MAX>(segments, frames_end);
+    if !is_padded && scan.unreadable_pages.overlaps(tail.watermark..u64::MAX)
+        || scan.unreadable_pages.overlaps(tail.watermark..frames_end)
+    {
         let file_name =
             segments.list_ranges().pop().map(|range| segments.get_file_name(range.start));
         return Err(StoreError::Io(io::Error::other(format!(

@@ -1,11 +1,13 @@
 //! The table of a log's segment files.
 
+mod holes;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use deltastore_runtime::{Disk, DiskFile};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{Result, StoreError};
 
@@ -46,6 +48,9 @@ struct Table {
 pub(super) struct Segments {
     disk: Arc<dyn Disk>,
     prefix: String,
+    /// Held while a file is opened or removed, because `open_file` would create it again.
+    file_lock: Mutex<()>,
+    /// Never held during a call to the disk, which may hang.
     table: RwLock<Table>,
 }
 
@@ -73,7 +78,12 @@ impl Segments {
             table.slots.insert(start, Slot { end, file: None });
             next_start = start;
         }
-        Ok(Self { disk, prefix: prefix.into(), table: RwLock::new(table) })
+        Ok(Self {
+            disk,
+            prefix: prefix.into(),
+            file_lock: Mutex::default(),
+            table: RwLock::new(table),
+        })
     }
 
     pub fn get_file_name(&self, start: u64) -> String {
@@ -109,24 +119,34 @@ impl Segments {
         {
             return Ok(Segment { range: start..*end, file: file.clone() });
         }
-        // The lock excludes `remove_segment`, because `open_file` would create the file again.
-        let table = &mut *self.table.write();
-        let (&start, slot) =
-            table.slots.range_mut(..=address).next_back().ok_or(StoreError::NotFound)?;
+        let _file_guard = self.file_lock.lock();
+        let slot = self
+            .table
+            .read()
+            .slots
+            .range(..=address)
+            .next_back()
+            .map(|(&start, slot)| start..slot.end);
+        let Range { start, end } = slot.ok_or(StoreError::NotFound)?;
         let file = self.disk.open_file(&self.get_file_name(start))?;
-        if slot.end != u64::MAX {
-            slot.end = slot.end.min(start.saturating_add(file.get_length()?));
+        let file_end = if end == u64::MAX { end } else { start.saturating_add(file.get_length()?) };
+        let mut table = self.table.write();
+        let slot = table.slots.get_mut(&start).expect("file_lock excludes a removal");
+        if slot.end == end {
+            slot.end = end.min(file_end);
         }
         let segment = Segment { range: start..slot.end, file: file.clone() };
-        if slot.file.replace(file).is_none() {
+        let mut closed_file = slot.file.replace(file);
+        if closed_file.is_none() {
             table.open_starts.push_back(start);
         }
         if table.open_starts.len() > OPEN_FILE_COUNT_MAX
             && let Some(oldest) = table.open_starts.pop_front()
             && let Some(slot) = table.slots.get_mut(&oldest)
         {
-            slot.file = None;
+            closed_file = slot.file.take();
         }
+        drop((table, closed_file));
         Ok(segment)
     }
 
@@ -136,12 +156,13 @@ impl Segments {
     }
 
     pub fn remove_segment(&self, start: u64) -> Result<()> {
+        let file_guard = self.file_lock.lock();
         // The handle is closed after the lock is released, since closing frees the file's blocks.
         let slot = self.table.write().slots.remove(&start);
         let Some(slot) = slot else { return Ok(()) };
-        self.disk.remove_file(&self.get_file_name(start)).map_err(|error| {
-            self.set_end(start, slot.end);
-            error.into()
-        })
+        let result = self.disk.remove_file(&self.get_file_name(start));
+        let result = result.inspect_err(|_| self.set_end(start, slot.end));
+        drop(file_guard);
+        Ok(result?)
     }
 }

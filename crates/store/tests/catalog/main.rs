@@ -237,3 +237,17 @@ fn concurrent_listings_see_whole_changes() {
         }
     });
 }
+
+#[test]
+fn scrub_from_inside_known_damage_asks_for_no_further_recovery() {
+    let disk = MemoryDisk::new(0);
+    let catalog = open_catalog(&disk, 1);
+    (0..100).for_each(|number| drop(save_version(&catalog, number, &format!("d/{number}"), &[])));
+    catalog.sync().unwrap();
+    let cursor = catalog.scrub(0, 3000).unwrap().unwrap();
+    let file = disk.mount().open_file("catalog-0000000000000000.log").unwrap();
+    file.write_all_at(&[0; 1000], cursor - 500).unwrap();
+    assert!(catalog.scrub(cursor, 3000).is_err());
+    catalog.recover(2).unwrap();
+    assert!(catalog.scrub(cursor, 3000).unwrap() > Some(cursor));
+}

@@ -332,3 +332,67 @@ fn every_descendant_of_a_damaged_link_counts_as_absent() {
     let delta = store.export(KEY, compute_hash(&versions[9]), &[compute_hash(&versions[8])]);
     assert_eq!(decode_content(&delta.unwrap().blob, Some(&versions[8])), versions[9]);
 }
+
+#[test]
+fn a_scrub_adds_the_trailer_that_an_earlier_release_or_a_crash_left_out() {
+    let (store, versions) = (Fixture::new(), create_history(1, 200_000, 1));
+    store.insert_history(KEY, &versions);
+    let file = store.disk.mount().open_file(&store.list_files(".large")[0]).unwrap();
+    let offset = store.expect_info(&versions[0]).stored_bytes;
+    let read_trailer = || {
+        let mut trailer = [0; 8];
+        file.read_exact_at(&mut trailer, offset).map(|()| trailer).unwrap()
+    };
+    let expected = read_trailer();
+    for zero_count in [0, 3, 8] {
+        file.set_length(offset).and_then(|()| file.set_length(offset + zero_count)).unwrap();
+        store.assert_readable(KEY, &versions);
+        store.run_scrub().unwrap();
+        assert_eq!(read_trailer(), expected);
+    }
+}
+
+#[test]
+fn a_scrub_records_any_number_of_damaged_contents() {
+    const CONTENT_COUNT: u64 = 100_100;
+    let store = Fixture::with_options(0, ContentOptions::default());
+    for index in 0..CONTENT_COUNT {
+        let key = deltastore_model::StorageKey(index.to_be_bytes());
+        store.insert(create_raw_request(key, None, &[1])).unwrap();
+    }
+    let file = store.disk.mount().open_file(&store.list_files(".log")[0]).unwrap();
+    file.write_all_at(&vec![0; file.get_length().unwrap() as usize], 0).unwrap();
+    store.run_scrub().unwrap();
+    assert_eq!(store.get_statistics().damaged_count, CONTENT_COUNT);
+}
+
+#[test]
+fn an_unreadable_page_in_the_padding_of_the_log_loses_nothing() {
+    let (mut store, versions) = create_full_chain(20_000, ContentOptions::default());
+    let name = store.list_files(".log").remove(0);
+    let length = store.disk.mount().open_file(&name).unwrap().get_length().unwrap();
+    store.disk.set_unreadable_range(&name, length - 1..length);
+    store.disk.close_handles();
+    store.reopen().unwrap();
+    store.assert_readable(KEY, &versions);
+}
+
+#[test]
+fn a_hung_open_of_a_segment_blocks_no_statistics() {
+    let (mut store, versions) = (Fixture::new(), create_history(1, 40_000, 2));
+    for content in &versions {
+        store.insert_raw(None, content);
+        store.write_checkpoint().unwrap();
+    }
+    store.crash_and_reopen();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        let _suspension = store.disk.suspend_reads();
+        scope.spawn(|| store.assert_readable(KEY, &versions));
+        while store.disk.count_blocked_reads() == 0 {
+            std::thread::yield_now();
+        }
+        scope.spawn(|| sender.send(store.get_statistics()));
+        receiver.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
+    });
+}

@@ -143,3 +143,22 @@ fn a_large_encoding_may_not_use_the_reserved_space() {
     assert!(store.disk.get_used_bytes() < 1_000);
     store.insert_raw(None, b"small contents still fit");
 }
+
+#[test]
+fn damage_to_the_temporary_file_of_a_raw_input_is_not_stored() {
+    let (store, content) = (Fixture::new(), create_history(1, 5 * MIB + 77, 1).remove(0));
+    let mut writer = deltastore_store::BlobWriter::new(store.disk.mount());
+    content
+        .chunks(300_001)
+        .for_each(|chunk| std::io::Write::write_all(&mut writer, chunk).unwrap());
+    let blob = writer.finish().unwrap();
+    for (offset, length) in
+        [(0, MIB), (1, 5 * MIB + 76), (16_383, 2), (5 * MIB + 7, 9), (5 * MIB, 0)]
+    {
+        assert!(blob.read_bytes(offset as u64, length).unwrap() == content[offset..][..length]);
+    }
+    store.disk.flip_temporary_byte(MIB as u64);
+    let request =
+        InsertRequest { input: ContentInput::Raw(blob), ..create_raw_request(KEY, None, b"") };
+    assert!(matches!(store.insert(request), Err(StoreError::DamagedInput(_))));
+}

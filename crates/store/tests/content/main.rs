@@ -5,6 +5,7 @@ mod chains;
 mod concurrency;
 mod damage;
 mod disk_faults;
+mod full_disk;
 mod handoff;
 mod incoming;
 mod inputs;

@@ -1,0 +1,104 @@
+//! The manual's remedies relieve a full node, also one without a free byte, as release 0.3.0 left it.
+
+use super::*;
+
+fn remove_free_space(machine: &Machine) {
+    machine.disk.set_capacity(Some(machine.disk.get_used_bytes()));
+}
+
+/// Saves files in long segments, and then restarts site a with no free byte.
+async fn exhaust_site(world: &World) {
+    world.update_settings(|settings| {
+        (settings.inline_bytes_max, settings.segment_bytes) = (32 << 10, 16 << 20);
+    });
+    let machines = world.list_site_machines("a");
+    machines.iter().for_each(|machine| machine.disk.close_handles());
+    world.wait_until_settled().await;
+    for mut file in (0..80).map(File::new) {
+        file.save_edit(world).await;
+    }
+    sleep_ms(8000).await;
+    for machine in &machines {
+        // The start removes the padding of the logs.
+        machine.disk.set_capacity(Some(0));
+        machine.disk.close_handles();
+        sleep_ms(1000).await;
+        remove_free_space(machine);
+    }
+}
+
+async fn wait_for_free_space(world: &World, machine: &Machine) {
+    let find_obstacle = || {
+        let free_bytes = machine.disk.mount().get_free_bytes().unwrap();
+        (free_bytes < 10 * FILE_BYTES as u64).then(|| format!("free_bytes={free_bytes}"))
+    };
+    world.wait_until_clear(find_obstacle).await;
+    world.wait_until_settled().await;
+    File::new(1000).save_edit(world).await;
+}
+
+#[test]
+fn nodes_that_saves_have_filled_are_replaced() {
+    check_scenario(&[3, 1, 1], async |world| {
+        world.fill_site("a", "b").await;
+        world.replace_site_nodes("a").await;
+    });
+}
+
+#[test]
+fn nodes_without_a_free_byte_are_replaced() {
+    check_scenario(&[3, 1, 1], async |world| {
+        exhaust_site(world).await;
+        world.replace_site_nodes("a").await;
+    });
+}
+
+#[test]
+fn added_node_frees_space_on_a_node_without_any() {
+    check_scenario(&[1, 1, 1], async |world| {
+        exhaust_site(world).await;
+        world.add_node("a").await;
+        wait_for_free_space(world, &world.get_machine("a1")).await;
+    });
+}
+
+#[test]
+fn added_disk_frees_space_in_a_data_directory_without_any() {
+    check_scenario(&[1, 1], async |world| {
+        exhaust_site(world).await;
+        world.get_machine("a1").add_volume();
+        wait_for_free_space(world, &world.get_machine("a1")).await;
+    });
+}
+
+#[test]
+fn sites_whose_catalogs_are_full_still_agree_on_a_node() {
+    check_scenario(&[1, 1], async |world| {
+        world.update_settings(|settings| settings.inline_bytes_max = 4 << 20);
+        let machines = ["a1", "b1"].map(|name| world.get_machine(name));
+        machines.iter().for_each(|machine| machine.disk.close_handles());
+        world.wait_until_settled().await;
+        machines.iter().for_each(|machine| machine.disk.set_capacity(Some(1 << 20)));
+        assert!(attempt_save(world, "a1", &create_intent(world, None, vec![1])).await.is_err());
+        world.add_node("a").await;
+        machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+    });
+}
+
+#[test]
+fn full_node_does_not_fetch_what_it_cannot_store() {
+    check_scenario(&[1, 1, 1], async |world| {
+        world.update_settings(|settings| settings.inline_bytes_max = 32 << 10);
+        let machine = world.get_machine("c1");
+        machine.disk.close_handles();
+        world.wait_until_settled().await;
+        remove_free_space(&machine);
+        save_files(world, 0..20).await;
+        let start_bytes = count_wan_bytes(world, &["a", "b"]);
+        sleep_ms(12_000).await;
+        let wan_bytes = count_wan_bytes(world, &["a", "b"]) - start_bytes;
+        assert!(wan_bytes < 10 * FILE_BYTES, "wan_bytes={wan_bytes}");
+        assert!(machine.get_status().unwrap().pending_replication > 0);
+        machine.disk.set_capacity(None);
+    });
+}
