@@ -8,6 +8,7 @@ pub(crate) mod held_locks;
 pub(crate) mod lock;
 mod lost_versions;
 pub(crate) mod observe;
+pub(crate) mod patterns;
 pub(crate) mod pick;
 pub(crate) mod resolve;
 pub(crate) mod restore;

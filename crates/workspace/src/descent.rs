@@ -4,11 +4,14 @@
 //! three files. An edit of the older version *restores* runs that only that version has; an edit of
 //! the newer one *keeps* runs that only it has. `journal/stale-editor-buffers.md` has the measurements.
 
+#[path = "descent/lines.rs"]
+mod lines;
 #[path = "descent/shingles.rs"]
 mod shingles;
 
 use std::io;
 
+use self::lines::restores_only_older_lines;
 use self::shingles::{ChunkCounts, Run, count_chunks, find_runs};
 pub use self::shingles::{ChunkedFile, Parameters};
 
@@ -48,6 +51,12 @@ pub fn descends_from(
     newer: &ChunkedFile,
 ) -> io::Result<bool> {
     let files = [older, newer, edited];
+    if let Some(edited) = edited.read_short_text()?
+        && let (Some(older), Some(newer)) = (older.read_short_text()?, newer.read_short_text()?)
+        && restores_only_older_lines(&edited, &older, &newer)
+    {
+        return Ok(true);
+    }
     let counts = count_chunks(files);
     if keeps_added_chunks(&counts) {
         return Ok(false);
@@ -167,6 +176,31 @@ mod tests {
         file.write_all(&zstd::encode_all(&bytes[..], 1).unwrap()).unwrap();
         let parameters = Parameters::choose(file.path(), 300_000).unwrap();
         ChunkedFile::read(file.path(), parameters, &std::env::temp_dir()).unwrap()
+    }
+
+    fn is_stale(texts: [&str; 3]) -> bool {
+        let [edited, older, newer] = texts.map(|text| {
+            let mut file = tempfile::NamedTempFile::new().unwrap();
+            file.write_all(text.replace(' ', "\n").as_bytes()).unwrap();
+            let parameters = Parameters::choose(file.path(), 100).unwrap();
+            ChunkedFile::read(file.path(), parameters, &std::env::temp_dir()).unwrap()
+        });
+        descends_from(&edited, &older, &newer).unwrap()
+    }
+
+    #[test]
+    fn the_loss_of_one_short_line_is_found() {
+        for newer in ["a B c d e ", "a c d e ", "a b x c d e ", "b a c d e "] {
+            assert!(is_stale(["a b c d E ", "a b c d e ", newer]), "newer={newer:?}");
+            assert!(!is_stale([&newer.replace('e', "E"), "a b c d e ", newer]), "newer={newer:?}");
+        }
+    }
+
+    /// An edit of the newer version can give the same bytes.
+    #[test]
+    #[should_panic(expected = "the stale edit is missed")]
+    fn a_stale_edit_of_the_only_changed_line_is_found() {
+        assert!(is_stale(["a bob c ", "a b c ", "a ann c "]), "the stale edit is missed");
     }
 
     #[test]

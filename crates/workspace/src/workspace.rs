@@ -10,6 +10,7 @@ use deltastore_client::{Activity, Error, Result, normalize_prefix};
 use deltastore_model::limits::PATH_BYTES_MAX;
 
 use crate::commands::executor::recovery::recover_writes;
+use crate::commands::held_locks::forget_copied_locks;
 use crate::commands::observe::find_unmatched_paths;
 use crate::content_cache::ContentCache;
 use crate::names::{LOST_AND_FOUND, STATE_DIRECTORY, check_name};
@@ -158,6 +159,9 @@ impl Workspace {
         let state = State::open(open_state_file(root, lock.is_none()))?;
         let workspace = Self::load(Arc::new(Disk::open(root)?), state)?;
         let mut workspace = Self { is_snapshot: lock.is_none(), _lock: lock, ..workspace };
+        if !workspace.is_snapshot {
+            forget_copied_locks(&mut workspace)?;
+        }
         recover_writes(&mut workspace).map(|()| workspace)
     }
 
@@ -169,6 +173,7 @@ impl Workspace {
     ) -> Result<Self> {
         let mut update = Update::default();
         update.put_setting(setting::PREFIX, &normalize_prefix(prefix)?);
+        update.put_setting(setting::ROOT, &files.get_root().to_string_lossy().into());
         Self::load(files, State::create(file, update)?)
     }
 

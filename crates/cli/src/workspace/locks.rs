@@ -155,8 +155,9 @@ pub fn print_locks(
         }
     })?;
     printer.print_lock_warnings(&report.sync.locks);
-    let needs_decision =
-        !(report.outdated.is_empty() && (accepts_update || report.updated.is_empty()));
+    let needs_decision = !(report.outdated.is_empty()
+        && (accepts_update || report.updated.is_empty()))
+        || report.sync.locks.others.iter().any(|file| !file.lock.shared);
     Ok(printer.finish_command(&report.sync.failures, needs_decision))
 }
 

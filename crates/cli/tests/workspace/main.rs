@@ -18,6 +18,7 @@ mod holder;
 mod identity;
 mod import;
 mod interruptions;
+mod kept_locks;
 mod locks;
 mod merges;
 #[cfg(target_os = "linux")]

@@ -198,3 +198,23 @@ fn cherry_pick_of_a_merge_omits_the_merged_change() {
     release.run_json(&["cherry-pick", "game", "3"], 0);
     assert_eq!(release.read_text("a"), number_lines().replace("line 28\n", "fix\n"));
 }
+
+#[test]
+fn an_undo_that_is_then_edited_or_renamed_survives_a_merge() {
+    for is_renamed_first in [true, false] {
+        let (_cluster, ann, bob) = start_pair(&[("a", &number_lines())]);
+        save_line(&ann, "a", 5, "undone", 0);
+        if is_renamed_first {
+            save_rename(&ann, "a", "b", 0);
+        }
+        bob.run_json(&["sync"], 0);
+        ann.run_json(&["undo", "2"], 0);
+        for user in [&ann, &bob].into_iter().filter(|_| !is_renamed_first) {
+            user.run_json(&["mv", "a", "b"], 0);
+        }
+        save_line(&ann, "b", 15, "ann", 0);
+        save_line(&bob, "b", 25, "bob", 3);
+        bob.run_json(&["resolve", "b"], 0);
+        assert_lines(&bob, "b", &["line 5", "ann", "bob"]);
+    }
+}

@@ -4,11 +4,14 @@ use deltastore_client::{Error, Result, describe_causes};
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::permissions::update_permissions;
-use crate::commands::held_locks::{acquire_locks, fetch_locks, release_keys, settle_locks};
+use crate::commands::held_locks::{
+    acquire_locks, fetch_locks, recover_locks, release_keys, settle_locks,
+};
 use crate::commands::lock::{check_matched, find_renamed_files, list_unsaved_keys, lock_files};
 use crate::commands::observe::{
     expand_selection, find_unsaved_renames, list_working_files, load_constraints, observe_path,
 };
+use crate::commands::patterns::fetch_initial_patterns;
 use crate::commands::save::submit::record_stored_save;
 use crate::names::is_marker;
 use crate::plan::WorkingFile;
@@ -139,6 +142,11 @@ pub async fn open_paths(
     paths: &[String],
 ) -> Result<LockReport> {
     record_stored_save(workspace, Some(depot)).await?;
+    recover_locks(workspace, depot).await?;
+    match limit_wait(fetch_initial_patterns(workspace, depot)).await {
+        Err(error) if error.is_transient() => {}
+        result => result?,
+    }
     let (selection, previous) = (Selection::new(paths), workspace.state.get_locks()?);
     let (lockable, others) = match list_editable_files(workspace, &selection) {
         Ok(files) => files,
@@ -155,13 +163,18 @@ pub async fn open_paths(
     };
     let new_keys =
         Vec::from_iter(lockable.keys().filter(|key| !previous.holds_exclusive(key)).cloned());
-    let mut report = lock_files(workspace, depot, lockable, true).await.map_err(|error| {
-        let message = format!("{}; to edit without a lock, add --no-lock", describe_causes(&error));
-        match error.is_transient() {
-            true => error.get_code().unwrap_or(ErrorCode::Unavailable).with_message(message).into(),
-            false => error,
-        }
-    })?;
+    let mut report = lock_files(workspace, depot, lockable, &Selection::default(), true)
+        .await
+        .map_err(|error| {
+            let message =
+                format!("{}; to edit without a lock, add --no-lock", describe_causes(&error));
+            match error.is_transient() {
+                true => {
+                    error.get_code().unwrap_or(ErrorCode::Unavailable).with_message(message).into()
+                }
+                false => error,
+            }
+        })?;
     if !report.outdated.is_empty() {
         return Ok(report);
     }

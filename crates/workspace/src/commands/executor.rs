@@ -26,7 +26,7 @@ use crate::commands::executor::writer::{WriteResult, get_download_directory, per
 use crate::commands::held_locks::{lock_for_edit, release_keys};
 use crate::commands::observe::load_constraints;
 use crate::plan::constraints::LockChanges;
-use crate::plan::renames::{pair_renames, record_renames};
+use crate::plan::renames::{pair_renames, record_renames, record_restored_edits};
 use crate::plan::{Plan, Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
@@ -211,6 +211,7 @@ pub async fn execute_edit(
 ) -> Result<EditReport> {
     pair_renames(&mut plan, false);
     record_renames(&workspace.prefix, &mut plan)?;
+    record_restored_edits(&workspace.prefix, &mut plan);
     let changes = load_constraints(workspace)?.admit_plan(&plan)?;
     let mut locks = LockNotices::default();
     let is_rewritten =

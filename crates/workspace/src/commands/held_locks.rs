@@ -1,6 +1,7 @@
 //! The locks of a workspace: taking them, releasing them, and learning that one was broken.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use deltastore_client::{Error, Lock, Result, create_idempotency_key, describe_causes};
 use deltastore_model::api::{AcquireRequest, EndedLocksReply, LockReference, ReleaseRequest};
@@ -8,6 +9,7 @@ use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, RELEASE_COUNT_MAX};
 use deltastore_model::{ErrorCode, LockRequestId};
 
 use crate::commands::executor::permissions::update_permissions;
+use crate::names::STATE_DIRECTORY;
 use crate::plan::constraints::{LockChanges, PathsByKey};
 use crate::plan::history::collect_ancestors;
 use crate::remote::depot::Depot;
@@ -205,10 +207,14 @@ async fn check_current(
 pub async fn lock_for_edit(
     workspace: &mut Workspace,
     depot: Option<&Depot<'_>>,
-    LockChanges { needed: files, held, .. }: &LockChanges,
+    LockChanges { needed, held, .. }: &LockChanges,
     notices: &mut LockNotices,
 ) -> Result<()> {
-    if let Some(depot) = depot {
+    let files = &mut needed.clone();
+    if let Some(depot) = depot.filter(|_| !held.is_empty()) {
+        settle_locks(workspace, depot, notices).await;
+        let locks = workspace.state.get_locks()?;
+        files.extend(held.clone().into_iter().filter(|(key, _)| !locks.holds_exclusive(key)));
         check_held_files(&workspace.state, depot, held).await?;
         renew_ending_locks(workspace, depot, |key| held.contains_key(key)).await?;
     }
@@ -317,6 +323,48 @@ pub fn adopt_locks(workspace: &mut Workspace, locks: &[Lock]) -> Result<()> {
             locks.add_grant(&key, grant);
         }
     })
+}
+
+/// Records the locks in the name of a workspace whose state is new, as after a rebuild. If they cannot
+/// be listed, a later command tries again.
+pub async fn recover_locks(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
+    if !workspace.state.has_setting(setting::LOCKS)
+        && let Ok(mut listed) =
+            limit_wait(depot.cluster.list_locks(depot.prefix.as_str(), false)).await
+    {
+        let (name, mut update) = (workspace.get_holder_name(), Update::default());
+        listed.retain(|lock| *lock.workspace == name);
+        if !listed.is_empty() {
+            let user = depot.fetch_rights().await?.user;
+            listed.retain(|lock| *lock.user == *user);
+            adopt_locks(workspace, &listed)?;
+        }
+        update.put_setting(setting::LOCKS, &workspace.state.get_locks()?);
+        workspace.state.commit_update(update)?;
+    }
+    Ok(())
+}
+
+/// Forgets the locks of a workspace that is a copy of another, which keeps them. A workspace that was
+/// moved keeps its own.
+pub fn forget_copied_locks(workspace: &mut Workspace) -> Result<()> {
+    let (root, mut update) = (workspace.get_root(), Update::default());
+    let recorded_root = workspace.state.get_or_default(setting::ROOT)?;
+    if recorded_root == root.to_string_lossy() {
+        return Ok(());
+    }
+    update.put_setting(setting::ROOT, &root.to_string_lossy().into());
+    let [own, recorded] = [root, Path::new(&recorded_root)]
+        .map(|root| root.join(STATE_DIRECTORY).canonicalize().ok());
+    let mut held = BTreeMap::new();
+    if !recorded_root.is_empty() && recorded.is_some() && recorded != own {
+        held = workspace.state.get_locks()?.held;
+        update.remove_setting(setting::LOCKS);
+        update.remove_setting(setting::PENDING_LOCK);
+        update.remove_setting(setting::PENDING_GRANTS);
+    }
+    workspace.state.commit_update(update)?;
+    update_permissions(workspace, held.keys().map(String::as_str))
 }
 
 /// Forgets the locks that the saved changes have released: those that they named, and that the user

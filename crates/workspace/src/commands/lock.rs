@@ -9,13 +9,14 @@ use crate::commands::edit::set_marks;
 use crate::commands::executor::permissions::update_permissions;
 use crate::commands::held_locks::{
     acquire_locks, adopt_locks, describe_kept_lock, fetch_locks, list_outdated_paths,
-    read_granted_heads, send_releases, settle_locks, settle_pending_lock,
+    read_granted_heads, recover_locks, send_releases, settle_locks, settle_pending_lock,
 };
 use crate::commands::observe::{expand_selection, find_unmatched_paths, observe_keys};
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::status::collect_status;
 use crate::commands::sync::update_files;
 use crate::names::is_marker;
+use crate::paths::{join_path, list_directories};
 use crate::plan::constraints::{PathsByKey, check_included};
 use crate::remote::depot::Depot;
 use crate::remote::locks::end_locks;
@@ -38,6 +39,7 @@ pub async fn lock_paths(
     paths: &[String],
 ) -> Result<LockReport> {
     record_stored_save(workspace, Some(depot)).await?;
+    recover_locks(workspace, depot).await?;
     let selection = Selection::new(paths);
     let tracked = workspace.state.list_files(&selection, |summary| summary.is_tracked)?;
     let new = scan_files(workspace, &selection)?.candidates.into_iter().map(|c| (c.key, c.file));
@@ -45,10 +47,37 @@ pub async fn lock_paths(
         tracked.into_iter().chain(new).map(|(key, file)| (key, file.path)).collect();
     let unmatched =
         BTreeSet::from_iter(selection.list_unmatched(files.keys()).into_iter().map(String::from));
+    let directories = selection.list_roots().filter(|key| !files.contains_key(*key));
+    let directories = directories.map(String::from).collect();
     let named = paths.iter().map(|path| (fold_path(path), path.clone()));
     files.extend(named.filter(|(key, _)| unmatched.contains(key)));
     files.retain(|key, _| !is_marker(key));
-    lock_files(workspace, depot, files, false).await
+    lock_files(workspace, depot, files, &directories, false).await
+}
+
+/// Locks `files`, to which it adds those that `directories` have at the grant. Returns its number.
+async fn lock_granted_tree(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    files: &mut PathsByKey,
+    directories: &Selection,
+) -> Result<u64> {
+    let directories = directories.intersect(&workspace.state.get_included()?);
+    loop {
+        let (number, locked_count) =
+            (acquire_locks(workspace, depot, files, false).await?, files.len());
+        let read_directory =
+            async |key: &str| depot.read_tree(&join_path(key, ""), None, number).await;
+        let trees = map_concurrently(directories.list_roots(), read_directory).await?;
+        for (key, heads) in trees.into_iter().flatten() {
+            if has_content(&heads) && !is_marker(&key) {
+                files.entry(key).or_insert_with(|| heads[0].path.clone());
+            }
+        }
+        if files.len() == locked_count {
+            return Ok(number);
+        }
+    }
 }
 
 /// Returns the new paths of those of `files` that someone has renamed.
@@ -123,7 +152,8 @@ async fn advance_to_grant(
 pub async fn lock_files(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
-    files: PathsByKey,
+    mut files: PathsByKey,
+    directories: &Selection,
     must_exist: bool,
 ) -> Result<LockReport> {
     let (previous, mut report) = (workspace.state.get_locks()?, LockReport::default());
@@ -140,12 +170,26 @@ pub async fn lock_files(
     }
     let included = workspace.state.get_included()?;
     files.iter().try_for_each(|(key, path)| check_included(&included, key, path))?;
-    let number = acquire_locks(workspace, depot, &files, false).await?;
-    let result =
-        advance_to_grant(workspace, depot, &files, (number, must_exist), &mut report).await;
+    let advance = async {
+        let number = lock_granted_tree(workspace, depot, &mut files, directories).await?;
+        // A path that matched no file may have turned out to be a directory.
+        let keys = files.keys().flat_map(|key| list_directories(key));
+        let keys =
+            BTreeSet::from_iter(keys.filter(|key| directories.names_path(key)).map(String::from));
+        files.retain(|key, _| !keys.contains(key));
+        workspace
+            .state
+            .commit_locks(|locks| keys.iter().for_each(|key| locks.start_release(key)))?;
+        advance_to_grant(workspace, depot, &files, (number, must_exist), &mut report).await
+    };
+    let result = advance.await;
+    let locks = workspace.state.get_locks()?;
+    if result.is_err() && locks.held == previous.held {
+        return result.map(|()| report);
+    }
     if result.is_ok() && report.outdated.is_empty() {
         // The locks that were just granted need no check.
-        if !(previous.held.is_empty() && previous.releasing.is_empty()) {
+        if !(previous.held.is_empty() && locks.releasing.is_empty()) {
             settle_locks(workspace, depot, &mut report.sync.locks).await;
         }
         update_permissions(workspace, files.keys().map(String::as_str))?;

@@ -6,6 +6,7 @@ use deltastore_client::{Error, Result, TEXT_BYTES_MAX, UploadInput, is_text};
 use deltastore_model::fold_path;
 use rayon::prelude::*;
 
+use crate::commands::patterns::load_inherited_files;
 use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
 use crate::paths::split_path;
 use crate::plan::WorkingFile;
@@ -163,7 +164,7 @@ pub fn expand_selection(workspace: &Workspace, selection: &Selection) -> Result<
 /// Returns the lockable files that apply to the workspace, a directory's before those below it.
 pub fn list_pattern_files(workspace: &Workspace) -> Result<Vec<PatternFile>> {
     let (state, mut locator) = (&workspace.state, Locator::new(&*workspace.files));
-    let mut files = state.get_or_default(setting::INHERITED_PATTERNS)?.lockable_files;
+    let mut files = load_inherited_files(workspace)?.lockable_files;
     for key in state.find_range("").map(|index| state.get_key(index)) {
         if let Some(directory) = key.strip_suffix(LOCKABLE_FILE)
             && split_path(key).1 == LOCKABLE_FILE

@@ -29,6 +29,7 @@ use crate::commands::status::collect_status;
 use crate::plan::ancestry::Ancestry;
 use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
+use crate::plan::renames::list_chained_renames;
 use crate::plan::resolve::{
     find_decided_heads, find_head, find_only_edit, find_uncarried_head, is_replaceable_merge,
     is_superseded, plan_merges,
@@ -182,7 +183,7 @@ fn find_carried_edit(
 }
 
 fn check_not_renamed(workspace: &mut Workspace, keys: &[String]) -> Result<()> {
-    let mut renames = find_unsaved_renames(workspace)?.into_iter();
+    let mut renames = list_chained_renames(&workspace.prefix, &workspace.state)?.into_iter();
     let Some((old, new)) = renames.find(|(old, new)| keys.contains(old) || keys.contains(new))
     else {
         return Ok(());
@@ -235,7 +236,7 @@ async fn prepare_contents(
         shown.keys().filter(|key| !colliding.contains(*key)).map(String::as_str),
     )?;
     if options.destination.is_none() {
-        check_absent_files(workspace, depot, selection, &files, report).await?;
+        check_absent_files(workspace, depot, selection, &files, options.is_forced, report).await?;
     }
     check_working_files(workspace, depot, &files, options, report).await?;
     match (&options.destination, &files[..]) {

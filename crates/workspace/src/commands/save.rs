@@ -32,6 +32,7 @@ use crate::commands::lost_versions::{HistoryProbe, find_lost_versions, probe_his
 use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
 };
+use crate::commands::patterns::fetch_initial_patterns;
 use crate::commands::resolve::conflicts::{find_moves, record_shown_files, show_conflicts};
 use crate::commands::resolve::renames::report_saved_renames;
 use crate::commands::save::bases::submit_with_bases;
@@ -258,7 +259,8 @@ fn close_saved_files(
         return Ok(());
     }
     let saved: HashSet<_> = report.files.iter().map(|file| fold_path(&file.path)).collect();
-    keys.retain(|key| selection.names_path(key) || saved.contains(key));
+    let skipped = Selection::from_iter(report.skipped.iter().map(|path| fold_path(path)));
+    keys.retain(|key| saved.contains(key) || (selection.names_path(key) && !skipped.contains(key)));
     set_marks(workspace, &keys.iter().cloned().collect(), false)?;
     workspace.state.commit_locks(|locks| keys.iter().for_each(|key| locks.start_release(key)))
 }
@@ -351,6 +353,7 @@ pub(crate) async fn select_unsaved_files(
     options: &SaveOptions,
     report: &mut SaveReport,
 ) -> Result<Vec<WorkingFile>> {
+    fetch_initial_patterns(workspace, depot).await?;
     let candidates = list_candidates(workspace, selection, report)?;
     let total_bytes: u64 = candidates.iter().filter_map(|candidate| candidate.size).sum();
     if rights.is_none()

@@ -10,8 +10,9 @@ use std::collections::BTreeSet;
 use deltastore_client::{Error, Result};
 
 use crate::commands::executor::apply_plan;
-use crate::commands::held_locks::{prefetch_locks, settle_listed_locks};
+use crate::commands::held_locks::{prefetch_locks, recover_locks, settle_listed_locks};
 use crate::commands::observe::{find_unmatched_paths, find_unsaved_renames};
+use crate::commands::patterns::refresh_unsynced_patterns;
 use crate::commands::resolve::conflicts::{find_moves, record_shown_files};
 use crate::commands::resolve::renames::{check_deletions, record_deletions, report_renames};
 use crate::commands::save::submit::record_stored_save;
@@ -69,6 +70,7 @@ pub async fn sync_files(
     selection: &Selection,
     options: &SyncOptions,
 ) -> Result<SyncReport> {
+    recover_locks(workspace, depot).await?;
     let listing = prefetch_locks(depot, workspace.state.get_locks()?);
     let (listing, report) =
         futures::join!(listing, update_files(workspace, depot, selection, options));
@@ -114,6 +116,7 @@ pub async fn update_files(
         protect_ignored_files(workspace, covered)?;
     }
     let mut report = apply_target(workspace, depot, &request, target, options, update).await?;
+    refresh_unsynced_patterns(workspace, depot, selection, &report.conflicts).await?;
     // Only now are the ignore files those of the target. What is discarded may have blocked a file,
     // or hidden others.
     let mut is_verified = false;
@@ -199,6 +202,7 @@ fn plan_files(
         is_exact: options.is_exact,
         protected: options.get_protected_paths(state)?,
         renamed_keys: Default::default(),
+        merged_keys: state.get_or_default(setting::CONFLICT_MARKERS)?.into_keys().collect(),
         plan: Plan { update, writes: Vec::new() },
         report,
     };

@@ -19,6 +19,8 @@ const MEAN_CHUNK_BYTES_MIN: u64 = 64;
 /// If more shingles of a file remain, about this many are sampled by their hashes.
 const SAMPLE_COUNT: u64 = 1 << 20;
 const PART_BYTES: u64 = 1 << 20;
+/// Bounds the memory of a comparison by lines.
+const SHORT_TEXT_BYTES_MAX: u64 = 1 << 20;
 /// Shingle `n` ends at byte `n`. This many zeros precede and follow a file.
 const PADDING_BYTES: u64 = 7;
 /// A Zstandard file is decompressed to at most this multiple of the nominal size.
@@ -82,6 +84,16 @@ fn hash_shingle(bytes: &[u8]) -> u64 {
 }
 
 impl ChunkedFile {
+    /// Returns the content, if it is text of at most `SHORT_TEXT_BYTES_MAX` bytes.
+    pub fn read_short_text(&self) -> io::Result<Option<Vec<u8>>> {
+        if self.content.get_length() > SHORT_TEXT_BYTES_MAX {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; self.content.get_length() as usize];
+        self.content.read_exact_at(&mut bytes, 0)?;
+        Ok(Some(bytes).filter(|bytes| deltastore_client::is_text(bytes)))
+    }
+
     pub fn new(content: Arc<dyn ReadAt>, parameters: Parameters) -> io::Result<Self> {
         let form = parameters.uses_tokens.then(|| TokenForm::scan(content.clone())).transpose()?;
         let file = Self { content, form, chunks: Vec::new() };

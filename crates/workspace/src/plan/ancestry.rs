@@ -18,15 +18,25 @@ impl Ancestry {
         history.retain(|version| !version.deleted);
         let predecessors = history.iter().map(|version| (version.id, list_predecessors(version)));
         let mut ancestry = Self { predecessors: predecessors.collect(), history };
-        // A copy of another file replaces the content of its parent. A copy of an ancestor, such as
-        // an undo across a rename, is an edit of that parent.
+        let hashes: HashMap<_, _> =
+            ancestry.history.iter().map(|version| (version.id, version.hash)).collect();
+        let find_copy =
+            |version: &Version| Some((version.change, version.copied_from.as_ref()?.id));
+        let copies: HashSet<_> = ancestry.history.iter().filter_map(find_copy).collect();
+        // A copy of another file replaces the content of its parent. An exact copy of an ancestor is
+        // an undo across a rename, and so an edit of that parent, unless its change moves that away.
         let find_replacement = |version: &Version| {
             let (source, &[parent]) = (version.copied_from.as_ref()?, &version.parents[..]) else {
                 return None;
             };
+            let is_undo = || {
+                hashes[&source.id] == version.hash
+                    && !copies.contains(&(version.change, parent))
+                    && ancestry.collect_ancestors(&[parent]).contains(&source.id)
+            };
             let is_replacement = fold_path(&source.path) != version.path.get_folded()
-                && [source.id, parent].iter().all(|id| ancestry.predecessors.contains_key(id))
-                && !ancestry.collect_ancestors(&[parent]).contains(&source.id);
+                && [source.id, parent].iter().all(|id| hashes.contains_key(id))
+                && !is_undo();
             is_replacement.then(|| (version.id, vec![source.id]))
         };
         let replacements = Vec::from_iter(ancestry.history.iter().filter_map(find_replacement));

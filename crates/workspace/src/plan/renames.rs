@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use deltastore_client::Result;
-use deltastore_model::StorageKey;
+use deltastore_client::{Result, TEXT_BYTES_MAX};
+use deltastore_model::{StorageKey, fold_path};
 
 use crate::names::is_marker;
 use crate::paths::split_path;
@@ -92,6 +92,11 @@ pub fn create_renamed_state(
     old: &FileState,
     new: &FileState,
 ) -> Result<FileState> {
+    // A restored or picked content is an edit of the parent, which the rename must continue.
+    let is_restored = old.get_base_value().is_some()
+        && old.source.as_ref().is_some_and(|source| Some(source.id) != old.get_base_id())
+        && find_source_key(prefix, &fold_path(&old.path), old).is_none();
+    let old = &FileState { source: old.source.clone().filter(|_| !is_restored), ..old.clone() };
     let source = find_copy_source(prefix, old, new, &new.path)?;
     Ok(FileState { source, is_open: old.is_open, is_removed: false, ..new.clone() })
 }
@@ -106,6 +111,20 @@ pub fn record_renames(prefix: &Prefix, plan: &mut Plan) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Makes an ordinary edit of each write that gives a file a version from one of its earlier paths, if
+/// that may be text. With a further edit, a merge would take the copy for another file.
+pub fn record_restored_edits(prefix: &Prefix, plan: &mut Plan) {
+    for Write { key, file, target, source, .. } in &mut plan.writes {
+        if matches!(source, WriteSource::Version(version) if version.content.size <= TEXT_BYTES_MAX)
+            && file.get_base_value().is_some()
+            && file.source.is_none()
+            && find_source_key(prefix, key, target).is_some()
+        {
+            target.source = None;
+        }
+    }
 }
 
 /// Returns the old and the new key of each file with a source at another path, if `is_moved` accepts

@@ -42,9 +42,8 @@ pub fn list_mergeable_heads(working: &WorkingFile) -> Option<Vec<&Head>> {
     (has_differences && heads.iter().all(is_regular) && is_untouched).then_some(heads)
 }
 
-/// Returns the versions that the content of `file` derives from: its source at another path, and
-/// then its parent.
-pub fn list_origins(prefix: &Prefix, file: &FileState) -> Vec<Head> {
+/// Returns the version that the content of `file` derives from: the source of a rename, or its parent.
+pub fn find_origin(prefix: &Prefix, file: &FileState) -> Option<Head> {
     let is_other_file = |source: &&VersionReference| {
         prefix.find_key(&source.path).is_some_and(|key| key != fold_path(&file.path))
     };
@@ -55,7 +54,7 @@ pub fn list_origins(prefix: &Prefix, file: &FileState) -> Vec<Head> {
     });
     let parent = file.base.filter(|base| base.value.is_some()).map(|base| (&*file.path, base));
     let create_head = |(path, base): (&str, _)| Head { base, path: path.into(), ..Head::default() };
-    source.into_iter().chain(parent).map(create_head).collect()
+    source.or(parent).map(create_head)
 }
 
 pub fn collect_head_ids(heads: &[Head]) -> BTreeSet<VersionId> {
@@ -117,10 +116,12 @@ pub fn is_superseded(working: &WorkingFile) -> bool {
         && heads.iter().all(|head| head.base.value != working.get_value())
 }
 
-/// Returns whether `working` is absent, and has a head with a content other than its parent's.
+/// Returns whether `working` would be saved as a deletion over a head with a content other than its parent's.
 pub fn is_deletion_of_edit(WorkingFile { file, local, .. }: &WorkingFile) -> bool {
     let mut values = file.shown_heads.iter().filter_map(|head| head.base.value);
-    local.is_none() && values.any(|value| Some(value) != file.get_base_value())
+    local.is_none()
+        && (file.is_tracked() || is_conflict(&file.shown_heads))
+        && values.any(|value| Some(value) != file.get_base_value())
 }
 
 /// Returns a head with content, if all such heads have one value.

@@ -74,5 +74,7 @@ pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> 
     let source = Some(version.clone())
         .filter(|_| is_respelled || Some(value) != working.file.get_base_value());
     let target = FileState { source, is_removed: false, ..working.file.clone() };
+    // After a rename it has no source, and `save` must not take it for a stale edit.
+    let target = target.succeed_state(&working.file, Some(value) != working.file.get_base_value());
     working.create_write_from(target, Some(value), WriteSource::Version(version.into()))
 }

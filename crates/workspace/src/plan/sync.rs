@@ -124,6 +124,8 @@ pub struct SyncPlanner<'a> {
     /// Both paths of unsaved renames. Adopting someone else's deletion of the old path would make one a
     /// copy, and adopting an equal file at the new path would make it a deletion.
     pub renamed_keys: HashSet<String>,
+    /// The files with an unsaved merge of heads. They derive from more than their parents.
+    pub merged_keys: HashSet<String>,
     pub plan: Plan,
     pub report: &'a mut SyncReport,
 }
@@ -211,6 +213,7 @@ impl SyncPlanner<'_> {
                     false => Action::Write,
                 }
             }
+            Action::Rebase if self.merged_keys.contains(advance.key) => Action::KeepUnsaved,
             // The new version may be a rename back to this path, which the deletion would undo.
             Action::Rebase if value.is_none() && !self.renamed_keys.contains(advance.key) => {
                 Action::KeepUnsaved

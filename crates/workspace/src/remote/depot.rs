@@ -104,6 +104,16 @@ impl<'a> Depot<'a> {
         polled_heads: &[Option<Vec<Version>>],
         known: &InheritedFiles,
     ) -> Result<InheritedFiles> {
+        self.fetch_pattern_files(&self.list_inherited_paths(included), polled_heads, known).await
+    }
+
+    /// Like `fetch_inherited_files`, for any server `paths`.
+    pub(crate) async fn fetch_pattern_files(
+        &self,
+        paths: &[String],
+        polled_heads: &[Option<Vec<Version>>],
+        known: &InheritedFiles,
+    ) -> Result<InheritedFiles> {
         let fetch_file = async |(index, path): (usize, &String)| {
             let heads = match polled_heads.get(index) {
                 Some(Some(heads)) => heads.clone(),
@@ -130,8 +140,7 @@ impl<'a> Depot<'a> {
             let file = PatternFile { prefix: format!("{}/", fold_path(directory)), content };
             Ok(Some((name == LOCKABLE_FILE, file)))
         };
-        let (paths, mut inherited) =
-            (self.list_inherited_paths(included), InheritedFiles::default());
+        let mut inherited = InheritedFiles::default();
         let files = map_concurrently(paths.iter().enumerate(), fetch_file).await?;
         for (is_lockable, file) in files.into_iter().flatten() {
             match is_lockable {

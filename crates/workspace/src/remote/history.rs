@@ -128,6 +128,34 @@ impl Depot<'_> {
         }
     }
 
+    /// Adds to `history` those of `heads` and of their ancestors that have reached only other sites.
+    pub(crate) async fn add_missing_ancestors(
+        &self,
+        history: &mut Vec<Version>,
+        heads: &[&Head],
+    ) -> Result<()> {
+        let mut known_ids = BTreeSet::from_iter(history.iter().map(|version| version.id));
+        let locate_head =
+            |head: &&Head| Ok((self.prefix.get_server_path(&head.path)?, head.base.id));
+        let mut pending = heads.iter().map(locate_head).collect::<Result<Vec<_>>>()?;
+        while let Some((path, id)) = pending.pop() {
+            if !known_ids.insert(id) || self.prefix.find_key(&path).is_none() {
+                continue;
+            }
+            let version =
+                ignore_error(self.cluster.get_version(&path, id).await, ErrorCode::NotFound);
+            let Some(version) = ignore_error(version, ErrorCode::Forbidden)?.flatten() else {
+                continue;
+            };
+            pending.extend(version.parents.iter().map(|id| (path.clone(), *id)));
+            if let Some(source) = &version.copied_from {
+                pending.push((FilePath::parse(&source.path)?, source.id));
+            }
+            history.push(version);
+        }
+        Ok(())
+    }
+
     /// Returns the logs of `keys`, and of the files of this prefix that they were renamed or copied from.
     pub(crate) async fn fetch_history(&self, keys: BTreeSet<String>) -> Result<Vec<Version>> {
         let (mut history, mut keys, mut index) = (Vec::new(), Vec::from_iter(keys), 0);

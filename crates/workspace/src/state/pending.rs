@@ -27,8 +27,8 @@ pub struct MarkedMerge {
 /// What the merge of heads in a working file started from.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct MergeSource {
-    /// The versions that the text before the merge derives from.
-    pub origins: Vec<Head>,
+    /// The version that the text before the merge derives from.
+    pub origin: Option<Head>,
     /// The text before the merge, if that wrote conflict markers.
     pub text: Option<Vec<u8>>,
     /// The hash of the merged text, before any edit of its conflict markers.

@@ -32,6 +32,8 @@ impl<T> Setting<T> {
 }
 
 pub const PREFIX: Setting<String> = Setting::new("\0prefix");
+/// Where the workspace was when it was last opened.
+pub const ROOT: Setting<String> = Setting::new("\0root");
 pub const ALIASES: Setting<Aliases> = Setting::new("\0aliases");
 pub const OBSOLETE_DIRECTORIES: Setting<ObsoleteDirectories> =
     Setting::new("\0obsolete_directories");
@@ -48,6 +50,9 @@ pub const RETAINED_IGNORE_FILES: Setting<Vec<PatternFile>> =
 pub const SENTINELS: Setting<Vec<Sentinel>> = Setting::new("\0sentinels");
 pub const LOCKS: Setting<HeldLocks> = Setting::new("\0locks");
 pub const INHERITED_PATTERNS: Setting<InheritedFiles> = Setting::new("\0inherited_patterns");
+/// The pattern files below the prefix of which the workspace had no version. It is absent until they
+/// are first fetched.
+pub const UNSYNCED_PATTERNS: Setting<InheritedFiles> = Setting::new("\0unsynced_patterns");
 /// The lockable patterns that the permissions of the working files follow.
 pub const APPLIED_PATTERNS: Setting<Vec<PatternFile>> = Setting::new("\0applied_patterns");
 pub const PINS: Setting<Pins> = Setting::new("\0pins");

@@ -10,6 +10,7 @@ use deltastore_model::limits::PATH_BYTES_MAX;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use crate::commands::patterns::load_inherited_files;
 use crate::names::{
     DIRECTORY_MARKER, IGNORE_FILE, LOST_AND_FOUND, STATE_DIRECTORY, check_portable_path,
     is_partial_download, is_reserved,
@@ -321,7 +322,7 @@ fn run_scanner(
     unversioned: Option<&Mutex<Unversioned>>,
 ) -> Result<Scan> {
     let state = &workspace.state;
-    let mut inherited_files = state.get_or_default(setting::INHERITED_PATTERNS)?.ignore_files;
+    let mut inherited_files = load_inherited_files(workspace)?.ignore_files;
     inherited_files.extend(state.get_or_default(setting::RETAINED_IGNORE_FILES)?);
     let scanner = Scanner {
         workspace,

@@ -1,6 +1,6 @@
 //! The rules that hold after each command, and at the end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{Lock, Version};
 use deltastore_model::ContentHash;
@@ -34,8 +34,8 @@ pub enum Effect {
 pub struct Snapshot {
     pub contents: Contents,
     unsaved_paths: BTreeSet<String>,
-    /// The paths of a save that may arrive after later edits, which are then changes to its versions.
-    late_paths: BTreeSet<String>,
+    /// By key, the hashes of a pending save that may arrive after later edits.
+    late_hashes: BTreeMap<String, Option<ContentHash>>,
 }
 
 pub fn get_identity(path: &str) -> &'static str {
@@ -56,15 +56,15 @@ impl Model {
     pub fn take_snapshot(&self, user: &User) -> Snapshot {
         let status = user.get_status();
         let store = self.store.borrow();
-        let delayed = store.late_paths.get(user.name).filter(|_| status.pending_save.is_some());
-        let late_paths = delayed
+        let delayed = store.late_hashes.get(user.name).filter(|_| status.pending_save.is_some());
+        let late_hashes = delayed
             .into_iter()
             .flatten()
-            .map(|path| path[user.prefix.len()..].to_owned())
+            .map(|(path, hash)| (path[user.prefix.len()..].to_owned(), *hash))
             .collect();
         let paths = status.files.into_iter().map(|file| file.path.to_lowercase());
         let unsaved_paths = paths.filter(|path| !path.ends_with(DIRECTORY_MARKER)).collect();
-        Snapshot { contents: user.files.read_folded_contents(), unsaved_paths, late_paths }
+        Snapshot { contents: user.files.read_folded_contents(), unsaved_paths, late_hashes }
     }
 
     fn is_stored(&self, text: &str) -> bool {
@@ -85,11 +85,16 @@ impl Model {
             assert_eq!(sort_texts(&after.contents), sort_texts(&before.contents));
         }
         if matches!(effect, Effect::Syncs | Effect::Reverts) {
-            assert!(
-                after.unsaved_paths.is_subset(&(&before.unsaved_paths | &before.late_paths)),
-                "{:?} are unsaved",
-                after.unsaved_paths
-            );
+            for path in after.unsaved_paths.difference(&before.unsaved_paths) {
+                // Once a late save is recorded, what the user has changed back since is an edit of it.
+                let text = before.contents.get(path);
+                let hash = text.map(|text| ContentHash::compute(text.as_bytes()));
+                let is_edit_of_late_save =
+                    before.late_hashes.get(path).is_some_and(|late| *late != hash)
+                        && after.late_hashes.is_empty()
+                        && after.contents.get(path) == text;
+                assert!(is_edit_of_late_save, "{path} is unsaved");
+            }
         }
         for (path, text) in
             before.contents.iter().filter(|_| !matches!(effect, Effect::Reverts | Effect::Discards))
@@ -202,7 +207,13 @@ impl Model {
     }
 
     /// With status 0, each file that is neither unsaved nor open is that of the target.
-    pub fn check_sync(&self, user: &User, options: &SyncOptions, report: &SyncReport) {
+    pub fn check_sync(
+        &self,
+        user: &User,
+        options: &SyncOptions,
+        report: &SyncReport,
+        start_number: u64,
+    ) {
         if report.needs_decision(options.on_conflict) || !report.failures.is_empty() {
             return;
         }
@@ -214,8 +225,9 @@ impl Model {
             store.read_tree(user.prefix, number).into_iter().filter_map(convert).collect()
         };
         let mut expected: Contents = match &options.target {
-            // A late save may have arrived after the sync read the heads.
-            SyncTarget::Heads if !store.delays_saves => read_tree(store.get_last_number()),
+            SyncTarget::Heads if start_number == store.get_last_number() => read_tree(start_number),
+            // A late save has arrived during the sync, before or after it read the heads.
+            SyncTarget::Heads => read_tree(report.number.number.unwrap().max(start_number)),
             SyncTarget::Tag(name) => {
                 let index = name.parse::<usize>().unwrap();
                 assert!(!store.tags[index].tag.is_partial || !status.included.is_empty());
@@ -297,7 +309,7 @@ impl Model {
             "a lock remains"
         );
         if self.is_lossless {
-            for identity in IDENTITIES {
+            for identity in IDENTITIES.into_iter().filter(|_| !self.uses_other_programs) {
                 let name_count = contents.keys().filter(|path| path.ends_with(identity)).count();
                 let may_fork = !is_lockable(identity) && self.shown_renames.contains(identity);
                 assert!(
@@ -311,6 +323,14 @@ impl Model {
                     .filter(|line| contents.values().all(|text| !text.contains(*line))),
             );
             assert!(lost_lines.is_empty(), "lost_lines={lost_lines:?}");
+            for line in self.undone_lines.difference(&self.moved_lines) {
+                let is_forked = |text: &String| {
+                    self.shown_renames.iter().any(|identity| text.contains(identity))
+                };
+                let has_line =
+                    contents.values().any(|text| text.contains(line) && !is_forked(text));
+                assert!(!has_line, "the undone line={line} is back");
+            }
         }
     }
 }

@@ -32,8 +32,13 @@ pub struct Store {
     /// Whether the request of a killed save still arrives, just after the next one.
     pub delays_saves: bool,
     pub late_save: Option<LateSave>,
-    /// By user, the folded paths of the last delayed save.
-    pub late_paths: HashMap<String, Vec<String>>,
+    /// Whether `late_hashes` also has a stored save whose command was killed. Only another program
+    /// can change its files back before a command records it.
+    pub lists_unrecorded_saves: bool,
+    /// Logs and listings lack this many of the last changes, as at a lagging site.
+    pub lagging_change_count: usize,
+    /// By user, the folded paths and the hashes of the last delayed save.
+    pub late_hashes: HashMap<String, Vec<(String, Option<ContentHash>)>>,
     /// By idempotency key.
     grants: HashMap<String, GrantReply>,
 }
@@ -53,6 +58,17 @@ fn create_position(number: u64) -> DepotPosition {
 impl Store {
     pub fn get_last_number(&self) -> u64 {
         self.changes.len() as u64
+    }
+
+    /// Returns whether the change `number` only edits files, without a rename or a merge.
+    pub fn is_plain_edit(&self, number: u64) -> bool {
+        let is_edit = |version: &Version| {
+            let has_content =
+                |id| self.find_version(&version.path, id).is_ok_and(|found| !found.deleted);
+            version.copied_from.is_none()
+                && matches!(version.parents[..], [id] if has_content(id) && !version.deleted)
+        };
+        self.changes.get(number as usize - 1).is_some_and(|versions| versions.iter().all(is_edit))
     }
 
     /// Returns the heads of the files under `prefix` in the tree at `number`.
@@ -283,8 +299,7 @@ impl Cluster for MemoryCluster<'_> {
 
     async fn get_log(&self, path: &FilePath, limit: Option<usize>) -> Result<Vec<Version>> {
         let store = self.store.borrow();
-        let versions = store
-            .changes
+        let versions = store.changes[..store.changes.len() - store.lagging_change_count]
             .iter()
             .flatten()
             .rev()
@@ -297,7 +312,7 @@ impl Cluster for MemoryCluster<'_> {
     }
 
     async fn list_files(&self, prefix: &str) -> Result<Listing> {
-        let number = self.get_last_number();
+        let number = self.get_last_number() - self.store.borrow().lagging_change_count as u64;
         Ok(Listing {
             files: self.get_tree(prefix, number).await?,
             feed_cursor: Some(number.to_string()),
@@ -462,13 +477,25 @@ impl Cluster for MemoryCluster<'_> {
     ) -> Result<Vec<SavedVersion>> {
         assert!(!options.is_forced, "no user forces a save, and no outcome is unknown");
         let (user, releases) = (self.user.to_owned(), options.releases.clone());
-        let paths = Vec::from_iter(request.entries.iter().map(|e| e.path.get_folded().to_owned()));
+        let describe_entry = |entry: &SaveEntry| {
+            let hash = match &entry.source {
+                SaveSource::Upload(upload) => upload.expected_hash,
+                SaveSource::Copy(source) => {
+                    self.store.borrow().find_version(&source.path, source.id).unwrap().hash
+                }
+                _ => None,
+            };
+            (entry.path.get_folded().to_owned(), hash)
+        };
+        let hashes = Vec::from_iter(request.entries.iter().map(describe_entry));
         let mut save = Some(move |store: &mut Store| store.apply_save(&user, request, &releases));
         let result = self.change_store(|store| save.take().unwrap()(store));
         let mut store = self.store.borrow_mut();
         if let Some(save) = save.filter(|_| store.delays_saves) {
             store.late_save = Some(Box::new(|store| drop(save(store))));
-            store.late_paths.insert(self.user.into(), paths);
+            store.late_hashes.insert(self.user.into(), hashes);
+        } else if store.lists_unrecorded_saves {
+            store.late_hashes.insert(self.user.into(), hashes);
         }
         result
     }

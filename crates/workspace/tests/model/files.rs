@@ -118,6 +118,12 @@ impl MemoryFiles {
         tree.put_file(path, text);
     }
 
+    /// Renames a file as another program does.
+    pub fn rename_externally(&self, source: &str, destination: &str) {
+        let (text, _) = self.tree.lock().files.remove(source).unwrap();
+        self.write_file(destination, text);
+    }
+
     fn read_text(&self, location: &str) -> Result<String> {
         self.tree
             .lock()

@@ -10,6 +10,7 @@ mod checks;
 mod cluster;
 mod faults;
 mod files;
+mod other_programs;
 mod scenarios;
 mod steps;
 mod user;
@@ -40,6 +41,14 @@ struct Model {
     is_lossless: bool,
     detects_stale_edits: bool,
     has_faults: bool,
+    /// Whether the steps are those of `other_programs`.
+    uses_other_programs: bool,
+    /// Whether those steps copy files and give them the names of others, instead of undoing edits.
+    reuses_paths: bool,
+    /// The lines that a user has undone and no user has decided to keep.
+    undone_lines: BTreeSet<String>,
+    /// The lines of unsaved merges that were moved, which makes them edits of the user who did that.
+    moved_lines: BTreeSet<String>,
     /// The files for which a conflict was shown that involves a rename.
     shown_renames: BTreeSet<&'static str>,
     /// The lines that the users of the main line have written.
@@ -66,6 +75,10 @@ fn create_model(seed: u64) -> Model {
         detects_stale_edits,
         shown_renames: BTreeSet::new(),
         has_faults: false,
+        uses_other_programs: false,
+        reuses_paths: false,
+        undone_lines: BTreeSet::new(),
+        moved_lines: BTreeSet::new(),
         written_lines: BTreeSet::new(),
         replaced_texts: BTreeMap::new(),
         steps: Vec::new(),
@@ -73,13 +86,15 @@ fn create_model(seed: u64) -> Model {
     }
 }
 
-fn run_seed(seed: u64) -> Option<BTreeMap<String, usize>> {
-    let mut model = create_model(seed);
+fn run_seed(seed: u64, mut model: Model) -> Option<BTreeMap<String, usize>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let run = async {
         model.create_project().await;
         for _ in 0..STEP_COUNT {
-            model.run_step().await;
+            match model.uses_other_programs {
+                true => model.run_step_with_other_programs().await,
+                false => model.run_step().await,
+            }
         }
         model.check_convergence().await;
     };
@@ -90,6 +105,15 @@ fn run_seed(seed: u64) -> Option<BTreeMap<String, usize>> {
 
 #[test]
 fn random_commands_and_kills_keep_every_rule() {
+    run_seeds(create_model);
+}
+
+#[test]
+fn other_programs_and_reused_paths_lose_no_edit() {
+    run_seeds(other_programs::create_model);
+}
+
+fn run_seeds(create_model: fn(u64) -> Model) {
     let seeds = std::env::var("DELTASTORE_MODEL_SEEDS").unwrap_or("0..2000".into());
     let (start, end) = seeds.split_once("..").expect("DELTASTORE_MODEL_SEEDS is START..END");
     let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
@@ -102,7 +126,7 @@ fn random_commands_and_kills_keep_every_rule() {
                 seeds
                     .clone()
                     .filter(|seed| seed % THREAD_COUNT == part)
-                    .map(|seed| (seed, run_seed(seed))),
+                    .map(|seed| (seed, run_seed(seed, create_model(seed)))),
             )
         })
     };

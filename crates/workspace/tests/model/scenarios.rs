@@ -227,3 +227,95 @@ async fn a_rename_of_an_open_file_stays_whole_when_a_colleague_saves_the_same_on
     move_file(&bob, "xa.txt", "art/a.txt").await;
     model.check_convergence().await;
 }
+
+const DISTANT_EDITS: [Option<&str>; 2] =
+    [Some("a.txt\none\n2\n3\n4\n5\n6\n"), Some("a.txt\n1\n2\n3\n4\n5\nsix\n")];
+
+#[tokio::test]
+async fn resolve_at_a_lagging_site_merges_the_shown_heads_and_shows_no_older_ones() {
+    let (model, user) = create_conflict(DISTANT_EDITS).await;
+    model.store.borrow_mut().lagging_change_count = 2;
+    resolve_file(&user, None).await;
+    assert_eq!(read_head_texts(&model), ["a.txt\none\n2\n3\n4\n5\nsix\n"]);
+    model.store.borrow_mut().lagging_change_count = 1;
+    let result = user.run_command(Fault::None, async |workspace, depot| {
+        commands::resolve_file(workspace, depot, PATH, &Default::default()).await
+    });
+    assert!(result.await.unwrap().unwrap_err().is_transient());
+    assert!(user.get_status().conflicts.is_empty());
+}
+
+/// Returns a user with an unsaved merge of the line `undone`, which its author has undone since.
+async fn merge_undone_edit() -> (Model, User) {
+    let mut model = create_model(3);
+    model.create_project().await;
+    model.has_faults = false;
+    let [ann, bob] = [0, 1].map(|index| model.users[index].clone());
+    let original = ann.files.read_contents()[PATH].clone();
+    ann.files.write_file(PATH, original.replace('1', "ann").replace('6', "undone"));
+    model.save_files(&ann, Selection::select_all(), false).await;
+    bob.files.write_file(PATH, original.replace('1', "bob"));
+    model.resolve_conflicts(&bob).await;
+    ann.files.write_file(PATH, original);
+    model.save_files(&ann, Selection::select_all(), false).await;
+    model.decide_overlaps(&bob);
+    (model, bob)
+}
+
+/// A rename has one source, so the merged lines become edits of the user who moved them.
+#[tokio::test]
+#[should_panic(expected = "the undone line is back")]
+async fn an_undo_survives_the_rename_of_an_unsaved_merge() {
+    let (mut model, bob) = merge_undone_edit().await;
+    move_file(&bob, PATH, "xa.txt").await;
+    model.check_convergence().await;
+    assert!(!bob.files.read_contents()["xa.txt"].contains("undone"), "the undone line is back");
+}
+
+#[tokio::test]
+async fn an_unsaved_merge_does_not_move_onto_the_undo_of_its_other_head() {
+    let (mut model, bob) = merge_undone_edit().await;
+    model.sync_files(&bob, SyncOptions::default()).await;
+    model.save_files(&bob, Selection::select_all(), false).await;
+    assert!(read_head_texts(&model).iter().any(|text| !text.contains("undone")));
+}
+
+#[tokio::test]
+async fn a_killed_resolve_of_a_moved_file_or_of_a_directory_can_be_repeated() {
+    for (situation, action_count) in ["into", "file", "take"]
+        .into_iter()
+        .flat_map(|name| (0..20).map(move |count| (name, count)))
+    {
+        let mut model = create_model(3);
+        model.create_project().await;
+        let [ann, bob] = [0, 1].map(|index| model.users[index].clone());
+        let (path, other_path) = if situation == "into" { (PATH, "xa.txt") } else { ("x", "x/y") };
+        move_file(&ann, PATH, other_path).await;
+        bob.files.write_file(path, "edit\n".into());
+        model.has_faults = false;
+        for user in [&ann, &bob] {
+            model.save_files(user, Selection::select_all(), false).await;
+        }
+        model.sync_files(&bob, SyncOptions::default()).await;
+        let id = model.store.borrow().read_tree(PREFIXES[0], 3)
+            [&format!("{}{other_path}", PREFIXES[0])][0]
+            .id;
+        let options = ResolveOptions {
+            destination: (situation == "into").then(|| other_path.into()),
+            take: (situation == "take").then(|| id.to_string()),
+            ..Default::default()
+        };
+        let resolve = async |workspace: &mut Workspace, depot: &Depot<'_>| {
+            commands::resolve_file(workspace, depot, path, &options).await
+        };
+        bob.run_command(Fault::KillAfter(action_count), resolve).await;
+        let report = bob.run_command(Fault::None, resolve).await.unwrap();
+        let status = bob.get_status();
+        assert!(
+            report.as_ref().is_ok_and(|report| !report.is_refused())
+                && status.files.is_empty()
+                && status.conflicts.is_empty(),
+            "situation={situation} action_count={action_count} report={report:?}"
+        );
+    }
+}

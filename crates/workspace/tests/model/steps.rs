@@ -6,7 +6,9 @@ use deltastore_client::Result;
 use deltastore_workspace::commands::{
     self, ResolveOptions, SaveOptions, StalePolicy, SyncOptions, SyncTarget,
 };
-use deltastore_workspace::{Conflict, Depot, LOCKABLE_FILE, PickPolicy, Selection, Workspace};
+use deltastore_workspace::{
+    ChangeKind, Conflict, Depot, LOCKABLE_FILE, PickPolicy, Selection, Workspace,
+};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -18,15 +20,15 @@ use crate::{IDENTITIES, Model, PREFIXES};
 pub const MARKER_STARTS: [&str; 4] = ["<<<<<<<", "|||||||", "=======", ">>>>>>>"];
 
 impl Model {
-    fn choose_item<T: Clone>(&mut self, items: &[T]) -> T {
+    pub fn choose_item<T: Clone>(&mut self, items: &[T]) -> T {
         items.choose(&mut self.random).unwrap().clone()
     }
 
-    fn create_unique_text(&mut self) -> String {
+    pub fn create_unique_text(&mut self) -> String {
         format!("{:08x}", self.random.random::<u32>())
     }
 
-    fn choose_name(&mut self, identity: &str) -> String {
+    pub fn choose_name(&mut self, identity: &str) -> String {
         self.choose_item(&["", "x", "art/", "art/x", "", "x", "art/", "X", "Art/"]).to_owned()
             + identity
     }
@@ -115,15 +117,16 @@ impl Model {
         let sync = async |workspace: &mut Workspace, depot: &Depot<'_>| {
             commands::sync_files(workspace, depot, &Selection::select_all(), &options).await
         };
+        let start_number = self.store.borrow().get_last_number();
         if let Some(report) = self.run_command(user, description, sync).await {
             self.record_conflicts(&report.conflicts);
             self.record_conflicts(&report.unsaved);
-            self.check_sync(user, &options, &report);
+            self.check_sync(user, &options, &report, start_number);
         }
     }
 
     /// Inserts a line, after `edit` if the file is lockable.
-    async fn edit_file(&mut self, user: &User, path: &str) {
+    pub async fn edit_file(&mut self, user: &User, path: &str) {
         if is_lockable(path) || self.random.random_bool(0.1) {
             let (paths, before) = ([path.to_owned()], self.take_snapshot(user));
             let description = (format!("edit {path}"), Effect::Syncs);
@@ -170,6 +173,7 @@ impl Model {
             .into_iter()
             .filter(|(_, text)| text.contains(MARKER_STARTS[0]))
         {
+            self.undone_lines.retain(|line| !text.contains(line));
             let lines = text
                 .lines()
                 .filter(|line| MARKER_STARTS.iter().all(|start| !line.starts_with(start)));
@@ -180,18 +184,17 @@ impl Model {
     /// Does what the hint of `conflict` says, and never chooses a deletion.
     pub async fn resolve_conflict(&mut self, user: &User, conflict: &Conflict) {
         self.record_conflicts(std::slice::from_ref(conflict));
-        // Saving a rename adds a deletion to the heads of its old path, which outdates the hint.
-        let has_deletion = |conflict: &Conflict| conflict.heads.iter().any(|head| head.deleted);
-        let shown = user.get_status().conflicts;
-        if self.is_lossless
-            && !has_deletion(conflict)
-            && shown
+        if self.uses_other_programs
+            && conflict.heads.iter().all(|head| !head.deleted)
+            && user
+                .get_status()
+                .files
                 .iter()
-                .any(|shown| shown.get_key() == conflict.get_key() && has_deletion(shown))
+                .any(|file| file.kind == ChangeKind::Deleted && file.path == conflict.path)
         {
+            // Naming a missing file is the way to delete it.
             return;
         }
-
         let mut options = ResolveOptions {
             message: self.create_unique_text(),
             destination: conflict.moved_to.clone(),

@@ -31,14 +31,9 @@ pub struct Ancestors<'a> {
 impl<'a> Ancestors<'a> {
     pub async fn fetch(depot: &'a Depot<'a>, key: &str, heads: &[&Head]) -> Result<Self> {
         let keys = [key.into()].into_iter().chain(heads.iter().map(|head| fold_path(&head.path)));
-        Ok(Self { depot, ancestry: Ancestry::new(depot.fetch_history(keys.collect()).await?) })
-    }
-
-    /// Returns the ids of those of `origins` that are the first or descend from it.
-    pub fn list_origin_ids(&self, origins: &[Head]) -> Vec<VersionId> {
-        let ids = origins.iter().map(|origin| origin.base.id);
-        ids.filter(|id| self.ancestry.collect_ancestors(&[*id]).contains(&origins[0].base.id))
-            .collect()
+        let mut history = depot.fetch_history(keys.collect()).await?;
+        depot.add_missing_ancestors(&mut history, heads).await?;
+        Ok(Self { depot, ancestry: Ancestry::new(history) })
     }
 
     /// Returns the base for merging `theirs` into the merge of `ours`, if they have common ancestors.

@@ -97,6 +97,7 @@ pub async fn check_absent_files(
     depot: &Depot<'_>,
     selection: &Selection,
     files: &[WorkingFile],
+    is_forced: bool,
     report: &mut SaveReport,
 ) -> Result<()> {
     let shown_files = workspace.state.get_or_default(setting::SHOWN_FILES)?;
@@ -109,12 +110,12 @@ pub async fn check_absent_files(
             report
                 .add_refusal(&file.path, "Deleting it would drop an edit that its new path lacks.");
             report.conflicts.push(Conflict::new(&file.path, &file.shown_heads, file.get_base_id()));
-        } else if working.is_new() || file.is_removed {
+        } else if is_forced || (file.is_removed && !working.is_new()) {
             continue;
         } else if !selection.names_path(key) {
             report.add_refusal(&file.path, "The working file is missing. If it was moved, run `deltastore save -m TEXT` first. \
-                 `deltastore revert PATH` fetches it again, and `deltastore resolve PATH` deletes it.");
-        } else if find_moved_keys(workspace, depot).await?.contains(key) {
+                 `deltastore resolve PATH` deletes it, and with --take ID keeps that head.");
+        } else if !working.is_new() && find_moved_keys(workspace, depot).await?.contains(key) {
             report.add_refusal(&file.path, "Another program has moved it. Run `deltastore save -m TEXT` first, or move it back.");
         }
     }

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::Result;
+use deltastore_model::ErrorCode;
 
 use crate::commands::executor::commit_files;
 use crate::plan::collision::{find_collisions, report_collisions};
+use crate::plan::history::names_base;
 use crate::plan::resolve::collect_head_ids;
 use crate::remote::depot::Depot;
 use crate::remote::{limit_wait, map_concurrently};
@@ -31,6 +33,16 @@ pub async fn show_conflicts(
     for (key, heads) in all_heads.iter().filter(|(k, h)| is_conflict(h) || colliding.contains(k)) {
         let file = workspace.state.find_file(key, &heads[0].path)?;
         if is_conflict(heads) {
+            if !names_base(heads, &file)
+                && !depot.is_ancestor(&(key.clone(), file.clone()), heads).await?
+            {
+                let message = format!(
+                    "this site lacks your version of path={:?}; use another site, or run \
+                     `deltastore sync` and try again later",
+                    file.path
+                );
+                return Err(ErrorCode::Unavailable.with_message(message).into());
+            }
             conflicts.push(Conflict::new(&file.path, heads, file.get_base_id()));
         }
         files.push((key.clone(), FileState { shown_heads: heads.clone(), ..file }));

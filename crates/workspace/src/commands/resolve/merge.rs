@@ -8,12 +8,11 @@ use crate::commands::observe::{list_undecided_paths, load_constraints, read_loca
 use crate::commands::resolve::ResolveOptions;
 use crate::commands::resolve::ancestors::{Ancestors, Text, read_text};
 use crate::plan::resolve::{
-    create_merge_write, find_decided_heads, is_replaceable_merge, list_mergeable_heads,
-    list_origins,
+    create_merge_write, find_decided_heads, find_origin, is_replaceable_merge, list_mergeable_heads,
 };
 use crate::plan::text::{
-    MergedText, has_conflict_markers, merge_modes, merge_texts, select_our_sections,
-    split_marked_text,
+    MergedText, has_conflict_markers, has_merged_lines, keeps_only_our_lines, merge_modes,
+    merge_texts, select_our_sections, split_marked_text,
 };
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
@@ -89,24 +88,24 @@ fn read_working_text(workspace: &Workspace, working: &WorkingFile) -> Result<Opt
     }
 }
 
-/// Merges `heads` of `key` into `ours`, which is an edit of `origins`. Returns `None` if no head has
-/// another value than the first origin, or if one is not text.
+/// Merges `heads` of `key` into `ours`, which is an edit of `origin`. Returns `None` if no head has
+/// another value than `origin`, or if one is not text.
 async fn merge_into_edit(
     depot: &Depot<'_>,
     key: &str,
-    (ours, origins): (Text, &[Head]),
+    (ours, origin): (Text, &Option<Head>),
     heads: &[Head],
 ) -> Result<Option<MergedHeads>> {
-    let origin_value = origins.first().and_then(|origin| origin.base.value);
+    let origin_value = origin.as_ref().and_then(|origin| origin.base.value);
     let (equal, different): (Vec<_>, Vec<_>) =
         heads.iter().partition(|head| head.base.value == origin_value);
     if different.is_empty() {
         return Ok(None);
     }
-    let sides = Vec::from_iter(origins.iter().chain(heads));
+    let sides = Vec::from_iter(origin.iter().chain(heads));
     let (ancestors, mut others) = (Ancestors::fetch(depot, key, &sides).await?, Vec::new());
     // A head with the origin's value changes no line, but its ancestors are bases for the others.
-    let mut merged_ids = ancestors.list_origin_ids(origins);
+    let mut merged_ids = Vec::from_iter(origin.iter().map(|origin| origin.base.id));
     merged_ids.extend(equal.iter().map(|head| head.base.id));
     for head in different {
         // A purged head has no lines left to lose.
@@ -129,7 +128,7 @@ pub enum MergeOutcome {
     Complete,
     /// It lacks an edit that overlaps nothing, as when an editor wrote the text from before the merge.
     Incomplete,
-    /// All edits overlapped, and it has ours for each: a decision, or the text from before the merge.
+    /// It has nothing of the other heads: a decision, or the text from before the merge.
     Ambiguous,
 }
 
@@ -147,10 +146,10 @@ pub async fn classify_merge(
     let Some((edited, mode)) = read_working_text(workspace, working)?.filter(is_edited) else {
         return Ok(MergeOutcome::Complete);
     };
-    let origins = list_origins(&workspace.prefix, &working.file);
-    let origins = source.map_or(&origins, |source| &source.origins);
+    let origin = find_origin(&workspace.prefix, &working.file);
+    let origin = source.map_or(&origin, |source| &source.origin);
     let merge_into = async |bytes: &Vec<u8>| -> Result<_> {
-        let merged = merge_into_edit(depot, &working.key, ((bytes.clone(), mode), origins), heads);
+        let merged = merge_into_edit(depot, &working.key, ((bytes.clone(), mode), origin), heads);
         Ok(merged.await?.map_or_else(|| bytes.clone(), |merged| merged.text.bytes))
     };
     // Conflict markers add a line ending to an unterminated last line.
@@ -160,9 +159,15 @@ pub async fn classify_merge(
     let (remerged, is_ambiguous) = match source.and_then(|source| source.text.as_ref()) {
         Some(before) => {
             let marked = merge_into(before).await?;
-            let is_ambiguous = has_only_overlaps(&marked, before)
-                && !merge_texts(before, &edited, &marked).has_conflicts;
-            (merge_texts(before, &edited, &select_our_sections(marked)).bytes, is_ambiguous)
+            let is_ambiguous = keeps_only_our_lines(before, &edited, &marked)
+                || (has_only_overlaps(&marked, before)
+                    && !merge_texts(before, &edited, &marked).has_conflicts);
+            let automatic = select_our_sections(marked.clone());
+            // A merge may misalign repeated lines, so it is asked only if a line is missing or back.
+            match has_merged_lines([before, &marked, &automatic], &edited) {
+                true => (edited.clone(), is_ambiguous),
+                false => (merge_texts(before, &edited, &automatic).bytes, is_ambiguous),
+            }
         }
         None => (merge_into(&edited).await?, false),
     };
@@ -186,8 +191,8 @@ async fn reopen_merge(
 ) -> Result<Option<MergedHeads>> {
     let Some((bytes, mode)) = read_working_text(workspace, working)? else { return Ok(None) };
     let merged = match source.filter(|source| source.merged_hash == ContentHash::compute(&bytes)) {
-        Some(MergeSource { origins, text: Some(text), .. }) => {
-            merge_into_edit(depot, &working.key, ((text.clone(), mode), origins), heads).await?
+        Some(MergeSource { origin, text: Some(text), .. }) => {
+            merge_into_edit(depot, &working.key, ((text.clone(), mode), origin), heads).await?
         }
         _ => None,
     };
@@ -203,26 +208,31 @@ async fn start_merge(
     working: &WorkingFile,
     heads: &[Head],
 ) -> Result<Option<(MergedHeads, MergeSource)>> {
-    let (merged, origins, ours) = if let Some(sides) = list_mergeable_heads(working) {
+    let (merged, origin, ours) = if let Some(sides) = list_mergeable_heads(working) {
         let Some(merged) = merge_heads(depot, &working.key, &sides).await? else { return Ok(None) };
-        let ours = match merged.text.has_conflicts {
-            true => read_text(depot, &sides[0].path, sides[0].base).await?,
-            false => None,
+        // An editor may hold the working file, also if that is older than every head.
+        let older = find_origin(&workspace.prefix, &working.file)
+            .filter(|_| working.get_value() != sides[0].base.value);
+        let ours = match read_working_text(workspace, working)? {
+            None if merged.text.has_conflicts && older.is_none() => {
+                read_text(depot, &sides[0].path, sides[0].base).await?
+            }
+            ours => ours,
         };
-        (merged, vec![sides[0].clone()], ours)
+        (merged, older.or_else(|| Some(sides[0].clone())), ours)
     } else if working.has_unsaved_work()
         && let Some(ours) = read_working_text(workspace, working)?
     {
-        let origins = list_origins(&workspace.prefix, &working.file);
-        let merged = merge_into_edit(depot, &working.key, (ours.clone(), &origins), heads);
+        let origin = find_origin(&workspace.prefix, &working.file);
+        let merged = merge_into_edit(depot, &working.key, (ours.clone(), &origin), heads);
         let Some(mut merged) = merged.await? else { return Ok(None) };
         merged.text.has_edits = true;
-        (merged, origins, Some(ours))
+        (merged, origin, Some(ours))
     } else {
         return Ok(None);
     };
     let merged_hash = ContentHash::compute(&merged.text.bytes);
-    Ok(Some((merged, MergeSource { origins, text: ours.map(|(bytes, _)| bytes), merged_hash })))
+    Ok(Some((merged, MergeSource { origin, text: ours.map(|(bytes, _)| bytes), merged_hash })))
 }
 
 /// Writes the merge of each of `files` that is text and is not lockable. Adds to `report` the files

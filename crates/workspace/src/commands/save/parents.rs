@@ -96,7 +96,7 @@ pub async fn choose_parents(
         {
             let others = heads.iter().map(|head| head.base.id).filter(|id| Some(*id) != base_id);
             working.file.equal_heads = others.collect();
-        } else if source.is_some_and(|source| source.origins.is_empty()) {
+        } else if source.is_some_and(|source| source.origin.is_none()) {
             // Only the merge gave the file a parent.
             working.file.base = None;
             changed.push((working.key.clone(), working.file.clone()));
