@@ -118,6 +118,9 @@ impl SubmitCommand {
     ) -> Outcome<Option<Decision>> {
         let partition = self.partition;
         let start_id = log.replica.check_ready(view, partition)?;
+        if let Some(Leadership::Lagging(failure)) = log.leaderships.lock().get(&partition) {
+            return Err(failure.clone());
+        }
         let required_ids = Box::pin(self.collect_required_changes(log, view)).await?;
         let operation = match self.command.clone() {
             Command::Lock(request) => {
@@ -137,9 +140,17 @@ impl SubmitCommand {
                 log.propose_operation(target, required_ids, None, open).await?;
             }
             let find = |catalog: &Catalog| catalog.find_numbered_change(depot, NumberQuery::Last);
-            let has_change = log.catalog.access_store(find)?.is_some_and(|last| last.number > 0);
-            let closed_times = ClosedTimes::for_depot(depot, has_change, *time_us);
-            log.propose_operation(target, Vec::new(), None, closed_times).await
+            let has_change =
+                || Outcome::Ok(log.catalog.access_store(find)?.is_some_and(|last| last.number > 0));
+            loop {
+                let had_change = has_change()?;
+                let closed_times = ClosedTimes::for_depot(depot, had_change, *time_us);
+                let head = log.propose_operation(target, Vec::new(), None, closed_times).await?;
+                // Only the round has made this replica's log current.
+                if had_change || !has_change()? {
+                    return Ok(head);
+                }
+            }
         };
         let head = match decide.await {
             Err(Failure::Restarted) => return Ok(None),
@@ -203,10 +214,13 @@ impl SubmitCommand {
                 let mut locks = find_locks().await?;
                 let may_conflict =
                     locks.iter().any(|(lock, id)| id.is_none() && lock.owner != request.owner);
-                if may_conflict
-                    && log.collect_unnumbered(view, request.validate()?, site).await.is_ok()
-                {
-                    locks = find_locks().await?;
+                if locks.iter().any(|(lock, id)| id.is_none() && lock.grant != request.id) {
+                    match log.collect_unnumbered(view, request.validate()?, site).await {
+                        Ok(_) => locks = find_locks().await?,
+                        // A refusal is safe without those saves, but a renewal is not.
+                        Err(_) if may_conflict => {}
+                        Err(failure) => return Err(failure),
+                    }
                 }
                 Ok(locks.into_iter().filter_map(|(_, id)| id).collect())
             }
@@ -297,12 +311,13 @@ impl DepotLog {
             let progress = self.send_to_leader(
                 partition,
                 Some(Submission { start_id, required_ids, operation, closed_times, reply }),
-            );
+            )?;
             let reply = run_until_stalled(timeout, pin!(progress.receive_progress(receiver))).await;
             if let Ok(head) = reply.ok_or_else(create_backlog_failure)? {
                 return Ok(head);
             }
-            if let Some(Leadership::Ended { failure, .. }) = self.leaderships.lock().get(&partition)
+            if let Some(Leadership::Ended { failure, .. } | Leadership::Lagging(failure)) =
+                self.leaderships.lock().get(&partition)
                 && !matches!(failure, Failure::Restarted)
             {
                 return Err(failure.clone());

@@ -15,7 +15,7 @@ use deltastore_store::{Catalog, Dependency, NumberingQuery, StoreError};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::state::{DepotLog, Leadership, Submission};
 use crate::consensus::{Ballot, LogSuffix, Motion, Vote, VotingRule};
@@ -30,6 +30,9 @@ const ROUND_BYTES_MAX: usize = 1 << 20;
 const ROUND_CHANGE_COUNT_MAX: usize = 4096;
 /// Applying an entry blocks the catalog's commits, for about a millisecond at this length.
 const ENTRY_OPERATION_COUNT_MAX: usize = 256;
+/// A candidate that takes longer to learn the chosen log leaves the lead to the next one.
+const LEARN_TIMEOUT: Duration = Duration::from_secs(1);
+const LEARN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const SEARCH_LENGTH_MAX: usize = 65_536;
 const SEARCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A change whose time is further ahead of the cluster's than this has a wrong time.
@@ -98,16 +101,34 @@ impl LeaderContext {
         self.log.proposer.collect_votes(&self.view, &rule, request).await
     }
 
-    /// Returns the entries that an earlier leader may have had chosen.
+    /// Returns the entries that an earlier leader may have had chosen. The failure is `NotReady` if
+    /// this replica lags too far.
     async fn prepare_ballot(&self) -> Outcome<LogSuffix> {
         let replicator = &self.log.replicator;
         for (peer, vote) in
             self.collect_votes(Motion::Prepare(self.ballot), ClosedTimes::default()).await?
         {
             let state = vote.state.ok_or(Failure::Absent)?;
+            let transfer = replicator.learn_log(&self.view, self.partition, state.head, &peer);
+            timeout(LEARN_TIMEOUT, transfer).await.map_err(|_| Failure::NotReady)??;
             replicator.merge_log_state(&self.view, self.partition, &state, &peer).await?;
         }
         Ok(replicator.get_log_state(self.partition)?.into_suffix())
+    }
+
+    /// Applies the chosen log of a majority, without preempting its leader. It repeats a failed
+    /// transfer, and fails only if the voters cannot be polled.
+    async fn learn_chosen_log(&self) -> Outcome<()> {
+        loop {
+            let votes = self.collect_votes(Motion::Poll, ClosedTimes::default()).await?;
+            let heads = votes.into_iter().filter_map(|(peer, vote)| Some((vote.state?.head, peer)));
+            let (head, peer) = heads.max_by_key(|(head, _)| head.length).ok_or(Failure::Absent)?;
+            if self.log.replicator.learn_log(&self.view, self.partition, head, &peer).await.is_ok()
+            {
+                return Ok(());
+            }
+            sleep(LEARN_RETRY_INTERVAL).await;
+        }
     }
 
     /// Has `suffix` chosen, applies it and announces it.
@@ -361,11 +382,14 @@ impl DepotLog {
         self: &Arc<Self>,
         partition: Partition,
         message: Option<Submission>,
-    ) -> Arc<ProgressRelay> {
+    ) -> Outcome<Arc<ProgressRelay>> {
         let mut leaderships = self.leaderships.lock();
+        if let Some(Leadership::Lagging(failure)) = leaderships.get(&partition) {
+            return Err(failure.clone());
+        }
         if let Some(Leadership::Running(sender, progress)) = leaderships.get(&partition) {
             drop(sender.send(message));
-            return progress.clone();
+            return Ok(progress.clone());
         }
         let (log, (sender, mut queue)) = (self.clone(), mpsc::unbounded_channel());
         drop(sender.send(message));
@@ -378,10 +402,18 @@ impl DepotLog {
             };
             let Err(failure) = leader_progress.publish_progress(pin!(lead)).await;
             tracing::debug!(partition, %failure, "this node no longer leads a depot log");
+            if matches!(failure, Failure::NotReady | Failure::Full(_) | Failure::Storage(_))
+                && let Ok(context) = log.create_leader_context(partition)
+            {
+                log.leaderships.lock().insert(partition, Leadership::Lagging(failure.clone()));
+                // This fails the submissions in the queue.
+                drop(queue);
+                let _ = context.learn_chosen_log().await;
+            }
             let ended = Leadership::Ended { time: Instant::now(), failure };
             log.leaderships.lock().insert(partition, ended);
         });
-        progress
+        Ok(progress)
     }
 
     fn create_leader_context(self: &Arc<Self>, partition: Partition) -> Outcome<LeaderContext> {

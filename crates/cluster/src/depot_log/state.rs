@@ -36,6 +36,8 @@ pub(super) enum Leadership {
     /// The queue of the running leader, in which `None` asks it to number the waiting changes, and
     /// the progress of its rounds.
     Running(mpsc::UnboundedSender<Option<Submission>>, Arc<ProgressRelay>),
+    /// This replica could not take over the log, and refuses commands until it has caught up.
+    Lagging(Failure),
     Ended {
         time: Instant,
         failure: Failure,

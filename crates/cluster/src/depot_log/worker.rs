@@ -58,6 +58,7 @@ impl DepotLog {
     fn should_lead(&self, view: &View, partition: Partition) -> bool {
         match self.leaderships.lock().get(&partition) {
             Some(Leadership::Running(..)) => return true,
+            Some(Leadership::Lagging(_)) => return false,
             Some(Leadership::Ended { time, .. }) if time.elapsed() < RETRY_INTERVAL => {
                 return false;
             }
@@ -85,7 +86,7 @@ impl DepotLog {
             report: Weak::new(),
         });
         if self.should_lead(view, partition) {
-            self.send_to_leader(partition, None);
+            self.send_to_leader(partition, None)?;
         }
         if start_time.elapsed() >= STALL_TIMEOUT && report.strong_count() == 0 {
             let (log, view, guard) = (self.clone(), view.clone(), Arc::new(()));

@@ -71,7 +71,7 @@ impl Request for GetLogState {
     }
 }
 
-/// Asks a ready replica for its vote. The vote on a `Prepare` has the replica's state.
+/// Asks a ready replica for its vote. That on a `Poll` or a `Prepare` has the replica's state.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CastLogVote {
     pub partition: Partition,
@@ -96,7 +96,7 @@ impl Request for CastLogVote {
         if replicator.rpc.history.check_current().is_err() {
             return Err(Failure::NotReady);
         }
-        let reports_state = matches!(motion, Motion::Prepare(_));
+        let reports_state = matches!(motion, Motion::Poll | Motion::Prepare(_));
         if let Motion::Accept(_, suffix) = &motion {
             let leader = view.find_peer(&leader).ok_or(Failure::Absent)?;
             replicator.ensure_suffix(view, partition, suffix, &leader).await?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use deltastore_model::{Name, NodeEntry};
 use deltastore_runtime::progress::PROGRESS_INTERVAL;
 use deltastore_runtime::watch;
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -23,6 +24,8 @@ const SILENCE_MARGIN_HALF_LIFE: Duration = Duration::from_secs(4);
 /// The sum of unanswered probes' timeouts at which a peer is down.
 const DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// How long the reply to a ping counts, although later pings have been sent.
+const PING_TIMEOUT: Duration = Duration::from_secs(4);
 const INITIAL_WAN_ROUND_TRIP_US: u64 = 200_000;
 const INITIAL_LAN_ROUND_TRIP_US: u64 = 20_000;
 
@@ -182,20 +185,23 @@ impl Peer {
         let reply_count = self.reply_count.load(Ordering::Relaxed);
         // Timeouts are summed, not measured, so that a pause of this node condemns no peer.
         let (mut interval, mut silence) = (self.get_silence_timeout(), Duration::ZERO);
+        let mut pings = FuturesUnordered::new();
         while let Some(ping) = send_ping() {
-            let outcome = timeout(interval, ping).await;
+            pings.push(timeout(PING_TIMEOUT, ping));
+            let mut outcomes = pings.by_ref().filter_map(|result| std::future::ready(result.ok()));
+            let outcome = timeout(interval, outcomes.next()).await.ok().flatten();
             if self.reply_count.load(Ordering::Relaxed) != reply_count {
                 return;
             }
             silence += interval;
-            let is_refused = matches!(outcome, Ok(Err(Failure::NotSent(_))));
+            let is_refused = matches!(outcome, Some(Err(Failure::NotSent(_))));
             let is_down = is_refused || silence >= DOWN_TIMEOUT;
             self.set_health(if is_down {
                 Health::Down
             } else {
                 self.get_health().max(Health::Suspect)
             });
-            if outcome.is_ok() {
+            if outcome.is_some() {
                 let _ = timeout(interval, self.probe_trigger.notified()).await;
             }
             interval = (2 * interval).min(PROBE_INTERVAL_MAX + self.get_round_trip());

@@ -1,5 +1,6 @@
 //! Scripted failures of the depot log.
 
+mod lagging_leaders;
 mod lock_enforcement;
 
 use std::cell::Cell;

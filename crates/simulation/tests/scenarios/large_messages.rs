@@ -51,13 +51,6 @@ fn create_lock_request(depot: &str, path_count: usize) -> LockRequest {
     LockRequest { id: LockRequestId(draw_id()), owner: create_owner(), action }
 }
 
-/// Returns entries of 1 KB each.
-fn create_deletions(entry_count: usize) -> Vec<IntentEntry> {
-    let create_entry =
-        |path| IntentEntry { path, parents: Vec::new(), content: None, copied_from: None };
-    draw_long_paths("depot", entry_count).into_iter().map(create_entry).collect()
-}
-
 async fn wait_for_last_number(world: &World, node: &str, number: u64, timeout_s: u64) {
     let (machine, poll_timeout) = (world.get_machine(node), Duration::from_secs(1));
     let poll_number = async {
@@ -99,6 +92,18 @@ fn site_that_missed_a_large_change_gets_about_one_copy_for_each_replica() {
             assert!(sent_bytes < 5 * 2_500_000, "sent_bytes={sent_bytes}");
         });
     }
+}
+
+#[test]
+fn peer_that_returns_with_a_long_round_trip_is_reachable() {
+    check_scenario(&[1, 1], async |world| {
+        save_history(world, "a1", 1).await;
+        let partition = isolate_site(world, "b");
+        sleep_ms(20_000).await;
+        world.set_wan_delay_ms(600);
+        drop(partition);
+        save_history(world, "a1", 1).await;
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use deltastore_model::{FilePath, Result, Version};
-use deltastore_simulation::random::{draw_bytes, draw_in};
+use deltastore_simulation::random::{draw_bytes, draw_in, draw_long_paths};
 use deltastore_simulation::{Block, Envelope, Intent, IntentEntry, Machine, World, run_scenario};
 use tokio::time::sleep;
 
@@ -29,6 +29,13 @@ pub fn create_intent(world: &World, parent: Option<&Version>, content: Vec<u8>) 
     let parents = Vec::from_iter(parent.map(|parent| parent.id));
     let content = Some(content.into());
     world.create_intent(vec![IntentEntry { path: get_path(), parents, content, copied_from: None }])
+}
+
+/// Returns entries of 1 KB each.
+pub fn create_deletions(entry_count: usize) -> Vec<IntentEntry> {
+    let create_entry =
+        |path| IntentEntry { path, parents: Vec::new(), content: None, copied_from: None };
+    draw_long_paths("depot", entry_count).into_iter().map(create_entry).collect()
 }
 
 pub async fn attempt_save(world: &World, node: &str, intent: &Intent) -> Result<Version> {
