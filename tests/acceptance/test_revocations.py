@@ -3,6 +3,7 @@
 import asyncio
 import json
 
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
@@ -208,3 +209,43 @@ async def test_status_names_a_node_that_has_not_heard_of_a_purge():
                 await run_cli(mock, "cluster", "status", DELTASTORE_DISCOVER_NODES="false")
             )["problems"]
         assert f"node {uninformed['name']} has erased 0 of 1 purged contents" in problems
+
+
+async def test_repeated_edit_of_a_copy_is_the_same_version_after_the_secret_is_replaced():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        source = await admin.save_file("game/draft", b"draft")
+        target = build_target(
+            "files", "game/copy", copy_path="game/draft", copy_version=source["id"]
+        )
+        copy = (await admin.send_request("PUT", target, b"")).get_json(201)
+        target = build_target("files", "game/copy", parent=copy["id"])
+        request = ("PUT", target, b"edit", {"Idempotency-Key": "edit"})
+        edit = (await admin.send_request(*request)).get_json(201)
+        await replace_secret(cluster)
+        repetition = (await cluster.nodes[1].client.send_request(*request)).get_json(201)
+        assert repetition["id"] == edit["id"]
+
+
+@pytest.mark.xfail(strict=True, reason="a cut-off node with an empty disk knows no revocation")
+async def test_node_with_an_empty_disk_shows_its_status_to_no_revoked_token():
+    async with open_dev() as cluster:
+        wiped = cluster.nodes[0]
+        user = await create_user(wiped.client)
+        await run_cli(wiped.client, "token", "revoke", user.token)
+        cluster.kill_nodes(cluster.nodes)
+        cluster.wipe_nodes([wiped])
+        cluster.restart_nodes([wiped])
+        await wiped.client.get_status()
+        assert (await user.send_once("GET", "/v1/status")).status != 200
+
+
+@pytest.mark.xfail(strict=True, reason="a token of --dir has no record, only its issue time")
+async def test_revocation_at_a_node_with_a_slow_clock_covers_an_unrecorded_token():
+    async with open_dev() as cluster:
+        slow, directory = cluster.nodes[0], cluster.directory / "cluster"
+        await restart_with_clock_offset(cluster, slow, -600)
+        token = await run_cli(None, "token", "create", "--dir", directory, "--user", "ada")
+        await slow.client.send_request("DELETE", "/v1/user-tokens/ada")
+        user = Client(cluster.session, slow.client.url, token["token"])
+        assert await get_statuses(cluster, user) == {401}

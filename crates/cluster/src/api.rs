@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::catalog::{MergedRecords, RecordCoverage};
 use crate::content::{ContentName, Transfer, UploadStream};
+pub use crate::save::ID_SECRET_RECORD_NAME;
 use crate::terms::Receipt;
 
 /// One version to save.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use bytes::Bytes;
+use deltastore_cluster::ID_SECRET_RECORD_NAME;
 use deltastore_model::{
     ChangeId, ContentHash, CopySource, FilePath, LockOwner, LockRequestId, Name, StorageKey,
     Version, VersionId,
@@ -118,6 +119,7 @@ pub(crate) struct History {
     storage_keys: BTreeMap<VersionId, StorageKey>,
     /// While no written record can have been lost, a site must keep showing a change that it has shown.
     pub are_records_stable: bool,
+    id_secret_intent_index: Option<usize>,
     pub log: LogHistory,
     pub purges: PurgeHistory,
 }
@@ -205,10 +207,34 @@ impl History {
         }
     }
 
+    /// Returns the intent of the record that holds the secret of change ids. Any node may have
+    /// attempted it, at any time.
+    fn get_id_secret_intent_index(&mut self, path: &FilePath) -> usize {
+        if let Some(index) = self.id_secret_intent_index {
+            return index;
+        }
+        let entry = IntentEntry {
+            path: path.clone(),
+            parents: Vec::new(),
+            content: None,
+            copied_from: None,
+        };
+        let index = self.add_intent(vec![entry], IntentOptions::default()).index;
+        let state = &mut self.intents[index];
+        state.live_attempt_count = 2;
+        Arc::get_mut(&mut state.intent).expect("no client has this intent").start_time_us = 0;
+        *self.id_secret_intent_index.insert(index)
+    }
+
     /// Checks that `version` is what a client sent, and that its intent has no other id.
     pub fn observe_version(&mut self, version: &Version) {
-        let state =
-            version.message.parse().ok().and_then(|index: usize| self.intents.get_mut(index));
+        let index = match version.entry.path.get_system_name() {
+            Some(ID_SECRET_RECORD_NAME) => {
+                Some(self.get_id_secret_intent_index(&version.entry.path))
+            }
+            _ => version.message.parse().ok(),
+        };
+        let state = index.and_then(|index: usize| self.intents.get_mut(index));
         let Some(state) = state else {
             return report_violation(Checker::Durability, format!("no client sent {version:?}"));
         };
@@ -316,7 +342,8 @@ impl History {
         let entries = self.intents.iter().flat_map(|state| &state.intent.entries);
         let paths: BTreeMap<_, _> =
             entries.map(|entry| (entry.path.as_str(), &entry.path)).collect();
-        paths.into_values().cloned().collect()
+        let record_path = FilePath::create_system_path(ID_SECRET_RECORD_NAME);
+        paths.into_values().cloned().chain(record_path).collect()
     }
 
     pub fn was_acknowledged(&self, id: VersionId, moment: Moment) -> bool {

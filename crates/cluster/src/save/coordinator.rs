@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use deltastore_model::{ChangeHeader, Entry, Partition};
+use deltastore_model::Partition;
 use derive_new::new;
+use tokio::sync::OnceCell;
 
 use crate::catalog::CatalogReader;
 use crate::content::{ContentName, Exporter, Holder, PayloadLease, Payloads, PushSender, Transfer};
@@ -47,8 +48,10 @@ pub(crate) struct SaveCoordinator {
     pub(super) exporter: Arc<Exporter>,
     pub(super) push_sender: Arc<PushSender>,
     pub(super) inline_bytes_max: usize,
-    /// The same on all nodes.
-    id_secret: [u8; 32],
+    /// Derived from the cluster's current secret, and so the same on all nodes.
+    pub(super) id_secret: [u8; 32],
+    #[new(default)]
+    pub(super) stored_id_secret: OnceCell<[u8; 32]>,
     #[new(default)]
     pub(super) background_count: Gauge,
     #[new(default)]
@@ -56,25 +59,6 @@ pub(crate) struct SaveCoordinator {
 }
 
 impl SaveCoordinator {
-    /// A change's id hashes the storage keys of its entries. If one stems from a path that its entry
-    /// does not name, whoever knows the other fields could test guesses at that path against the id.
-    /// So the idempotency key of such a change is replaced with one that no client can compute.
-    pub(super) fn conceal_storage_keys(
-        &self,
-        header: ChangeHeader,
-        entries: &[Entry],
-    ) -> ChangeHeader {
-        let names_origin = |entry: &Entry| {
-            let source_path = entry.copied_from.iter().map(|source| &source.path);
-            let mut paths = [&entry.path].into_iter().chain(source_path);
-            paths.any(|path| path.compute_storage_key() == entry.storage_key)
-        };
-        if entries.iter().all(names_origin) {
-            return header;
-        }
-        ChangeHeader { idempotency_key: header.idempotency_key.conceal(&self.id_secret), ..header }
-    }
-
     /// Returns the number of acknowledged saves that are still being delivered to a slower site.
     pub fn get_background_count(&self) -> u64 {
         self.background_count.get_sum()

@@ -4,10 +4,12 @@
 mod coordinator;
 mod copies;
 mod delivery;
+mod id_secret;
 mod participant;
 mod prepare;
 mod rounds;
 
 pub(crate) use coordinator::SaveCoordinator;
 pub(crate) use copies::AcknowledgeCopies;
+pub use id_secret::ID_SECRET_RECORD_NAME;
 pub(crate) use participant::{CommitAtSite, Replicate, SaveParticipant, StoreContent};

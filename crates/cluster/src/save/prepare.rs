@@ -189,10 +189,10 @@ impl SaveCoordinator {
             time_us: self.executor.get_time_us().min(i64::MAX as u64),
             site: self.rpc.site_name.clone(),
         };
-        let header = self.conceal_storage_keys(header, &entries);
-        let change = Change::new(header, entries)?.with_directives(directives)?;
         let content_bytes: u64 = contents.iter().map(|held| held.name.content.size).sum();
         let deadline = compute_deadline(start_time, content_bytes + entry_bytes);
+        let header = self.conceal_storage_keys(header, &entries, &stamp, deadline).await?;
+        let change = Change::new(header, entries)?.with_directives(directives)?;
         if let Some(check) = violated_check {
             let confirm =
                 self.depot_log.find_blocking_locks(partition, check, change.get_id(), deadline);
