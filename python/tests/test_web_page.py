@@ -12,6 +12,7 @@ import urllib.request
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta, timezone
+from types import SimpleNamespace
 from urllib.parse import urlencode
 
 import pytest
@@ -393,3 +394,115 @@ def test_tickets_and_shallow_listings_follow_the_rights(client, url, token, depo
     assert send_request("whoami", ticket) == 401
     run_cli("token", "revoke", user, **variables)
     assert send_request(targets[1]) == 401
+
+
+def save_entries(client, message, *entries):
+    """Returns the versions of the change by path."""
+    reply = client._send_json("POST", "/v1/changes", {"message": message, "entries": entries})
+    return {version["path"]: SimpleNamespace(**version) for version in reply["versions"]}
+
+
+def create_copy_entry(source, path, parents=()):
+    copy = {"copy": {"path": source.path, "id": source.id}}
+    return {"path": path, "parents": [parent.id for parent in parents], "source": copy}
+
+
+def rename_file(client, source, path, parents=(), message=""):
+    """Returns the version at `path`, and the deletion of `source`."""
+    deletion = {"path": source.path, "parents": [source.id], "source": "deletion"}
+    versions = save_entries(client, message, create_copy_entry(source, path, parents), deletion)
+    return versions[path], versions[source.path]
+
+
+def test_views_of_a_cut_off_site_are_marked(page, https_cluster):
+    https_cluster.client.save_file("a/b", b"", parents=[])
+    page.goto(f"{https_cluster.url}/#view=cluster")
+    sign_in(page, https_cluster.token)
+    https_cluster.kill_node(1)
+    for view in ("files", "conflicts", "changes", "locks"):
+        open_view(page, view=view, prefix="a/")
+        expect(page.locator("main")).to_have_attribute("data-view", view)
+        expect(page.locator("#age")).to_contain_text("may be outdated: site a cannot reach")
+    https_cluster.start_node(1)
+    expect(page.locator("#age")).to_have_text(re.compile(r"^As of [\d:]+$"))
+
+
+def test_renames_to_different_paths_are_a_conflict(page, client, token, depot):
+    for name, new_names in (("equal", ["same", "same"]), ("split", ["left", "right"])):
+        source = client.save_file(f"{depot}/{name}", b"1", parents=[])
+        for new_name in new_names:
+            renamed, _ = rename_file(client, source, f"{depot}/{new_name}")
+    renamed, _ = rename_file(client, renamed, f"{depot}/right2")
+    sign_in(page, token)
+    open_view(page, view="conflicts", prefix=f"{depot}/")
+    expected_text = f"{depot}/split to {depot}/left and {depot}/right2"
+    expect(page.locator("td.wide")).to_have_text([expected_text])
+    client.delete_file(renamed.path, parents=[renamed.id])
+    page.get_by_role("button", name="Refresh").click()
+    expect(page.get_by_role("status")).to_have_text("No file has a conflict.")
+
+
+def test_failed_download_shows_its_error(page, client, url, token, depot):
+    leaked = client.save_file(f"{depot}/a", depot.encode(), parents=[], message="leaked")
+    client.save_file(leaked.path, b"2", parents=[leaked])
+    sign_in(page, token)
+    open_view(page, view="history", path=leaked.path)
+    button = page.get_by_role("row").filter(has_text="leaked").get_by_text("Download")
+    expect(button).to_be_visible()
+    variables = {"DELTASTORE_URL": url, "DELTASTORE_TOKEN": token}
+    run_cli("purge", leaked.path, "--version", leaked.id, "--yes", **variables)
+    button.click()
+    expect(page.get_by_role("alert")).to_contain_text("purged")
+
+
+def test_all_depots_includes_an_empty_depot_and_a_file_outside_any(page, client, token, depot):
+    client.lock_files(f"{depot}/unsaved", workspace=f"desk-{depot}")
+    path = client.save_file(f"{depot}.txt", b"1", parents=[]).path
+    sign_in(page, token)
+    open_view(page, view="locks")
+    expect(page.get_by_text(f"desk-{depot}")).to_be_visible()
+    open_view(page, view="changes")
+    expect(page.get_by_role("listitem").filter(has_text=path)).to_be_visible()
+
+
+def test_history_of_repeated_renames_is_in_order(page, client, token, depot):
+    version, parents = client.save_file(f"{depot}/a", b"", parents=[], message="0"), []
+    for index, name in ((1, "b"), (3, "a"), (5, "b")):
+        version, *parents = rename_file(client, version, f"{depot}/{name}", parents, str(index))
+        message = str(index + 1)
+        version = client.save_file(
+            version.path, bytes(index), parents=[version.id], message=message
+        )
+    sign_in(page, token)
+    open_view(page, view="history", path=version.path)
+    variables = {"DELTASTORE_URL": page.url.split("/#")[0], "DELTASTORE_TOKEN": token}
+    log = run_cli("log", version.path, **variables)["versions"]
+    expect(page.locator("td code")).to_have_text([entry["id"][:12] for entry in log])
+
+
+def test_swap_and_change_of_case_are_renames(page, client, token, depot):
+    first, second, third, fourth = (
+        client.save_file(f"{depot}/{name}", name.encode(), parents=[]) for name in "abcd"
+    )
+    save_entries(
+        client,
+        "",
+        create_copy_entry(second, first.path, [first]),
+        create_copy_entry(first, second.path, [second]),
+        create_copy_entry(third, f"{depot}/C", [third]),
+        create_copy_entry(fourth, f"{depot}/e"),
+    )
+    client.list_changes(f"{depot}/")
+    sign_in(page, token)
+    open_view(page, view="change", prefix=f"{depot}/", change=5)
+    expect(page.locator("td:nth-child(2)")).to_have_text(["renamed"] * 3 + ["copied"])
+
+
+def test_five_digit_year_keeps_the_form(page, client, token, depot):
+    client.save_file(f"{depot}/a", b"", parents=[])
+    sign_in(page, token)
+    open_view(page, view="changes", prefix=f"{depot}/")
+    page.get_by_label("Date").fill("20267-01-01")
+    page.get_by_role("button", name="Go").click()
+    expect(page.get_by_role("status")).to_contain_text("a year of up to 9998")
+    expect(page.get_by_label("Date")).to_have_value("20267-01-01")

@@ -249,7 +249,7 @@ fn plan_uploads(request: &SaveRequest) -> Result<Vec<PlannedUpload>> {
         content: None,
         storage_key: Default::default(),
         copied_from: None,
-        attributes: entry.attributes.clone(),
+        attributes: entry.attributes.clone().into(),
     };
     Change::new(header, request.entries.iter().map(convert_entry).collect())?;
     let plan_upload = |(index, entry): (usize, &SaveEntry)| match &entry.source {

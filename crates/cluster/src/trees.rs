@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use deltastore_model::api::ChangeSelector;
 use deltastore_model::{
-    ChangeId, ChangeNumber, ErrorCode, NumberQuery, NumberedChange, Partition, PathRange, Result,
+    ChangeId, ChangeNumber, ErrorCode, NumberQuery, NumberedChange, Partition, PathRange, PathSet,
+    Result,
 };
 use deltastore_store::{
     Catalog, ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery,
@@ -16,7 +17,7 @@ use derive_new::new;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use crate::catalog::CatalogReader;
+use crate::catalog::OmittedHeads;
 use crate::depot_log::DepotLog;
 use crate::replication::SHORT_ENTRY_COUNT;
 use crate::rpc::{
@@ -39,13 +40,13 @@ pub(crate) struct CompareTrees(pub ComparisonQuery);
 
 impl Request for CompareTrees {
     type Handler = Trees;
-    type Reply = ComparisonPage;
+    type Reply = (ComparisonPage, [OmittedHeads; 2]);
 
     async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let mut page =
             trees.catalog.run_job(false, move |catalog| catalog.compare_trees(&self.0)).await?;
-        CatalogReader::omit_change_messages(&mut page);
-        Ok(page)
+        let omitted = OmittedHeads::split_comparison(&mut page);
+        Ok((page, omitted))
     }
 }
 
@@ -66,6 +67,7 @@ pub(crate) struct ListChangeVersions {
     pub depot: String,
     pub number: ChangeNumber,
     pub range: PathRange,
+    pub readable_paths: PathSet,
     pub first_index: usize,
     pub limit: usize,
 }
@@ -75,9 +77,16 @@ impl Request for ListChangeVersions {
     type Reply = ChangeVersions;
 
     async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { depot, number, range, first_index, limit } = self;
+        let Self { depot, number, range, readable_paths, first_index, limit } = self;
         let list = move |catalog: &Catalog| {
-            catalog.list_change_versions(&depot, number, &range, first_index, limit)
+            catalog.list_change_versions(
+                &depot,
+                number,
+                &range,
+                &readable_paths,
+                first_index,
+                limit,
+            )
         };
         trees.catalog.run_job(false, list).await
     }
@@ -105,6 +114,8 @@ pub(crate) struct SelectNumbered {
     pub depot: String,
     pub number: ChangeNumber,
     pub ids: Vec<ChangeId>,
+    /// If present, selects only the changes with a version in this set.
+    pub readable_paths: Option<PathSet>,
 }
 
 impl Request for SelectNumbered {
@@ -112,7 +123,7 @@ impl Request for SelectNumbered {
     type Reply = Vec<ChangeId>;
 
     async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        let is_short = self.ids.len() <= SHORT_ENTRY_COUNT;
+        let is_short = self.ids.len() <= SHORT_ENTRY_COUNT && self.readable_paths.is_none();
         let select = move |catalog: &Catalog| {
             let find = |query| catalog.find_numbered_change(&self.depot, query);
             if find(NumberQuery::Number(self.number))?.is_none() {
@@ -120,8 +131,14 @@ impl Request for SelectNumbered {
             }
             let mut ids = Vec::new();
             for id in self.ids {
-                let change = find(NumberQuery::Change(id))?;
-                ids.extend(change.filter(|change| change.number <= self.number).map(|_| id));
+                let Some(change) = find(NumberQuery::Change(id))? else { continue };
+                let has_version =
+                    |paths| catalog.has_version_within(&self.depot, change.number, paths);
+                if change.number <= self.number
+                    && self.readable_paths.as_ref().map_or(Ok(true), has_version)?
+                {
+                    ids.push(id);
+                }
             }
             Ok(Some(ids))
         };

@@ -1,14 +1,13 @@
 //! Catalog records: changes and the versions in them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::limits::*;
 use crate::{
-    ChangeId, ContentHash, Error, ErrorCode, FilePath, IdempotencyKey, LockRequestId, Name, Result,
-    StorageKey, VersionId,
+    Attributes, ChangeId, ContentHash, Error, ErrorCode, FilePath, IdempotencyKey, LockRequestId,
+    Name, Result, StorageKey, VersionId,
 };
 
 /// The attribute with the RFC 3339 time at which an imported commit of a side branch was merged.
@@ -35,7 +34,7 @@ pub struct Entry {
     pub content: Option<Content>,
     pub storage_key: StorageKey,
     pub copied_from: Option<CopySource>,
-    pub attributes: BTreeMap<String, String>,
+    pub attributes: Attributes,
 }
 
 /// The immutable fields that the versions of a change share.

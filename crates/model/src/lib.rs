@@ -1,6 +1,7 @@
 //! Paths, ids, records, layouts and API types.
 
 pub mod api;
+mod attributes;
 mod change;
 mod depot_log;
 mod error;
@@ -12,7 +13,9 @@ mod lock;
 mod message;
 mod path;
 mod path_range;
+mod path_set;
 
+pub use attributes::Attributes;
 pub use change::{
     Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, FileHeads, LogDirectives,
     MERGE_TIME_ATTRIBUTE, Stamp, Version,
@@ -34,3 +37,4 @@ pub use lock::{Lock, LockAction, LockBreak, LockOutcome, LockOwner, LockRequest}
 pub use message::{PageBudget, intern_message};
 pub use path::{FilePath, PathPrefix, fold_path};
 pub use path_range::PathRange;
+pub use path_set::PathSet;

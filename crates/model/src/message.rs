@@ -5,12 +5,14 @@ use std::sync::{Arc, LazyLock, Mutex};
 
 use serde::{Deserialize, Deserializer};
 
-use crate::Version;
+use crate::{Entry, Version};
 
 /// A shorter message costs less than the rest of its version.
 const INTERNED_BYTES_MIN: usize = 256;
 /// The fields of variable length that a page may hold for each entry of its limit.
 const PAGE_ENTRY_BYTES: usize = 384;
+/// The memory of one attribute in a document's map, besides its text.
+const ATTRIBUTE_OVERHEAD_BYTES: usize = 96;
 /// A page with a lower limit may hold as many bytes as one with this limit.
 const BUDGET_ENTRY_COUNT_MIN: usize = 1000;
 
@@ -46,6 +48,17 @@ pub(crate) fn deserialize_message<'de, D: Deserializer<'de>>(
     String::deserialize(deserializer).map(|text| intern_message(&text))
 }
 
+impl Entry {
+    /// Returns the memory of the fields of variable length, once they are in a document.
+    pub fn estimate_variable_bytes(&self) -> usize {
+        let attributes = self.attributes.iter().map(|(name, value)| name.len() + value.len());
+        self.path.as_str().len()
+            + self.copied_from.as_ref().map_or(0, |source| source.path.as_str().len())
+            + size_of_val(&self.parents[..])
+            + attributes.map(|text_bytes| text_bytes + ATTRIBUTE_OVERHEAD_BYTES).sum::<usize>()
+    }
+}
+
 /// Ends a page early when its versions have long messages, paths or attributes.
 pub struct PageBudget {
     remaining_bytes: usize,
@@ -58,13 +71,7 @@ impl PageBudget {
 
     pub fn add_versions(&mut self, versions: &[Version]) {
         for Version { entry, author, message, .. } in versions {
-            let attributes = entry.attributes.iter().map(|(name, value)| name.len() + value.len());
-            let byte_count = entry.path.as_str().len()
-                + entry.copied_from.as_ref().map_or(0, |source| source.path.as_str().len())
-                + size_of_val(&entry.parents[..])
-                + attributes.sum::<usize>()
-                + author.len()
-                + message.len();
+            let byte_count = entry.estimate_variable_bytes() + author.len() + message.len();
             self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
         }
     }

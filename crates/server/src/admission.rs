@@ -216,6 +216,11 @@ impl Permit {
         self.reserve_below(byte_count, usize::MAX)
     }
 
+    /// Makes the reservation at least `total_bytes`.
+    pub fn raise_reservation(&mut self, total_bytes: usize) -> Result<()> {
+        self.reserve_memory(total_bytes.saturating_sub(self.amounts[Resource::Memory as usize]))
+    }
+
     /// Like `reserve_memory`, for the reply of a download.
     pub fn reserve_download_memory(&mut self, byte_count: usize) -> Result<()> {
         let limit = self.admission.get_budget(Resource::Memory).limit;

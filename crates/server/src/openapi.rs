@@ -64,7 +64,11 @@ fn add_response_headers(route: &Route, responses: &mut Value) {
     match route.operation {
         "get_file" => {
             add_header(&statuses, "Cache-Control", "Immutable if the query names a version.");
-            add_header(&statuses, "Deltastore-Chain-Depth", "The deltas in the stored form.");
+            add_header(
+                &statuses,
+                "Deltastore-Chain-Depth",
+                "The deltas in the stored form; 0 unless the token may read everything.",
+            );
         }
         "get_delta" => add_header(&statuses, "Deltastore-Format", "The encoding of the body."),
         _ => {}

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use deltastore_cluster::Node;
 use deltastore_model::{ErrorCode, FilePath, Name, Result};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, EXPECT};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Request};
@@ -25,6 +25,8 @@ use crate::uploads::Uploads;
 
 /// The memory that a parsed JSON request and the work on it need, for each byte of its body.
 const JSON_MEMORY_FACTOR: usize = 8;
+/// A reply up to this size needs no reservation: the limit of requests bounds their sum.
+const UNRESERVED_REPLY_BYTES_MAX: usize = 32 << 10;
 const INLINE_JSON_BYTES_MAX: usize = 256 << 10;
 
 pub struct Service {
@@ -126,11 +128,10 @@ impl Service {
         let Some((route_index, route)) = find_route(&parts.method, parts.uri.path()) else {
             return crate::web::find_asset(&parts).unwrap_or_else(|| refuse_request(&parts));
         };
-        let start_time = Instant::now();
-        let result = self.run_route(route, parts, body).await;
-        let error_code = result.as_ref().err().map(|error| error.error);
-        self.metrics.record_request(route_index, error_code, start_time.elapsed());
-        result.unwrap_or_else(|error| {
+        let (start_time, mut permit) = (Instant::now(), None);
+        let result = self.run_route(route, parts, body, &mut permit).await;
+        let mut error_code = result.as_ref().err().map(|error| error.error);
+        let mut response = result.unwrap_or_else(|error| {
             let (operation, code, reason) = (route.operation, error.error, &error.message);
             if matches!(code, ErrorCode::OutcomeUnknown | ErrorCode::InsufficientStorage) {
                 tracing::warn!(operation, ?code, ?reason, "request failed");
@@ -138,14 +139,31 @@ impl Service {
                 tracing::debug!(operation, ?code, ?reason, "request failed");
             }
             create_error_response(&error)
-        })
+        });
+        if let Some(mut permit) = permit {
+            permit.begin_transfer();
+            let reply_bytes = response.body().size_hint().lower() as usize;
+            // Any other request has had its effect, which `overloaded` would deny.
+            if reply_bytes > UNRESERVED_REPLY_BYTES_MAX
+                && let Err(error) = permit.raise_reservation(reply_bytes)
+                && matches!(route.handler, Handler::Authenticated(Access::Read, _))
+            {
+                error_code = Some(error.code);
+                response = create_error_response(&error.into());
+            }
+            response.body_mut().permit = Some(permit);
+        }
+        self.metrics.record_request(route_index, error_code, start_time.elapsed());
+        response
     }
 
+    /// Leaves the permit of an admitted request in `reply_permit`, also after an error.
     async fn run_route(
         self: &Arc<Self>,
         route: &Route,
         mut parts: Parts,
         body: RequestBody,
+        reply_permit: &mut Option<Permit>,
     ) -> HandlerResult {
         let (access, handler) = match route.handler {
             Handler::Public(handler) => return handler(self),
@@ -169,10 +187,9 @@ impl Service {
         let parameter_offset = route.get_fixed_path().len();
         let service = self.clone();
         let mut call = Call { service, principal, parts, body, permit, parameter_offset };
-        let mut response = handler(&mut call).await?;
-        call.permit.begin_transfer();
-        response.body_mut().permit = Some(call.permit);
-        Ok(response)
+        let result = handler(&mut call).await;
+        *reply_permit = Some(call.permit);
+        result
     }
 
     async fn admit_request(&self, access: Access, principal: &Principal) -> Result<Permit> {

@@ -5,13 +5,13 @@
 
 use std::sync::Arc;
 
-use deltastore_model::{ErrorCode, FileHeads, Name, Partition, PathPrefix, Result};
+use deltastore_model::{ErrorCode, FileHeads, Name, Partition, PathPrefix, PathSet, Result};
 use deltastore_store::{Catalog, LogPosition};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::{Pin, create_expiry_error};
-use super::lookup::omit_long_messages;
+use super::omitted_heads::OmittedHeads;
 use super::state::CatalogReader;
 use crate::api::FeedPage;
 use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, View, retry_until, run_until};
@@ -28,7 +28,7 @@ struct FeedCursor {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListChanges {
-    prefix: PathPrefix,
+    paths: PathSet,
     after: LogPosition,
     as_of: LogPosition,
     limit: usize,
@@ -36,18 +36,16 @@ pub(crate) struct ListChanges {
 
 impl Request for ListChanges {
     type Handler = CatalogReader;
-    type Reply = (Vec<FileHeads>, u64);
+    type Reply = (Vec<FileHeads>, OmittedHeads, u64);
 
     async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { prefix, after, as_of, limit } = self;
+        let Self { paths, after, as_of, limit } = self;
         let limit = limit.clamp(1, FEED_PAGE_COUNT_MAX);
         let read = move |catalog: &Catalog| {
             let (mut files, sequence) =
-                catalog.list_changed_files(&prefix, after.sequence, as_of.sequence, limit)?;
-            omit_long_messages(
-                files.iter_mut().flat_map(|file| &mut file.0).map(|head| &mut head.message),
-            );
-            Ok((files, sequence))
+                catalog.list_changed_files(&paths, after.sequence, as_of.sequence, limit)?;
+            let omitted = OmittedHeads::split_files(&mut files);
+            Ok((files, omitted, sequence))
         };
         reader.read_at_positions(vec![after, as_of], read).await
     }
@@ -64,6 +62,17 @@ impl CatalogReader {
     pub async fn list_changes(
         self: &Arc<Self>,
         prefix: &PathPrefix,
+        cursor: &str,
+        limit: usize,
+    ) -> Result<FeedPage> {
+        self.list_changes_within(prefix, &PathSet::for_prefix(prefix.as_str()), cursor, limit).await
+    }
+
+    /// Like `list_changes`, for `paths`, which are under `prefix`.
+    pub async fn list_changes_within(
+        self: &Arc<Self>,
+        prefix: &PathPrefix,
+        paths: &PathSet,
         cursor: &str,
         limit: usize,
     ) -> Result<FeedPage> {
@@ -84,14 +93,15 @@ impl CatalogReader {
                 None => retry_until(deadline, |_| self.pin_replica(partition, &after.node)).await?,
             };
             let Some(Pin { position: as_of, mut equals, .. }) = pin else { continue };
-            let request =
-                ListChanges { prefix: prefix.clone(), after: after.position, as_of, limit };
+            let request = ListChanges { paths: paths.clone(), after: after.position, as_of, limit };
             let view = self.rpc.get_view();
             let outcome = timeout_at(deadline, self.call_pinned(&view, &after.node, request)).await;
-            let Ok((mut files, sequence)) = outcome.map_err(|_| Failure::from_timeout())? else {
+            let Ok((mut files, omitted, sequence)) =
+                outcome.map_err(|_| Failure::from_timeout())?
+            else {
                 continue;
             };
-            run_until(deadline, self.restore_messages(&mut files)).await?;
+            run_until(deadline, self.restore_heads(&mut files, &omitted)).await?;
             let has_more = sequence < as_of.sequence;
             equals.retain(|_| !has_more);
             let after = Pin::new(&after.node, LogPosition { sequence, ..as_of });

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::cursor::{Pin, create_expiry_error};
-use super::lookup::omit_long_messages;
+use super::omitted_heads::OmittedHeads;
 use super::snapshot::GetSnapshot;
 use super::state::CatalogReader;
 use crate::api::{ListPage, ListRequest};
@@ -28,6 +28,7 @@ pub(crate) struct ListFiles {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Files {
     files: Vec<FileHeads>,
+    omitted: OmittedHeads,
     has_more: bool,
 }
 
@@ -47,10 +48,8 @@ impl Request for ListFiles {
             files.iter().for_each(|file| budget.add_versions(&file.0));
             let has_more = files.len() > limit || budget.is_exhausted();
             files.truncate(limit);
-            omit_long_messages(
-                files.iter_mut().flat_map(|file| &mut file.0).map(|head| &mut head.message),
-            );
-            Ok(Files { files, has_more })
+            let omitted = OmittedHeads::split_files(&mut files);
+            Ok(Files { files, omitted, has_more })
         };
         reader.read_at_positions(checked_positions, read).await
     }
@@ -72,32 +71,36 @@ fn get_folded_path(file: &FileHeads) -> &str {
 fn merge_pages(pages: Vec<Files>, limit: usize) -> Files {
     let last_files = pages.iter().filter(|page| page.has_more).filter_map(|page| page.files.last());
     let bound = last_files.map(get_folded_path).min().map(str::to_owned);
-    let mut files: Vec<_> = pages.into_iter().flat_map(|page| page.files).collect();
+    let (mut files, mut omitted) = (Vec::new(), OmittedHeads::default());
+    for page in pages {
+        files.extend(page.files);
+        omitted.0.extend(page.omitted.0);
+    }
     files.retain(|file| bound.as_deref().is_none_or(|bound| get_folded_path(file) <= bound));
     files.sort_by(|left, right| get_folded_path(left).cmp(get_folded_path(right)));
     let has_more = bound.is_some() || files.len() > limit;
     files.truncate(limit);
-    Files { files, has_more }
+    Files { files, omitted, has_more }
 }
 
 impl CatalogReader {
     /// Returns one page of the files with `request.prefix`, in byte order of their folded paths.
     pub async fn list_files(self: &Arc<Self>, request: ListRequest) -> Result<ListPage> {
-        self.list_to_depth(request, None).await
+        self.list_filtered(request, ListQuery::default()).await
     }
 
-    /// See `ListQuery::directory_depth`.
-    pub async fn list_to_depth(
+    /// Like `list_files`, with the `paths` and the `directory_depth` of `filter`.
+    pub async fn list_filtered(
         self: &Arc<Self>,
         request: ListRequest,
-        directory_depth: Option<usize>,
+        filter: ListQuery,
     ) -> Result<ListPage> {
         let scope = ("listing", request.prefix.as_str());
         let cursor = request.cursor.as_deref().map(|text| self.decode_cursor(scope, text));
         let cursor: Option<ListCursor> = cursor.transpose()?;
         let list = |_| async {
             let view = self.rpc.get_view();
-            self.list_page(&view, view.get_site(), &request, directory_depth, cursor.as_ref()).await
+            self.list_page(&view, view.get_site(), &request, &filter, cursor.as_ref()).await
         };
         Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, list).await?)
     }
@@ -135,9 +138,10 @@ impl CatalogReader {
     ) -> Outcome<BTreeSet<String>> {
         let (limit, includes_deleted) = (PAGE_ENTRY_COUNT_DEFAULT, true);
         let request = ListRequest { prefix: prefix.clone(), cursor: None, limit, includes_deleted };
+        let filter = ListQuery { directory_depth: Some(1), ..ListQuery::default() };
         let (mut depots, mut cursor) = (BTreeSet::new(), None);
         loop {
-            let page = self.list_page(view, site, &request, Some(1), cursor.as_ref()).await?;
+            let page = self.list_page(view, site, &request, &filter, cursor.as_ref()).await?;
             depots.extend(page.files.iter().map(|file| file.get_path().get_depot().to_owned()));
             let Some(text) = page.next_cursor else { return Ok(depots) };
             cursor = Some(self.decode_cursor(("listing", prefix.as_str()), &text)?);
@@ -174,13 +178,13 @@ impl CatalogReader {
                 after: files.last().map(|file| get_folded_path(file).to_owned()),
                 limit: PAGE_ENTRY_COUNT_MAX,
                 includes_deleted: true,
-                directory_depth: None,
+                ..ListQuery::default()
             };
             let request = ListFiles { query, positions: BTreeMap::from([(partition, position)]) };
-            let page = self.rpc.call_peer(&view, peer, request).await?;
+            let mut page = self.rpc.call_peer(&view, peer, request).await?;
+            self.restore_heads(&mut page.files, &page.omitted).await?;
             files.extend(page.files);
             if !page.has_more {
-                self.restore_messages(&mut files).await?;
                 return Ok((files, is_ready));
             }
         }
@@ -191,7 +195,7 @@ impl CatalogReader {
         view: &Arc<View>,
         site: &Site,
         request: &ListRequest,
-        directory_depth: Option<usize>,
+        filter: &ListQuery,
         cursor: Option<&ListCursor>,
     ) -> Outcome<ListPage> {
         let only_partition =
@@ -207,7 +211,7 @@ impl CatalogReader {
             after: cursor.map(|cursor| cursor.after.clone()),
             limit: request.limit.max(1),
             includes_deleted: request.includes_deleted,
-            directory_depth,
+            ..filter.clone()
         };
         let mut groups = BTreeMap::<&Name, BTreeMap<Partition, LogPosition>>::new();
         for (&partition, pin) in &pins {
@@ -224,8 +228,9 @@ impl CatalogReader {
                 })
             });
         }
-        let Files { mut files, has_more } = merge_pages(try_join_all(calls).await?, query.limit);
-        self.restore_messages(&mut files).await?;
+        let Files { mut files, omitted, has_more } =
+            merge_pages(try_join_all(calls).await?, query.limit);
+        self.restore_heads(&mut files, &omitted).await?;
 
         let next_cursor = files.last().filter(|_| has_more).map(|file| {
             let partition = view.layout.get_partition(file.get_path().get_depot());

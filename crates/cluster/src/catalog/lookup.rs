@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_model::{
-    ContentHash, ErrorCode, FileHeads, FilePath, Partition, Result, Site, SiteState, Version,
-    VersionId,
+    ContentHash, ErrorCode, FilePath, Partition, Result, Site, SiteState, Version, VersionId,
 };
-use deltastore_store::ComparisonPage;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -18,9 +16,6 @@ use crate::replication::SHORT_ENTRY_COUNT;
 use crate::rpc::{Failure, Health, Outcome, Peer, REQUEST_TIMEOUT, Request, View, retry_until};
 
 const ID_COUNT_PER_REQUEST: usize = 512;
-const REPLY_MESSAGE_BYTES_MAX: usize = 16 << 20;
-/// A user's message that equals this is only looked up again.
-const OMITTED_MESSAGE: &str = "\0";
 const REQUEST_CONCURRENCY: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -53,18 +48,6 @@ impl Request for FindVersions {
             versions,
             is_ready: start_id.and_then(|id| reader.replica.check_start(id)).is_ok(),
         })
-    }
-}
-
-/// Replaces those of `messages` that would not fit in one reply. A page ends after a file, and a file
-/// can have any number of heads.
-pub(super) fn omit_long_messages<'a>(messages: impl Iterator<Item = &'a mut Arc<str>>) {
-    let mut total_bytes = 0;
-    for message in messages {
-        total_bytes += message.len();
-        if total_bytes > REPLY_MESSAGE_BYTES_MAX {
-            *message = OMITTED_MESSAGE.into();
-        }
     }
 }
 
@@ -161,44 +144,6 @@ impl CatalogReader {
     ) -> Result<Vec<Version>> {
         let versions = self.get_versions(&requests).await.into_iter().collect::<Result<_>>();
         versions.map_err(|error| ErrorCode::Unavailable.with_message(error.message))
-    }
-
-    /// Applies `omit_long_messages` to the changes of `page`.
-    pub fn omit_change_messages(page: &mut ComparisonPage) {
-        omit_long_messages(page.changes.0.values_mut().map(|change| &mut change.message));
-    }
-
-    /// Undoes `omit_change_messages`.
-    pub async fn restore_change_messages(
-        self: &Arc<Self>,
-        page: &mut ComparisonPage,
-    ) -> Result<()> {
-        let changes = &mut page.changes.0;
-        let heads = page.files.iter().flatten().flatten().filter(|head| {
-            changes.get(&head.change_id).is_some_and(|change| *change.message == *OMITTED_MESSAGE)
-        });
-        let requests = Vec::from_iter(heads.map(|head| (head.entry.path.clone(), head.id)));
-        if !requests.is_empty() {
-            for Version { change_id, message, .. } in
-                Box::pin(self.get_known_versions(requests)).await?
-            {
-                changes.entry(change_id).and_modify(|change| change.message = message);
-            }
-        }
-        Ok(())
-    }
-
-    /// Undoes `omit_long_messages`.
-    pub(super) async fn restore_messages(self: &Arc<Self>, files: &mut [FileHeads]) -> Result<()> {
-        let mut omitted = Vec::from_iter(files.iter_mut().flat_map(|file| &mut file.0));
-        omitted.retain(|version| *version.message == *OMITTED_MESSAGE);
-        if omitted.is_empty() {
-            return Ok(());
-        }
-        let requests = omitted.iter().map(|head| (head.entry.path.clone(), head.id)).collect();
-        let versions = Box::pin(self.get_known_versions(requests)).await?;
-        omitted.into_iter().zip(versions).for_each(|(head, whole)| head.message = whole.message);
-        Ok(())
     }
 
     /// Returns the content hashes of those of `versions` that a local replica has.

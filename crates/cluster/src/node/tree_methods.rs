@@ -5,20 +5,40 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use deltastore_model::{
-    ChangeId, ChangeNumber, NumberQuery, NumberedChange, PathPrefix, PathRange, Result,
+    ChangeId, ChangeNumber, NumberQuery, NumberedChange, PathPrefix, PathRange, PathSet, Result,
 };
-use deltastore_store::{ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery};
+use deltastore_store::{
+    ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery, ListQuery,
+};
 use tokio::time::Instant;
 
 use super::Node;
-use crate::api::{ListPage, ListRequest};
+use crate::api::{FeedPage, ListPage, ListRequest};
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
 use crate::trees::{CompareTrees, ListChangeVersions, SearchChanges, SelectNumbered};
 
 impl Node {
-    /// Like `list_files`, with only the first file below each directory of `depth` segments.
-    pub async fn list_directories(&self, request: ListRequest, depth: usize) -> Result<ListPage> {
-        self.catalog_reader.list_to_depth(request, Some(depth)).await
+    /// Like `list_files`, within `paths`. With `directory_depth`, it lists only the first file below
+    /// each directory of that many segments.
+    pub async fn list_files_within(
+        &self,
+        request: ListRequest,
+        paths: PathSet,
+        directory_depth: Option<usize>,
+    ) -> Result<ListPage> {
+        let filter = ListQuery { paths: Some(paths), directory_depth, ..ListQuery::default() };
+        self.catalog_reader.list_filtered(request, filter).await
+    }
+
+    /// Like `list_changes`, within `paths`.
+    pub async fn list_changes_within(
+        &self,
+        prefix: &PathPrefix,
+        paths: &PathSet,
+        cursor: &str,
+        limit: usize,
+    ) -> Result<FeedPage> {
+        self.catalog_reader.list_changes_within(prefix, paths, cursor, limit).await
     }
 
     /// Returns the depot of `prefix`, or else the depots in which a majority of sites has a file with it.
@@ -30,8 +50,9 @@ impl Node {
         let depot = query.prefix.get_depot().unwrap_or_default().to_owned();
         let number = NumberQuery::Number(query.numbers[0].max(query.numbers[1]));
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let mut page = self.trees.call_replica(&depot, number, CompareTrees(query)).await?;
-        run_until(deadline, self.catalog_reader.restore_change_messages(&mut page)).await?;
+        let (mut page, omitted) =
+            self.trees.call_replica(&depot, number, CompareTrees(query)).await?;
+        run_until(deadline, self.catalog_reader.restore_comparison(&mut page, &omitted)).await?;
         Ok(page)
     }
 
@@ -41,28 +62,40 @@ impl Node {
         self.trees.call_replica(&depot, number, SearchChanges(filter)).await
     }
 
-    /// Returns change `number` with up to `limit` versions in `range`, from entry `first_index` on.
+    /// Returns change `number` with up to `limit` versions in both `range` and `readable_paths`,
+    /// from entry `first_index` on.
     pub async fn list_change_versions(
         &self,
         depot: &str,
         number: ChangeNumber,
         range: PathRange,
+        readable_paths: PathSet,
         first_index: usize,
         limit: usize,
     ) -> Result<ChangeVersions> {
-        let request = ListChangeVersions { depot: depot.into(), number, range, first_index, limit };
+        let request = ListChangeVersions {
+            depot: depot.into(),
+            number,
+            range,
+            readable_paths,
+            first_index,
+            limit,
+        };
         self.trees.call_replica(depot, NumberQuery::Number(number), request).await
     }
 
-    /// Returns those of `ids` that are numbered up to `number`, which this site must have.
+    /// Returns those of `ids` that are numbered up to `number`, which this site must have, and
+    /// that have a version in `readable_paths`, if it is present.
     pub async fn select_numbered(
         &self,
         depot: String,
         number: ChangeNumber,
         ids: Vec<ChangeId>,
+        readable_paths: Option<PathSet>,
     ) -> Result<Vec<ChangeId>> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        run_until(deadline, self.trees.select_numbered(SelectNumbered { depot, number, ids })).await
+        let request = SelectNumbered { depot, number, ids, readable_paths };
+        run_until(deadline, self.trees.select_numbered(request)).await
     }
 
     /// Returns the only change whose id is in `ids`, and numbers it if necessary.

@@ -29,6 +29,9 @@ use crate::terms::Receipt;
 /// Uploads of one request that are stored at a time. They share syncs.
 const STORE_CONCURRENCY: usize = 256;
 
+/// The parents and copy sources of one request that are in memory at a time.
+const LOOKUP_BATCH_LENGTH: usize = 4096;
+
 /// The lookup of an upload's parent adds at most this to the time within which its save must answer.
 const PLAN_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -275,13 +278,27 @@ impl SaveCoordinator {
         self: &Arc<Self>,
         references: Vec<References<'_>>,
     ) -> Vec<Result<Lineage>> {
-        let lookups: Vec<_> = references.iter().flat_map(References::list_versions).collect();
-        let mut versions = self.catalog_reader.get_versions(&lookups).await.into_iter();
-        let layout = &self.rpc.get_view().layout;
-        references
-            .iter()
-            .map(|references| references.derive_lineage(layout, &mut versions))
-            .collect()
+        let mut lineages = Vec::with_capacity(references.len());
+        while lineages.len() < references.len() {
+            let (mut lookups, mut end) = (Vec::new(), lineages.len());
+            while end < references.len() && lookups.len() < LOOKUP_BATCH_LENGTH {
+                lookups.extend(references[end].list_versions());
+                end += 1;
+            }
+            let versions = self.catalog_reader.get_versions(&lookups).await;
+            let errors = versions.iter().filter_map(|version| version.as_ref().err());
+            let transient_error =
+                errors.into_iter().find(|error| error.code.is_transient()).cloned();
+            let (layout, mut versions) = (&self.rpc.get_view().layout, versions.into_iter());
+            let batch = references[lineages.len()..end].iter();
+            lineages
+                .extend(batch.map(|references| references.derive_lineage(layout, &mut versions)));
+            // Each further batch would take as long to fail.
+            if let Some(error) = transient_error {
+                lineages.resize(references.len(), Err(error));
+            }
+        }
+        lineages
     }
 
     async fn hold_contents(
@@ -433,7 +450,7 @@ fn check_requests(header: &ChangeHeader, requests: &[EntryRequest]) -> Result<Ve
         content: None,
         storage_key: StorageKey::default(),
         copied_from: request.source.get_copy_source().cloned(),
-        attributes: request.attributes.clone(),
+        attributes: request.attributes.clone().into(),
     };
     let entries: Vec<_> = requests.iter().map(create_entry).collect();
     match &entries[..] {

@@ -75,7 +75,7 @@ impl From<Version> for VersionDocument {
             time,
             change: change_id,
             copied_from: entry.copied_from.as_ref().map(Into::into),
-            attributes: entry.attributes,
+            attributes: entry.attributes.to_map(),
             storage_key: entry.storage_key,
         }
     }
@@ -212,6 +212,10 @@ pub struct ListQuery {
     pub name: Option<String>,
     /// Keeps the files whose heads differ in content or mode, and reports `collisions`.
     pub conflicts: bool,
+    /// With `conflicts`, also keeps the files with several deletions among their heads, as renames to
+    /// different paths leave them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub concurrent_deletions: bool,
 }
 
 /// The reply of `GET /v1/list`. Only a null `next_cursor` ends the listing, not a short page.

@@ -53,9 +53,11 @@ pub struct PollReply {
     /// The last number that this site has. It is read before the feeds, which therefore include
     /// its tree. Null if the log did not answer in time, or the token may read none of the prefix.
     pub position: Option<DepotPosition>,
-    /// Those of `unnumbered`, and of the changes in `feeds`, that are numbered up to `position`.
+    /// Those of `unnumbered`, and of the changes in `feeds`, that are numbered up to `position`
+    /// and have a readable file.
     pub numbered: Vec<ChangeId>,
-    /// The first page of each feed. Null means that its prefix must be listed again.
+    /// The first page of each feed, which may be empty although it `has_more`.
+    /// Null means that its prefix must be listed again.
     pub feeds: Vec<Option<FeedReply>>,
     /// The head of each of `paths`, if it has one and is readable. Null means that it has several.
     pub heads: Vec<Option<Vec<VersionDocument>>>,

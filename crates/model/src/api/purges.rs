@@ -97,7 +97,7 @@ pub fn describe_purges(records: impl IntoIterator<Item = Version>) -> Vec<PurgeD
         let Some((_, hash)) = parse_purge_path(&record.entry.path) else { continue };
         let create_purge = || PurgeDocument {
             id: record.change_id,
-            path: record.entry.attributes.get(PURGE_PATH_ATTRIBUTE).cloned().unwrap_or_default(),
+            path: record.entry.attributes.get(PURGE_PATH_ATTRIBUTE).unwrap_or_default().into(),
             author: record.author.clone(),
             reason: record.message.clone(),
             time: convert_time(record.get_time_us()),

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::VersionReference;
 use crate::{ContentHash, Entry, FilePath, Name, StorageKey, VersionId};
 
+pub const TAG_INCLUDE_COUNT_MAX: usize = 4096;
+
 /// The body of `PUT /v1/tags/{name}`, which needs the write right to `prefix` and to the name. A
 /// name has the syntax and the identity of a path, and one owner. The reply is 201 and a
 /// `TagDocument`, also if the tag exists with the same versions or was created with the same
@@ -22,7 +24,8 @@ pub struct TagRequest {
     /// The tag starts from the tree at this number. By default, it starts from no files if
     /// `entries` is present, and otherwise from the current heads.
     pub number: Option<u64>,
-    /// Prefixes under `prefix`. If there are any, the tag takes only these parts of the tree.
+    /// Up to 4,096 prefixes under `prefix`. If there are any, the tag takes only these parts of the
+    /// tree.
     pub includes: Vec<String>,
     /// Versions under `prefix`, which replace or add to those of the tree.
     pub entries: Option<Vec<VersionReference>>,
@@ -74,7 +77,15 @@ impl TagEntry {
     pub fn new(id: VersionId, entry: Entry) -> Option<Self> {
         let Entry { path, content, storage_key, attributes, .. } = entry;
         let (hash, size) = (content?.hash, content?.size);
-        Some(Self { path, id, hash, size, storage_key, purged: false, attributes })
+        Some(Self {
+            path,
+            id,
+            hash,
+            size,
+            storage_key,
+            purged: false,
+            attributes: attributes.to_map(),
+        })
     }
 }
 

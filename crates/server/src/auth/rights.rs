@@ -5,7 +5,7 @@
 
 use deltastore_model::api::Identity;
 use deltastore_model::limits::AUTHOR_BYTES_MAX;
-use deltastore_model::{Error, ErrorCode, FilePath, PathPrefix, PathRange, Result};
+use deltastore_model::{Error, ErrorCode, FilePath, PathPrefix, PathRange, PathSet, Result};
 
 use super::TokenId;
 
@@ -98,6 +98,12 @@ impl Principal {
         rights
             .flat_map(|right| ranges.iter().filter_map(move |range| range.intersect(&right)))
             .collect()
+    }
+
+    /// Returns the readable paths under `prefix`. A page must be cut from these alone: filtering it
+    /// afterwards would show the number of hidden files, and its cursor the length of a hidden path.
+    pub fn select_readable(&self, prefix: &PathPrefix) -> PathSet {
+        PathSet::from_iter(self.narrow_ranges(&[PathRange::for_prefix(prefix.as_str())]))
     }
 
     /// Parses a path that the user wants to read.

@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use deltastore_cluster::{HolderChains, SiteCheck};
 use deltastore_model::api::*;
-use deltastore_model::{ContentHash, ErrorCode, Layout, Result, Version};
-use deltastore_store::ContentInfo;
+use deltastore_model::{ErrorCode, Layout, Result, Version};
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
 
@@ -76,17 +75,6 @@ pub async fn change_membership(call: &mut Call) -> HandlerResult {
     reply_layout(call, &layout)
 }
 
-fn describe_content(info: ContentInfo, may_name: impl Fn(&ContentHash) -> bool) -> StoredContent {
-    let ContentInfo { content, base, depth, stored_bytes } = info;
-    StoredContent {
-        hash: content.hash,
-        size: content.size,
-        base: base.filter(may_name),
-        depth,
-        stored_bytes,
-    }
-}
-
 pub async fn inspect_file(call: &mut Call) -> HandlerResult {
     let path = call.get_readable_path()?;
     let holders = call.service.node.inspect_file(&path).await?;
@@ -97,17 +85,17 @@ pub async fn inspect_file(call: &mut Call) -> HandlerResult {
         site,
         node: if names_holders { node } else { HIDDEN_NODE_NAME.into() },
         contents: (contents.into_iter().filter(|info| may_name(&info.content.hash)))
-            .map(|info| describe_content(info, may_name))
+            .map(|info| viewer.describe_content(info))
             .collect(),
     });
     reply_json(&InspectReply { holders: holders.collect() })
 }
 
-fn describe_check(check: SiteCheck, names_base: bool) -> SiteResult {
+fn describe_check(check: SiteCheck, viewer: &Viewer) -> SiteResult {
     let failure = check.result.as_ref().err().map(|error| error.clone().into());
     SiteResult {
         site: check.site,
-        content: check.result.ok().map(|info| describe_content(info, |_| names_base)),
+        content: check.result.ok().map(|info| viewer.describe_content(info)),
         failure,
     }
 }
@@ -123,9 +111,8 @@ async fn verify_version(
         }
         _ => Vec::new(),
     };
-    let (failure, names_base) =
-        (version.err().map(Into::into), Viewer::new(call).is_unrestricted());
-    let sites = checks.into_iter().map(|check| describe_check(check, names_base));
+    let (failure, viewer) = (version.err().map(Into::into), Viewer::new(call));
+    let sites = checks.into_iter().map(|check| describe_check(check, &viewer));
     VerifyResult { path: reference.path, id: reference.id, failure, sites: sites.collect() }
 }
 

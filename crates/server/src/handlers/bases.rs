@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use deltastore_cluster::{StagedContent, StorageBase};
-use deltastore_model::api::{BaseReference, StageHeader};
+use deltastore_model::api::{BATCH_ENTRY_COUNT_MAX, BaseReference, StageHeader};
 use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
 use futures::future::join_all;
 
@@ -51,12 +51,25 @@ pub async fn resolve_bases(
             lookups.push((&*version.path, version.id));
         }
     }
-    let mut versions = look_up_versions(call, lookups.into_iter()).await.into_iter();
+    let mut bases = Vec::with_capacity(lookups.len());
+    // A whole version can have 20 KB, so only one batch of them is in memory.
+    for batch in lookups.chunks(BATCH_ENTRY_COUNT_MAX) {
+        let start = bases.len();
+        for version in look_up_versions(call, batch.iter().copied()).await {
+            bases.push(version.and_then(|version| {
+                Ok(StorageBase { key: version.entry.storage_key, content: get_content(&version)? })
+            }));
+        }
+        let mut errors = bases[start..].iter().filter_map(|base| base.as_ref().err());
+        if let Some(error) = errors.find(|error| error.code.is_transient()).cloned() {
+            bases.resize(lookups.len(), Err(error));
+            break;
+        }
+    }
+    let mut bases = bases.into_iter();
     let resolve_base = |reference: &&BaseReference| match reference {
         BaseReference::Version(_) => {
-            let version = versions.next().expect("one result for each version")?;
-            let (key, content) = (version.entry.storage_key, get_content(&version)?);
-            Ok(ResolvedBase::Version(StorageBase { key, content }))
+            bases.next().expect("one result for each version").map(ResolvedBase::Version)
         }
         BaseReference::Staged { path, parent, receipt } => {
             let path = call.principal.parse_writable(path)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use deltastore_model::api::*;
 use deltastore_model::limits::MESSAGE_BYTES_MAX;
 use deltastore_model::{
-    ChangeNumber, ErrorCode, NumberQuery, NumberedChange, PathPrefix, PathRange, Result,
+    ChangeNumber, ErrorCode, NumberQuery, NumberedChange, PathPrefix, PathRange, PathSet, Result,
 };
 use deltastore_store::ChangeFilter;
 use jiff::Timestamp;
@@ -28,11 +28,17 @@ pub struct DepotPrefix {
     pub prefix: PathPrefix,
     /// The longest prefix that holds all readable files under `prefix`.
     pub readable_prefix: PathPrefix,
+    /// The readable files under `prefix`.
+    pub readable_paths: PathSet,
 }
 
 impl DepotPrefix {
     pub fn parse(call: &Call, text: &str) -> Result<Self> {
         Self::from_prefix(call, PathPrefix::parse(text)?)
+    }
+
+    pub fn for_depot(call: &Call, depot: &str) -> Result<Self> {
+        Self::from_prefix(call, PathPrefix::from_folded(&format!("{depot}/")))
     }
 
     fn from_prefix(call: &Call, prefix: PathPrefix) -> Result<Self> {
@@ -42,7 +48,8 @@ impl DepotPrefix {
         })?;
         // Within one depot, the rights narrow to one prefix.
         let readable_prefix = call.principal.narrow_prefix(&prefix)?.swap_remove(0);
-        Ok(Self { depot, prefix, readable_prefix })
+        let readable_paths = call.principal.select_readable(&prefix);
+        Ok(Self { depot, prefix, readable_prefix, readable_paths })
     }
 
     fn create_filter(&self, call: &Call, numbers: std::ops::Range<ChangeNumber>) -> ChangeFilter {
@@ -78,7 +85,7 @@ async fn find_change(call: &Call, depot: &str, selector: ChangeSelector) -> Resu
         ChangeSelector::Id(ids) => node.find_change_by_id_prefix(depot, ids).await,
     }?;
     // To this token, a change without a readable file has no id.
-    let scope = DepotPrefix::from_prefix(call, PathPrefix::from_folded(&format!("{depot}/")))?;
+    let scope = DepotPrefix::for_depot(call, depot)?;
     let filter = scope.create_filter(call, change.number..change.number + 1);
     if call.principal.can_read_all(&scope.prefix)
         || !node.search_changes(filter).await?.changes.is_empty()
@@ -185,14 +192,14 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
     let first_index = call.open_cursor(query.cursor.as_deref())?.unwrap_or(0);
     let limit = reserve_items(call, query.limit, u64::MAX)?;
     let range = PathRange::for_prefix(scope.prefix.as_str());
-    let page = node.list_change_versions(&scope.depot, number, range, first_index, limit).await?;
-    let (readable, hidden): (Vec<_>, Vec<_>) =
-        page.versions.into_iter().partition(|head| call.principal.can_read(&head.entry.path));
+    let page = node
+        .list_change_versions(&scope.depot, number, range, scope.readable_paths, first_index, limit)
+        .await?;
     let viewer = Viewer::new(call);
     reply_json(&ChangeFilesReply {
-        versions: readable.into_iter().map(|head| describe_head(&viewer, head)).collect(),
+        versions: page.versions.into_iter().map(|head| describe_head(&viewer, head)).collect(),
         change: page.change,
-        is_partial: !hidden.is_empty(),
+        is_partial: page.is_partial,
         next_cursor: page.next_index.map(|index| call.seal_cursor(&index)),
     })
 }

@@ -3,14 +3,17 @@
 //! Files share a storage key without any history that shows it. A key is the hash of a path, and the
 //! contents under it are those of all these files, so only a token that may read everything sees them.
 //! Any other token also gets nothing that is computed from the key: its slot, its holders, or the hash
-//! of a tag's manifest. For version ids, see `SaveCoordinator::conceal_storage_keys`.
+//! of a tag's manifest. Nor does it get the stored form of a content: a key stores each content once, so
+//! that form would confirm a guess at the content of a hidden file.
+//! For version ids, see `SaveCoordinator::conceal_storage_keys`.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use deltastore_model::api::{TagDocument, VersionDocument};
+use deltastore_model::api::{StoredContent, TagDocument, VersionDocument};
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use deltastore_model::{ContentHash, FilePath, PathPrefix, Result, StorageKey, Version};
+use deltastore_store::ContentInfo;
 
 use crate::service::{Call, Service};
 use crate::tags::StoredTag;
@@ -63,6 +66,17 @@ impl Viewer {
     pub async fn may_name_holders(&self, path: &FilePath) -> Result<bool> {
         let has_own_key = |head: &Version| head.entry.storage_key == path.compute_storage_key();
         Ok(self.is_unrestricted || self.service.node.get_heads(path).await?.iter().all(has_own_key))
+    }
+
+    /// Gives a restricted token the stored form of an uncompressed snapshot.
+    pub fn describe_content(&self, info: ContentInfo) -> StoredContent {
+        let ContentInfo { content, base, depth, stored_bytes } = info;
+        let (base, depth, stored_bytes) = if self.is_unrestricted {
+            (base, depth, stored_bytes)
+        } else {
+            (None, 0, content.size)
+        };
+        StoredContent { hash: content.hash, size: content.size, base, depth, stored_bytes }
     }
 
     pub fn describe_manifest(&self, tag: &StoredTag) -> ContentHash {

@@ -19,6 +19,7 @@ use hyper::header::{
 use hyper::{Method, StatusCode};
 
 use super::disclosure::Viewer;
+use super::listings::{HEAD_BATCH_LENGTH, VERSION_MEMORY_BYTES_MAX};
 use crate::http::*;
 use crate::service::Call;
 
@@ -32,7 +33,7 @@ const BLOB_CHUNK_BYTES: u64 = 1 << 20;
 
 /// Returns the version `id` of the request's file, or else its only head.
 pub async fn resolve_version(
-    call: &Call,
+    call: &mut Call,
     id: Option<VersionId>,
 ) -> std::result::Result<Version, ErrorReply> {
     let (node, path) = (&call.service.node, call.get_readable_path()?);
@@ -43,7 +44,8 @@ pub async fn resolve_version(
     if heads.len() == 1 {
         return Ok(heads.swap_remove(0));
     } else if heads.is_empty() {
-        let first_ids = &ids[..ids.len().min(super::listings::HEAD_BATCH_LENGTH)];
+        let first_ids = &ids[..ids.len().min(HEAD_BATCH_LENGTH)];
+        call.permit.reserve_memory(first_ids.len() * VERSION_MEMORY_BYTES_MAX)?;
         heads = Box::pin(node.get_known_versions(&path, first_ids)).await?;
     }
     Err(ErrorReply {
@@ -155,7 +157,8 @@ pub async fn get_file(call: &mut Call) -> HandlerResult {
             None => const { HeaderValue::from_static("private, no-cache") },
         };
         response.headers_mut().insert(CACHE_CONTROL, cache_control);
-        response.headers_mut().insert(CHAIN_DEPTH_HEADER, u16::from(stream.depth).into());
+        let depth = if Viewer::new(call).is_unrestricted() { stream.depth } else { 0 };
+        response.headers_mut().insert(CHAIN_DEPTH_HEADER, u16::from(depth).into());
     }
     Ok(response)
 }

@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use deltastore_cluster::ListRequest;
 use deltastore_model::api::*;
 use deltastore_model::limits::{MESSAGE_BYTES_MAX, PAGE_ENTRY_COUNT_MAX};
-use deltastore_model::{ContentHash, ErrorCode, PathPrefix, Result, VersionId, has_conflict};
+use deltastore_model::{
+    ContentHash, ErrorCode, FileHeads, PathPrefix, Result, Version, VersionId, has_conflict,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,8 @@ const PAGE_ENTRY_MEMORY_BYTES: usize = 1024;
 
 /// The heads of one file that are in memory at a time.
 pub const HEAD_BATCH_LENGTH: usize = 512;
+/// The memory of one version whose fields are at their limits.
+pub const VERSION_MEMORY_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 
 pub fn check_page_limit(limit: Option<usize>) -> Result<usize> {
     match limit.unwrap_or(PAGE_ENTRY_COUNT_DEFAULT) {
@@ -36,6 +40,14 @@ pub fn reserve_page(call: &mut Call, limit: Option<usize>) -> Result<usize> {
     let limit = check_page_limit(limit)?;
     call.permit.reserve_memory(limit * PAGE_ENTRY_MEMORY_BYTES)?;
     Ok(limit)
+}
+
+/// Returns the memory of `files`. A page ends after a file, which can have any number of heads.
+pub fn estimate_file_bytes(files: &[FileHeads]) -> usize {
+    let estimate_bytes = |head: &Version| {
+        size_of::<Version>() + head.entry.estimate_variable_bytes() + head.message.len()
+    };
+    files.iter().flat_map(|file| &file.0).map(estimate_bytes).sum()
 }
 
 /// Returns a function that applies the request's `MESSAGES_ONCE_PREFERENCE` to each version of a
@@ -71,7 +83,7 @@ pub async fn get_heads(call: &mut Call) -> HandlerResult {
     }
     check_page_limit(query.limit)?;
     let end = ids.len().min(query.limit.unwrap_or(usize::MAX).saturating_add(start));
-    call.permit.reserve_memory((end - start).min(HEAD_BATCH_LENGTH) * 2 * MESSAGE_BYTES_MAX)?;
+    call.permit.reserve_memory((end - start).min(HEAD_BATCH_LENGTH) * VERSION_MEMORY_BYTES_MAX)?;
     let next_cursor = (end < ids.len()).then(|| call.seal_cursor(&(end, digest)));
     let read_batch = move |(index, ids): (usize, Vec<VersionId>)| {
         let (node, path, viewer) = (node.clone(), path.clone(), viewer.clone());
@@ -198,16 +210,16 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
         numbers = find_depot_numbers(node, &request.prefix, time).await?;
         cursor.is_future = numbers.is_none();
     }
+    let paths = call.principal.select_readable(&request.prefix);
     let ((mut files, next_cursor), feed_cursor) = match query.at.zip(numbers) {
         Some((time, numbers)) => {
-            (list_files_at(&call.service, request, time, numbers).await?, None)
+            (list_files_at(&call.service, request, paths, time, numbers).await?, None)
         }
         None => {
             let depth = call.principal.get_right_depth().max(prefix.as_str().split('/').count());
-            let page = match query.shallow {
-                true => node.list_directories(request, depth).await?,
-                false => node.list_files(request).await?,
-            };
+            let page =
+                node.list_files_within(request, paths, query.shallow.then_some(depth)).await?;
+            call.permit.raise_reservation(estimate_file_bytes(&page.files))?;
             ((page.files.into_iter().map(Into::into).collect(), page.next_cursor), page.feed_cursor)
         }
     };
@@ -217,11 +229,16 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
         collisions.extend(readable_files.filter_map(|file| cursor.collision_finder.add_file(file)));
         files.retain(|file| {
             has_conflict(file.heads.iter().map(|head| (head.hash, &head.attributes)))
+                || (query.concurrent_deletions
+                    && file.heads.iter().filter(|head| head.deleted).count() > 1)
         });
     }
     if let Some(filter) = query.name.as_deref().map(NameFilter::new) {
-        files.retain(|file| filter.matches_path(&file.path));
-        collisions.retain(|collision| filter.matches_path(&collision.path));
+        let collision_paths = collisions.iter().map(|collision| &collision.path);
+        let paths = files.iter().map(|file| &file.path).chain(collision_paths).cloned().collect();
+        let selected_paths = filter.select_paths(paths).await?;
+        files.retain(|file| selected_paths.contains(&file.path));
+        collisions.retain(|collision| selected_paths.contains(&collision.path));
     }
     let envelope = ListReply {
         files: Vec::new(),
@@ -234,9 +251,11 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
 
 pub async fn list_changes(call: &mut Call) -> HandlerResult {
     let query: FeedQuery = call.parse_query()?;
-    let prefix = DepotPrefix::parse(call, &query.prefix)?.readable_prefix;
+    let DepotPrefix { readable_prefix: prefix, readable_paths: paths, .. } =
+        DepotPrefix::parse(call, &query.prefix)?;
     let limit = reserve_page(call, query.limit)?;
-    let page = call.service.node.list_changes(&prefix, &query.cursor, limit).await?;
+    let page = call.service.node.list_changes_within(&prefix, &paths, &query.cursor, limit).await?;
+    call.permit.raise_reservation(estimate_file_bytes(&page.files))?;
     let envelope = FeedReply { files: Vec::new(), cursor: page.cursor, has_more: page.has_more };
     Ok(create_files_response(call, &envelope, page.files.into_iter().map(Into::into).collect()))
 }

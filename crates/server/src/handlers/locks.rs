@@ -2,7 +2,7 @@
 
 use deltastore_cluster::Node;
 use deltastore_model::api::*;
-use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, PATH_BYTES_MAX};
+use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, PAGE_ENTRY_COUNT_MAX, PATH_BYTES_MAX};
 use deltastore_model::{
     ErrorCode, FilePath, Lock, LockAction, LockOutcome, LockOwner, LockRequest, LockRequestId,
     PathPrefix, Result,
@@ -22,6 +22,7 @@ use crate::service::Call;
 const BODY_BYTES_MAX: usize = 4 * PATH_BYTES_MAX * LOCK_PATH_COUNT_MAX;
 /// A lock is an early sign of an edit, so the sites load the heads of this many of its paths.
 const PRELOADED_PATH_COUNT_MAX: usize = 4;
+const SCAN_LOCK_COUNT_MIN: usize = 256;
 
 fn describe_lock(lock: Lock) -> LockDocument {
     let shared_file = lock.find_shared_file();
@@ -141,12 +142,25 @@ pub async fn list_locks(call: &mut Call) -> HandlerResult {
     let (index, after): (usize, _) = call.open_cursor(query.cursor.as_deref())?.unwrap_or_default();
     let prefix = prefixes.get(index).ok_or_else(create_cursor_error)?.clone();
     let limit = reserve_items(call, query.limit, u64::MAX)?;
-    let query = LockQuery { prefix, after, limit, lists_broken: query.broken };
-    let locks = call.service.node.list_locks(query).await?;
-    let after = locks.get(limit - 1).map(|lock| (lock.path.clone(), lock.grant));
+    let scan_limit = (limit + 1).clamp(SCAN_LOCK_COUNT_MIN, PAGE_ENTRY_COUNT_MAX);
+    let mut query = LockQuery { prefix, after, limit: scan_limit, lists_broken: query.broken };
+    let mut locks = Vec::new();
+    // The page is cut from the readable locks, so that it tells nothing of the others.
+    let after = loop {
+        let mut scanned = call.service.node.list_locks(query.clone()).await?;
+        query.after = scanned.get(scan_limit - 1).map(|lock| (lock.path.clone(), lock.grant));
+        scanned.retain(|lock| {
+            call.principal.can_read(lock.find_shared_file().as_ref().unwrap_or(&lock.path))
+        });
+        locks.extend(scanned);
+        if locks.len() > limit {
+            locks.truncate(limit);
+            break locks.last().map(|lock| (lock.path.clone(), lock.grant));
+        } else if query.after.is_none() {
+            break None;
+        }
+    };
     let index = index + usize::from(after.is_none());
     let next_cursor = (index < prefixes.len()).then(|| call.seal_cursor(&(index, after)));
-    let locks =
-        locks.into_iter().map(describe_lock).filter(|lock| call.principal.can_read(&lock.path));
-    reply_json(&LocksReply { locks: locks.collect(), next_cursor })
+    reply_json(&LocksReply { locks: locks.into_iter().map(describe_lock).collect(), next_cursor })
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use deltastore_cluster::{ListRequest, Node};
 use deltastore_model::api::FileDocument;
-use deltastore_model::{ChangeNumber, ErrorCode, FilePath, NumberQuery, PathPrefix, Result};
+use deltastore_model::{
+    ChangeNumber, ErrorCode, FilePath, NumberQuery, PathPrefix, PathSet, Result,
+};
 use deltastore_store::{ComparisonQuery, FileSelection};
 use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
@@ -77,13 +79,14 @@ async fn read_files(
 pub async fn list_files_at(
     service: &Arc<Service>,
     request: ListRequest,
+    readable_paths: PathSet,
     time: Timestamp,
     mut numbers: DepotNumbers,
 ) -> Result<(Vec<FileDocument>, Option<String>)> {
     let node = &service.node;
     let (paths, next_cursor) = loop {
-        let page =
-            node.list_files(ListRequest { includes_deleted: true, ..request.clone() }).await?;
+        let request = ListRequest { includes_deleted: true, ..request.clone() };
+        let page = node.list_files_within(request, readable_paths.clone(), None).await?;
         let paths: Vec<_> = page.files.iter().map(|file| file.get_path().clone()).collect();
         let known_count = numbers.len();
         for depot in paths.iter().map(FilePath::get_depot) {

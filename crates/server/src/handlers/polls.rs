@@ -3,20 +3,26 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use deltastore_cluster::FeedPage;
 use deltastore_model::api::*;
 use deltastore_model::{ErrorCode, NumberQuery, NumberedChange, Result};
 use futures::future::{OptionFuture, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
 use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size};
 use super::changes::DepotPrefix;
 use super::disclosure::Viewer;
-use super::listings::{create_message_filter, reserve_page};
+use super::listings::{create_message_filter, estimate_file_bytes, reserve_page};
 use crate::http::*;
 use crate::service::Call;
 
 /// A sync of the heads works without the log, so a poll waits only this long for each answer of it.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The memory of the files of all feeds in one reply, which is serialized at once.
+const FEED_BYTES_MAX: usize = 1 << 20;
+const FEED_CONCURRENCY: usize = 4;
 
 fn describe_position(change: NumberedChange) -> DepotPosition {
     DepotPosition { number: change.number, digest: change.digest.to_string() }
@@ -60,21 +66,46 @@ fn select_position(
 }
 
 /// Returns `None` if the cursor has expired, or is not one of this token's part of the prefix.
-async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Option<FeedReply>> {
+async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Option<FeedPage>> {
     let read_page = async {
-        let prefix = DepotPrefix::parse(call, &feed.prefix)?.readable_prefix;
-        call.service.node.list_changes(&prefix, &feed.cursor, limit).await
+        let DepotPrefix { readable_prefix, readable_paths, .. } =
+            DepotPrefix::parse(call, &feed.prefix)?;
+        let node = &call.service.node;
+        node.list_changes_within(&readable_prefix, &readable_paths, &feed.cursor, limit).await
     };
-    let page = match read_page.await {
+    match read_page.await {
         Err(error) if error.code == ErrorCode::CursorExpired || !error.code.is_transient() => {
-            return Ok(None);
+            Ok(None)
         }
-        page => page?,
-    };
-    let mut files = Vec::from_iter(page.files.into_iter().map(FileDocument::from));
-    files.retain(|file| call.principal.can_read(&file.path));
-    files.iter_mut().flat_map(|file| &mut file.heads).for_each(create_message_filter(call));
-    Ok(Some(FeedReply { files, cursor: page.cursor, has_more: page.has_more }))
+        page => page.map(Some),
+    }
+}
+
+/// Returns the first page of each of `feeds`. From the one that exceeds `FEED_BYTES_MAX` on, the
+/// pages are empty, and the client continues them at `/v1/feed`, which streams its reply.
+async fn read_feeds(
+    call: &Call,
+    feeds: &[FeedPosition],
+    limit: usize,
+) -> Result<Vec<Option<FeedReply>>> {
+    let reads = Vec::from_iter(feeds.iter().map(|feed| read_feed(call, feed, limit)));
+    let mut pages = stream::iter(reads).buffered(FEED_CONCURRENCY);
+    let (mut replies, mut byte_count) = (Vec::new(), 0);
+    while let Some(page) = pages.try_next().await? {
+        byte_count += page.as_ref().map_or(0, |page| estimate_file_bytes(&page.files));
+        if byte_count > FEED_BYTES_MAX {
+            break;
+        }
+        replies.push(page.map(|page| {
+            let mut files = Vec::from_iter(page.files.into_iter().map(FileDocument::from));
+            files.iter_mut().flat_map(|file| &mut file.heads).for_each(create_message_filter(call));
+            FeedReply { files, cursor: page.cursor, has_more: page.has_more }
+        }));
+    }
+    replies.extend(feeds[replies.len()..].iter().map(|feed| {
+        Some(FeedReply { files: Vec::new(), cursor: feed.cursor.clone(), has_more: true })
+    }));
+    Ok(replies)
 }
 
 async fn read_heads(call: &Call, path: &str) -> Result<Option<Vec<VersionDocument>>> {
@@ -117,7 +148,7 @@ async fn read_depot(call: &Call, request: &PollRequest, limit: usize) -> Result<
     let known = depot.as_deref().zip(request.position.as_ref());
     let continuity =
         known.map(|(depot, known)| check_continuity(call, depot, known, last.as_ref()));
-    let feeds = try_join_all(request.feeds.iter().map(|feed| read_feed(call, feed, limit)));
+    let feeds = read_feeds(call, &request.feeds, limit);
     let (continuity, feeds) = tokio::join!(OptionFuture::from(continuity), feeds);
     let (continuity, feeds) = (continuity.unwrap_or(Continuity::Unknown), feeds?);
     let position = select_position(request, continuity, last);
@@ -125,7 +156,9 @@ async fn read_depot(call: &Call, request: &PollRequest, limit: usize) -> Result<
     let ids = BTreeSet::from_iter(heads.map(|head| head.change).chain(request.unnumbered.clone()));
     let mut numbered = Vec::new();
     if let Some((depot, position)) = depot.zip(position.as_ref()).filter(|_| !ids.is_empty()) {
-        let select = call.service.node.select_numbered(depot, position.number, Vec::from_iter(ids));
+        let (scope, ids) = (DepotPrefix::for_depot(call, &depot)?, Vec::from_iter(ids));
+        let paths = (!call.principal.can_read_all(&scope.prefix)).then_some(scope.readable_paths);
+        let select = call.service.node.select_numbered(depot, position.number, ids, paths);
         // After a failure, the changes count as later ones.
         numbered.extend(timeout(LOG_TIMEOUT, select).await.into_iter().flatten().flatten());
     }

@@ -7,12 +7,13 @@ use deltastore_model::api::*;
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use deltastore_model::{
     ChangeHeader, ContentHash, ErrorCode, FilePath, IdempotencyKey, PathPrefix, Result, Version,
+    VersionId,
 };
 use deltastore_store::{ContentInput, TreeHead};
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use hyper::StatusCode;
+use parking_lot::Mutex;
 
-use super::batches::look_up_versions;
 use super::disclosure::Viewer;
 use super::downloads::get_content;
 use super::tags::TAG_MEMORY_BYTES;
@@ -22,6 +23,7 @@ use crate::tags::*;
 
 /// Returns `texts` as disjoint, ascending prefixes.
 fn parse_includes(prefix: &PathPrefix, texts: &[String]) -> Result<Vec<PathPrefix>> {
+    check_limit("include_count", texts.len() as u64, TAG_INCLUDE_COUNT_MAX as u64)?;
     let mut includes =
         texts.iter().map(|text| PathPrefix::parse(text)).collect::<Result<Vec<_>>>()?;
     includes.sort_by(|left, right| left.as_str().cmp(right.as_str()));
@@ -53,44 +55,60 @@ async fn find_base(node: &Arc<Node>, prefix: PathPrefix, request: &TagRequest) -
     Ok(BaseTree { prefix, number, includes })
 }
 
-/// Returns the lines for `request.entries` and `request.removed`, in order.
-async fn look_up_lines(call: &Call, request: &TagRequest) -> Result<Vec<ManifestLine>> {
+/// A path of a manifest, and its version unless the tag omits the file.
+type LineReference = (FilePath, Option<VersionId>);
+
+/// Returns `request.entries` and `request.removed`, in order of their folded paths.
+fn parse_references(
+    call: &Call,
+    prefix: &PathPrefix,
+    request: &TagRequest,
+) -> Result<Vec<LineReference>> {
     let entries = request.entries.as_deref().unwrap_or_default();
     let line_count = entries.len() + request.removed.len();
     check_limit("entry_count", line_count as u64, TAG_ENTRY_COUNT_MAX as u64)?;
-    let mut lines = Vec::with_capacity(line_count);
+    let mut references = Vec::with_capacity(line_count);
     for path in &request.removed {
-        lines.push(ManifestLine::Removal { removed: FilePath::parse(path)? });
+        references.push((FilePath::parse(path)?, None));
     }
-    for chunk in entries.chunks(BATCH_ENTRY_COUNT_MAX) {
-        let references: Vec<_> = chunk.iter().map(|entry| (&*entry.path, entry.id)).collect();
-        for version in look_up_versions(call, references.into_iter()).await {
-            let version = version.and_then(|version| get_content(&version).map(|_| version))?;
-            lines.extend(TagEntry::new(version.id, version.entry).map(ManifestLine::Entry));
-        }
+    for entry in entries {
+        references.push((call.principal.parse_readable(&entry.path)?, Some(entry.id)));
     }
-    run_inline(true, || {
-        lines.sort_by(|left, right| get_folded_path(left).cmp(get_folded_path(right)))
-    });
-    Ok(lines)
-}
-
-fn get_folded_path(line: &ManifestLine) -> &str {
-    line.get_path().get_folded()
-}
-
-fn check_lines(prefix: &PathPrefix, lines: &[ManifestLine]) -> Result<()> {
+    references.sort_by(|left, right| left.0.get_folded().cmp(right.0.get_folded()));
     let repeated =
-        lines.windows(2).find(|pair| get_folded_path(&pair[0]) == get_folded_path(&pair[1]));
-    let outside = lines.iter().find(|line| !prefix.matches(line.get_path()));
+        references.windows(2).find(|pair| pair[0].0.get_folded() == pair[1].0.get_folded());
+    let outside = references.iter().find(|(path, _)| !prefix.matches(path));
     match repeated.map(|pair| &pair[0]).or(outside) {
-        None => Ok(()),
-        Some(line) => Err(create_request_error(format!(
-            "path={:?} is repeated or outside prefix={:?}; a tag has one version of each file",
-            line.get_path(),
+        None => Ok(references),
+        Some((path, _)) => Err(create_request_error(format!(
+            "path={path:?} is repeated or outside prefix={:?}; a tag has one version of each file",
             prefix.as_str()
         ))),
     }
+}
+
+/// Yields the line of each of `references`. Only one batch of versions is in memory at a time.
+fn look_up_lines(
+    node: Arc<Node>,
+    references: Vec<LineReference>,
+) -> impl Stream<Item = Result<ManifestLine>> {
+    let look_up_batch = move |batch: Vec<LineReference>| {
+        let node = node.clone();
+        async move {
+            let lookups = batch.iter().filter_map(|(path, id)| Some((path.clone(), (*id)?)));
+            let lookups = Vec::from_iter(lookups);
+            let mut versions = node.get_versions(&lookups).await.into_iter();
+            stream::iter(batch).map(move |(removed, id)| {
+                let Some(version) = id.and_then(|_| versions.next()).transpose()? else {
+                    return Ok(ManifestLine::Removal { removed });
+                };
+                get_content(&version)?;
+                let entry = TagEntry::new(version.id, version.entry);
+                Ok(ManifestLine::Entry(entry.expect("the version has content")))
+            })
+        }
+    };
+    stream::iter(references).chunks(BATCH_ENTRY_COUNT_MAX).then(look_up_batch).flatten()
 }
 
 /// Lists the heads under a `prefix` that spans depots, which no single number describes.
@@ -144,11 +162,15 @@ async fn write_manifest(
     let hasher = if base.prefix.get_depot().is_none() && request.entries.is_none() {
         append_heads(node, base.prefix, policy, &mut writer).await?
     } else {
-        let lines = look_up_lines(call, request).await?;
-        check_lines(&base.prefix, &lines)?;
-        lines.iter().try_for_each(|line| writer.append_line(line))?;
-        let manifest = Manifest { base, lines: stream::iter(lines).map(Ok).boxed() };
-        manifest.hash_entries(node, policy).await?
+        let references = run_inline(true, || parse_references(call, &base.prefix, request))?;
+        let shared_writer = Arc::new(Mutex::new(writer));
+        let line_writer = shared_writer.clone();
+        let lines = look_up_lines(node.clone(), references).map(move |line| {
+            line.and_then(|line| line_writer.lock().append_line(&line).map(|()| line))
+        });
+        let hasher = Manifest { base, lines: lines.boxed() }.hash_entries(node, policy).await?;
+        writer = Arc::into_inner(shared_writer).expect("the stream is dropped").into_inner();
+        hasher
     };
     if hasher.entry_count == 0 {
         return Err(create_request_error(format!(

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltastore_cluster::ListRequest;
 use deltastore_model::api::*;
-use deltastore_model::{ContentHash, ErrorCode, PathPrefix, Result};
+use deltastore_model::{ContentHash, ErrorCode, PathPrefix, PathRange, PathSet, Result};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use hyper::StatusCode;
 
 use super::disclosure::Viewer;
-use super::listings::{ListCursor, reserve_page};
+use super::listings::{check_page_limit, reserve_page};
 use crate::auth::Principal;
 use crate::http::*;
 use crate::service::Call;
@@ -23,6 +23,8 @@ pub const TAG_MEMORY_BYTES: usize = 16 << 20;
 const ENTRY_MEMORY_BYTES: usize = 2048;
 const CHECK_CONCURRENCY: usize = 8;
 const CHUNK_BYTES: usize = 128 << 10;
+/// The path in a cursor may be that of a hidden tag, so it is padded to a multiple of this.
+const CURSOR_PATH_BYTES: usize = 1056;
 /// The JSON of a `TagReply` up to its first entry.
 const REPLY_START: &[u8] = br#"{"entries":["#;
 
@@ -136,11 +138,13 @@ pub async fn get_tag(call: &mut Call) -> HandlerResult {
 
 pub async fn list_tags(call: &mut Call) -> HandlerResult {
     let query: PageQuery = call.parse_query()?;
-    let cursor = ListCursor::open(call, query.cursor.as_deref(), 1)?;
+    let start: Vec<u8> = call.open_cursor(query.cursor.as_deref())?.unwrap_or_default();
+    let limit = check_page_limit(query.limit)?;
     let request = ListRequest {
         prefix: TagName::create_directory_prefix(),
-        cursor: cursor.inner.clone(),
-        limit: reserve_page(call, query.limit)?,
+        cursor: None,
+        // With a lower limit, the number of pages would tell that of the hidden tags.
+        limit: reserve_page(call, Some(limit.max(PAGE_ENTRY_COUNT_DEFAULT)))?,
         // The version of a tag without a stored manifest has no content.
         includes_deleted: true,
     };
@@ -148,9 +152,12 @@ pub async fn list_tags(call: &mut Call) -> HandlerResult {
     let depot = request.prefix.get_depot().unwrap_or_default().to_owned();
     // The listing has every version up to this number, so the only one of a name owns it.
     let number = node.find_quorum_number(&depot).await?.number;
-    let page = node.list_files(request).await?;
+    let paths = PathSet::from_iter([PathRange { start, ..PathRange::for_prefix("") }]);
+    let page = node.list_files_within(request, paths, None).await?;
+    let mut last_path = page.next_cursor.and(page.files.last().map(|file| file.get_path().clone()));
     let ids = page.files.iter().map(|file| file.0[0].change_id).collect();
-    let numbered_ids = HashSet::<_>::from_iter(node.select_numbered(depot, number, ids).await?);
+    let numbered_ids =
+        HashSet::<_>::from_iter(node.select_numbered(depot, number, ids, None).await?);
     for file in page.files {
         let name = TagName(file.get_path().clone());
         tags.push(match &Vec::from_iter(file.0.into_iter().map(StoredTag))[..] {
@@ -158,7 +165,21 @@ pub async fn list_tags(call: &mut Call) -> HandlerResult {
             candidates => name.select_owner(node, candidates).await?,
         });
     }
-    let (tags, viewer) = (select_visible(call, tags).await?, Viewer::new(call));
-    let tags = tags.iter().map(|tag| viewer.describe_tag(tag)).collect();
-    reply_json(&TagListReply { tags, next_cursor: cursor.seal_next(call, page.next_cursor, 1) })
+    let (mut visible_tags, viewer) = (Vec::new(), Viewer::new(call));
+    for batch in tags.chunks(limit.max(CHECK_CONCURRENCY)) {
+        visible_tags.extend(select_visible(call, batch.to_vec()).await?);
+        if visible_tags.len() > limit {
+            visible_tags.truncate(limit);
+            last_path = visible_tags.last().map(|tag| tag.0.entry.path.clone());
+            break;
+        }
+    }
+    let next_cursor = last_path.map(|path| {
+        // No path has a zero byte, so the next one sorts after this.
+        let mut start = Vec::from(path.get_folded());
+        start.resize((start.len() + 1).next_multiple_of(CURSOR_PATH_BYTES), 0);
+        call.seal_cursor(&start)
+    });
+    let tags = visible_tags.iter().map(|tag| viewer.describe_tag(tag)).collect();
+    reply_json(&TagListReply { tags, next_cursor })
 }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use deltastore_model::api::{TicketReply, VersionQuery};
 use deltastore_model::{ErrorCode, Result};
+use futures::TryStreamExt;
 use hyper::Uri;
 
-use super::downloads::resolve_version;
+use super::downloads::{get_content, resolve_version};
 use crate::auth::{ClusterSecret, Principal};
 use crate::http::{HandlerResult, reply_json};
 use crate::service::Call;
@@ -14,6 +15,9 @@ use crate::service::Call;
 pub async fn get_ticket(call: &mut Call) -> HandlerResult {
     let query: VersionQuery = call.parse_query()?;
     let version = resolve_version(call, query.version).await?;
+    // A page cannot see the result of a browser's download, so this request reports the failure.
+    let first_byte = 0..get_content(&version)?.size.min(1);
+    call.service.node.read_content(&version, first_byte).await?.parts.try_next().await?;
     let ticket = call.service.secret.create_ticket(
         &call.principal.identity,
         &version.entry.path,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use deltastore_model::api::*;
-use deltastore_model::{ChangeId, ChangeNumber, FilePath, PathPrefix, Result, VersionId};
+use deltastore_model::{ChangeId, ChangeNumber, FilePath, PathPrefix, PathSet, Result, VersionId};
 use deltastore_store::{
     ComparedFile, ComparisonCursor, ComparisonPage, ComparisonQuery, FileSelection, TreeHead,
 };
@@ -36,7 +36,7 @@ pub fn describe_head(viewer: &Viewer, head: TreeHead) -> TreeVersion {
         purged,
         change: change_id,
         copied_from: entry.copied_from.as_ref().map(Into::into),
-        attributes: entry.attributes,
+        attributes: entry.attributes.to_map(),
         storage_key,
     }
 }
@@ -54,26 +54,29 @@ pub fn describe_file(viewer: &Viewer, file: ComparedFile) -> Option<FileDifferen
     Some(FileDifference { path, from, to })
 }
 
-/// Removes the files that the token may not read, and the changes of all removed files.
-fn retain_readable(call: &Call, page: &mut ComparisonPage) {
-    page.files.retain(|file| get_path(file).is_some_and(|path| call.principal.can_read(path)));
+/// Removes the changes of the files that were removed from `page`, and reserves its memory.
+fn finish_page(call: &mut Call, page: &mut ComparisonPage) -> Result<()> {
     let heads = page.files.iter().flatten().flatten();
-    let change_ids: HashSet<ChangeId> = heads.map(|head| head.change_id).collect();
+    let change_ids: HashSet<ChangeId> = heads.clone().map(|head| head.change_id).collect();
     page.changes.0.retain(|id, _| change_ids.contains(id));
+    let head_bytes = heads.map(|head| size_of::<TreeHead>() + head.entry.estimate_variable_bytes());
+    let message_bytes = page.changes.0.values().map(|change| change.message.len());
+    call.permit.raise_reservation(head_bytes.chain(message_bytes).sum())
 }
 
 async fn read_tree(call: &mut Call, query: TreeQuery) -> Result<TreeReply> {
     let scope = DepotPrefix::parse(call, &query.prefix)?;
+    let cursor = call.open_cursor(query.cursor.as_deref())?;
     let comparison = ComparisonQuery {
         prefix: scope.readable_prefix,
         numbers: [0, query.number],
-        selection: FileSelection::Changed(call.open_cursor(query.cursor.as_deref())?),
+        selection: FileSelection::ChangedWithin(scope.readable_paths, cursor),
         limit: reserve_items(call, query.limit, u64::MAX)?,
     };
     let mut page = call.service.node.compare_trees(comparison).await?;
     let has_content = |head: &TreeHead| head.entry.content.is_some();
     page.files.retain(|[_, heads]| query.deleted || heads.iter().any(has_content));
-    retain_readable(call, &mut page);
+    finish_page(call, &mut page)?;
     let viewer = Viewer::new(call);
     let files = page.files.into_iter().filter_map(|file| describe_file(&viewer, file));
     Ok(TreeReply {
@@ -94,7 +97,7 @@ pub async fn get_tree(call: &mut Call) -> HandlerResult {
 struct Side {
     number: ChangeNumber,
     /// The parts of the depot that a tag describes.
-    prefixes: Vec<PathPrefix>,
+    paths: PathSet,
     /// The files in which a tag differs from the tree at `number`, by folded path. A folded path
     /// cannot be parsed again: it may exceed the length limit, or fold to another one.
     replacements: BTreeMap<String, (FilePath, Option<VersionId>)>,
@@ -109,8 +112,8 @@ impl Side {
     ) -> Result<Self> {
         match (number, tag) {
             (Some(number), None) => {
-                let prefixes = vec![scope.prefix.clone()];
-                Ok(Self { number, prefixes, replacements: BTreeMap::new() })
+                let paths = PathSet::for_prefix(scope.prefix.as_str());
+                Ok(Self { number, paths, replacements: BTreeMap::new() })
             }
             (None, Some(name)) => Self::load_tag(call, scope, name).await,
             _ => Err(create_request_error(
@@ -133,18 +136,17 @@ impl Side {
         let mut replacements = BTreeMap::new();
         while let Some(line) = lines.try_next().await? {
             let path = line.get_path().clone();
-            if scope.readable_prefix.matches(&path) {
+            if scope.readable_paths.contains(path.get_folded()) {
                 call.permit.reserve_memory(REPLACEMENT_MEMORY_BYTES + 3 * path.as_str().len())?;
                 let id = line.into_entry().map(|entry| entry.id);
                 replacements.insert(path.get_folded().into(), (path, id));
             }
         }
-        Ok(Self { number: base.number, prefixes: base.list_prefixes(), replacements })
+        Ok(Self { number: base.number, paths: base.to_path_set(), replacements })
     }
 
     fn covers_path(&self, path: &FilePath) -> bool {
-        self.replacements.contains_key(path.get_folded())
-            || self.prefixes.iter().any(|prefix| prefix.matches(path))
+        self.replacements.contains_key(path.get_folded()) || self.paths.contains(path.get_folded())
     }
 }
 
@@ -158,6 +160,7 @@ enum DiffCursor {
 struct Difference<'a> {
     call: &'a Call,
     prefix: PathPrefix,
+    readable_paths: PathSet,
     sides: [Side; 2],
     limit: usize,
 }
@@ -215,7 +218,8 @@ impl Difference<'_> {
             let next_cursor = DiffCursor::Replacements(start + page.files.len());
             return Ok((page, Some(next_cursor)));
         }
-        let mut page = self.compare_numbers(FileSelection::Changed(cursor)).await?;
+        let selection = FileSelection::ChangedWithin(self.readable_paths.clone(), cursor);
+        let mut page = self.compare_numbers(selection).await?;
         let is_replaced = |path: &FilePath| {
             self.sides.iter().any(|side| side.replacements.contains_key(path.get_folded()))
         };
@@ -231,12 +235,13 @@ pub async fn compare_trees(call: &mut Call) -> HandlerResult {
     let limit = reserve_items(call, query.limit, u64::MAX)?;
     let from = Side::load(call, &scope, query.from, query.from_tag.as_deref()).await?;
     let to = Side::load(call, &scope, query.to, query.to_tag.as_deref()).await?;
-    let difference = Difference { call, prefix: scope.readable_prefix, sides: [from, to], limit };
+    let DepotPrefix { readable_prefix: prefix, readable_paths, .. } = scope;
+    let difference = Difference { call, prefix, readable_paths, sides: [from, to], limit };
     let cursor = call.open_cursor(query.cursor.as_deref())?.unwrap_or(DiffCursor::Replacements(0));
     let (mut page, next_cursor) = difference.read_page(cursor).await?;
     let is_covered = |path: &FilePath| difference.sides.iter().all(|side| side.covers_path(path));
     page.files.retain(|file| file[0] != file[1] && get_path(file).is_some_and(is_covered));
-    retain_readable(call, &mut page);
+    finish_page(call, &mut page)?;
     let next_cursor = next_cursor.map(|cursor| call.seal_cursor(&cursor));
     let envelope = DiffReply { files: Vec::new(), changes: page.changes, next_cursor };
     let viewer = Viewer::new(call);

@@ -29,6 +29,8 @@ const JSON_CHUNK_BYTES: usize = 128 << 10;
 #[derive(Default)]
 pub struct ResponseBody {
     bytes: Bytes,
+    /// Whether a part of `bytes` was taken.
+    is_split: bool,
     stream: Option<BoxStream<'static, Result<Bytes>>>,
     /// Released when the last byte is handed to the connection.
     pub permit: Option<Permit>,
@@ -37,6 +39,18 @@ pub struct ResponseBody {
 impl ResponseBody {
     pub fn from_stream(stream: BoxStream<'static, Result<Bytes>>) -> Self {
         Self { stream: Some(stream), ..Self::default() }
+    }
+
+    /// Returns the next part of `bytes`. The connection gets copies of a long reply's parts, so it
+    /// holds little of the reply once it has dropped this body and its permit.
+    fn take_part(&mut self) -> Option<Bytes> {
+        let part = match self.bytes.len() {
+            0 => return None,
+            1..=JSON_CHUNK_BYTES if !self.is_split => std::mem::take(&mut self.bytes),
+            length => Bytes::copy_from_slice(&self.bytes.split_to(length.min(JSON_CHUNK_BYTES))),
+        };
+        self.is_split = true;
+        Some(part)
     }
 }
 
@@ -56,7 +70,7 @@ impl hyper::body::Body for ResponseBody {
     ) -> Poll<Option<Result<Frame<Bytes>>>> {
         let chunk = match &mut self.stream {
             Some(stream) => std::task::ready!(stream.poll_next_unpin(context)),
-            None => (!self.bytes.is_empty()).then(|| Ok(std::mem::take(&mut self.bytes))),
+            None => self.take_part().map(Ok),
         };
         if let Some(Err(error)) = &chunk {
             tracing::warn!(error = ?error.message, "a reply failed after its headers were sent");

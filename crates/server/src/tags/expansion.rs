@@ -7,8 +7,8 @@ use std::sync::Arc;
 use deltastore_cluster::Node;
 use deltastore_model::api::TagEntry;
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
-use deltastore_model::{ChangeNumber, ErrorCode, PathPrefix, Result, has_conflict};
-use deltastore_store::{ComparisonQuery, FileSelection, TreeHead};
+use deltastore_model::{ChangeNumber, ErrorCode, PathPrefix, PathSet, Result, has_conflict};
+use deltastore_store::{ComparisonCursor, ComparisonQuery, FileSelection, TreeHead};
 use futures::stream::{self, BoxStream, Peekable};
 use futures::{Stream, StreamExt, TryStreamExt};
 
@@ -16,6 +16,9 @@ use super::{Manifest, ManifestLine, TagHasher};
 
 /// A check of rights needs only one file.
 const FIRST_PAGE_ENTRY_COUNT: usize = 64;
+
+/// The ranges of one query. A stored tag may have any number of includes.
+const QUERY_RANGE_COUNT_MAX: usize = 1024;
 
 /// What to do with a file of the base tree whose heads differ in content or mode.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,10 +30,12 @@ pub enum ConflictPolicy {
 impl ConflictPolicy {
     /// Returns the last of `heads` that is not a deletion, as a workspace does.
     pub fn select_head(self, mut heads: Vec<TreeHead>) -> Result<Option<TagEntry>> {
-        let entries = heads.iter().map(|head| &head.entry);
-        let values =
-            entries.map(|entry| (entry.content.map(|content| content.hash), &entry.attributes));
-        let is_refused = self == Self::Refuse && has_conflict(values);
+        let is_refused = self == Self::Refuse
+            && heads.windows(2).any(|pair| {
+                let attributes = [0, 1].map(|index| pair[index].entry.attributes.to_map());
+                let hashes = pair.iter().map(|head| head.entry.content.map(|content| content.hash));
+                has_conflict(hashes.zip(&attributes))
+            });
         heads.sort_by_key(|head| head.entry.content.is_some());
         let Some(TreeHead { id, entry, .. }) = heads.pop() else { return Ok(None) };
         if is_refused {
@@ -44,26 +49,27 @@ impl ConflictPolicy {
     }
 }
 
-/// Yields the heads of each file under `prefix` in the tree at `number`.
+/// Yields the heads of each of `paths`, which are under `prefix`, in the tree at `number`.
 fn stream_tree(
     node: Arc<Node>,
     prefix: PathPrefix,
+    paths: PathSet,
     number: ChangeNumber,
 ) -> impl Stream<Item = Result<Vec<TreeHead>>> {
-    let read_page = move |selection: Option<FileSelection>| {
-        let is_first = matches!(selection, Some(FileSelection::Changed(None)));
-        let limit = if is_first { FIRST_PAGE_ENTRY_COUNT } else { PAGE_ENTRY_COUNT_MAX };
-        let (node, prefix) = (node.clone(), prefix.clone());
+    let read_page = move |next: Option<Option<ComparisonCursor>>| {
+        let (node, prefix, paths) = (node.clone(), prefix.clone(), paths.clone());
         async move {
-            let Some(selection) = selection else { return Result::Ok(None) };
+            let Some(cursor) = next else { return Result::Ok(None) };
+            let limit =
+                if cursor.is_none() { FIRST_PAGE_ENTRY_COUNT } else { PAGE_ENTRY_COUNT_MAX };
+            let selection = FileSelection::ChangedWithin(paths, cursor);
             let query = ComparisonQuery { prefix, numbers: [0, number], selection, limit };
             let page = node.compare_trees(query).await?;
             let files = stream::iter(page.files).map(|[_, heads]| Ok(heads));
-            Ok(Some((files, page.next_cursor.map(|cursor| FileSelection::Changed(Some(cursor))))))
+            Ok(Some((files, page.next_cursor.map(Some))))
         }
     };
-    stream::try_unfold((number > 0).then_some(FileSelection::Changed(None)), read_page)
-        .try_flatten()
+    stream::try_unfold((number > 0).then_some(None), read_page).try_flatten()
 }
 
 struct Merge {
@@ -114,13 +120,28 @@ impl Manifest {
         prefix: PathPrefix,
         policy: ConflictPolicy,
     ) -> BoxStream<'static, Result<TagEntry>> {
-        let prefixes = self.base.list_prefixes();
-        let prefixes = prefixes.iter().filter_map(|included| included.intersect(&prefix));
-        let trees: Vec<_> = prefixes
-            .map(|prefix| stream_tree(node.clone(), prefix.clone(), self.base.number))
-            .collect();
-        let lines =
-            self.lines.try_filter(move |line| std::future::ready(prefix.matches(line.get_path())));
+        self.expand_within(node, PathSet::for_prefix(prefix.as_str()), policy)
+    }
+
+    /// Yields those of the tag's files that are in `paths`, in order of their folded paths.
+    pub fn expand_within(
+        self,
+        node: &Arc<Node>,
+        paths: PathSet,
+        policy: ConflictPolicy,
+    ) -> BoxStream<'static, Result<TagEntry>> {
+        let included_paths = self.base.to_path_set();
+        let ranges =
+            paths.get_ranges().iter().flat_map(|range| included_paths.intersect_range(range));
+        let mut ranges = Vec::from_iter(ranges).into_iter();
+        let (node, prefix, number) = (node.clone(), self.base.prefix, self.base.number);
+        let trees = std::iter::from_fn(move || {
+            let batch = PathSet::from_iter(ranges.by_ref().take(QUERY_RANGE_COUNT_MAX));
+            let is_empty = batch.get_ranges().is_empty();
+            (!is_empty).then(|| stream_tree(node.clone(), prefix.clone(), batch, number))
+        });
+        let is_selected = move |line: &ManifestLine| paths.contains(line.get_path().get_folded());
+        let lines = self.lines.try_filter(move |line| std::future::ready(is_selected(line)));
         let files = stream::iter(trees).flatten().boxed().peekable();
         let merge = Box::new(Merge { files, lines: lines.boxed().peekable(), policy });
         let read_entry = |mut merge: Box<Merge>| async move {

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use deltastore_cluster::Node;
 use deltastore_model::api::TagEntry;
-use deltastore_model::{ChangeNumber, ContentHash, ErrorCode, FilePath, PathPrefix, Result};
+use deltastore_model::{
+    ChangeNumber, ContentHash, ErrorCode, FilePath, PathPrefix, PathRange, PathSet, Result,
+};
 use deltastore_store::{Blob, BlobWriter};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -41,8 +43,9 @@ pub struct BaseTree {
 }
 
 impl BaseTree {
-    pub fn list_prefixes(&self) -> Vec<PathPrefix> {
-        if self.includes.is_empty() { vec![self.prefix.clone()] } else { self.includes.clone() }
+    pub fn to_path_set(&self) -> PathSet {
+        let prefixes = self.includes.iter().chain(self.includes.is_empty().then_some(&self.prefix));
+        prefixes.map(|prefix| PathRange::for_prefix(prefix.as_str())).collect()
     }
 }
 
@@ -91,10 +94,12 @@ fn parse_json<T: DeserializeOwned>(line: &[u8]) -> Result<T> {
 fn split_lines(parts: BoxStream<'static, Result<Bytes>>) -> impl Stream<Item = Result<Bytes>> {
     let mut buffer = BytesMut::new();
     let split_part = move |part: Bytes| {
-        buffer.extend_from_slice(&part);
         let mut lines = Vec::new();
-        while let Some(end) = buffer.iter().position(|&byte| byte == b'\n') {
-            lines.push(Ok(buffer.split_to(end + 1).freeze()));
+        for segment in part.split_inclusive(|&byte| byte == b'\n') {
+            buffer.extend_from_slice(segment);
+            if segment.ends_with(b"\n") {
+                lines.push(Ok(buffer.split().freeze()));
+            }
         }
         stream::iter(lines)
     };

@@ -58,7 +58,7 @@ pub struct StoredTag(pub Version);
 
 impl StoredTag {
     fn get_attribute(&self, name: &str) -> &str {
-        self.0.entry.attributes.get(name).map_or("", String::as_str)
+        self.0.entry.attributes.get(name).unwrap_or_default()
     }
 
     pub fn get_request_id(&self) -> &str {

@@ -16,14 +16,13 @@ impl StoredTag {
         if principal.can_read_all(&prefix) {
             return Ok(true);
         }
-        for readable in principal.list_read_rights().filter_map(|right| right.intersect(&prefix)) {
-            let manifest = Manifest::open(node, self).await?;
-            let entries = manifest.expand(node, readable.clone(), ConflictPolicy::TakeNewest);
-            if entries.try_any(|entry| std::future::ready(principal.can_read(&entry.path))).await? {
-                return Ok(true);
-            }
+        let paths = principal.select_readable(&prefix);
+        if paths.get_ranges().is_empty() {
+            return Ok(false);
         }
-        Ok(false)
+        let manifest = Manifest::open(node, self).await?;
+        let mut entries = manifest.expand_within(node, paths, ConflictPolicy::TakeNewest);
+        Ok(entries.try_next().await?.is_some())
     }
 
     pub async fn check_visible(&self, node: &Arc<Node>, principal: &Principal) -> Result<()> {

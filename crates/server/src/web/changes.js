@@ -11,6 +11,7 @@ import { createPagedTable } from "./table.js";
 const STEP_LENGTH = 100;
 /** The changes of one request, which are filtered and counted here. */
 const PAGE_LENGTH = 5000;
+const YEAR_MAX = 9998;
 
 function createFilterForm(route, prefix) {
   const getValue = (name) => route.get(name) ?? "";
@@ -25,10 +26,15 @@ function createFilterForm(route, prefix) {
 
 const createIncompleteBadge = (change) => (change.is_incomplete ? createBadge("incomplete: a later change has the rest") : null);
 
+/** Returns the end of `date` in the browser's time zone, or null unless the API accepts that time. */
+function parseEndOfDay(date) {
+  const time = new Date(`${date}T23:59:59.999`);
+  return /^\d{4}-/.test(date) && time.getFullYear() <= YEAR_MAX ? time.toISOString().replace("Z", "999Z") : null;
+}
+
 async function createChangeTable(view, prefix) {
   const [number, date, author] = ["number", "date", "author"].map((name) => view.route.get(name) ?? "");
-  // A time without an offset is in the browser's time zone.
-  const until = date && new Date(`${date}T23:59:59.999`).toISOString().replace("Z", "999Z");
+  const until = parseEndOfDay(date);
   let firstPage;
   const table = await createPagedTable(view, {
     name: prefix,
@@ -57,23 +63,29 @@ async function createChangeTable(view, prefix) {
 }
 
 export async function renderChanges(view) {
-  const prefix = view.route.get("prefix") ?? "";
-  const tables = await createDepotTables(prefix, (depot) => createChangeTable(view, depot));
+  const [prefix, date] = [view.route.get("prefix") ?? "", view.route.get("date")];
+  const tables = date && parseEndOfDay(date) === null
+    ? [createElement("p", { role: "status" }, createBadge("invalid date"), `Enter a date with a year of up to ${YEAR_MAX}.`)]
+    : await createDepotTables(prefix, (depot) => createChangeTable(view, depot));
   return [...createDirectoryHeader(prefix, "changes"), createFilterForm(view.route, prefix), ...tables];
 }
 
 /**
  * Returns a change, by number or id, with all its readable versions. `renames` has, by folded path,
- * the new version of each file that it deletes and copies.
+ * the new version of each file that it copies, and deletes or replaces with a copy of another path.
  */
 export async function loadChange(depotPrefix, selector) {
   const pages = await requestAllPages("changes", selector, { prefix: depotPrefix, limit: PAGE_LENGTH_MAX });
   const versions = pages.flatMap((page) => page.versions);
-  const deletedPaths = new Set(versions.filter(({ hash }) => hash === null).map(({ path }) => foldPath(path)));
+  const isReplaced = ({ path, copied_from: source }) => source && source.path !== path;
+  const removals = versions.filter((version) => version.hash === null || isReplaced(version));
+  const removalsByPath = new Map(removals.map((version) => [foldPath(version.path), version]));
   const renames = new Map();
   for (const version of versions) {
     const sourcePath = version.copied_from && foldPath(version.copied_from.path);
-    if (deletedPaths.delete(sourcePath)) renames.set(sourcePath, version);
+    const removal = removalsByPath.get(sourcePath);
+    const removesSource = removal && (removal.hash === null || removal.parents?.includes(version.copied_from.id));
+    if (removesSource && !renames.has(sourcePath)) renames.set(sourcePath, version);
   }
   return { ...pages[0].change, versions, renames, isPartial: pages.some((page) => page.is_partial) };
 }
@@ -96,7 +108,7 @@ export async function renderChange(view) {
     noun: "file",
     emptyText: "No file that you may read.",
     stepLength: STEP_LENGTH,
-    loadPage: () => [change.versions.filter(({ path }) => !change.renames.has(foldPath(path))), null],
+    loadPage: () => [change.versions.filter(({ path, hash }) => hash !== null || !change.renames.has(foldPath(path))), null],
     createItemRow: (version) => createVersionRow(change, version),
   });
   const partialBadge = change.isPartial ? createBadge("your rights hide some files") : null;

@@ -3,6 +3,8 @@
 import { createBadge, createElement, createRow, createTable, formatBytes } from "./common.js";
 import { requestJson } from "./requests.js";
 
+const REPLICATION_LAG_MAX_MS = 10_000;
+
 function createNodeRow({ name, status, failure }) {
   if (status === null) {
     return createRow([name, [createBadge("unreachable"), failure.message], "", "", "", "", ""], 1);
@@ -37,6 +39,18 @@ function renderSite(site, reports) {
     createElement("p", {}, answerCount < nodes.length ? partialBadge : null, summary),
     createTable(headings, nodes.map(createNodeRow)),
   ];
+}
+
+/** Returns why the site of this node may lack acknowledged saves or locks, or null. */
+export async function findStalenessCause() {
+  const [{ site: ownName }, { layout, nodes }] = await Promise.all(["status", "cluster"].map((name) => requestJson(name, null)));
+  const listStatuses = (name) => nodes.map((node) => node.status).filter((status) => status?.site === name);
+  const sites = layout.sites.filter((site) => site.state === "active");
+  const reachableSites = sites.filter((site) => 2 * listStatuses(site.name).length > site.nodes.length);
+  // Any two sites acknowledge a save, and a majority grants a lock.
+  if (reachableSites.length < Math.max(sites.length - 1, (sites.length + 1) / 2)) return `site ${ownName} cannot reach other sites`;
+  const isBehind = listStatuses(ownName).some((status) => status.oldest_missing_age_ms > REPLICATION_LAG_MAX_MS);
+  return isBehind ? `site ${ownName} is catching up` : null;
 }
 
 export async function renderCluster() {

@@ -7,8 +7,13 @@ import { requestAllPages } from "./requests.js";
 export async function createDepotTables(prefix, createTable) {
   if (prefix.includes("/")) return createTable(prefix);
   const pages = await requestAllPages("list", null, { prefix, shallow: true, deleted: true });
-  const depots = new Set(pages.flatMap((page) => page.files.map(({ path }) => getDepotPrefix(path))));
-  depots.delete("");
+  const paths = pages.flatMap((page) => page.files.map(({ path }) => path));
+  const depots = new Set(paths.map(getDepotPrefix));
+  const rootSection = !depots.delete("") ? [] : [
+    createElement("h2", {}, "Outside any depot"),
+    createElement("p", {}, "The saves of these files are listed only in their histories."),
+    createElement("ul", {}, paths.filter((path) => !path.includes("/")).map((path) => createElement("li", {}, createPathLinks(path)))),
+  ];
   const createSection = async (depot) => [createElement("h2", {}, createPathLinks(depot)), ...(await createTable(depot))];
-  return (await Promise.all([...depots].map(createSection))).flat();
+  return [...(await Promise.all([...depots].map(createSection))), rootSection].flat();
 }

@@ -5,6 +5,7 @@ import {
   createSize, createText, createTime, foldPath, hasConflict, openRoute,
 } from "./common.js";
 import { attachLocks, createLockBadge } from "./locks.js";
+import { createRenameFinder } from "./renames.js";
 import { ignoreErrors, PAGE_LENGTH_MAX, requestAllPages, requestJson } from "./requests.js";
 import { createPagedTable } from "./table.js";
 
@@ -39,6 +40,12 @@ function createCollisionRow({ path, nested_path: nestedPath }) {
   return createRow([label, createBadge("file and directory"), null, null, null], 0);
 }
 
+function createRenameRow({ path, newPaths, error }) {
+  const links = newPaths.flatMap((newPath, index) => [index === 0 ? " to " : " and ", ...createPathLinks(newPath)]);
+  const badge = error ? Object.assign(createBadge("may be renamed to several paths"), { title: error.message }) : createBadge("renamed to several paths");
+  return createRow([[...createPathLinks(path), ...links], badge, null, null, null], 0);
+}
+
 export const loadHeads = async (path) => (await requestAllPages("heads", path)).flatMap((page) => page.heads);
 
 /** Returns the file whose whole path is `path` as a list, which is empty if there is none. */
@@ -47,8 +54,8 @@ async function findFile(path) {
   return attachLocks(heads.slice(0, 1).map((head) => ({ path: head.path, heads })), path);
 }
 
-/** `firstFiles` come first, and are not repeated. */
-function createSearchTable(view, query, options, firstFiles = []) {
+/** `firstFiles` come first, and are not repeated. `listItems` gives the items to show for a file. */
+function createSearchTable(view, query, { listItems = (file) => [file], ...options }, firstFiles = []) {
   const isNew = ({ path }) => firstFiles.every((file) => foldPath(file.path) !== foldPath(path));
   return createPagedTable(view, {
     ...options,
@@ -57,9 +64,11 @@ function createSearchTable(view, query, options, firstFiles = []) {
     loadPage: async (cursor) => {
       const page = await requestJson("list", null, { ...query, limit: PAGE_LENGTH_MAX, cursor });
       const files = await attachLocks(page.files.filter(isNew), query.prefix);
-      return [[...(cursor === null ? firstFiles : []), ...(page.collisions ?? []), ...files], page.next_cursor];
+      const items = [];
+      for (const file of files) items.push(...(await listItems(file)));
+      return [[...(cursor === null ? firstFiles : []), ...(page.collisions ?? []), ...items], page.next_cursor];
     },
-    createItemRow: (item) => (item.heads ? createFileRow(item) : createCollisionRow(item)),
+    createItemRow: (item) => (item.heads ? createFileRow(item) : item.newPaths ? createRenameRow(item) : createCollisionRow(item)),
   });
 }
 
@@ -119,6 +128,14 @@ export async function renderFiles(view) {
 
 export async function renderConflicts(view) {
   const prefix = view.route.get("prefix") ?? "";
-  const options = { noun: "conflict", emptyText: "No file has a conflict." };
-  return [...createDirectoryHeader(prefix, "conflicts"), ...(await createSearchTable(view, { prefix, conflicts: true }, options))];
+  const findNewPaths = createRenameFinder();
+  const listItems = async (file) => {
+    const rename = await findNewPaths(file).then((newPaths) => ({ newPaths }), (error) => ({ newPaths: [], error }));
+    if (rename.error?.name === "AbortError") throw rename.error;
+    const renames = rename.error || rename.newPaths.length > 1 ? [{ path: file.path, ...rename }] : [];
+    return hasConflict(file.heads) ? [file, ...renames] : renames;
+  };
+  const options = { noun: "conflict", emptyText: "No file has a conflict.", listItems };
+  const table = await createSearchTable(view, { prefix, conflicts: true, deleted: true, concurrent_deletions: true }, options);
+  return [...createDirectoryHeader(prefix, "conflicts"), ...table];
 }

@@ -9,14 +9,14 @@ import { loadHeads } from "./files.js";
 import { drawGraphRow } from "./graph.js";
 import { attachLocks, createLockBadge } from "./locks.js";
 import { createPreviewPanel, hasPreview } from "./previews.js";
-import { buildUrl, createDetailLoader, ignoreErrors, requestJson } from "./requests.js";
+import { buildUrl, createDetailLoader, ignoreErrors, PAGE_LENGTH_MAX, requestAllPages, requestJson } from "./requests.js";
 import { createPagedTable } from "./table.js";
 
 const PAGE_LENGTH = 200;
 const INITIAL_PREVIEW_COUNT_MAX = 4;
 const HEADINGS = ["", "Change", "Version", "Message", "Author", "Site", "Time", "Size", "", ""];
 
-/** With a ticket the browser needs no header, and so streams the content to disk itself. */
+/** With a ticket the browser needs no header, and so streams the content to disk itself. An unreadable content gets none. */
 async function downloadVersion({ path, id }) {
   const { ticket } = await requestJson("tickets", path, { version: id });
   const href = buildUrl("files", path, { version: id, ticket });
@@ -25,27 +25,51 @@ async function downloadVersion({ path, id }) {
 
 const listOrigins = ({ parents, copied_from: source }) => [...new Set([...parents, ...(source ? [source.id] : [])])];
 
-/** Returns a `loadPage` of `heads` and their ancestors: in their own file, then in each copy's source. */
+/** Returns `versions` with each before its origins, and otherwise in the given order, as `deltastore log` does. */
+function sortTopologically(versions) {
+  const indexes = new Map(versions.map(({ id }, index) => [id, index]));
+  const listIndexes = (version) => listOrigins(version).flatMap((id) => indexes.get(id) ?? []);
+  const childCounts = versions.map(() => 0);
+  for (const index of versions.flatMap(listIndexes)) childCounts[index] += 1;
+  const [readyIndexes, sorted] = [[...indexes.values()].filter((index) => childCounts[index] === 0), []];
+  while (readyIndexes.length > 0) {
+    sorted.push(versions[readyIndexes.sort((left, right) => right - left).pop()]);
+    readyIndexes.push(...listIndexes(sorted.at(-1)).filter((index) => --childCounts[index] === 0));
+  }
+  return sorted;
+}
+
+/** Returns `ownVersions`, which are of one file, and their ancestors in other files. */
+async function addSourceVersions(ownVersions, hiddenNote) {
+  const [versions, candidates, loadedPaths] = [[...ownVersions], new Map(), new Set([foldPath(ownVersions[0].path)])];
+  // The loop also visits the versions that it appends.
+  for (const version of versions) {
+    const path = version.copied_from?.path;
+    if (path && !loadedPaths.has(foldPath(path))) {
+      loadedPaths.add(foldPath(path));
+      const pages = await requestAllPages("log", path, { limit: PAGE_LENGTH_MAX }).catch(ignoreErrors(["forbidden"], []));
+      if (pages.length === 0) hiddenNote.hidden = false;
+      for (const candidate of pages.flatMap((page) => page.versions)) candidates.set(candidate.id, candidate);
+    }
+    for (const id of listOrigins(version).filter((id) => candidates.has(id))) {
+      versions.push(candidates.get(id));
+      candidates.delete(id);
+    }
+  }
+  return versions;
+}
+
+/** Returns a `loadPage` of `heads` and their ancestors. The page with the first copy has all remaining ones, to sort them. */
 function createAncestorLoader(heads, hiddenNote) {
-  const [expectedIds, listedIds, sources] = [new Set(), new Set(), [{ path: heads[0].path }]];
-  const addVersion = (version) => {
-    listedIds.add(version.id);
-    for (const id of listOrigins(version)) expectedIds.add(id);
-    if (version.copied_from !== null) sources.push(version.copied_from);
-    return true;
-  };
-  const isNewAncestor = ({ id }) => expectedIds.has(id) && !listedIds.has(id);
-  heads.forEach(addVersion);
-  return async (position) => {
-    const { sourceIndex, cursor } = position ?? { sourceIndex: 0 };
-    const request = requestJson("log", sources[sourceIndex].path, { limit: PAGE_LENGTH, cursor });
-    const page = await request.catch(ignoreErrors(["forbidden"], null));
-    if (page === null) hiddenNote.hidden = false;
-    const ancestors = page?.versions.filter((version) => isNewAncestor(version) && addVersion(version)) ?? [];
-    const versions = position === null ? [...heads, ...ancestors] : ancestors;
-    if (page?.next_cursor) return [versions, { sourceIndex, cursor: page.next_cursor }];
-    const nextIndex = sources.findIndex((source, index) => index > sourceIndex && !listedIds.has(source.id));
-    return [versions, nextIndex < 0 ? null : { sourceIndex: nextIndex }];
+  const headIds = new Set(heads.map((head) => head.id));
+  return async (cursor) => {
+    let [versions, hasCopy] = [cursor === null ? heads : [], false];
+    do {
+      const page = await requestJson("log", heads[0].path, { limit: hasCopy ? PAGE_LENGTH_MAX : PAGE_LENGTH, cursor });
+      [versions, cursor] = [versions.concat(page.versions.filter(({ id }) => !headIds.has(id))), page.next_cursor];
+      hasCopy = versions.some((version) => version.copied_from !== null);
+    } while (hasCopy && cursor !== null);
+    return [hasCopy ? sortTopologically(await addSourceVersions(versions, hiddenNote)) : versions, cursor];
   };
 }
 

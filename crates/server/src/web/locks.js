@@ -3,7 +3,6 @@
 import {
   createBadge, createDirectoryHeader, createPathLinks, createRow, createText, createTime, foldPath, getDepotPrefix,
 } from "./common.js";
-import { createDepotTables } from "./depots.js";
 import { PAGE_LENGTH_MAX, requestAllPages, requestJson } from "./requests.js";
 import { createPagedTable } from "./table.js";
 
@@ -12,10 +11,11 @@ const PAGE_LENGTH = 500;
 /** Gives each of `files`, which start with `prefix`, the field `locks`. */
 export async function attachLocks(files, prefix) {
   const locks = new Map(files.map((file) => [foldPath(file.path), (file.locks = [])]));
-  const scopes = new Set(files.map(({ path }) => (prefix.includes("/") ? prefix : getDepotPrefix(path))));
-  scopes.delete("");
+  const scopes = new Set(files.map(({ path }) => (prefix.includes("/") ? prefix : getDepotPrefix(path) || null)));
+  // Files outside any depot have no common prefix but the requested one.
+  if (scopes.delete(null)) scopes.add(prefix);
   const loadLocks = (scope) => requestAllPages("locks", null, { prefix: scope, limit: PAGE_LENGTH_MAX });
-  const pages = (await Promise.all([...scopes].map(loadLocks))).flat();
+  const pages = (await Promise.all((scopes.has(prefix) ? [prefix] : [...scopes]).map(loadLocks))).flat();
   for (const lock of pages.flatMap((page) => page.locks)) locks.get(foldPath(lock.path))?.push(lock);
   return files;
 }
@@ -25,7 +25,8 @@ export function createLockBadge({ shared, user, workspace }) {
 }
 
 export async function renderLocks(view) {
-  const createLockTable = (prefix) => createPagedTable(view, {
+  const prefix = view.route.get("prefix") ?? "";
+  const table = await createPagedTable(view, {
     name: prefix,
     headings: ["Path", "", "User", "Workspace", "Since"],
     noun: "lock",
@@ -38,6 +39,5 @@ export async function renderLocks(view) {
     createItemRow: ({ path, shared, user, workspace, time }) =>
       createRow([createPathLinks(path), shared ? "open" : "locked", createText(user), createText(workspace), createTime(time)], 0),
   });
-  const prefix = view.route.get("prefix") ?? "";
-  return [...createDirectoryHeader(prefix, "locks"), ...(await createDepotTables(prefix, createLockTable))];
+  return [...createDirectoryHeader(prefix, "locks"), ...table];
 }

@@ -1,7 +1,7 @@
 // Routing by the URL's fragment, sign-in, and the age of what is on the screen.
 
 import { renderChange, renderChanges } from "./changes.js";
-import { renderCluster } from "./cluster.js";
+import { findStalenessCause, renderCluster } from "./cluster.js";
 import { createElement, createField, createForm, showError } from "./common.js";
 import { createSearchForm, renderConflicts, renderFiles } from "./files.js";
 import { renderHistory } from "./history.js";
@@ -16,17 +16,32 @@ const VIEWS = new Map(Object.entries({
 const REFRESH_INTERVALS_MS = new Map([["cluster", 2000], ["locks", 5000]]);
 /** Any other view is marked as old after this time. */
 const VIEW_AGE_MAX_MS = 60_000;
+/** A view is also marked if the check of the other sites takes longer than this. */
+const SITE_CHECK_TIMEOUT_MS = 1500;
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
 
 const [main, age] = [document.querySelector("main"), document.getElementById("age")];
 /** What each history entry restores: its scroll position, row counts and previews, but no data. */
 const states = new Map();
-let [shownState, loadTime] = [null, null];
+let [shownState, loadTime, stalenessCause] = [null, null, null];
 
 function showAge() {
-  const isOld = loadTime !== null && Date.now() - loadTime > VIEW_AGE_MAX_MS;
+  const isOld = loadTime !== null && (stalenessCause !== null || Date.now() - loadTime > VIEW_AGE_MAX_MS);
+  const warning = isOld ? `, may be outdated${stalenessCause === null ? "" : `: ${stalenessCause}`}` : "";
   age.classList.toggle("badge", isOld);
-  age.textContent = loadTime === null ? "" : `As of ${TIME_FORMAT.format(loadTime)}${isOld ? ", may be outdated" : ""}`;
+  age.textContent = loadTime === null ? "" : `As of ${TIME_FORMAT.format(loadTime)}${warning}`;
+}
+
+/** Updates `stalenessCause`. A cut-off site still answers reads, so the view does not wait for this. */
+async function checkSites(signal) {
+  const showCause = (cause) => {
+    if (!signal.aborted) stalenessCause = cause;
+    showAge();
+  };
+  const unknownCause = "the other sites have not answered";
+  const timer = setTimeout(() => showCause(stalenessCause ?? unknownCause), SITE_CHECK_TIMEOUT_MS);
+  showCause(await findStalenessCause().catch(() => unknownCause));
+  clearTimeout(timer);
 }
 
 function showContent(content, error, time) {
@@ -61,6 +76,8 @@ async function renderPage({ isPeriodic = false } = {}) {
   const [state, name] = [states.get(history.state), route.get("view")];
   [main.ariaBusy, main.inert] = ["true", !isPeriodic];
   document.body.classList.toggle("periodic", isPeriodic);
+  if (name === "cluster") stalenessCause = null;
+  else checkSites(signal);
   let [content, error] = [null, null];
   try {
     content = await (VIEWS.get(name) ?? renderFiles)({ route, state, reload: renderPage });

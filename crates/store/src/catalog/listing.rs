@@ -3,8 +3,8 @@
 use std::ops::{ControlFlow, Range};
 
 use deltastore_model::{
-    Content, Entry, FileHeads, FilePath, PageBudget, Partition, PathPrefix, StorageKey, Version,
-    VersionId,
+    Content, Entry, FileHeads, FilePath, PageBudget, Partition, PathPrefix, PathSet, StorageKey,
+    Version, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ pub struct ListQuery {
     pub includes_deleted: bool,
     /// Lists only the first file below each directory whose path has this many segments.
     pub directory_depth: Option<usize>,
+    /// If present, lists only these files.
+    pub paths: Option<PathSet>,
 }
 
 impl ListQuery {
@@ -117,6 +119,12 @@ impl Catalog {
             let mut is_skipping = false;
             for (key, value) in &entries {
                 let path = self.tables.require(keys::parse_file_key(key))?;
+                if let Some(paths) = query.paths.as_ref().filter(|paths| !paths.contains(path)) {
+                    let [range, ..] = paths.get_ranges_from(path.as_bytes()) else { break 'scan };
+                    (start, scan_count) = (keys::create_file_key(""), SCAN_FILE_COUNT_MIN);
+                    start.extend_from_slice(&range.start);
+                    continue 'scan;
+                }
                 let depot = path.split_once('/').map(|(depot, _)| depot);
                 let as_of = get_as_of(self.get_partition(depot.unwrap_or("")));
                 is_skipping = as_of.is_none() && depot.is_some();
@@ -170,12 +178,12 @@ impl Catalog {
             .then_some(heads))
     }
 
-    /// Returns the files under `prefix` that changed in `(after, as_of]`, with their heads as of
+    /// Returns the files of `paths` that changed in `(after, as_of]`, with their heads as of
     /// `as_of`, and the next `after`, which equals `as_of` at the end. A file appears once, on the
     /// page of its last change, and a page may be empty before the end.
     pub fn list_changed_files(
         &self,
-        prefix: &PathPrefix,
+        paths: &PathSet,
         after: u64,
         as_of: u64,
         limit: usize,
@@ -185,7 +193,7 @@ impl Catalog {
         let (end, mut budget) = (as_of.min(tables.index.get_log_end()), PageBudget::new(limit));
         let next = tables.scan_entries(after..end, |address, entry| {
             let path = tables.require(entry.parse_path())?;
-            if prefix.matches(&path) {
+            if paths.contains(path.get_folded()) {
                 let current = tables.require(tables.get_file_state(&path)?)?;
                 let state = tables.require(tables.rewind_file_state(current, end)?)?;
                 if state.get_latest_address() == address {

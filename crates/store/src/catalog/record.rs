@@ -185,7 +185,7 @@ fn encode_entry(entry: &Entry, output: &mut Vec<u8>) {
         push_sized_bytes(output, source.path.as_str().as_bytes());
         output.extend(source.id.0);
     }
-    for (name, value) in &entry.attributes {
+    for (name, value) in entry.attributes.iter() {
         push_sized_bytes(output, name.as_bytes());
         push_sized_bytes(output, value.as_bytes());
     }
@@ -372,6 +372,13 @@ impl<'a> StoredEntry<'a> {
         while has_flag(ATTRIBUTES_FLAG) && !reader.is_empty() {
             attributes.insert(reader.read_text()?.to_owned(), reader.read_text()?.to_owned());
         }
-        Some(Entry { path, parents, content, storage_key, copied_from, attributes })
+        Some(Entry {
+            path,
+            parents,
+            content,
+            storage_key,
+            copied_from,
+            attributes: attributes.into(),
+        })
     }
 }

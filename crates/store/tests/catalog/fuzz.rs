@@ -1,7 +1,7 @@
 //! Mutated files whose checksums are valid, so that the decoders behind the checksums are reached.
 //! Such bytes may give any answer, but no panic, endless loop or unbounded allocation.
 
-use deltastore_model::{ChangeRecord, LogEntry, LogOperation, NumberQuery, PathPrefix};
+use deltastore_model::{ChangeRecord, LogEntry, LogOperation, NumberQuery, PathPrefix, PathSet};
 use deltastore_runtime::MemoryDisk;
 use deltastore_store::encoding::{CHECKSUM_BYTES, compute_checksum, strip_checksum};
 use deltastore_store::log::{Log, ScanItem};
@@ -70,7 +70,7 @@ fn count_errors(catalog: &Catalog, records: &[ChangeRecord]) -> usize {
     let query = ListQuery { limit: 1000, ..Default::default() };
     results
         .push(catalog.list_files(&query, &|_| Some(catalog.get_position().sequence / 2)).map(drop));
-    results.push(catalog.list_changed_files(&PathPrefix::default(), 0, u64::MAX, 1000).map(drop));
+    results.push(catalog.list_changed_files(&PathSet::for_prefix(""), 0, u64::MAX, 1000).map(drop));
     results.push(catalog.scan_contents(0, 1000, &|_| true).map(drop));
     for partition in 0..PARTITION_COUNT as u16 {
         results.push(catalog.summarize(partition, 1..u64::MAX).map(drop));

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
 use deltastore_model::{
     Change, ChangeHeader, ChangeRecord, Content, ContentHash, Entry, FilePath, IdempotencyKey,
-    PathPrefix, Stamp, Version, VersionId,
+    PathPrefix, PathSet, Stamp, Version, VersionId,
 };
 use deltastore_runtime::MemoryDisk;
 use deltastore_store::log::Log;
@@ -37,7 +37,7 @@ fn create_entry(path: &str, parents: &[VersionId]) -> Entry {
         parents: parents.to_vec(),
         content: Some(Content { hash: ContentHash::compute(b"x"), size: 1 }),
         copied_from: None,
-        attributes: BTreeMap::new(),
+        attributes: Default::default(),
     }
 }
 
@@ -168,7 +168,7 @@ fn arbitrary_cursors_give_no_other_file_and_no_recovery() {
     for cursor in (0..end + 9).chain([1 << 48, 1 << 63, u64::MAX]) {
         let (log, _) = catalog.get_log(path, u64::MAX, Some(cursor), 10).unwrap();
         assert!(log.iter().all(|version| version.entry.path == *path));
-        catalog.list_changed_files(&PathPrefix::default(), cursor, end, 10).unwrap();
+        catalog.list_changed_files(&PathSet::for_prefix(""), cursor, end, 10).unwrap();
         catalog.scan_contents(cursor, 10, &|_| true).unwrap();
         catalog.scrub(cursor, 100).unwrap();
     }

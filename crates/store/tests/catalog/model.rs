@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use deltastore_model::{ChangeRecord, FileHeads, FilePath, Layout, Partition, PathPrefix, Version};
+use deltastore_model::{
+    ChangeRecord, FileHeads, FilePath, Layout, Partition, PathPrefix, PathSet, Version,
+};
 use deltastore_store::{Catalog, ChangeKey, ListQuery, Result, Summary};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -146,7 +148,7 @@ impl Checker<'_> {
             after: None,
             limit: self.limit,
             includes_deleted: random.random(),
-            directory_depth: None,
+            ..ListQuery::default()
         };
         let skipped_partition = random.random_range(0..2 * PARTITION_COUNT as Partition);
         let mut expected = Vec::new();
@@ -178,8 +180,9 @@ impl Checker<'_> {
             }
         }
         let mut files = Vec::new();
+        let paths = PathSet::for_prefix(prefix.as_str());
         while after != as_of {
-            let page = self.catalog.list_changed_files(prefix, after, as_of, self.limit)?;
+            let page = self.catalog.list_changed_files(&paths, after, as_of, self.limit)?;
             assert!(page.0.len() <= self.limit && page.1 > after);
             files.extend(page.0);
             after = page.1;

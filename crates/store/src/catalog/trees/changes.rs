@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range, RangeInclusive};
-use std::slice::{from_mut, from_ref};
+use std::slice::from_mut;
 
 use deltastore_model::api::{ChangeDocument, SharedFields, convert_time};
-use deltastore_model::{ChangeNumber, PathRange};
+use deltastore_model::{ChangeNumber, PathRange, PathSet};
 use serde::{Deserialize, Serialize};
 
-use super::comparison::{PAGE_BYTES_TARGET, compute_encoded_size};
+use super::comparison::PAGE_BYTES_TARGET;
 use super::operations::Operations;
 use super::reader::{SCAN_COUNT, TreeHead};
 use crate::Result;
@@ -47,6 +47,12 @@ pub struct ChangeVersions {
     pub change: ChangeDocument,
     pub versions: Vec<TreeHead>,
     pub next_index: Option<usize>,
+    /// Whether the change has a version in the range that is not readable.
+    pub is_partial: bool,
+}
+
+fn compute_encoded_size(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("a page is serializable")
 }
 
 struct ChangeSearch<'a> {
@@ -200,13 +206,27 @@ impl Catalog {
         Ok(search.page)
     }
 
-    /// Returns change `number` with up to `limit` of its versions in `range`, from the entry at
-    /// `first_index` on; `NotFound` if no change has that number.
+    /// Returns whether change `number` has a version in `paths`.
+    pub fn has_version_within(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+        paths: &PathSet,
+    ) -> Result<bool> {
+        let (_session, tables) = (self.enter_session()?, &self.tables);
+        tables.visit_version(tables.require_number_row(depot, number)?.change_address, |first| {
+            Ok(!tables.select_entries(&first, paths.get_ranges(), 0)?.is_empty())
+        })
+    }
+
+    /// Returns change `number` with up to `limit` of its versions in both `range` and
+    /// `readable_paths`, from the entry at `first_index` on; `NotFound` if no change has that number.
     pub fn list_change_versions(
         &self,
         depot: &str,
         number: ChangeNumber,
         range: &PathRange,
+        readable_paths: &PathSet,
         first_index: usize,
         limit: usize,
     ) -> Result<ChangeVersions> {
@@ -215,11 +235,16 @@ impl Catalog {
             return Err(crate::StoreError::NotFound);
         }
         let row = tables.require_number_row(depot, number)?;
-        let (mut change, mut indexes) = tables.visit_version(row.change_address, |first| {
-            Ok((tables.describe_change(&row, &first)?, tables.find_entry_indexes(&first, range)?))
-        })?;
-        tables.mark_interruptions(depot, from_ref(range), from_mut(&mut change))?;
-        indexes.start = indexes.start.max(first_index);
+        let ranges = readable_paths.intersect_range(range);
+        let (mut change, selections, entry_count) =
+            tables.visit_version(row.change_address, |first| {
+                let selections = tables.select_entries(&first, &ranges, 0)?;
+                let entry_count = tables.find_entry_indexes(&first, range)?.len();
+                Ok((tables.describe_change(&row, &first)?, selections, entry_count))
+            })?;
+        tables.mark_interruptions(depot, &ranges, from_mut(&mut change))?;
+        let is_partial = selections.iter().map(Range::len).sum::<usize>() < entry_count;
+        let mut indexes = selections.into_iter().flatten().filter(|&index| index >= first_index);
         let (change_id, mut versions, mut byte_count) = (change.id, Vec::new(), 0);
         while versions.len() < limit.max(1)
             && byte_count < PAGE_BYTES_TARGET
@@ -227,9 +252,9 @@ impl Catalog {
         {
             let read_entry = |version: StoredVersion| tables.require(version.entry.to_entry(None));
             let entry = tables.visit_entry(change_id, index, read_entry)?;
-            byte_count += compute_encoded_size(&entry);
+            byte_count += size_of::<TreeHead>() + entry.estimate_variable_bytes();
             versions.push(TreeHead { id: change_id.get_version_id(index), change_id, entry });
         }
-        Ok(ChangeVersions { change, versions, next_index: indexes.next() })
+        Ok(ChangeVersions { change, versions, next_index: indexes.next(), is_partial })
     }
 }

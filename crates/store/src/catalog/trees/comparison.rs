@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use deltastore_model::api::ChangeTable;
-use deltastore_model::{ChangeId, ChangeNumber, FilePath, PathPrefix, PathRange};
+use deltastore_model::{ChangeId, ChangeNumber, FilePath, PathPrefix, PathRange, PathSet};
 use serde::{Deserialize, Serialize};
 
 use super::reader::{LoadedHead, SCAN_COUNT, TreeHead, TreeReader};
@@ -14,7 +14,7 @@ use crate::catalog::numbers::NumberRow;
 
 /// A page ends after this many files, changes and entries were examined, selected or not.
 const PAGE_STEP_COUNT_MAX: usize = 32_768;
-/// A page also ends once its encoding has this size.
+/// A page also ends once it has this size.
 pub(super) const PAGE_BYTES_TARGET: usize = 2 << 20;
 /// The most files that are counted to choose between the two scans.
 const COUNTED_FILE_COUNT_MAX: u64 = 1 << 20;
@@ -24,6 +24,8 @@ pub enum FileSelection {
     /// The files under the prefix whose heads differ, from this cursor on. They are in order of
     /// their folded paths if one of the numbers is 0.
     Changed(Option<ComparisonCursor>),
+    /// Like `Changed`, within the set. Other files affect neither the page nor its cursor.
+    ChangedWithin(PathSet, Option<ComparisonCursor>),
     /// These files in this order, whether they differ or not. The page may end before the last.
     Paths(Vec<FilePath>),
 }
@@ -54,14 +56,11 @@ pub struct ComparisonPage {
     pub next_cursor: Option<ComparisonCursor>,
 }
 
-pub(super) fn compute_encoded_size(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).expect("a page is serializable")
-}
-
 struct Comparison<'a> {
     reader: TreeReader<'a>,
     depot: &'a str,
-    range: PathRange,
+    /// Disjoint and ascending.
+    ranges: &'a [PathRange],
     /// The lower number first.
     rows: [NumberRow; 2],
     limit: usize,
@@ -81,7 +80,7 @@ impl Comparison<'_> {
 
     fn add_file(&mut self, file: [Vec<LoadedHead>; 2]) {
         let mut add_head = |LoadedHead { head, change }| {
-            self.byte_count += compute_encoded_size(&head);
+            self.byte_count += size_of::<TreeHead>() + head.entry.estimate_variable_bytes();
             self.page.changes.0.entry(change.id).or_insert_with(|| {
                 self.byte_count += change.fields.author.len() + change.fields.message.len();
                 change.fields.clone()
@@ -124,28 +123,34 @@ impl Comparison<'_> {
     fn choose_first_cursor(&self) -> Result<ComparisonCursor> {
         let [low, high] = self.rows.map(|row| row.number);
         let mut remaining_counts = 0..(high - low).min(COUNTED_FILE_COUNT_MAX);
-        let count_file = |_: &str, _| {
+        let mut count_file = |_: &str, _| {
             Ok(remaining_counts
                 .next()
                 .map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())))
         };
-        Ok(if low == 0 || self.reader.tables.scan_files(&self.range, count_file)?.is_continue() {
-            ComparisonCursor::File { folded_path: String::new() }
-        } else {
-            ComparisonCursor::Entry { number: low + 1, index: 0 }
-        })
+        for range in self.ranges.iter().filter(|_| low > 0) {
+            if self.reader.tables.scan_files(range, &mut count_file)?.is_break() {
+                return Ok(ComparisonCursor::Entry { number: low + 1, index: 0 });
+            }
+        }
+        Ok(ComparisonCursor::File { folded_path: String::new() })
     }
 
     fn scan_files(&mut self, first_path: &str) -> Result<Option<ComparisonCursor>> {
-        let start = self.range.start.clone().max(first_path.into());
-        let (range, low) = (PathRange { start, ..self.range.clone() }, self.rows[0].number);
-        let flow = self.reader.tables.scan_files(&range, |path, state| {
-            if !self.begin_step() {
-                return Ok(ControlFlow::Break(ComparisonCursor::File { folded_path: path.into() }));
+        let remainder = PathRange { start: first_path.into(), ..PathRange::for_prefix("") };
+        let low = self.rows[0].number;
+        for range in self.ranges.iter().filter_map(|range| range.intersect(&remainder)) {
+            let flow = self.reader.tables.scan_files(&range, |path, state| {
+                if !self.begin_step() {
+                    return Ok(ControlFlow::Break(path.into()));
+                }
+                self.compare_file(&state, |number| number > low).map(ControlFlow::Continue)
+            })?;
+            if let ControlFlow::Break(folded_path) = flow {
+                return Ok(Some(ComparisonCursor::File { folded_path }));
             }
-            self.compare_file(&state, |number| number > low).map(ControlFlow::Continue)
-        })?;
-        Ok(flow.break_value())
+        }
+        Ok(None)
     }
 
     fn scan_changes(
@@ -158,13 +163,18 @@ impl Comparison<'_> {
             let rows = tables.list_number_rows(self.depot, number..end, SCAN_COUNT)?;
             tables.require(rows.first())?;
             for row in rows {
-                let (id, indexes) = tables.visit_version(row.change_address, |first| {
-                    Ok((first.header.id, tables.find_entry_indexes(&first, &self.range)?))
+                let (id, mut selections) = tables.visit_version(row.change_address, |first| {
+                    Ok((first.header.id, tables.select_entries(&first, self.ranges, first_index)?))
                 })?;
-                let indexes = indexes.start.max(std::mem::take(&mut first_index))..indexes.end;
-                if let Some(index) = self.scan_entries(id, row.number, indexes)? {
-                    return Ok(Some(ComparisonCursor::Entry { number: row.number, index }));
+                if selections.is_empty() {
+                    selections.push(first_index..first_index);
                 }
+                for indexes in selections {
+                    if let Some(index) = self.scan_entries(id, row.number, indexes)? {
+                        return Ok(Some(ComparisonCursor::Entry { number: row.number, index }));
+                    }
+                }
+                first_index = 0;
                 number = row.number + 1;
             }
         }
@@ -197,11 +207,10 @@ impl Comparison<'_> {
     fn fill_page(&mut self, selection: &FileSelection) -> Result<()> {
         let cursor = match selection {
             FileSelection::Paths(paths) => return self.compare_paths(paths),
-            FileSelection::Changed(_) if self.rows[0].number == self.rows[1].number => {
-                return Ok(());
+            _ if self.rows[0].number == self.rows[1].number => return Ok(()),
+            FileSelection::Changed(cursor) | FileSelection::ChangedWithin(_, cursor) => {
+                cursor.clone().map_or_else(|| self.choose_first_cursor(), Ok)?
             }
-            FileSelection::Changed(Some(cursor)) => cursor.clone(),
-            FileSelection::Changed(None) => self.choose_first_cursor()?,
         };
         self.page.next_cursor = match cursor {
             ComparisonCursor::File { folded_path } => self.scan_files(&folded_path)?,
@@ -218,10 +227,15 @@ impl Catalog {
         let (depot, [from, to]) = (query.prefix.get_depot().unwrap_or_default(), query.numbers);
         let [low, high] =
             [from.min(to), from.max(to)].map(|number| tables.require_number_row(depot, number));
+        let range = PathRange::for_prefix(query.prefix.as_str());
+        let ranges = match &query.selection {
+            FileSelection::ChangedWithin(paths, _) => paths.intersect_range(&range),
+            _ => vec![range],
+        };
         let mut comparison = Comparison {
             reader: TreeReader::new(tables),
             depot,
-            range: PathRange::for_prefix(query.prefix.as_str()),
+            ranges: &ranges,
             rows: [low?, high?],
             limit: query.limit.max(1),
             page: ComparisonPage::default(),

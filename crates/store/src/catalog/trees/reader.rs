@@ -195,6 +195,22 @@ impl Tables {
         Ok(start..count_entries_before(&range.end, start)?)
     }
 
+    /// Returns the nonempty results of `find_entry_indexes` for `ranges`, from `first_index` on.
+    pub(super) fn select_entries(
+        &self,
+        first: &StoredVersion,
+        ranges: &[PathRange],
+        first_index: usize,
+    ) -> Result<Vec<Range<usize>>> {
+        let mut selections = Vec::new();
+        for range in ranges {
+            let indexes = self.find_entry_indexes(first, range)?;
+            selections.push(indexes.start.max(first_index)..indexes.end);
+        }
+        selections.retain(|indexes| !indexes.is_empty());
+        Ok(selections)
+    }
+
     /// Passes the folded path and the current state of each file in `range` to `visit`, in order.
     pub(super) fn scan_files<B>(
         &self,

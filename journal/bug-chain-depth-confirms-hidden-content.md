@@ -1,0 +1,8 @@
+# The chain depth confirmed a guess at a hidden content
+
+- **Found by** a model tester.
+- **Symptom.** Of 31 guesses at the content of a hidden copy, only the right one had `Deltastore-Chain-Depth: 1`.
+- **Cause.** A storage key stores each content once, and every token saw its stored form.
+- **Fix.** A restricted token gets depth 0, no base, and the size as `stored_bytes`. Still open: the encodings that `/v1/read` and `/v1/delta` send depend on the stored form. Hiding that would take a new encoding for each download of a restricted token, whose timing would still differ, or a storage format without shared contents.
+- **Cost.** `inspect` and `verify` show stored sizes only to a token that may read everything.
+- **Test.** `test_stored_form_does_not_confirm_a_hidden_content`; `test_chunk_does_not_confirm_a_hidden_content` is expected to fail.
