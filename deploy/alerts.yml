@@ -86,11 +86,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged content. Check its disks."
       - alert: DeltastoreScrubStale
-        expr: time() - deltastore_last_scrub_timestamp_seconds > 7 * 86400
-        for: 7d
+        expr: time() - (deltastore_last_scrub_timestamp_seconds > 0) > 7 * 86400
+        for: 10m
         labels: {severity: warning}
-        annotations:
+        annotations: &scrub_stale
           summary: "{{ $labels.instance }} has completed no scrub for over a week. Raise scrub_bytes_per_s."
+      # A node that has never completed a scrub reports 0.
+      - alert: DeltastoreScrubStale
+        expr: deltastore_last_scrub_timestamp_seconds == 0
+        for: 7d
+        labels: {severity: warning, scrub: first}
+        annotations: *scrub_stale
       - alert: DeltastoreNumberingStalled
         expr: deltastore_numbering_stall_seconds > 5
         for: 1m

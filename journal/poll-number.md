@@ -11,7 +11,7 @@ wrong if it has fewer files than its number.
 | commit | syncs with status 0 | wrong |
 |---|--:|--:|
 | `3279bc3` | 3,629 | 575 |
-| with the fix, two runs | NEW | 0 |
+| with the fix, two runs | not recorded | 0 |
 
 So the guess was right, and the fault was far from rare once two replicas of three are full.
 

@@ -188,10 +188,14 @@ async def test_lost_site_that_forces_the_loss_of_the_survivor_gets_no_second_sit
     async with open_dev() as cluster:
         (first, second), writer = cluster.nodes, TopologyWriter()
         cluster.kill_nodes([second])
+        # The node runs in the operator's directory here, but its own machine would get no refresh.
+        layout_file = cluster.directory / "cluster/b1/layout.json"
+        own_layout = layout_file.read_bytes()
         await run_cli(first.client, "site", "mark-lost", "b", "--force")
         added = await add_node(cluster, writer, "site", "c1")
         await wait_until_settled(first.client)
         cluster.kill_nodes([first, added])
+        layout_file.write_bytes(own_layout)
         cluster.restart_nodes([second])
         await wait_for_problem(second.client, "cannot finish catching up without a1")
         await run_cli(second.client, "site", "mark-lost", "a", "--force", "--yes")

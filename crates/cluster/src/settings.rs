@@ -40,6 +40,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// A log record and a message, which each hold an inline encoding and more, have at most 64 MiB.
+    pub(crate) fn get_inline_bytes_max(&self) -> usize {
+        self.inline_bytes_max.min(32 << 20)
+    }
+
     /// Returns the options of one store, with its share of the memory of `disk_count` disks.
     pub(crate) fn create_content_options(
         &self,
@@ -52,7 +57,7 @@ impl Settings {
             memtable_bytes: self.memtable_bytes / disk_count,
             index_cache_bytes: self.content_index_cache_bytes / disk_count,
             segment_bytes: self.segment_bytes,
-            inline_bytes_max: self.inline_bytes_max,
+            inline_bytes_max: self.get_inline_bytes_max(),
             reserved_free_bytes: self.get_reserved_free_bytes(),
             stores_damage_marks: true,
             ..ContentOptions::default()

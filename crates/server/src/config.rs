@@ -110,9 +110,6 @@ fn is_inside(file: &Path, directory: &Path) -> bool {
     file.strip_prefix(directory).is_ok_and(|rest| !rest.starts_with(Component::ParentDir))
 }
 
-/// A log record and a message, which each hold an inline encoding and more, have at most 64 MiB.
-const INLINE_BYTES_LIMIT: usize = 32 << 20;
-
 impl NodeConfig {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
@@ -197,11 +194,6 @@ impl NodeConfig {
             );
         }
         ensure!(self.worker_thread_count != Some(0), "worker_thread_count=0; use at least 1");
-        let inline_bytes_max = self.settings.inline_bytes_max;
-        ensure!(
-            inline_bytes_max <= INLINE_BYTES_LIMIT,
-            "settings.inline_bytes_max={inline_bytes_max}; use at most {INLINE_BYTES_LIMIT}"
-        );
         for (name, value) in toml::Table::try_from(&self.limits)? {
             ensure!(value.as_integer() != Some(0), "limits.{name}=0; use at least 1");
         }

@@ -11,8 +11,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use deltastore_model::Layout;
 use deltastore_model::api::Grant;
-use deltastore_model::{Layout, Name};
 pub use deltastore_runtime::create_private_directory;
 use deltastore_runtime::{CertificateAuthority, TlsIdentity};
 pub use topology::{NodeSpecification, Topology, merge_tables};
@@ -183,12 +183,15 @@ impl ClusterDirectory {
         Ok(paths)
     }
 
-    /// Returns a site that the layout in some node's directory has and `layout` lacks.
-    pub fn find_missing_site(&self, layout: &Layout) -> Option<Name> {
-        self.topology.nodes.iter().find_map(|node| {
-            let written = read_layout_file(&self.get_node_path(node).join(LAYOUT_FILE))?;
-            layout.find_missing_site(&written).cloned()
-        })
+    /// Returns whether the cluster that accepts `token` has the keys of this directory.
+    pub fn has_issued(&self, token: &str) -> bool {
+        self.secret.verify_token(token.as_bytes()).is_ok()
+    }
+
+    /// Returns the layouts in the nodes' directories.
+    pub fn list_layouts(&self) -> impl Iterator<Item = Layout> {
+        let read_layout = |node| read_layout_file(&self.get_node_path(node).join(LAYOUT_FILE));
+        self.topology.nodes.iter().filter_map(read_layout)
     }
 
     /// Returns a new certificate for `node`. Fails if the authority is not valid for its host.

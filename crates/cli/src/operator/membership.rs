@@ -11,6 +11,7 @@ use deltastore_server::provision::{ClusterDirectory, NodeSpecification};
 use serde_json::json;
 
 use crate::context::Context;
+use crate::login::load_client_options;
 use crate::output::{ask_question, print_warning};
 
 #[derive(clap::Args)]
@@ -54,9 +55,15 @@ pub enum SiteCommand {
         /// Do not ask, although a node of a surviving site is not ready and data may be lost
         #[arg(long)]
         yes: bool,
+        #[command(flatten)]
+        cluster: DirectoryArgument,
     },
     /// Let a lost site join again, with or without its old disks, or cancel an unconfirmed mark-lost
-    Rejoin { name: String },
+    Rejoin {
+        name: String,
+        #[command(flatten)]
+        cluster: DirectoryArgument,
+    },
     /// Move content and catalog replicas from the most loaded nodes of a site to the least loaded
     Rebalance { name: String },
 }
@@ -92,15 +99,31 @@ fn change_membership(request: MembershipChange, context: &Context) -> anyhow::Re
     print_change(&send_request(&request, None, context)?, &[], context)
 }
 
-/// Sends `request` for the state of the cluster that `confirm` has accepted.
+/// Sends `request` for the state of the cluster that `confirm` has accepted, and records the result
+/// in `directory` if that is this cluster's. It may have been lost with a site, so it is optional.
 fn change_site_state(
     request: MembershipChange,
+    directory: &Path,
     confirm: impl FnOnce(&ClusterReply) -> anyhow::Result<()>,
     context: &Context,
 ) -> anyhow::Result<()> {
+    let mut cluster = None;
+    if ClusterDirectory::holds_cluster(directory) {
+        let opened = ClusterDirectory::open(directory)?;
+        if has_cluster_keys(&opened)? {
+            check_site_is_current(cluster.insert(opened), context)?;
+        }
+    }
     let reply = context.block_on(context.create_client()?.get_json("/v1/cluster"))?;
     confirm(&reply)?;
-    print_change(&send_request(&request, Some(reply.layout.epoch), context)?, &[], context)
+    let layout = send_request(&request, Some(reply.layout.epoch), context)?;
+    match cluster {
+        Some(cluster) => drop(cluster.refresh_layouts(&layout)?),
+        None => {
+            print_warning("run `deltastore cluster refresh` on the directory of `cluster init`")
+        }
+    }
+    print_change(&layout, &[], context)
 }
 
 /// Returns the nodes of the other voting sites that are not ready, if `site` is not yet marked lost.
@@ -140,16 +163,31 @@ fn confirm_loss(site: &str, is_accepted: bool, reply: &ClusterReply) -> anyhow::
     Ok(())
 }
 
-/// Fails if the answering site has missed the addition of a site. If it was marked lost and has
-/// forced the loss of the survivor, a new site would make it a second cluster that accepts saves.
+/// Fails if the answering site has missed its own loss, or the addition of a site. If it forces the
+/// loss of the survivor, a new site would make it a second cluster that accepts saves.
 fn check_site_is_current(cluster: &ClusterDirectory, context: &Context) -> anyhow::Result<()> {
     let client = context.create_client()?;
     let LayoutReply { site, layout, .. } = context.block_on(client.get_layout())?;
-    let Some(missing) = cluster.find_missing_site(&layout) else { return Ok(()) };
-    bail!(
-        "site={site} has not heard that site={missing} was added, and may have been marked lost; \
-         use the URL of site={missing}"
-    )
+    let is_voter = |layout: &Layout| layout.find_site(&site).map(Site::is_voter);
+    for written in cluster.list_layouts() {
+        if let Some(missing) = layout.find_missing_site(&written) {
+            bail!(
+                "site={site} has not heard that site={missing} was added, and may have been marked \
+                 lost; use the URL of site={missing}"
+            );
+        }
+        ensure!(
+            written.epoch < layout.epoch
+                || is_voter(&written) != Some(false)
+                || is_voter(&layout) == Some(false),
+            "site={site} has not heard that it was marked lost; use the URL of a surviving site"
+        );
+    }
+    Ok(())
+}
+
+fn has_cluster_keys(cluster: &ClusterDirectory) -> anyhow::Result<bool> {
+    Ok(cluster.has_issued(&load_client_options()?.token))
 }
 
 /// Adds the nodes of the topology that satisfy `is_selected`, and writes their directories.
@@ -170,6 +208,10 @@ fn add_nodes(
     );
     nodes.iter().try_for_each(|node| cluster.issue_identity(node).map(drop))?;
     check_site_is_current(&cluster, context)?;
+    ensure!(
+        has_cluster_keys(&cluster)?,
+        "directory={directory:?} has other keys than the cluster; name the current one with --dir"
+    );
     let layout = send_request(&create_request(&nodes), None, context)?;
     nodes.iter().try_for_each(|node| cluster.write_node(node, &layout))?;
     // A machine that is installed again from an old layout could take a lost site for the cluster.
@@ -209,15 +251,23 @@ pub fn run_site_command(command: SiteCommand, context: &Context) -> anyhow::Resu
             },
             context,
         ),
-        SiteCommand::MarkLost { name, force, yes } => {
+        SiteCommand::MarkLost { name, force, yes, cluster } => {
             let request = MembershipChange::MarkLost { site: Name::from(&*name), force };
-            change_site_state(request, |reply| confirm_loss(&name, yes, reply), context)
+            change_site_state(
+                request,
+                &cluster.directory,
+                |reply| confirm_loss(&name, yes, reply),
+                context,
+            )
         }
         SiteCommand::Rebalance { name } => {
             change_membership(MembershipChange::Rebalance { site: Name::from(&*name) }, context)
         }
-        SiteCommand::Rejoin { name } => {
-            change_site_state(MembershipChange::Rejoin { site: name.into() }, |_| Ok(()), context)
-        }
+        SiteCommand::Rejoin { name, cluster } => change_site_state(
+            MembershipChange::Rejoin { site: name.into() },
+            &cluster.directory,
+            |_| Ok(()),
+            context,
+        ),
     }
 }

@@ -161,6 +161,17 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
                 };
                 let nodes = site.nodes.iter().filter(is_abandoned);
                 problems.extend(nodes.flat_map(|node| list_node_problems(reply, node)));
+                // A node that has entered this epoch knows of its loss, and is not ready.
+                let mut statuses =
+                    site.nodes.iter().filter_map(|node| reply.find_status(&node.name));
+                if statuses.any(|status| status.is_ready() && status.epoch >= reply.layout.epoch) {
+                    problems.push(format!(
+                        "site {} is marked lost, but runs as a second cluster after a forced \
+                         mark-lost. Keep one of the two. At the other, keep users away, run \
+                         `deltastore backup create NEW_DIR`, and install the nodes again",
+                        site.name
+                    ));
+                }
                 continue;
             }
             SiteState::Joining => problems.push(format!("site {} is joining", site.name)),

@@ -137,10 +137,10 @@ define_components! {
 
         // Saves, and the operations of operators.
         participant: SaveParticipant = [executor, rpc, store, replicator, holder, payloads,
-            exporter, push_sender, push_receiver, fetcher, fallback], settings.inline_bytes_max;
+            exporter, push_sender, push_receiver, fetcher, fallback], settings.get_inline_bytes_max();
         coordinator: SaveCoordinator = [executor, rpc, store, version_cache, replicator,
             catalog_reader, depot_log, purged, holder, payloads, exporter, push_sender],
-            settings.inline_bytes_max, blake3::derive_key("deltastore change id 1", &options.secret);
+            settings.get_inline_bytes_max(), blake3::derive_key("deltastore change id 1", &options.secret);
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];
         announcer: Announcer = [rpc, purged, catalog_reader];

@@ -1,0 +1,65 @@
+"""A machine that is installed again with an old `layout.json` forms a second cluster with a lost site.
+
+Fault: of sites a and b, a is cut off and marked lost, and c and d are added. b's machine is then replaced, and
+installed from the operator's directory without `cluster refresh`. It starts while it reaches a, but not c or d.
+It becomes ready in the first epoch, gives 404 for a version that it acknowledged, and grants a lock that
+another user holds.
+The manual excludes this fault, and asks for `cluster refresh`.
+--control: the operator runs `cluster refresh` first.
+Needs root, unshare and nft.
+"""
+
+import shutil
+
+from harness import wait_until
+from known_support import IS_CONTROL, Deployment, require_condition, require_reply, run_reproduction
+
+
+def find_faults():
+    with Deployment({"a": 1, "b": 1}) as cluster:
+        ann_token, bob_token = cluster.create_token("ann"), cluster.create_token("bob")
+        require_reply(cluster.save_file("a1", "game/hero.psd", b"hero"), 201)
+        cluster.require_convergence()
+        cluster.cut_links(["a1"], ["b1"])
+        cluster.run_setup("b1", "site", "mark-lost", "a", "--force", "--yes")
+        for site in "cd":
+            cluster.append_to_topology(f"{site}1", site)
+            cluster.cut_links(["a1"], [f"{site}1"])
+            cluster.run_setup("b1", "site", "add", site)
+            cluster.install_node(f"{site}1")
+            cluster.start_node(f"{site}1")
+            require_condition(
+                wait_until(lambda: cluster.get_site_states("b1")[site] == "active"),
+                f"site={site} did not join",
+            )
+        version = require_reply(cluster.save_file("b1", "game/later.txt", b"later"), 201)
+        lock_file = lambda name, token: cluster.send_request(
+            name, "POST", "/v1/locks", {"paths": ["game/hero.psd"], "workspace": "w"}, token
+        )
+        require_reply(lock_file("c1", ann_token), 201)
+        cluster.require_convergence(["b1", "c1", "d1"])
+
+        cluster.stop_node("b1")
+        shutil.rmtree(cluster.get_machine_path("b1"))
+        if IS_CONTROL:
+            cluster.run_setup("c1", "cluster", "refresh", "--dir", "cluster")
+        cluster.install_node("b1")
+        cluster.cut_pairs.clear()
+        cluster.cut_links(["a1", "b1"], ["c1", "d1"])
+        cluster.start_node("b1")
+        cluster.wait_for_convergence(["b1"], 15)
+        print(
+            f"b1 is {cluster.get_status('b1').get('state')} with the sites {cluster.get_site_states('b1')}"
+        )
+        status, reply = cluster.send_request(
+            "b1", "GET", f"/v1/files/game/later.txt?version={version['id']}"
+        )
+        lock_status = lock_file("b1", bob_token)[0]
+        print(f"the read gives {status} {reply}, and bob's lock request gives {lock_status}")
+        if status == 404:
+            yield "b1 says that no site has a version that it acknowledged"
+        if lock_status == 201:
+            yield "b1 grants bob the exclusive lock that ann holds"
+
+
+run_reproduction(find_faults)

@@ -1,0 +1,77 @@
+"""Runs the scripts of this directory, each on a cluster in namespaces of its own.
+
+A script exits with 0 if its promise holds, with 1 if it does not, and with 2 if its set-up failed.
+With `--control` it leaves its trigger out.
+"""
+
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).resolve().parent
+CONCURRENT_SCRIPT_COUNT = 6
+TIMEOUT_S = 600
+# Some open bugs depend on a race, so one counts as gone only if it shows in none of these runs.
+OPEN_BUG_RUN_COUNT = 5
+
+FIXED_BUGS = [
+    "purge_fails_unrelated_upload",
+    "forced_mark_lost_splits_cluster",
+    "old_layout_file_splits_cluster",
+    "adding_several_nodes_uses_wan",
+    "backup_lacks_acknowledged_lock_of_down_site",
+    "large_inline_limit_refuses_saves",
+]
+# Each has a line in the README's known issues.
+OPEN_BUGS = [
+    "forced_mark_lost_splits_cluster --copy",
+]
+EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+def run_script(scenario):
+    name, *options = scenario.split()
+    command = ["timeout", str(TIMEOUT_S), "unshare", "--net", "--mount"]
+    command += ["--map-root-user"] * (os.geteuid() != 0)
+    command += ["sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    command += [sys.executable, DIRECTORY / f"{name}.py", *options]
+    variables = {
+        "PATH": f"{os.environ['PATH']}:/usr/sbin",
+        "DELTASTORE_PYTHON_SOURCE": str(DIRECTORY.parents[1] / "python/src"),
+    }
+    for _ in range(OPEN_BUG_RUN_COUNT if scenario in OPEN_BUGS else 1):
+        result = subprocess.run(
+            command,
+            env=os.environ | variables,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        if result.returncode == 1:
+            break
+    return result
+
+
+@pytest.fixture(scope="module")
+def runs(request):
+    """Start the scripts of all selected tests, which mostly wait for timeouts."""
+    items = [item for item in request.session.items if item.module is request.module]
+    scenarios = [item.callspec.params["scenario"] for item in items]
+    with ThreadPoolExecutor(CONCURRENT_SCRIPT_COUNT) as pool:
+        yield {scenario: pool.submit(run_script, scenario) for scenario in scenarios}
+
+
+@pytest.mark.parametrize(
+    "scenario", [*FIXED_BUGS, *(pytest.param(name, marks=EXPECTED_FAILURE) for name in OPEN_BUGS)]
+)
+def test_promise_holds(runs, scenario):
+    result = runs[scenario].result()
+    output = result.stdout + result.stderr
+    if result.returncode not in (0, 1):
+        raise RuntimeError(f"the set-up failed with status={result.returncode}:\n{output}")
+    assert result.returncode == 0, output
