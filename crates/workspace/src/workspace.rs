@@ -22,7 +22,7 @@ use crate::selection::Selection;
 use crate::state::table::DiskStateFile;
 use crate::state::{State, StateFile, Update, setting};
 use crate::working_copy::WorkingCopy;
-use crate::working_copy::disk::Disk;
+use crate::working_copy::disk::{Disk, is_write_denied};
 
 const STATE_FILE: &str = "state";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,7 +33,8 @@ pub struct Workspace {
     pub(crate) state: State,
     pub(crate) files: Arc<dyn WorkingCopy>,
     pub(crate) cache: ContentCache,
-    /// Whether this is a snapshot that was opened beside a running command. It changes nothing.
+    /// Whether this is a snapshot of a workspace that is read-only or has a running command. It
+    /// changes nothing.
     pub(crate) is_snapshot: bool,
     _lock: Option<File>,
 }
@@ -149,10 +150,14 @@ impl Workspace {
     }
 
     /// Like `open`, for a command that changes no file. Beside a running command it does not wait,
-    /// and sees the last state that the other has committed.
+    /// and sees the last state that the other has committed. It needs no write permission.
     pub fn open_for_reading(directory: &Path) -> Result<Self> {
         let root = locate_root(directory)?;
-        Self::open_root(&root, try_lock(&root, Duration::ZERO)?)
+        let lock = match try_lock(&root, Duration::ZERO) {
+            Err(Error::Io { source, .. }) if is_write_denied(&source) => None,
+            result => result?,
+        };
+        Self::open_root(&root, lock)
     }
 
     fn open_root(root: &Path, lock: Option<File>) -> Result<Self> {

@@ -39,3 +39,21 @@ fn saves_and_syncs_of_a_compressed_file_move_little_of_it() {
         assert_eq!([3, 4].map(exchange_edit), [[false, true], [true, true]]);
     }
 }
+
+#[test]
+fn a_save_succeeds_while_its_cache_is_deleted() {
+    let cluster = DevCluster::start(2, 1);
+    let author = User::create_clone(&cluster, "a");
+    let cache_directory = author.root.join(".deltastore/cache");
+    let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+        if !line.starts_with("GET") {
+            let _ = fs::remove_dir_all(&cache_directory);
+        }
+        Verdict::Forward
+    });
+    for (edit_count, user) in [&author, &author, &author.use_proxy(&proxy)].into_iter().enumerate()
+    {
+        user.save_file("large", create_version(6_000_000, edit_count), 0);
+    }
+    assert!(User::create_clone(&cluster, "b").take_snapshot() == author.take_snapshot());
+}

@@ -19,6 +19,8 @@ mod identity;
 mod import;
 mod interruptions;
 mod kept_locks;
+#[cfg(target_os = "linux")]
+mod local_faults;
 mod locks;
 mod merges;
 #[cfg(target_os = "linux")]

@@ -256,7 +256,36 @@ fn a_numbered_tree_omits_an_unnumbered_change_that_preceded_many_others() {
     ann.save_file("first", "1", 0);
     wait_for_numbers(&ann);
     cluster.kill_node("c1");
-    // Its number waits for a predecessor that only site c might have.
+    save_unnumbered_change(&cluster);
+    let (id, expected) = (save_many_changes(&ann), User::new(&cluster, "a"));
+    crate::common::wait_until("the last change has a number", || {
+        let mut command = expected.create_command(&["clone", "game", ".", "--change", &id]);
+        command.output().unwrap().status.success()
+    });
+    let proxy = start_poll_dropping_proxy(&cluster);
+    let farm = User::new(&cluster, "a");
+    farm.use_failing_proxy(&proxy).run_json(&["clone", "game", "."], 0);
+    farm.run_json(&["sync"], 0);
+    farm.run_json(&["sync", "--exact", "--change", &id], 0);
+    assert_eq!(farm.take_snapshot(), expected.take_snapshot());
+}
+
+/// Returns a proxy of site a that drops every poll after the first listing.
+fn start_poll_dropping_proxy(cluster: &DevCluster) -> Proxy {
+    let has_listed = AtomicBool::new(false);
+    Proxy::start(&cluster.get_urls("a"), move |line| {
+        let has_listed = has_listed.fetch_or(line.starts_with("GET /v1/list"), Ordering::SeqCst);
+        if has_listed && line.contains("/v1/poll") {
+            Verdict::DropRequest
+        } else {
+            Verdict::Forward
+        }
+    })
+}
+
+/// Saves `game/unnumbered` at site a. Its number waits for a predecessor that only a stopped site
+/// might have.
+fn save_unnumbered_change(cluster: &DevCluster) {
     let request = format!(
         "PUT /v1/files/game/unnumbered HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
          authorization: Bearer {}\r\ndeltastore-predecessors: {}\r\ncontent-length: 1\r\n\r\n1",
@@ -268,23 +297,70 @@ fn a_numbered_tree_omits_an_unnumbered_change_that_preceded_many_others() {
     connection.write_all(request.as_bytes()).unwrap();
     connection.read_to_string(&mut reply).unwrap();
     assert!(reply.starts_with("HTTP/1.1 201"), "{reply}");
-    let (id, expected) = (save_many_changes(&ann), User::new(&cluster, "a"));
-    crate::common::wait_until("the last change has a number", || {
-        let mut command = expected.create_command(&["clone", "game", ".", "--change", &id]);
-        command.output().unwrap().status.success()
-    });
-    let has_listed = AtomicBool::new(false);
-    let proxy = Proxy::start(&url, move |line| {
-        let has_listed = has_listed.fetch_or(line.starts_with("GET /v1/list"), Ordering::SeqCst);
-        if has_listed && line.contains("/v1/poll") {
-            Verdict::DropRequest
-        } else {
-            Verdict::Forward
-        }
-    });
+}
+
+#[test]
+#[should_panic(expected = "the tree of the save lacks a synced change")]
+fn a_save_is_numbered_after_more_than_64_unnumbered_changes() {
+    let cluster = DevCluster::start(3, 1);
+    let ann = User::create_clone(&cluster, "a");
+    ann.save_file("first", "1", 0);
+    wait_for_numbers(&ann);
+    cluster.kill_node("c1");
+    save_unnumbered_change(&cluster);
+    save_many_changes(&ann);
+    // Without the second poll, the clone takes all changes for unnumbered.
+    let bob = User::new(&cluster, "a");
+    bob.use_failing_proxy(&start_poll_dropping_proxy(&cluster))
+        .run_json(&["clone", "game", "."], 0);
+    bob.write_file("dependent", "1");
+    let report = bob.run_json(&["save", "-m", "dependent"], 0);
     let farm = User::new(&cluster, "a");
-    farm.use_failing_proxy(&proxy).run_json(&["clone", "game", "."], 0);
-    farm.run_json(&["sync"], 0);
-    farm.run_json(&["sync", "--exact", "--change", &id], 0);
-    assert_eq!(farm.take_snapshot(), expected.take_snapshot());
+    let arguments = ["clone", "game", ".", "--change", report["changes"][0].as_str().unwrap()];
+    crate::common::wait_until("the save has a number", || {
+        farm.create_command(&arguments).output().unwrap().status.success()
+    });
+    assert!(farm.root.join("unnumbered").exists(), "the tree of the save lacks a synced change");
+}
+
+#[test]
+fn a_forced_unlock_by_the_holder_first_numbers_the_saves() {
+    let (cluster, ann, bob) = start_pair(&[("a", "1")]);
+    ann.run_json(&["lock", "a"], 0);
+    let proxy = Proxy::start(&cluster.get_urls("b"), |line| match line.contains("/v1/position") {
+        true => Verdict::DropRequest,
+        false => Verdict::Forward,
+    });
+    let arguments = ["unlock", "--force", "a"];
+    let output = bob.use_failing_proxy(&proxy).create_command(&arguments).output().unwrap();
+    assert!(!output.status.success(), "{output:?}");
+    bob.run_text(&["lock", "a"], 3);
+    bob.run_json(&arguments, 0);
+    bob.run_json(&["lock", "a"], 0);
+}
+
+#[test]
+fn an_unsaved_rename_survives_a_sync_to_a_tree_without_the_file() {
+    let (_cluster, ann, _) = start_pair(&[("a", "1")]);
+    ann.save_file("old", "2", 0);
+    wait_for_numbers(&ann);
+    ann.run_json(&["mv", "old", "new"], 0);
+    let expected = (ann.take_snapshot(), ann.list_unsaved());
+    ann.run_text(&["sync", "--change", "1"], 3);
+    ann.run_json(&["sync"], 0);
+    assert_eq!((ann.take_snapshot(), ann.list_unsaved()), expected);
+}
+
+#[test]
+fn a_numbered_tree_has_the_inherited_ignore_file_of_its_number() {
+    let (cluster, ann, _) = start_pair(&[(".deltastoreignore", "*.old"), ("code/a", "1")]);
+    ann.save_file(".deltastoreignore", "*.new", 0);
+    wait_for_numbers(&ann);
+    let farm = User::new(&cluster, "a");
+    farm.run_json(&["clone", "game/code", "."], 0);
+    for (target, expected) in [(&["--change", "1"][..], "output.old"), (&[], "output.new")] {
+        ["output.old", "output.new"].iter().for_each(|path| farm.write_file(path, "1"));
+        farm.run_json(&[&["sync", "--exact", "--force"], target].concat(), 0);
+        assert_eq!(Vec::from_iter(farm.take_snapshot().into_keys()), ["a", expected]);
+    }
 }

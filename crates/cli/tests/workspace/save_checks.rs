@@ -117,3 +117,21 @@ fn a_stale_edit_is_found_after_a_purge_of_its_parent() {
     write_stale_edit(&bob);
     assert_eq!(bob.run_json(&["save", "-m", "edit"], 3)["stale"], json!(["a"]));
 }
+
+#[test]
+fn a_stale_edit_is_refused_after_edit_accepted_an_update() {
+    let (_cluster, ann, bob) = start_pair(&[(".deltastorelockable", "*.map")]);
+    let original = crate::user::create_content(1, 100_000);
+    let create_edit = |seed, offset| {
+        [&original[..offset], &crate::user::create_content(seed, 2000), &original[offset..]]
+            .concat()
+    };
+    ann.save_file("a.map", &original, 0);
+    bob.run_json(&["sync"], 0);
+    ann.run_json(&["edit", "a.map"], 0);
+    let id = ann.save_file("a.map", create_edit(2, 10_000), 0);
+    bob.run_json(&["edit", "--accept-update", "a.map"], 0);
+    bob.write_file("a.map", create_edit(3, 90_000));
+    bob.run_text(&["save", "-m", "stale"], 3);
+    assert_eq!(Vec::from_iter(bob.get_heads("a.map").iter().map(|head| head["id"].clone())), [id]);
+}

@@ -9,7 +9,7 @@ use crate::holder::FileHolder;
 use crate::user::{User, list_fields, start_pair};
 
 /// Runs the client with `arguments` as the last arguments of `wrapper`.
-fn run_wrapped(user: &User, wrapper: &[&str], arguments: &[&str]) -> Output {
+pub fn run_wrapped(user: &User, wrapper: &[&str], arguments: &[&str]) -> Output {
     let client = user.create_command(arguments);
     let mut command = Command::new(wrapper[0]);
     command.args(&wrapper[1..]).arg(client.get_program()).args(client.get_args());

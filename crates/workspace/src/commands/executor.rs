@@ -33,7 +33,7 @@ use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
 use crate::state::file::FileState;
 use crate::state::pending::{MarkedMerge, PendingRename};
 use crate::state::{State, Update, setting};
-use crate::working_copy::get_local_value;
+use crate::working_copy::{LocalFile, get_local_value};
 use crate::workspace::Workspace;
 
 /// What a plan has done to the working files.
@@ -177,7 +177,11 @@ pub async fn apply_plan(
     let results = perform_writes(workspace, depot, &plan.writes).await?;
     for (write, result) in plan.writes.iter().zip(&results) {
         record_result(write, result, &mut update, &mut applied);
-        absent_keys.extend((write.value.is_none() || result.is_err()).then_some(&*write.key));
+        let is_absent = match result {
+            Ok(_) => write.value.is_none(),
+            Err(_) => !write.local.as_ref().is_some_and(LocalFile::is_directory),
+        };
+        absent_keys.extend(is_absent.then_some(&*write.key));
     }
     workspace.state.commit_update(update)?;
     if applied.failures.is_empty() && !plan.writes.is_empty() {

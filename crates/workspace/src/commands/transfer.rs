@@ -1,6 +1,8 @@
 //! `mv`, `cp` and `rm`: changes to working files that the next save records. They use the cluster
 //! only to lock lockable files, and to find the versions that a restore has lost.
 
+mod resumption;
+
 use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
 
@@ -12,6 +14,7 @@ use crate::commands::observe::{
     list_working_files, load_constraints, observe_files, observe_path, read_local_text,
 };
 use crate::commands::save::submit::record_stored_save;
+use crate::commands::transfer::resumption::plan_remaining_transfers;
 use crate::names::{check_portable_path, is_marker};
 use crate::paths::{join_path, list_directories, split_path};
 use crate::plan::constraints::LockChanges;
@@ -22,6 +25,8 @@ use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, EditReport, FileChange, LockNotices};
 use crate::selection::Selection;
 use crate::state::file::{FileMode, FileState, FileValue};
+use crate::state::pending::PendingTransfer;
+use crate::state::{Update, setting};
 use crate::working_copy::locator::Locator;
 use crate::working_copy::{Kind, LocalFile, sync_ancestors};
 use crate::workspace::Workspace;
@@ -153,12 +158,16 @@ pub async fn respell_path(
     Ok(record_local_spellings(workspace, &selection)?.into_iter().map(describe_file).collect())
 }
 
-/// Adds to `plan` the transfer of each file at or below `source`.
+fn create_occupied_error(path: &str) -> Error {
+    Error::Workspace(format!("destination={path:?} exists; remove it first"))
+}
+
+/// Adds to `plan` and to `pending` the transfer of each file at or below `source`.
 fn add_transfers(
     workspace: &Workspace,
     plan: &mut Plan,
     [source, destination]: [&str; 2],
-    transfer: Transfer,
+    pending: &mut PendingTransfer,
 ) -> Result<()> {
     let mut locator = Locator::new(&*workspace.files);
     for working in
@@ -172,15 +181,16 @@ fn add_transfers(
         let key = workspace.prefix.get_key(&workspace.prefix.get_server_path(&path)?);
         check_portable_path(&path)?;
         if !is_marker(&path) && locator.find_file(&key)?.is_some() {
-            return Err(Error::Workspace(format!("destination={path:?} exists; remove it first")));
+            return Err(create_occupied_error(&path));
         }
+        pending.files.push((working.key.clone(), path.clone()));
         let file = FileState { path, ..workspace.state.find_file(&key, "")? };
         plan_transfer(
             &workspace.prefix,
             plan,
             working,
             WorkingFile { key, file, local: None },
-            transfer,
+            pending.transfer,
         )?;
     }
     Ok(())
@@ -192,6 +202,8 @@ async fn transfer_files(
     [source, destination]: [&str; 2],
     transfer: Transfer,
 ) -> Result<EditReport> {
+    let argument_keys = [source, destination].map(fold_path);
+    let mut pending = PendingTransfer { transfer, argument_keys, files: Vec::new() };
     let destination = match Locator::new(&*workspace.files).is_directory(&fold_path(destination))? {
         true => join_path(destination, split_path(source).1),
         false => destination.into(),
@@ -203,16 +215,31 @@ async fn transfer_files(
         )));
     }
     let mut plan = Plan::default();
-    add_transfers(workspace, &mut plan, [source, &destination], transfer)?;
-    if has_meta_file(workspace, source) {
-        let paths = [source, &destination].map(|path| format!("{path}{META_SUFFIX}"));
-        add_transfers(workspace, &mut plan, [&paths[0], &paths[1]], transfer)?;
-        // In another project the GUIDs are free, and the copies need them to refer to each other.
-        if find_project(workspace, source) == find_project(workspace, &destination) {
-            replace_guids(workspace, &mut plan)?;
+    if let Some(remaining) = plan_remaining_transfers(workspace, &pending)? {
+        plan = remaining;
+    } else {
+        add_transfers(workspace, &mut plan, [source, &destination], &mut pending)?;
+        if has_meta_file(workspace, source) {
+            let paths = [source, &destination].map(|path| format!("{path}{META_SUFFIX}"));
+            add_transfers(workspace, &mut plan, [&paths[0], &paths[1]], &mut pending)?;
+        }
+        if pending.files.len() > 1 {
+            plan.update.put_setting(setting::PENDING_TRANSFER, &pending);
         }
     }
+    // In another project the GUIDs are free, and the copies need them to refer to each other.
+    if has_meta_file(workspace, source)
+        && find_project(workspace, source) == find_project(workspace, &destination)
+    {
+        replace_guids(workspace, &mut plan)?;
+    }
     let mut report = execute_edit(workspace, depot, plan).await?;
+    // The move of one file may be what unblocks the recorded transfer.
+    if report.failures.is_empty() && pending.files.len() != 1 {
+        let mut update = Update::default();
+        update.remove_setting(setting::PENDING_TRANSFER);
+        workspace.state.commit_update(update)?;
+    }
     report.files.retain(|file| file.kind != ChangeKind::Deleted);
     Ok(report)
 }

@@ -141,9 +141,14 @@ pub fn plan_pick(
     if !is_unrelated && edit.keeps_value(ours) && (destination.is_none() || ours.is_none()) {
         return Ok(None);
     }
+    // An interrupted run of the same command may have written the merge already.
+    let merged_value =
+        merged.as_ref().map(|(text, mode)| FileValue::from_bytes(&text.bytes, *mode));
+    let is_repeated =
+        !is_unrelated && destination.is_none() && ours.is_some() && ours == merged_value;
     let check_saved = |working: &WorkingFile| {
         let is_open = working.file.is_open && !constraints.locks.holds_exclusive(&working.key);
-        match working.get_value() == working.file.get_base_value() && !is_open {
+        match (is_repeated || working.get_value() == working.file.get_base_value()) && !is_open {
             true => Ok(()),
             false => Err(Error::Workspace(format!(
                 "path={:?} has unsaved changes or is marked as open; save or revert it first",

@@ -66,7 +66,8 @@ pub fn pair_renames(plan: &mut Plan, pairs_relatives: bool) {
         writes.iter().filter(|w| w.value.is_some()).map(|w| w.key.clone()).collect();
     removals.retain(|&index| !added.intersects(&writes[index].key));
     for write in writes.iter_mut() {
-        let is_move = matches!(write.source, WriteSource::Move);
+        let is_move = matches!(write.source, WriteSource::Move)
+            || (matches!(write.source, WriteSource::Base) && write.creates_directory());
         write.renamed_from = write.renamed_from.filter(|index| removals.remove(index) || is_move);
     }
     link_equal(writes, &mut removals, |value, storage_key| {
@@ -80,7 +81,10 @@ pub fn pair_renames(plan: &mut Plan, pairs_relatives: bool) {
     });
     for index in 0..writes.len() {
         let has_value = |old: usize| get_local_value(&writes[old].local) == writes[index].value;
-        if writes[index].local.is_none() && writes[index].renamed_from.is_some_and(has_value) {
+        if writes[index].local.is_none()
+            && !writes[index].creates_directory()
+            && writes[index].renamed_from.is_some_and(has_value)
+        {
             writes[index].source = WriteSource::Move;
         }
     }

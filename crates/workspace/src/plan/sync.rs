@@ -196,11 +196,7 @@ impl SyncPlanner<'_> {
 
     fn choose_action(&self, advance: &Advance, value: Option<FileValue>, is_busy: bool) -> Action {
         let action = match choose_action(&advance.file, value, &advance.target) {
-            Action::Adopt
-                if self.renamed_keys.contains(advance.key) && !advance.heads.is_empty() =>
-            {
-                Action::KeepUnsaved
-            }
+            Action::Adopt if self.renamed_keys.contains(advance.key) => Action::KeepUnsaved,
             action @ (Action::Write | Action::Adopt) => action,
             _ if self.is_exact && value == advance.target.get_base_value() => Action::Adopt,
             _ if self.is_exact => {

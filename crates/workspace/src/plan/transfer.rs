@@ -1,12 +1,13 @@
 //! The decisions of `mv` and `cp`.
 
 use deltastore_client::Result;
+use serde::{Deserialize, Serialize};
 
 use crate::plan::renames::create_renamed_state;
 use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::prefix::Prefix;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Transfer {
     Move,
     Copy,
@@ -34,8 +35,11 @@ pub fn plan_transfer(
             WriteSource::Copy(local.into()),
         )),
         (None, _) => {
-            plan.writes.extend((transfer == Transfer::Move).then(|| source.create_removal()));
-            plan.writes.push(destination.create_write_from(target, value, WriteSource::Base));
+            let creation = destination.create_write_from(target, value, WriteSource::Base);
+            match transfer {
+                Transfer::Move => plan.add_rename(source.create_removal(), creation),
+                Transfer::Copy => plan.writes.push(creation),
+            }
         }
     }
     Ok(())

@@ -68,6 +68,11 @@ pub async fn end_locks(cluster: &dyn Cluster, locks: &[Lock], user: &str) -> Res
         let paths = exclusive.into_iter().map(|lock| lock.path).collect();
         match part.iter().all(|lock| *lock.user == *user) {
             true => {
+                // Only the holding workspace knows its `saved_change`. Like a break, this numbers all
+                // saves, so that the next grant includes that one.
+                if let Some(lock) = part.iter().find(|lock| !lock.shared) {
+                    cluster.get_current_position(lock.path.as_str()).await?;
+                }
                 cluster
                     .release_locks(&ReleaseRequest {
                         locks: references.collect(),

@@ -7,6 +7,7 @@ use deltastore_model::limits::PARENT_COUNT_MAX;
 use deltastore_model::{ContentHash, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::plan::transfer::Transfer;
 use crate::state::file::{Base, FileState, FileValue, Head};
 use crate::working_copy::LocalFile;
 
@@ -58,6 +59,16 @@ pub struct PendingRename {
     pub old_key: String,
     pub old_value: FileValue,
     pub new_key: String,
+}
+
+/// A `mv` or `cp` that has not written all its files yet.
+#[derive(Serialize, Deserialize)]
+pub struct PendingTransfer {
+    pub transfer: Transfer,
+    /// The source and the destination that the user gave.
+    pub argument_keys: [String; 2],
+    /// The source key and the destination path of each file.
+    pub files: Vec<(String, String)>,
 }
 
 /// One version to create.

@@ -13,7 +13,7 @@ use crate::state::locks::HeldLocks;
 use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::pending::{
     ConcurrentDeletions, MarkedMerge, MergeSource, PendingLock, PendingRename, PendingSave,
-    PendingWrite,
+    PendingTransfer, PendingWrite,
 };
 use crate::state::pins::Pins;
 use crate::state::sentinels::Sentinel;
@@ -75,6 +75,7 @@ pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
 /// By key, the last grant of each file of the pending save as that was planned. It ends no later one.
 pub const PENDING_GRANTS: Setting<BTreeMap<String, LockRequestId>> =
     Setting::new("\0pending_grants");
+pub const PENDING_TRANSFER: Setting<PendingTransfer> = Setting::new("\0pending_transfer");
 pub const PENDING_WRITES: Setting<Vec<PendingWrite>> = Setting::new("\0pending_writes");
 pub const PENDING_RENAMES: Setting<Vec<PendingRename>> = Setting::new("\0pending_renames");
 

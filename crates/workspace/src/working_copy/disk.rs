@@ -36,6 +36,11 @@ pub struct Disk {
     write_log: WriteLog,
 }
 
+/// Returns whether `error` means that this user cannot write the file.
+pub fn is_write_denied(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem)
+}
+
 fn convert_entry(entry: io::Result<DirEntry>) -> io::Result<Entry> {
     let entry = entry?;
     let file_type = entry.file_type()?;

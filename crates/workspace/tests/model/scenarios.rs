@@ -319,3 +319,26 @@ async fn a_killed_resolve_of_a_moved_file_or_of_a_directory_can_be_repeated() {
         );
     }
 }
+
+#[tokio::test]
+async fn resolve_merges_a_long_sequence_of_concurrent_merges() {
+    let create_text = |[first, last]: [usize; 2]| format!("first {first}\n1\n2\n3\nlast {last}\n");
+    let mut model = create_model(3);
+    model.create_project().await;
+    model.has_faults = false;
+    let users = [0, 1].map(|index| model.users[index].clone());
+    users[0].files.write_file(PATH, create_text([0, 0]));
+    model.save_files(&users[0], Selection::select_all(), false).await;
+    model.sync_files(&users[1], SyncOptions::default()).await;
+    for round in 1..=40 {
+        for (user, rounds) in users.iter().zip([[round, round - 1], [round - 1, round]]) {
+            if round > 1 {
+                assert_eq!(resolve_file(user, None).await.merged, [PATH], "round={round}");
+                assert_eq!(user.files.read_contents()[PATH], create_text([round - 1; 2]));
+            }
+            user.files.write_file(PATH, create_text(rounds));
+            model.save_files(user, Selection::select_all(), false).await;
+        }
+        model.sync_files(&users[0], SyncOptions::default()).await;
+    }
+}

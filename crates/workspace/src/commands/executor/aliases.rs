@@ -19,10 +19,24 @@ use crate::working_copy::locator::Locator;
 use crate::working_copy::{Kind, sync_ancestors};
 use crate::workspace::Workspace;
 
-/// Returns the locations of a key of `Aliases`. An unreadable directory has none.
-fn find_locations(locator: &mut Locator, key: &str) -> Vec<String> {
+/// Returns the locations of a key of `Aliases`. A directory that the user may not read has none.
+fn find_locations(locator: &mut Locator, key: &str) -> Result<Vec<String>> {
     let kind = if key.ends_with('/') { Kind::Directory } else { Kind::File };
-    locator.find_locations(key.trim_end_matches('/'), kind).unwrap_or_default()
+    ignore_unusable_path(locator.find_locations(key.trim_end_matches('/'), kind))
+}
+
+/// Ignores the errors of a lookup that recur for its path, and that its file therefore reports. Any
+/// other I/O error may be transient, and must not be taken for an absent entry.
+fn ignore_unusable_path<T: Default>(result: Result<T>) -> Result<T> {
+    use std::io::ErrorKind::{InvalidFilename, NotFound, PermissionDenied};
+    match &result {
+        Err(Error::Io { source, .. })
+            if !matches!(source.kind(), InvalidFilename | NotFound | PermissionDenied) =>
+        {
+            result
+        }
+        _ => Ok(result.unwrap_or_default()),
+    }
 }
 
 /// Adds to `aliases` what is needed for files to get the spellings `paths`.
@@ -37,7 +51,7 @@ fn add_aliases<'a>(
     let is_unvisited = |prefix: &&'a str| !prefix.ends_with('/') || visited.insert(*prefix);
     for prefix in paths.flat_map(list_prefixes).filter(is_unvisited) {
         let (key, name) = (fold_path(prefix), get_name(prefix));
-        let locations = find_locations(&mut locator, &key);
+        let locations = find_locations(&mut locator, &key)?;
         let find_recorded =
             || Ok::<_, Error>(find_recorded_name(&workspace.state, &key)?.map(|pair| pair.0));
         if let Some(local_name) = locations.iter().map(|l| get_name(l)).find(|n| *n != name) {
@@ -94,7 +108,14 @@ pub fn rename_aliases(
         let Some((name, is_only_name)) = find_recorded_name(&workspace.state, key)? else {
             continue;
         };
-        let locations = find_locations(&mut locator, key);
+        let locations = match find_locations(&mut locator, key) {
+            Ok(locations) => locations,
+            Err(error) => {
+                applied.failures.push(Failure::new(key.trim_end_matches('/'), &error));
+                aliases.insert(key.clone(), alias.clone());
+                continue;
+            }
+        };
         let is_alias = |location: &String| alias.as_ref().is_none_or(|a| a == get_name(location));
         if locations.iter().any(|l| get_name(l) != name) && locations.iter().any(is_alias) {
             planned.push((key, name.to_owned(), locations));
@@ -116,7 +137,7 @@ pub fn rename_aliases(
     let written = applied.files.iter().filter(|_| !renamed.is_empty());
     let written_keys: HashSet<_> = written.map(|file| fold_path(&file.path)).collect();
     for (key, name, result) in renamed {
-        let locations = find_locations(&mut locator, key);
+        let locations = find_locations(&mut locator, key).unwrap_or_default();
         if let Some(location) = locations.iter().find(|l| !has_same_case(get_name(l), name)) {
             let cause = format!("the volume cannot store the spelling {name:?}");
             let error = result.err().unwrap_or(Error::Workspace(cause));
@@ -142,7 +163,7 @@ pub fn record_local_spellings(
     let aliases = workspace.state.get_setting(setting::ALIASES)?.unwrap_or_default();
     let mut locator = Locator::new(&*workspace.files);
     for (key, recorded) in workspace.state.list_files(selection, |summary| summary.is_tracked)? {
-        let Ok(Some(location)) = locator.find_file(&key) else { continue };
+        let Some(location) = ignore_unusable_path(locator.find_file(&key))? else { continue };
         let mut file = recorded.clone();
         apply_local_spelling(&workspace.prefix, &mut file, &location, &aliases)?;
         if file.path != recorded.path {

@@ -29,7 +29,10 @@ pub fn update_moved_permissions<'a>(
 ) -> Result<()> {
     let Workspace { prefix, state, .. } = &*workspace;
     let applied = state.get_or_default(setting::APPLIED_PATTERNS)?;
-    let Ok(current) = list_pattern_files(workspace) else { return Ok(()) };
+    // While a pattern file is unreadable or invalid, the last valid patterns apply.
+    let current = list_pattern_files(workspace).ok();
+    let current = current.filter(|files| *files == applied || LockableRules::parse(files).is_ok());
+    let current = current.unwrap_or_else(|| applied.clone());
     let [Ok(old_rules), Ok(rules)] = [&applied, &current].map(|files| LockableRules::parse(files))
     else {
         return Ok(());

@@ -30,7 +30,11 @@ pub fn prune_directories(
         {
             continue;
         }
-        for location in locator.find_directories(key).unwrap_or_default() {
+        let Ok(locations) = locator.find_directories(key) else {
+            obsolete.insert(key.to_owned());
+            continue;
+        };
+        for location in locations {
             let is_current = workspace.files.is_current_directory(&location);
             if !is_current && workspace.files.remove_directory(&location).is_ok() {
                 removed.push(key);

@@ -9,6 +9,7 @@ use crate::commands::executor::aliases::record_aliases;
 use crate::commands::executor::permissions::update_moved_permissions;
 use crate::commands::executor::{Applied, finish_writes};
 use crate::commands::observe::{observe_each, observe_keys};
+use crate::names::is_marker;
 use crate::paths::{join_path, spell_key, split_path};
 use crate::plan::WorkingFile;
 use crate::state::file::FileState;
@@ -92,6 +93,13 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
     }
     let (mut written, keys) =
         (find_written_files(workspace, &pending)?, pending.iter().map(|write| &*write.0));
+    let renames = workspace.state.get_or_default(setting::PENDING_RENAMES)?;
+    let renames = Vec::from_iter(renames.iter().map(|rename| (&*rename.old_key, &*rename.new_key)));
+    // The removal of a marker always counts as written, even if its new directory was not created.
+    let unfinished =
+        renames.iter().filter(|(old, new)| is_marker(old) && !written.contains_key(*new));
+    let kept_markers: HashSet<_> = unfinished.map(|(old, _)| *old).collect();
+    written.retain(|key, _| !kept_markers.contains(&**key));
     if !workspace.is_snapshot {
         finish_renames(workspace, &mut written)?;
         sync_ancestors(&*workspace.files, keys.clone())?;
@@ -109,10 +117,10 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
     if workspace.is_snapshot {
         return Ok(());
     }
-    let renames = workspace.state.get_or_default(setting::PENDING_RENAMES)?;
-    let renames = Vec::from_iter(renames.iter().map(|rename| (&*rename.old_key, &*rename.new_key)));
     update_moved_permissions(workspace, keys.clone(), &renames)?;
-    let absent_keys = keys.filter(|key| !matches!(written.get(*key), Some(Some(_)))).collect();
+    let absent_keys = keys
+        .filter(|key| !kept_markers.contains(key) && !matches!(written.get(*key), Some(Some(_))))
+        .collect();
     let mut update = Update::default();
     workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
         // A merge that was written earlier has been replaced.

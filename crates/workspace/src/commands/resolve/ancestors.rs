@@ -1,15 +1,17 @@
 //! The base of a three-way merge.
 
-use deltastore_client::{Result, ignore_error};
-use deltastore_model::{ErrorCode, VersionId, fold_path};
+use std::collections::HashMap;
+
+use deltastore_client::{Result, TEXT_BYTES_MAX, Version, ignore_error};
+use deltastore_model::{ContentHash, ErrorCode, VersionId, fold_path};
 
 use crate::plan::ancestry::Ancestry;
 use crate::plan::text::merge_texts;
 use crate::remote::depot::Depot;
 use crate::state::file::{Base, FileMode, Head};
 
-/// A base that needs more versions than this is empty.
-const READ_COUNT_MAX: usize = 64;
+/// A base is empty if the merges of ancestors that it needs exceed this total size.
+const ANCESTOR_BYTES_MAX: u64 = 64 * TEXT_BYTES_MAX;
 
 pub type Text = (Vec<u8>, FileMode);
 
@@ -40,44 +42,58 @@ impl<'a> Ancestors<'a> {
     /// Several are merged with each other first. If they overlap, or one is purged or not text, the
     /// base is empty, so that every difference is an overlap.
     pub async fn read_base(&self, ours: &[VersionId], theirs: VersionId) -> Result<Option<Text>> {
-        let Some(first) = self.ancestry.list_merge_bases(ours, theirs).pop() else {
+        let ancestors = self.ancestry.list_merge_bases(ours, theirs);
+        let Some(first) = ancestors.last() else {
             return Ok(None);
         };
         let mode = FileMode::from_attributes(&first.attributes);
-        let base = self.merge_ancestors(ours, theirs, &mut 0).await;
+        let base = self.merge_ancestors(ancestors).await;
         let base = ignore_error(base, ErrorCode::Purged)?.flatten();
         Ok(Some((base.unwrap_or_default(), mode)))
     }
 
-    async fn merge_ancestors(
-        &self,
-        ours: &[VersionId],
-        theirs: VersionId,
-        read_count: &mut usize,
-    ) -> Result<Option<Vec<u8>>> {
-        let (mut merged, mut merged_ids) = (Vec::new(), Vec::new());
-        for ancestor in self.ancestry.list_merge_bases(ours, theirs) {
-            *read_count += 1;
-            if *read_count > READ_COUNT_MAX {
-                return Ok(None);
+    /// Merges `ancestors` in turn. Each step needs the merge of earlier ancestors as its base, to a depth
+    /// that grows with every pair of concurrent merges.
+    async fn merge_ancestors(&self, ancestors: Vec<&Version>) -> Result<Option<Vec<u8>>> {
+        let list_ids = |versions: &[&Version]| Vec::from_iter(versions.iter().map(|v| v.id));
+        let (root_ids, mut total_bytes) = (list_ids(&ancestors), 0);
+        let (mut texts, mut stack) = (HashMap::from([(Vec::new(), Vec::new())]), vec![ancestors]);
+        while let Some(versions) = stack.last().cloned() {
+            let (last, earlier) = versions.split_last().expect("the empty list has a text");
+            let earlier_ids = list_ids(earlier);
+            let Some(ours) = texts.get(&earlier_ids) else {
+                stack.push(earlier.to_vec());
+                continue;
+            };
+            let mut base = None;
+            if !earlier.is_empty() && last.hash != Some(ContentHash::compute(ours)) {
+                let bases = self.ancestry.list_merge_bases(&earlier_ids, last.id);
+                base = texts.get(&list_ids(&bases));
+                if base.is_none() {
+                    stack.push(bases);
+                    continue;
+                }
             }
-            let path = self.depot.prefix.get_relative_path(&ancestor.path);
-            let Some((bytes, _)) =
-                read_text(self.depot, path, Base::from_version(ancestor)).await?
+            let path = self.depot.prefix.get_relative_path(&last.path);
+            let Some((mut bytes, _)) =
+                read_text(self.depot, path, Base::from_version(last)).await?
             else {
                 return Ok(None);
             };
-            if merged_ids.is_empty() || bytes == merged {
-                merged = bytes;
-            } else {
-                let base =
-                    Box::pin(self.merge_ancestors(&merged_ids, ancestor.id, read_count)).await?;
-                let text = base.map(|base| merge_texts(&base, &merged, &bytes));
-                let Some(text) = text.filter(|text| !text.has_conflicts) else { return Ok(None) };
-                merged = text.bytes;
+            if let Some(base) = base {
+                let text = merge_texts(base, ours, &bytes);
+                if text.has_conflicts {
+                    return Ok(None);
+                }
+                bytes = text.bytes;
             }
-            merged_ids.push(ancestor.id);
+            total_bytes += bytes.len() as u64;
+            if total_bytes > ANCESTOR_BYTES_MAX {
+                return Ok(None);
+            }
+            texts.insert(list_ids(&versions), bytes);
+            stack.pop();
         }
-        Ok(Some(merged))
+        Ok(texts.remove(&root_ids))
     }
 }

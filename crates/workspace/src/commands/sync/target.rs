@@ -5,10 +5,12 @@
 
 use std::collections::HashSet;
 
-use deltastore_client::{ChangeSelector, DepotPosition, DepotState, Error, Result, Tag, Version};
+use deltastore_client::{
+    ChangeSelector, DepotPosition, DepotState, Error, Result, Tag, Version, ignore_error,
+};
 use deltastore_model::api::{Continuity, FeedPosition, PollRequest};
 use deltastore_model::limits::PREDECESSOR_COUNT_MAX;
-use deltastore_model::{ChangeId, ErrorCode, fold_path};
+use deltastore_model::{ChangeId, ErrorCode, FilePath, fold_path};
 use futures::future::try_join_all;
 use jiff::Timestamp;
 
@@ -87,7 +89,7 @@ pub struct Target {
     pub incomplete_change: Option<u64>,
     /// Whether the log no longer has the position that the last sync saw.
     pub is_restored: bool,
-    /// The `heads` of a poll of `Depot::list_inherited_paths`.
+    /// The heads of `Depot::list_inherited_paths`: at the number of a pinned tree, or else the latest.
     pub inherited_heads: Vec<Option<Vec<Version>>>,
 }
 
@@ -171,7 +173,7 @@ pub async fn fetch_target(
     poll.paths = depot.list_inherited_paths(included);
     let (mut polled, resolved) =
         futures::try_join!(depot.cluster.poll_depot(&poll), resolve_target(depot, request))?;
-    let inherited_heads = std::mem::take(&mut polled.heads);
+    let mut inherited_heads = std::mem::take(&mut polled.heads);
     let (readable, is_restored) = (
         Rights::new(&depot.prefix, polled.identity.clone()).readable,
         polled.continuity == Continuity::Broken,
@@ -198,10 +200,26 @@ pub async fn fetch_target(
             Target { incomplete_change: incomplete.map(|change| change.number), ..tree }
         }
     };
+    if let Some(number) = fetched.numbering.number.number.filter(|_| fetched.pin.is_some()) {
+        inherited_heads = fetch_inherited_heads(depot, &poll.paths, number).await?;
+    }
     let selected = selection.intersect(included);
     let is_partial = selected.intersect(&readable) != selected
         && (fetched.is_partial || !matches!(target, SyncTarget::Tag(_)));
     Ok(Target { is_partial, readable, is_restored, inherited_heads, ..fetched })
+}
+
+/// Returns the heads of the server `paths` in the tree at `number`. An unreadable path has none.
+async fn fetch_inherited_heads(
+    depot: &Depot<'_>,
+    paths: &[String],
+    number: u64,
+) -> Result<Vec<Option<Vec<Version>>>> {
+    let fetch_heads = async |path: &String| {
+        let heads = depot.cluster.get_heads_at(&FilePath::parse(path)?, number).await;
+        Ok(Some(ignore_error(heads, ErrorCode::Forbidden)?.unwrap_or_default()))
+    };
+    map_concurrently(paths, fetch_heads).await
 }
 
 /// Returns the tree at `position`, or its difference from the checkpoint.

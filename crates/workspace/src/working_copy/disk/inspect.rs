@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use crate::names::is_marker;
 use crate::paths::split_path;
 use crate::state::file::{FileMode, FileState, FileValue};
-use crate::working_copy::disk::{Disk, platform};
+use crate::working_copy::disk::{Disk, is_write_denied, platform};
 use crate::working_copy::{Hasher, LocalFile, WorkingCopy};
 
 /// After this time the kernel has written back and write-protected every mapped page, so that the
@@ -40,7 +40,8 @@ impl Clock {
         Self { path: Mutex::new(path), latest_ns: AtomicI64::new(i64::MIN) }
     }
 
-    /// Returns whether the clock has passed `time_ns`, waiting for at most one tick.
+    /// Returns whether the clock has passed `time_ns`, waiting for at most one tick. In a read-only
+    /// workspace that is unknown, and the result is false.
     fn wait_until_after(&self, time_ns: i64) -> io::Result<bool> {
         let has_passed = || self.latest_ns.load(Ordering::Acquire) > time_ns;
         if has_passed() {
@@ -48,7 +49,10 @@ impl Clock {
         }
         let (path, start) = (self.path.lock(), Instant::now());
         while !has_passed() {
-            let file = File::options().create(true).truncate(false).write(true).open(&*path)?;
+            let file = match File::options().create(true).truncate(false).write(true).open(&*path) {
+                Err(error) if is_write_denied(&error) => break,
+                result => result?,
+            };
             io::Write::write_all(&mut &file, b"\n")?;
             let now_ns = FileStat::from_file(&file)?.changed_ns;
             self.latest_ns.store(now_ns, Ordering::Release);
@@ -157,5 +161,32 @@ impl Disk {
         } else {
             recorded
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_model::{StorageKey, VersionId};
+
+    use super::*;
+    use crate::names::STATE_DIRECTORY;
+    use crate::state::file::Base;
+
+    /// The recorded `stat` is that after the edit, as on a volume that changed no timestamp.
+    #[test]
+    #[should_panic(expected = "the metadata hides the edit")]
+    fn an_edit_that_keeps_all_metadata_is_found() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir(directory.path().join(STATE_DIRECTORY)).unwrap();
+        let (disk, path) = (Disk::open(directory.path()).unwrap(), directory.path().join("a"));
+        std::fs::write(&path, "2").unwrap();
+        let value = Some(FileValue::from_bytes(b"1", FileMode::Regular));
+        let file = FileState {
+            base: Some(Base { id: VersionId([1; 16]), storage_key: StorageKey([1; 8]), value }),
+            stat: Some(FileStat::from_path(&path).unwrap()),
+            ..FileState::create_untracked("a")
+        };
+        let local = disk.inspect_file("a".into(), &file, None).unwrap();
+        assert_ne!(Some(local.value), value, "the metadata hides the edit");
     }
 }

@@ -1,0 +1,159 @@
+//! Commands that are killed, or whose system calls on the workspace fail.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use crate::holder::FileHolder;
+use crate::unix::run_wrapped;
+use crate::user::{User, start_pair};
+
+/// Runs the client without capabilities, so that file permissions also apply to root.
+fn run_unprivileged(user: &User, arguments: &[&str]) -> Output {
+    run_wrapped(user, &["unshare", "--user"], arguments)
+}
+
+fn change_mode(user: &User, mode: &str, path: &str) {
+    let status = Command::new("chmod").args(["-R", mode]).arg(user.root.join(path)).status();
+    assert!(status.unwrap().success());
+}
+
+/// Runs the client with `injection` applied to the system calls on `directory`.
+fn run_with_directory_fault(user: &User, directory: &str, injection: &str, arguments: &[&str]) {
+    let (path, injection) = (user.root.join(directory), format!("inject={injection}"));
+    let wrapper = ["strace", "-f", "-P", path.to_str().unwrap(), "-e", &injection];
+    let output = run_wrapped(user, &wrapper, arguments);
+    assert!(!output.status.success(), "{output:?}");
+}
+
+#[test]
+fn the_repetition_of_an_interrupted_mv_or_cp_completes_it() {
+    let (_cluster, ann, bob) = start_pair(&[("old/a", "1"), ("old/sub/b", "2")]);
+    fs::create_dir(ann.root.join("old/void")).unwrap();
+    ann.run_json(&["save", "-m", "directory"], 0);
+    bob.run_json(&["sync"], 0);
+    for command in ["mv", "cp"] {
+        for fault in ["signal=KILL", "error=EIO"] {
+            let arguments = [command, "old", "new"];
+            run_with_directory_fault(&ann, "new/sub", &format!("renameat2:{fault}"), &arguments);
+            assert!(ann.root.join("new/a").exists() && !ann.root.join("new/sub/b").exists());
+            let [actual, expected] = [&ann, &bob].map(|user| {
+                user.run_json(&arguments, 0);
+                let outcome = (user.take_snapshot(), user.list_unsaved());
+                user.run_json(&["revert", "."], 0);
+                outcome
+            });
+            assert_eq!(actual, expected, "command={command} fault={fault}");
+        }
+    }
+}
+
+#[test]
+fn a_reverted_mv_is_not_resumed() {
+    let (_cluster, ann, _) = start_pair(&[("old/a", "1"), ("old/sub/b", "2")]);
+    run_with_directory_fault(&ann, "new/sub", "renameat2:signal=KILL", &["mv", "old", "new"]);
+    ann.run_json(&["revert", "."], 0);
+    fs::create_dir(ann.root.join("new")).unwrap();
+    ann.run_json(&["mv", "old", "new"], 0);
+    assert_eq!(Vec::from_iter(ann.take_snapshot().into_keys()), ["new/old/a", "new/old/sub/b"]);
+}
+
+#[test]
+fn a_failed_mv_keeps_an_empty_directory() {
+    let (_cluster, ann, _) = start_pair(&[("file", "1")]);
+    fs::create_dir(ann.root.join("saved")).unwrap();
+    ann.run_json(&["save", "-m", "directory"], 0);
+    fs::create_dir(ann.root.join("unsaved")).unwrap();
+    let expected = ann.list_unsaved();
+    for directory in ["saved", "unsaved"] {
+        ann.run_text(&["mv", directory, "file/new"], 1);
+        assert!(ann.root.join(directory).is_dir(), "directory={directory}");
+    }
+    assert_eq!(ann.list_unsaved(), expected);
+}
+
+#[test]
+fn the_repetition_of_an_interrupted_undo_completes_it() {
+    let (_cluster, ann, _) = start_pair(&[("a", "1\n2\n3\n"), ("sub/b", "1\n2\n3\n")]);
+    for text in ["one\n2\n3\n", "one\n2\nthree\n"] {
+        ["a", "sub/b"].iter().for_each(|path| ann.write_file(path, text));
+        ann.run_json(&["save", "-m", "edit"], 0);
+    }
+    ann.run_json(&["changes"], 0);
+    run_with_directory_fault(&ann, "sub", "renameat2:signal=KILL", &["undo", "2"]);
+    let read_texts = || ["a", "sub/b"].map(|path| ann.read_text(path));
+    assert_eq!(read_texts(), ["1\n2\nthree\n", "one\n2\nthree\n"]);
+    ann.run_json(&["undo", "2"], 0);
+    assert_eq!(read_texts(), ["1\n2\nthree\n"; 2]);
+}
+
+#[test]
+fn revert_does_not_succeed_with_work_left_after_a_failed_directory_read() {
+    let (_cluster, ann, _) = start_pair(&[("art/a", "1"), ("art/b", "2"), ("art/c", "3")]);
+    let (expected, mut wrong_indexes) = (ann.take_snapshot(), Vec::new());
+    for call_index in 1.. {
+        ann.write_file("art/a", "edit");
+        ann.run_json(&["mv", "art/b", "new/b"], 0);
+        fs::rename(ann.root.join("art/c"), ann.root.join("art/C")).unwrap();
+        let injection = format!("inject=getdents64:error=EIO:when={call_index}");
+        let wrapper = ["strace", "-f", "-e", "trace=getdents64", "-y", "-e", &injection];
+        let output = run_wrapped(&ann, &wrapper, &["revert", "."]);
+        let unsaved = ann.list_unsaved();
+        if output.status.success() && !(unsaved.is_empty() && ann.take_snapshot() == expected) {
+            wrong_indexes.push((call_index, unsaved));
+        }
+        ann.run_json(&["revert", "."], 0);
+        assert_eq!(ann.take_snapshot(), expected, "call_index={call_index}");
+        if !String::from_utf8_lossy(&output.stderr).contains("INJECTED") {
+            assert!(call_index > 1, "{output:?}");
+            break;
+        }
+    }
+    assert_eq!(wrong_indexes, []);
+}
+
+#[test]
+fn an_unreadable_lockable_file_leaves_no_synced_file_writable() {
+    let (_cluster, ann, bob) = start_pair(&[(".deltastorelockable", "*.map")]);
+    ann.save_file("a.map", "1", 0);
+    change_mode(&bob, "a-r", ".deltastorelockable");
+    let output = run_unprivileged(&bob, &["sync"]);
+    assert!(output.status.success(), "{output:?}");
+    assert!(fs::metadata(bob.root.join("a.map")).unwrap().permissions().readonly());
+}
+
+#[test]
+fn reading_commands_work_in_a_read_only_workspace() {
+    let (_cluster, ann, _) = start_pair(&[("a", "1"), ("b", "2")]);
+    ann.write_file("a", "edit");
+    ann.run_json(&["changes"], 0);
+    for arguments in [
+        &["get", "a"][..],
+        &["ls", "."],
+        &["log", "a"],
+        &["changes"],
+        &["locks"],
+        &["status"],
+        &["diff"],
+    ] {
+        change_mode(&ann, "a-w", "");
+        let output = run_unprivileged(&ann, arguments);
+        change_mode(&ann, "u+w", "");
+        assert!(output.status.success(), "arguments={arguments:?} {output:?}");
+        assert_eq!(output.stdout, ann.create_command(arguments).output().unwrap().stdout);
+    }
+}
+
+#[test]
+#[should_panic(expected = "save stored a partly written file")]
+fn save_refuses_a_file_whose_writer_neither_a_lease_nor_proc_shows() {
+    let (_cluster, _, bob) = start_pair(&[("a", "1")]);
+    let script = "exec 3>a; printf partial >&3; echo; read line";
+    let holder = FileHolder::start(Command::new("sh").args(["-c", script]), &bob);
+    let path = bob.root.join("a");
+    let namespace = ["unshare", "--map-root-user", "--pid", "--fork", "--mount-proc"];
+    let tracer = ["strace", "-f", "-P", path.to_str().unwrap(), "-e", "inject=fcntl:error=EACCES"];
+    let output = run_wrapped(&bob, &[&namespace[..], &tracer].concat(), &["save", "-m", "edit"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("INJECTED"), "{output:?}");
+    drop(holder);
+    assert_eq!(bob.get_log("a").len(), 1, "save stored a partly written file");
+}

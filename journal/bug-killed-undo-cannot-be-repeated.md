@@ -1,0 +1,8 @@
+# A killed `undo` could not be repeated
+
+- **Found by** a model tester of 0.3.0.
+- **Symptom.** The repetition refused a file that the first run had merged.
+- **Cause.** The merged text counted as the user's unsaved edit.
+- **Fix.** A file that equals the merge is accepted. One that was also renamed is still refused, and needs the `revert` that the error names.
+- **Cost.** None.
+- **Test.** `the_repetition_of_an_interrupted_undo_completes_it`.
