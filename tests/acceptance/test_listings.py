@@ -49,6 +49,17 @@ async def test_node_with_a_slow_clock_lists_the_past():
             ]
 
 
+async def test_first_save_to_a_depot_at_a_node_with_a_slow_clock_changes_no_past_listing():
+    async with open_dev(sites=3) as cluster:
+        admin, slow = cluster.nodes[0].client, cluster.nodes[2]
+        await restart_with_clock_offset(cluster, slow, -600)
+        time = format_time()
+        assert await list_head_ids(admin, at=time) == []
+        version = await slow.client.save_file("game/map", b"map")
+        assert await list_head_ids(admin, at=time) == []
+        assert await list_head_ids(admin, at=format_time()) == [version["id"]]
+
+
 async def test_name_that_changes_when_it_is_folded_twice_is_listed():
     async with open_dev() as cluster:
         admin, name = cluster.nodes[0].client, "J\u030cermuk"

@@ -48,10 +48,18 @@ impl LogDigest {
 pub struct ClosedTimes(BTreeMap<String, i64>);
 
 impl ClosedTimes {
+    /// The key that applies to the first number of every depot. A name that starts with it, which no
+    /// depot's does, stands for all depots of its partition that have no number.
+    pub const NEW_DEPOTS_KEY: &str = "/new";
+
     /// Closes `depot` through `time_us`. The depots without a change share a few keys, so that the
     /// names in reads cannot grow this value.
     pub fn for_depot(depot: &str, has_change: bool, time_us: i64) -> Self {
-        let key = if has_change { depot.into() } else { Self::compute_shared_key(depot) };
+        let key = match has_change {
+            true => depot.into(),
+            false if depot.starts_with(Self::NEW_DEPOTS_KEY) => Self::NEW_DEPOTS_KEY.into(),
+            false => Self::compute_shared_key(depot),
+        };
         Self([(key, time_us)].into())
     }
 
@@ -66,8 +74,10 @@ impl ClosedTimes {
 
     /// Returns the earliest time of the next number of `depot`. A shared key does not apply to an
     /// imported change, so that a history imported into a new depot keeps its times.
-    pub fn get_open_time_us(&self, depot: &str, is_imported: bool) -> i64 {
-        let shared = self.0.get(&Self::compute_shared_key(depot)).filter(|_| !is_imported);
+    pub fn get_open_time_us(&self, depot: &str, has_change: bool, is_imported: bool) -> i64 {
+        let new_depots = self.0.get(Self::NEW_DEPOTS_KEY).filter(|_| !has_change);
+        let shared = self.0.get(&Self::compute_shared_key(depot)).max(new_depots);
+        let shared = shared.filter(|_| !is_imported);
         self.0.get(depot).max(shared).map_or(i64::MIN, |time_us| time_us.saturating_add(1))
     }
 

@@ -9,7 +9,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{ChangeId, ClosedTimes, LockRequestId, LogHead, LogOperation, Partition};
+use deltastore_model::{
+    ChangeId, ClosedTimes, LockRequestId, LogHead, LogOperation, NumberQuery, Partition,
+};
 use deltastore_runtime::progress::{ProgressRelay, report_progress};
 use deltastore_store::{Catalog, Dependency, NumberingQuery, StoreError};
 use futures::future::BoxFuture;
@@ -60,7 +62,9 @@ fn find_open_time_us(
     }
     let version = catalog.get_version(id.get_version_id(0))?.ok_or(StoreError::NotFound)?;
     let is_imported = version.authored_time_us.is_some();
-    Ok(closed_times.get_open_time_us(version.entry.path.get_depot(), is_imported))
+    let depot = version.entry.path.get_depot();
+    let last = catalog.find_numbered_change(depot, NumberQuery::Last)?;
+    Ok(closed_times.get_open_time_us(depot, last.is_some_and(|last| last.number > 0), is_imported))
 }
 
 /// Returns the depot and the id that identify the lock request in `operation`.

@@ -1,11 +1,13 @@
 //! Reading numbers: from this site's replicas, and through the leader where they have no answer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{ChangeNumber, ErrorCode, NumberQuery, NumberedChange, Result};
+use deltastore_model::{ChangeNumber, ClosedTimes, ErrorCode, NumberQuery, NumberedChange, Result};
 use deltastore_runtime::Priority;
 use deltastore_store::Catalog;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -16,6 +18,8 @@ use crate::rpc::{
     Failure, FanOut, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until,
 };
 
+/// The partitions in which `close_new_depots` runs a round at a time.
+const CLOSE_CONCURRENCY: usize = 128;
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a read waits for a quorum to apply a number that one replica has applied.
 const QUORUM_APPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -163,6 +167,29 @@ impl DepotLog {
             self.read_after_command(&view, (depot, query), command).await
         };
         retry_until(Instant::now() + REQUEST_TIMEOUT, locate).await
+    }
+
+    /// Makes this site apply the first number of every depot that has one, and closes all other
+    /// depots through `time_us`.
+    pub async fn close_new_depots(self: &Arc<Self>, time_us: i64) -> Outcome<()> {
+        let (key, start_id) = (ClosedTimes::NEW_DEPOTS_KEY, self.replica.get_start_id());
+        if self.is_known_closed(key, start_id, time_us) {
+            return Ok(());
+        }
+        let (layout, mut names) = (self.rpc.get_view().layout.clone(), BTreeMap::new());
+        for name in (0u64..).map(|index| format!("{key}{index}")) {
+            names.entry(layout.get_partition(&name)).or_insert(name);
+            if names.len() == layout.get_partition_count() {
+                break;
+            }
+        }
+        let close = |name: String| async move {
+            self.locate_number(&name, NumberQuery::Time(time_us)).await.map(drop)
+        };
+        let closes = stream::iter(names.into_values()).map(close);
+        closes.buffer_unordered(CLOSE_CONCURRENCY).try_collect::<()>().await?;
+        self.known_closes.lock().insert(key.into(), (start_id, time_us));
+        Ok(())
     }
 
     /// Returns the answer to `query` if this site knows it.

@@ -6,8 +6,10 @@ use deltastore_model::{
     ChangeNumber, Lock, LockOutcome, LockRequest, NumberQuery, NumberedChange, Result,
 };
 use deltastore_store::LockQuery;
+use tokio::time::Instant;
 
 use super::Node;
+use crate::rpc::{REQUEST_TIMEOUT, run_until};
 
 /// Each `depot` is folded, as `FilePath::get_depot` returns it.
 impl Node {
@@ -20,6 +22,13 @@ impl Node {
         query: NumberQuery,
     ) -> Result<NumberedChange> {
         Ok(self.depot_log.locate_number(depot, query).await?.1)
+    }
+
+    /// Ensures that no depot without a number at this site ever gets one with a time up to `time_us`,
+    /// except by an import. It takes a round in the log of every partition.
+    pub async fn close_new_depots(&self, time_us: i64) -> Result<()> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        Ok(run_until(deadline, self.depot_log.close_new_depots(time_us)).await?)
     }
 
     /// Returns a recent number whose changes every later listing or feed of this site includes.

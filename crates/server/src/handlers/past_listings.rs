@@ -43,8 +43,15 @@ pub async fn find_depot_numbers(
     let find_number = |depot: String| async move {
         find_listed_number(node, &depot, time).await.map(|number| (depot, number))
     };
-    let numbers = stream::iter(node.list_depots(prefix).await?).map(find_number);
-    match numbers.buffer_unordered(DEPOT_CONCURRENCY).try_collect().await {
+    let find_numbers = async {
+        let numbers = stream::iter(node.list_depots(prefix).await?).map(find_number);
+        let numbers = numbers.buffer_unordered(DEPOT_CONCURRENCY).try_collect().await?;
+        if prefix.get_depot().is_none() {
+            node.close_new_depots(time.as_microsecond()).await?;
+        }
+        Result::Ok(numbers)
+    };
+    match find_numbers.await {
         Err(error) if error.code == ErrorCode::InvalidRequest => Ok(None),
         numbers => numbers.map(Some),
     }
