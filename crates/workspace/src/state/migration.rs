@@ -143,7 +143,7 @@ mod tests {
         create_workspace(root.path());
         check_workspace(root.path());
         let bytes = fs::read(root.path().join(STATE_DIRECTORY).join("state")).unwrap();
-        assert_eq!(bytes[..8], *b"DSWS\x03\0\0\0");
+        assert_eq!(bytes[..8], *b"DSWS\x04\0\0\0");
         check_workspace(root.path());
     }
 
