@@ -260,6 +260,16 @@ fn listing_starts_again_when_its_cursor_expires() {
     );
 }
 
+/// Returns whether `/proc` shows a thread of `pid` that has neither stopped nor exited.
+fn has_running_thread(pid: Pid) -> bool {
+    let threads =
+        fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).into_iter().flatten();
+    let mut stats =
+        threads.filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("stat")).ok());
+    stats
+        .any(|stat| stat.rsplit_once(") ").is_some_and(|(_, state)| !state.starts_with(['T', 'Z'])))
+}
+
 /// Saves a workspace, sends `signal` to a holder just before the commit, and returns the first
 /// lines of the requests from then on.
 fn save_with_holder_failure(signal: Signal) -> Vec<String> {
@@ -270,6 +280,7 @@ fn save_with_holder_failure(signal: Signal) -> Vec<String> {
     let proxy = Proxy::start(&cluster.get_node("a1").url, move |line| {
         if line.starts_with("POST /v1/changes") && !has_failed.swap(true, Ordering::SeqCst) {
             kill_process(pid, signal).unwrap();
+            wait_until("the signal has taken effect", || !has_running_thread(pid));
         }
         if has_failed.load(Ordering::SeqCst) && line.starts_with("POST") {
             sender.send(line.split(['?', ' ']).take(2).collect::<Vec<_>>().join(" ")).unwrap();
