@@ -6,3 +6,6 @@
 - **Fix.** A page is ignored if readable zeros separate it from the last frame.
 - **Cost.** None.
 - **Tests.** `an_unreadable_page_in_the_padding_of_the_log_loses_nothing`.
+
+A backup's last page may also hold records. Where damage is allowed, its log now ends at the checkpoint and continues in a new segment, so the page stays as it is.
+`abandoned_unreadable_tail_keeps_the_records_before_the_checkpoint` tests that.

@@ -169,6 +169,24 @@ async def test_read_continues_at_another_site_while_reads_of_a_data_disk_hang(tm
         await cluster.wait_until_converged()
 
 
+async def test_sigterm_stops_a_paused_node(tmp_path):
+    async with open_dev(sites=2) as cluster:
+        node = cluster.nodes[0]
+        await restart_with_hung_disk_library(cluster, node, tmp_path)
+
+        async def find_process_problem():
+            return "the node is still running" if node.process.is_running() else None
+
+        marker = Path(f"{node.data_directory}.syncs")
+        marker.touch()
+        try:
+            await wait_until(lambda: find_log_problem(cluster, "data_directory hangs"))
+            node.process.send_signal(signal.SIGTERM)
+            await wait_until(find_process_problem)
+        finally:
+            marker.unlink()
+
+
 @pytest.mark.parametrize("call_kind", ["syncs", "writes"])
 async def test_site_saves_while_a_data_disk_hangs_and_the_node_resumes(tmp_path, call_kind):
     """With only its syncs blocked, a node stayed `ready`, and the saves of its files never ended."""

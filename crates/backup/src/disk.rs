@@ -86,6 +86,11 @@ impl Disk for BackupDisk {
     fn get_free_bytes(&self) -> io::Result<u64> {
         self.inner.get_free_bytes()
     }
+
+    /// A complete run ends with a checkpoint.
+    fn abandons_unreadable_tail(&self) -> bool {
+        self.skips_unreadable_pages.load(Ordering::SeqCst)
+    }
 }
 
 impl DiskFile for BackupFile {

@@ -29,6 +29,10 @@ pub trait Disk: Send + Sync + 'static {
     /// Makes earlier creations, removals and renames durable.
     fn sync_directory(&self) -> io::Result<()>;
     fn get_free_bytes(&self) -> io::Result<u64>;
+    /// Whether a log with an unreadable last page may give up its records after the checkpoint.
+    fn abandons_unreadable_tail(&self) -> bool {
+        false
+    }
 }
 
 /// An open file. A crash may drop or tear any write that no successful `sync` followed.

@@ -42,6 +42,7 @@ struct DiskState {
     last_temporary_file: Weak<Mutex<FileState>>,
     capacity_bytes: Option<u64>,
     failing_sync_count: u32,
+    abandons_unreadable_tail: bool,
     /// Set while syncs are suspended, and notified when they resume.
     sync_resumption: Option<Arc<Condvar>>,
     /// The same for writes.
@@ -127,6 +128,7 @@ impl MemoryDisk {
             last_temporary_file: Weak::new(),
             capacity_bytes: None,
             failing_sync_count: 0,
+            abandons_unreadable_tail: false,
             sync_resumption: None,
             write_resumption: None,
             read_resumption: None,
@@ -209,6 +211,11 @@ impl MemoryDisk {
     /// the next call replaces the range.
     pub fn set_unreadable_range(&self, name: &str, range: std::ops::Range<u64>) {
         self.state.lock().directory[name].lock().unreadable = range;
+    }
+
+    /// Sets `Disk::abandons_unreadable_tail`.
+    pub fn allow_unreadable_tail(&self) {
+        self.state.lock().abandons_unreadable_tail = true;
     }
 
     /// Makes every file readable again, as after a device has come back.
@@ -382,6 +389,10 @@ impl Disk for Mount {
 
     fn get_free_bytes(&self) -> io::Result<u64> {
         Ok(self.lock_state()?.get_free_bytes())
+    }
+
+    fn abandons_unreadable_tail(&self) -> bool {
+        self.state.lock().abandons_unreadable_tail
     }
 }
 

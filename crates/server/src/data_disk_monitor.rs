@@ -52,11 +52,42 @@ impl DataDiskMonitor {
                 if has_hung_read || count_syncs() == sync_count { missed_count + 1 } else { 0 };
             if missed_count == MISSED_INTERVAL_COUNT_MAX {
                 // The log may be on the same disk, so the pause comes first.
-                pause = Some(self.pause_lock.write());
+                pause = Some((self.pause_lock.write(), DefaultStopSignals::install()));
                 tracing::error!("data_directory hangs; the node pauses until it answers");
             } else if missed_count == 0 && pause.take().is_some() {
                 tracing::warn!("data_directory answers again; the node resumes");
             }
+        }
+    }
+}
+
+/// While it exists, SIGINT and SIGTERM end the process at once. A paused node cannot run their handler,
+/// nor flush its stores.
+struct DefaultStopSignals {
+    #[cfg(unix)]
+    previous_actions: [(libc::c_int, libc::sigaction); 2],
+}
+
+impl DefaultStopSignals {
+    fn install() -> Self {
+        Self {
+            // SAFETY: a zeroed action is `SIG_DFL` without flags, and both pointers are valid.
+            #[cfg(unix)]
+            previous_actions: [libc::SIGINT, libc::SIGTERM].map(|signal| unsafe {
+                let mut previous = std::mem::zeroed();
+                libc::sigaction(signal, &std::mem::zeroed(), &mut previous);
+                (signal, previous)
+            }),
+        }
+    }
+}
+
+#[cfg(unix)]
+impl Drop for DefaultStopSignals {
+    fn drop(&mut self) {
+        for (signal, action) in &self.previous_actions {
+            // SAFETY: `sigaction` has returned this action.
+            unsafe { libc::sigaction(*signal, action, std::ptr::null_mut()) };
         }
     }
 }

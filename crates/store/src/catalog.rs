@@ -158,7 +158,7 @@ impl Catalog {
 
     /// Fails with `Full` if only the reserve is free.
     pub fn check_reserve(&self) -> Result<()> {
-        self.reserve.check_append(self.tables.log.get_end(), 0)
+        self.reserve.check_free_space(self.tables.log.get_end(), 0)
     }
 
     /// Continues after `NeedsRecovery` as if the process had restarted: discards what a failed
@@ -242,7 +242,7 @@ impl Catalog {
     }
 
     pub fn put_metadata(&self, name: &str, value: &[u8]) -> Result<()> {
-        self.check_reserve()?;
+        self.reserve.check_append(self.tables.log.get_end(), 0)?;
         self.put_reserved_metadata(name, value)
     }
 

@@ -110,7 +110,12 @@ impl Log {
             Segments::open(disk.clone(), prefix, &file_names, segment_bytes, checkpoint)?;
         recovery::check_format_version(&segments)?;
         let watermark = watermark::find_stored_watermark(prefix, &file_names);
-        let tail = recovery::find_tail(&segments, checkpoint, watermark)?;
+        let tail =
+            recovery::find_tail(&segments, checkpoint, watermark, disk.abandons_unreadable_tail())?;
+        if tail.is_abandoned {
+            segments.set_end(segments.find_segment(tail.end)?.range.start, tail.end);
+            segments.set_end(tail.end, tail.end);
+        }
         let unsynced_files = recovery::rewrite_tail(&segments, &tail)?;
         let writer = Writer { unsynced_files, ..recovery::truncate_log(&segments, tail.end)? };
         let is_outdated = writer.end > writer.segment_start
@@ -134,6 +139,9 @@ impl Log {
         log.remove_orphans(tail.watermark, &tail.attachments)?;
         log.resolve_parts(&file_names, &tail.attachments)?;
         log.sync()?;
+        if tail.is_abandoned {
+            log.store_watermark()?;
+        }
         Ok(Self { padding_bytes_max: PADDING_BYTES, ..log })
     }
 

@@ -25,8 +25,15 @@ impl Reserve {
 
     /// Fails with `Full` if an append of `length` at `log_end` would use the reserve.
     pub fn check_append(&self, log_end: u64, length: u64) -> Result<()> {
-        if self.reserved_bytes == 0 || log_end + length < self.permitted_end.load(Ordering::Relaxed)
-        {
+        match log_end + length < self.permitted_end.load(Ordering::Relaxed) {
+            true => Ok(()),
+            false => self.check_free_space(log_end, length),
+        }
+    }
+
+    /// Like `check_append`, but always reads the free space, which other files may have taken.
+    pub fn check_free_space(&self, log_end: u64, length: u64) -> Result<()> {
+        if self.reserved_bytes == 0 {
             return Ok(());
         }
         let spare_bytes = self.disk.get_free_bytes()?.saturating_sub(self.reserved_bytes);

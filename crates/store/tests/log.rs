@@ -415,3 +415,20 @@ fn unreadable_tail_or_device_is_an_error_and_discards_nothing() {
     let (actual, damage_count) = scan_log(&open_log(&disk));
     assert_eq!((actual.len(), damage_count), (records.len() + 1, 0));
 }
+
+#[test]
+fn abandoned_unreadable_tail_keeps_the_records_before_the_checkpoint() {
+    let (disk, records) = create_long_segment(100);
+    let checkpoint = open_log(&disk).get_end();
+    disk.set_unreadable_range(FIRST_SEGMENT, checkpoint - 1..checkpoint + PAGE_BYTES);
+    disk.mount().open_file(FIRST_SEGMENT).unwrap().write_all_at(&[0; 10], checkpoint).unwrap();
+    assert!(Log::open(disk.mount(), "test", SEGMENT_BYTES, checkpoint).is_err());
+    disk.allow_unreadable_tail();
+    let log = Log::open(disk.mount(), "test", SEGMENT_BYTES, checkpoint).unwrap();
+    log.append(&[b"later"]).and_then(|_| log.sync()).unwrap();
+    disk.crash();
+    assert_eq!(scan_log(&open_log(&disk)).0.len(), records.len() + 1);
+    disk.clear_unreadable_ranges();
+    let (actual, damage_count) = scan_log(&open_log(&disk));
+    assert_eq!((actual.len(), damage_count), (records.len() + 2, 0));
+}

@@ -19,6 +19,8 @@ const SHORT_CONTENT_BYTES: u64 = 128 << 10;
 /// The index lookups of one step, and those that are made on an async thread.
 const STEP_LOOKUP_COUNT: usize = 512;
 const SHORT_LOOKUP_COUNT: usize = 64;
+/// A throttled step that takes longer releases its permit, since it may wait for a hung disk.
+const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A host discards a task or a job only while the process stops; a panic in one aborts it.
 async fn receive_result<T>(receiver: oneshot::Receiver<T>) -> T {
@@ -256,10 +258,16 @@ impl Executor {
         cycle: &DutyCycle,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
-        let permit = cycle.acquire_permit().await;
+        let mut permit = Some(cycle.acquire_permit().await);
         let start_time = Instant::now();
-        let (result, wait) =
-            self.run_job(target, false, |target| run_yielding(|| job(target))).await;
+        let mut step =
+            std::pin::pin!(self.run_job(target, false, |target| run_yielding(|| job(target))));
+        let (result, wait) = loop {
+            match tokio::time::timeout(STEP_TIMEOUT, &mut step).await {
+                Ok(output) => break output,
+                Err(_) => drop(permit.take()),
+            }
+        };
         let pause =
             cycle.record_step(start_time.elapsed().saturating_sub(wait), self.get_activity_count());
         if !pause.is_zero() {
@@ -270,5 +278,26 @@ impl Executor {
             });
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_runtime::SystemHost;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocked_step_releases_its_permit() {
+        let executor = Executor::new(Arc::new(SystemHost::new()), JobQueues::new(1 << 30));
+        let (cycle, target) = (DutyCycle::new(1), Arc::new(()));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let wait_for_send = move |(): &()| receiver.recv_timeout(Duration::from_secs(60));
+        let (received, _) = tokio::join!(
+            biased;
+            executor.run_throttled_step(&target, &cycle, wait_for_send),
+            executor.run_throttled_step(&target, &cycle, move |()| sender.send(())),
+        );
+        assert_eq!(received, Ok(()));
     }
 }

@@ -85,6 +85,7 @@ impl Scrubber {
             store_time: Instant::now(),
             delay: remaining.max(interval.clamp(DELAY_MIN, START_DELAY)),
             failure_count: 0,
+            has_skipped: false,
         }
     }
 
@@ -132,6 +133,8 @@ struct ScrubWorker {
     /// The pause that is due before the next step.
     delay: Duration,
     failure_count: u32,
+    /// Whether this cycle has skipped an item, and so will not have checked every byte.
+    has_skipped: bool,
 }
 
 impl ScrubWorker {
@@ -145,6 +148,7 @@ impl ScrubWorker {
             Err(_) if scrubber.catalog.needs_recovery() => {}
             Err(failure) if self.failure_count == FAILURE_COUNT_MAX => {
                 tracing::error!(%failure, "the scrubber skips an item that it cannot read");
+                self.has_skipped = true;
                 self.delay = self.interval.clamp(DELAY_MIN, RETRY_DELAY);
                 return Ok((scrubber.skip_item(self.progress)?, 0));
             }
@@ -174,17 +178,22 @@ impl Worker for ScrubWorker {
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let (next, byte_count) = self.check_or_skip_items().await?;
         let Scrubber { executor, disk, scrub_bytes_per_s, .. } = &*self.scrubber;
-        self.progress = next.unwrap_or_else(|| ScrubProgress::start_cycle(executor.get_time_us()));
+        let end_time_us = if self.has_skipped {
+            self.progress.last_cycle_time_us
+        } else {
+            executor.get_time_us()
+        };
+        self.progress = next.unwrap_or(ScrubProgress::start_cycle(end_time_us));
         self.delay +=
             Duration::from_secs_f64(byte_count as f64 / *scrub_bytes_per_s.max(&1) as f64);
         if next.is_none() {
             disk.last_scrub_time_us.store(self.progress.last_cycle_time_us, Ordering::Relaxed);
-            self.delay = self.interval.max(DELAY_MIN);
+            (self.delay, self.has_skipped) = (self.interval.max(DELAY_MIN), false);
         }
         if disk.store.get_damage_count() > DAMAGE_COUNT_MAX {
             self.delay += STORE_INTERVAL;
         }
-        if !disk.store.awaits_repair() {
+        if !self.has_skipped && !disk.store.awaits_repair() {
             self.checkpoint = self.progress;
         }
         if next.is_none() || self.store_time.elapsed() > STORE_INTERVAL {

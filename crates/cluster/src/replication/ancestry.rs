@@ -292,6 +292,7 @@ impl Replicator {
         ancestor_count: usize,
         PullOptions { source, is_background }: PullOptions<'_>,
     ) -> Outcome<Vec<ChangeRecord>> {
+        self.catalog.access_store(|catalog| catalog.check_reserve())?;
         version_ids.truncate(FETCH_ID_COUNT_MAX);
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
         let sources = source.cloned().into_iter().chain(replicas.filter(|peer| !peer.is_self));

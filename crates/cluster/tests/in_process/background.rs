@@ -147,3 +147,20 @@ async fn scrub_cycle_continues_after_an_error() {
     }
     assert_eq!(node.get_worker_statuses()["scrub"].failure_count, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn scrub_cycle_that_skipped_an_item_is_not_reported() {
+    let (fixture, name) = start_scrubbed_cluster().await;
+    // Only more unreadable pages than a scan skips are an error.
+    let mut content = vec![0; 400_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    let path = FilePath::parse("depot/a").unwrap();
+    save_content(&fixture.get_node("a1"), &path, &[], content).await.unwrap();
+    let is_content_log = |name: &String| name.starts_with("content") && name.ends_with(".log");
+    let log_name = fixture.list_files(&name).into_iter().find(is_content_log).unwrap();
+    fixture.get_disk(&name).set_unreadable_range(&log_name, 0..u64::MAX);
+    let node = fixture.get_node(&name);
+    sleep(Duration::from_secs(900)).await;
+    assert!(node.get_worker_statuses()["scrub"].failure_count >= 3);
+    assert_eq!(node.get_status().last_scrub_time, None);
+}

@@ -235,7 +235,7 @@ impl Writer<'_> {
 
     /// Does what must precede an append.
     pub fn prepare_append(&mut self) -> Result<()> {
-        self.catalog.check_reserve()?;
+        self.catalog.reserve.check_append(self.get_tables().log.get_end(), 0)?;
         self.prepare_reserved_append()
     }
 

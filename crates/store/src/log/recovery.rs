@@ -21,6 +21,8 @@ pub(super) struct Tail {
     pub end: u64,
     /// The id and the part name of each attachment after the checkpoint.
     pub attachments: Vec<(u64, String)>,
+    /// Whether appends continue in a new segment, so that an unreadable page stays as it is.
+    pub is_abandoned: bool,
 }
 
 /// Returns the format version of the last segment, if it is readable. Refuses a log that a later
@@ -61,11 +63,13 @@ pub(super) fn find_tail(
     segments: &Segments,
     checkpoint: u64,
     stored_watermark: u64,
+    abandons_unreadable: bool,
 ) -> Result<Tail> {
     let file_end = segments.list_ranges().pop().map_or(0, |range| range.end);
     let is_valid = checkpoint <= file_end && !follows_zeros(segments, checkpoint);
     let start = if is_valid { checkpoint } else { 0 };
-    let mut tail = Tail { watermark: start, end: start, attachments: Vec::new() };
+    let mut tail =
+        Tail { watermark: start, end: start, attachments: Vec::new(), is_abandoned: false };
     // The start of each invalid range above the watermark, and the batch boundary before it.
     let mut tears: Vec<(u64, u64)> = Vec::new();
     let mut frames_end = start;
@@ -107,9 +111,11 @@ pub(super) fn find_tail(
     let is_padded = frames_end >= tail.watermark
         && segments.find_next_start(frames_end).is_none()
         && has_zeros::<HEADER_BYTES_MAX>(segments, frames_end);
-    if !is_padded && scan.unreadable_pages.overlaps(tail.watermark..u64::MAX)
-        || scan.unreadable_pages.overlaps(tail.watermark..frames_end)
-    {
+    let checked_end = if is_padded { frames_end } else { u64::MAX };
+    tail.is_abandoned = scan.unreadable_pages.overlaps(tail.watermark..checked_end);
+    if tail.is_abandoned && abandons_unreadable && start > 0 {
+        tail.end = tail.watermark;
+    } else if tail.is_abandoned {
         let file_name =
             segments.list_ranges().pop().map(|range| segments.get_file_name(range.start));
         return Err(StoreError::Io(io::Error::other(format!(

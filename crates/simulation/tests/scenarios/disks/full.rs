@@ -102,3 +102,15 @@ fn full_node_does_not_fetch_what_it_cannot_store() {
         machine.disk.set_capacity(None);
     });
 }
+
+#[test]
+fn replica_notices_that_another_program_has_filled_its_disk() {
+    check_scenario(&[1, 1], async |world| {
+        File::new(0).save_edit(world).await;
+        world.wait_until_settled().await;
+        let machine = world.get_machine("a1");
+        remove_free_space(&machine);
+        assert!(machine.get_status().unwrap().pending_replication > 0);
+        machine.disk.set_capacity(None);
+    });
+}
