@@ -163,7 +163,10 @@ async fn restore_backup(
         (context.create_client()?, Backup::open(directory, options.allows_damage)?);
     let token = crate::login::load_client_options()?.token;
     anyhow::ensure!(
-        !deltastore_server::has_revocation(&backup.list_system_paths()?, &token),
+        !deltastore_server::has_revocation(
+            &backup.run_with_recovery(|| backup.list_system_paths())?,
+            &token
+        ),
         "the backup has a revocation of this token; use another one, or create one with \
          `deltastore token create --dir DIR --user NAME --admin`"
     );
