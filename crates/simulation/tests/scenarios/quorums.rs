@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use deltastore_model::{ErrorCode, FilePath};
+use deltastore_model::{ErrorCode, FilePath, Name, Partition};
 use deltastore_simulation::IntentEntry;
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
@@ -55,16 +55,24 @@ fn listing_includes_a_change_that_is_restamped_during_the_repair() {
 
 #[test]
 fn first_failed_save_makes_a_node_refuse_the_saves_to_every_depot() {
-    check_scenario(&[8, 8], async |world| {
+    check_scenario(&[12, 12], async |world| {
         sleep_ms(20_000).await;
+        // The anti-entropy of a replica would find the silent nodes too.
+        let layout = world.get_layout();
+        let site = layout.find_site("a").unwrap();
+        let count_partitions = |name: &&Name| {
+            let partitions = 0..layout.get_partition_count() as Partition;
+            partitions.filter(|&partition| site.is_replica(partition, name)).count()
+        };
+        let origin = site.nodes.iter().map(|node| &node.name).min_by_key(count_partitions).unwrap();
         let _partition = isolate_site(world, "a");
-        attempt_save(world, "a1", &create_intent(world, None, draw_bytes(50))).await.unwrap_err();
+        attempt_save(world, origin, &create_intent(world, None, draw_bytes(50))).await.unwrap_err();
         sleep_ms(5000).await;
         let saves = (0..20).map(async |index| {
             let path = FilePath::parse(&format!("depot{index}/file")).unwrap();
             let content = Some(draw_bytes(50).into());
             let entry = IntentEntry { path, parents: Vec::new(), content, copied_from: None };
-            attempt_save(world, "a1", &world.create_intent(vec![entry])).await.unwrap_err().code
+            attempt_save(world, origin, &world.create_intent(vec![entry])).await.unwrap_err().code
         });
         assert_eq!(futures::future::join_all(saves).await, [ErrorCode::InsufficientSites; 20]);
     });

@@ -49,7 +49,7 @@ fn lock_is_not_granted_before_a_quorum_of_the_site_has_it() {
     });
 }
 
-/// Seeds 4032323 and 4070585.
+/// Seeds 4032323, 4070585 and 77007711.
 #[test]
 fn site_that_is_catching_up_grants_no_lock() {
     check_scenario(&[1, 1, 1], async |world| {
@@ -67,7 +67,7 @@ fn site_that_is_catching_up_grants_no_lock() {
     });
 }
 
-/// Seeds 4083937 and 77007711: the granting site loses the entry, and the other sites do not know
+/// Seed 4083937: the granting site loses the entry, and the other sites do not know
 /// that it is chosen.
 #[test]
 fn site_that_lost_its_grant_stores_no_save_over_it() {
