@@ -1,5 +1,11 @@
 """Requests within the stated limits take bounded memory and time. Each test has its own cluster."""
 
+import asyncio
+from random import Random
+from urllib.parse import urlsplit
+
+import pytest
+
 from cluster import build_target, gather_results, get_ids
 from operations import MIB, get_reference, open_dev, read_metric, send_json, start_request
 
@@ -91,3 +97,34 @@ async def test_every_node_lists_the_heads_that_a_replica_sends_as_ids():
                 assert get_ids(heads) == expected_ids
                 changes = page["changes"].values() if resource == "tree" else heads
                 assert [change["message"] for change in changes] == [LONG_MESSAGE] * 600
+
+
+async def test_concurrent_verifications_run_a_few_at_a_time():
+    async with open_dev() as cluster:
+        node, client = cluster.nodes[0], cluster.nodes[0].client
+        versions = [get_reference(await client.save_file("game/a", Random(1).randbytes(20 * MIB)))]
+        await cluster.wait_until_converged()
+        (await send_json(client, "POST", "/v1/verify", versions=versions)).get_json()
+        initial_count = len(list((node.process.directory / "task").iterdir()))
+        requests = (
+            send_json(client, "POST", "/v1/verify", versions=versions * 16) for _ in range(16)
+        )
+        for reply in await gather_results(requests):
+            sites = [site for result in reply.get_json()["results"] for site in result["sites"]]
+            assert [site["failure"] for site in sites] == [None] * 32
+        assert len(list((node.process.directory / "task").iterdir())) - initial_count < 32
+
+
+@pytest.mark.xfail(strict=True, reason="admission does not count the buffers of request heads")
+async def test_incomplete_request_heads_are_within_the_memory_limit():
+    async with open_dev(f"--set=limits.request_memory_bytes={64 * MIB}") as cluster:
+        node, writers = cluster.nodes[0], []
+        address, initial_bytes = urlsplit(node.client.url), read_peak_memory_bytes(node)
+        for _ in range(500):
+            writers.append((await asyncio.open_connection(address.hostname, address.port))[1])
+            writers[-1].write(b"GET /healthz HTTP/1.1\r\nPadding: " + b"a" * 400_000)
+            await writers[-1].drain()
+            await node.client.get_status()
+        for writer in writers:
+            writer.close()
+        assert read_peak_memory_bytes(node) - initial_bytes < 64 * MIB

@@ -59,7 +59,12 @@ impl Request for VerifyContent {
                 store.verify(key, hash)
             })
         };
-        inspector.executor.run_job(&inspector.store, false, verify).await
+        let (executor, store) = (&inspector.executor, &inspector.store);
+        match self.evicts_key {
+            // A read waits for this one.
+            true => executor.run_download_job(store, self.name.content.size, verify).await,
+            false => executor.run_verification_job(store, self.name.content.size, verify).await,
+        }
     }
 }
 

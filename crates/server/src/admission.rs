@@ -318,6 +318,17 @@ mod tests {
         }
     }
 
+    /// A known issue: each user can take two thirds of what is free.
+    #[test]
+    #[should_panic(expected = "connection_count_max")]
+    fn twelve_users_at_their_share_leave_some_for_another() {
+        let admission = Admission::new(&Limits::default());
+        let take =
+            |index| take_share(&admission, &format!("user{index}"), Permit::admit_connection);
+        let _shares = Vec::from_iter((0..12).map(take));
+        admission.create_permit("ann").admit_connection().unwrap();
+    }
+
     #[test]
     fn request_that_waits_for_its_client_is_not_pending() {
         let admission = Admission::new(&Limits::default());

@@ -144,6 +144,7 @@ impl Catalog {
                 needs_rebuild: AtomicBool::new(false),
                 has_restamps: AtomicBool::new(false),
                 backlog_end: AtomicU64::new(u64::MAX),
+                reserved_head_count: AtomicU64::new(0),
             },
         };
         *catalog.session.write() = Some(catalog.begin_session(session)?);

@@ -13,6 +13,8 @@ use super::state::CatalogReader;
 
 /// The whole heads of one file in a reply: up to 11 MB.
 const INLINE_HEAD_COUNT_MAX: usize = 512;
+/// The omitted heads that a node fetches at a time. Admission counts a page only once it is complete.
+pub(super) const FETCHED_HEAD_COUNT_MAX: usize = 65_536;
 
 /// The ids of the heads after `INLINE_HEAD_COUNT_MAX`, by folded path.
 #[derive(Default, Serialize, Deserialize)]
@@ -57,6 +59,8 @@ impl OmittedHeads {
         path: &FilePath,
     ) -> Result<Vec<Version>> {
         let Some(ids) = self.0.get(path.get_folded()) else { return Ok(Vec::new()) };
+        let permit_count = ids.len().min(FETCHED_HEAD_COUNT_MAX) as u32;
+        let _permits = reader.head_permits.acquire_many(permit_count).await;
         let requests = ids.iter().map(|&id| (path.clone(), id)).collect();
         Box::pin(reader.get_known_versions(requests)).await
     }

@@ -7,8 +7,10 @@ use deltastore_model::{Name, Partition};
 use deltastore_store::Catalog;
 use derive_new::new;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::deferred_repair::DeferredRepair;
+use super::omitted_heads::FETCHED_HEAD_COUNT_MAX;
 use crate::executor::Executor;
 use crate::replica::Replica;
 use crate::replication::{Replicator, VersionCache};
@@ -26,6 +28,9 @@ pub(crate) struct CatalogReader {
     pub(super) replicator: Arc<Replicator>,
     /// Authenticates cursors; the same on all nodes.
     pub(super) cursor_key: [u8; 32],
+    /// One for each omitted head that is being fetched.
+    #[new(value = "Semaphore::new(FETCHED_HEAD_COUNT_MAX)")]
+    pub(super) head_permits: Semaphore,
     /// By partition and pinned node.
     #[new(default)]
     pub(super) deferred_repairs: Mutex<BTreeMap<Partition, BTreeMap<Name, DeferredRepair>>>,

@@ -33,9 +33,10 @@ pub(crate) enum JobOrigin {
     Download,
     Replication,
     Repair,
+    Verification,
 }
 
-const ORIGIN_COUNT: usize = 4;
+const ORIGIN_COUNT: usize = JobOrigin::Verification as usize + 1;
 
 /// Tokens are left out, since a scan reserves them itself; see `deltastore_delta::limit_scan_memory`.
 fn estimate_memory_bytes(size: u64) -> u64 {

@@ -169,6 +169,16 @@ impl Executor {
         self.run_after_queue(target, (JobOrigin::Download, size), job).await
     }
 
+    /// Like `run_queued_job`, for a verification that a user has requested.
+    pub async fn run_verification_job<C: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        target: &Arc<C>,
+        size: u64,
+        job: impl FnOnce(&C) -> T + Send + 'static,
+    ) -> T {
+        self.run_after_queue(target, (JobOrigin::Verification, size), job).await
+    }
+
     async fn run_after_queue<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,

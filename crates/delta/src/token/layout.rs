@@ -334,6 +334,14 @@ fn write_coding(output: &mut Vec<u8>, coding: &Coding) {
 mod tests {
     use super::*;
 
+    /// A known issue: a job's memory is estimated from the size of its content.
+    #[test]
+    #[should_panic(expected = "a layout of LAYOUT_BYTES_MAX is accepted for size=1")]
+    fn length_of_a_layout_is_limited_by_the_size() {
+        let layout = Layout::new(vec![1; LAYOUT_BYTES_MAX]);
+        assert!(layout.is_err(), "a layout of LAYOUT_BYTES_MAX is accepted for size=1");
+    }
+
     #[test]
     fn the_number_of_pieces_is_limited_by_the_size() {
         let parse_layout = |piece_count: u64| {

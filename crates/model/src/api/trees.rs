@@ -36,6 +36,7 @@ pub struct TreeVersion {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SharedFields {
     pub author: Arc<str>,
+    #[serde(deserialize_with = "crate::message::deserialize_message")]
     pub message: Arc<str>,
     pub site: Name,
     pub time: Timestamp,

@@ -32,18 +32,18 @@ async fn process_valid<T, U, F: Future<Output = Vec<Result<U>>>>(
     checks.into_iter().map(|check| check.and_then(|()| take_output())).collect()
 }
 
-/// Returns each readable version of `references`, in order.
+/// Returns each readable version of `references`, in order, without its message: those of a batch
+/// could take 64 MiB for as long as its reply is sent.
 pub async fn look_up_versions<'a>(
     call: &Call,
     references: impl Iterator<Item = (&'a str, VersionId)>,
 ) -> Vec<Result<Version>> {
     let authorize = |(path, id)| Ok((call.principal.parse_readable(path)?, id));
     let requests: Vec<Result<(FilePath, VersionId)>> = references.map(authorize).collect();
-    process_valid(
-        requests,
-        |requests| async move { call.service.node.get_versions(&requests).await },
-    )
-    .await
+    let look_up = |requests: Vec<_>| async move { call.service.node.get_versions(&requests).await };
+    let mut versions = process_valid(requests, look_up).await;
+    versions.iter_mut().flatten().for_each(|version| version.message = Default::default());
+    versions
 }
 
 fn split_frames(mut body: Bytes) -> Result<Vec<(StageHeader, Bytes)>> {

@@ -1,6 +1,9 @@
 //! A file's heads: reading them from its states, and planning its next state.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use deltastore_model::{FilePath, Version, VersionId};
 
@@ -15,6 +18,40 @@ const FEW_HEAD_COUNT_MAX: usize = 32;
 /// A list of heads is followed by states that name, in all, one version for each this many of its
 /// heads. So the index space for each version is constant, and a read scans few states.
 const HEADS_PER_INHERITED_VERSION: usize = 8;
+/// A read of up to this many heads of a file needs no reservation.
+const UNRESERVED_HEAD_COUNT_MAX: usize = 512;
+/// The heads that concurrent reads of larger files may load: up to 300 MB, besides their messages.
+const RESERVED_HEAD_COUNT_MAX: u64 = 65_536;
+
+pub(super) struct HeadReservation<'a> {
+    total_count: &'a AtomicU64,
+    head_count: u64,
+}
+
+impl<'a> HeadReservation<'a> {
+    /// Adds `head_count` to `total_count`. Above the limit it fails, unless it is the only reservation.
+    pub fn acquire(total_count: &'a AtomicU64, head_count: usize) -> Result<Option<Self>> {
+        if head_count <= UNRESERVED_HEAD_COUNT_MAX {
+            return Ok(None);
+        }
+        let head_count = head_count as u64;
+        let add_heads = |total| {
+            Some(total + head_count).filter(|&sum| total == 0 || sum <= RESERVED_HEAD_COUNT_MAX)
+        };
+        total_count.fetch_update(Relaxed, Relaxed, add_heads).map_err(|_| {
+            let message =
+                format!("reads are at their limit of head_count={RESERVED_HEAD_COUNT_MAX}");
+            io::Error::new(io::ErrorKind::ResourceBusy, message)
+        })?;
+        Ok(Some(Self { total_count, head_count }))
+    }
+}
+
+impl Drop for HeadReservation<'_> {
+    fn drop(&mut self) {
+        self.total_count.fetch_sub(self.head_count, Relaxed);
+    }
+}
 
 impl CachedValue for VersionId {
     const TYPICAL_BYTES: usize = 64;
@@ -79,6 +116,7 @@ impl Tables {
         likely_path: Option<&FilePath>,
     ) -> Result<Vec<Version>> {
         let heads = self.list_heads(state)?;
+        let _reservation = HeadReservation::acquire(&self.reserved_head_count, heads.len())?;
         let mut versions = Vec::with_capacity(heads.len());
         for head in heads {
             versions.push(self.read_version(head.address, likely_path)?);
@@ -113,5 +151,20 @@ impl Catalog {
         }
         ids.sort_unstable_by_key(|id| u128::from_be_bytes(id.0));
         Ok(ids)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_of_many_heads_runs_alone_and_blocks_no_small_read() {
+        let total_count = AtomicU64::new(0);
+        let reservation = HeadReservation::acquire(&total_count, 100_000).unwrap();
+        assert!(HeadReservation::acquire(&total_count, 513).is_err());
+        assert!(HeadReservation::acquire(&total_count, 512).is_ok());
+        drop(reservation);
+        assert!(HeadReservation::acquire(&total_count, 100_000).is_ok());
     }
 }

@@ -22,6 +22,8 @@ pub(super) struct Tables {
     pub has_restamps: AtomicBool,
     /// The value of `keys::BACKLOG_END_KEY`, or `u64::MAX` while there is none.
     pub backlog_end: AtomicU64,
+    /// The sum of all `HeadReservation`s.
+    pub reserved_head_count: AtomicU64,
 }
 
 /// A version's record, with the first record of its change if that is another one.

@@ -5,10 +5,13 @@ use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
 
 use deltastore_model::api::{SharedFields, convert_time};
-use deltastore_model::{ChangeId, ChangeNumber, Entry, PathRange, Version, VersionId};
+use deltastore_model::{
+    ChangeId, ChangeNumber, Entry, PathRange, Version, VersionId, intern_message,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::file_state::FileState;
+use crate::catalog::heads::HeadReservation;
 use crate::catalog::keys;
 use crate::catalog::numbers::NumberRow;
 use crate::catalog::record::Payload;
@@ -115,7 +118,9 @@ impl Tables {
         // Maps an address to whether that version is an ancestor of a selected one.
         let mut frontier: BTreeMap<u64, bool> =
             self.list_heads(state)?.iter().map(|head| (head.address, false)).collect();
-        let mut heads = Vec::with_capacity(1);
+        let _reservation = HeadReservation::acquire(&self.reserved_head_count, frontier.len())?;
+        // Thousands of heads may have the same 64 parents.
+        let (mut heads, mut parent_addresses) = (Vec::with_capacity(1), HashMap::new());
         let mut open_count = frontier.len();
         while open_count > 0
             && let Some((address, is_superseded)) = frontier.pop_last()
@@ -125,8 +130,16 @@ impl Tables {
             let is_selected = is_included && !is_superseded;
             let needs_parents = !(is_selected && frontier.is_empty());
             for &parent in get_entry(&version).parents.iter().filter(|_| needs_parents) {
-                let lookup = self.find_version(parent, |parent| Ok(parent.address))?;
-                let address = self.require(lookup.into_option())?;
+                let address = match parent_addresses.get(&parent) {
+                    Some(&address) => address,
+                    None => {
+                        let lookup = self.find_version(parent, |parent| Ok(parent.address))?;
+                        self.require(lookup.into_option())?
+                    }
+                };
+                if !frontier.is_empty() {
+                    parent_addresses.insert(parent, address);
+                }
                 let earlier = frontier.get(&address).copied();
                 let is_ancestor = is_superseded || is_selected || earlier == Some(true);
                 frontier.insert(address, is_ancestor);
@@ -151,7 +164,7 @@ impl Tables {
         let (header, stamp) = (&version.header, self.get_stamp(version)?);
         Ok(SharedFields {
             author: header.author.into(),
-            message: header.message.into(),
+            message: intern_message(header.message),
             time: convert_time(header.authored_time_us.unwrap_or(stamp.time_us as i64)),
             site: stamp.site,
         })
