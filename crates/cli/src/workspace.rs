@@ -109,6 +109,7 @@ fn create_save_options(arguments: &SaveArguments, context: &Context) -> SaveOpti
     SaveOptions {
         message: arguments.message.clone(),
         keeps_open: arguments.keep_open,
+        completed_operation: arguments.completes.clone(),
         allows_mass_deletion: arguments.allow_mass_deletion,
         allows_busy_files: arguments.allow_busy,
         on_stale: match (arguments.trust_parents, arguments.save_stale) {

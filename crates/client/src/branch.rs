@@ -1,14 +1,15 @@
 //! Branches: copies of a tree under another prefix, which store no content.
 //!
-//! A large branch takes several changes. The first records the source and its revision, so a later
-//! run completes the same tree, however far the source has moved on. All but the last are marked as
-//! incomplete.
+//! Before its first change, a run claims the destination for its source and revision. So every run
+//! copies the same tree, at any site and however far the source has moved on. A large branch is one
+//! operation of several changes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use deltastore_model::api::{TagEntry, TreeQuery, TreeReply};
 use deltastore_model::{
-    ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey, fold_path, has_conflict,
+    ContentHash, CopySource, ErrorCode, FilePath, NestedPathFinder, OperationMark, fold_path,
+    has_conflict, is_operation_attribute,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -20,6 +21,8 @@ use crate::{
 
 /// An attribute of the first version of a branch: the JSON of its source and `Revision`.
 const ORIGIN_ATTRIBUTE: &str = "branch_origin";
+/// The claim of a destination, with the same value.
+const ORIGIN_CLAIM: &str = "branch";
 /// The first change is saved alone, so it is short.
 const FIRST_CHANGE_ENTRY_COUNT: usize = 2000;
 /// Keeps a change within `CHANGE_BYTES_MAX` with paths and attributes of any length.
@@ -61,6 +64,10 @@ fn refuse_request<T>(message: String) -> Result<T> {
     Err(ErrorCode::InvalidRequest.with_message(message).into())
 }
 
+fn parse_origin(text: Option<&String>) -> Option<(String, Revision)> {
+    serde_json::from_str(text?).ok()
+}
+
 struct Branch<'a> {
     client: &'a Client,
     source: String,
@@ -79,6 +86,34 @@ impl Branch<'_> {
         ))
     }
 
+    fn format_message(&self, revision: &Revision) -> String {
+        format!("Branch {} from {} at {revision}", self.destination, self.source)
+    }
+
+    fn format_origin(&self, revision: &Revision) -> String {
+        serde_json::json!([self.source, revision]).to_string()
+    }
+
+    /// Proposes `revision`, and returns that of the first run. With `is_fixed` they must be equal.
+    async fn claim_destination(&self, revision: &Revision, is_fixed: bool) -> Result<Revision> {
+        let (origin, destination) = (self.format_origin(revision), &self.destination);
+        match parse_origin(
+            self.client.claim_value(destination, ORIGIN_CLAIM, Some(&origin)).await?.as_ref(),
+        ) {
+            Some((source, claimed))
+                if source == self.source && (!is_fixed || claimed == *revision) =>
+            {
+                Ok(claimed)
+            }
+            Some((source, claimed)) => refuse_request(format!(
+                "an earlier run began destination={destination:?} from source={source:?} at \
+                 {claimed}; complete it by naming that source without a revision, or choose another \
+                 destination"
+            )),
+            None => self.refuse_destination(),
+        }
+    }
+
     /// Returns the revision that the destination's first change recorded, if it has a change.
     async fn find_origin(&self) -> Result<Option<Revision>> {
         let (client, prefix) = (self.client, self.destination.clone());
@@ -93,8 +128,13 @@ impl Branch<'_> {
         let Some(first) = client.find_changes(query).await?.pop() else { return Ok(None) };
         let versions = client.get_change(&self.destination, first.number).await?.versions;
         let origin = versions.first().and_then(|version| version.attributes.get(ORIGIN_ATTRIBUTE));
-        match origin.and_then(|text| serde_json::from_str::<(String, Revision)>(text).ok()) {
-            Some((source, revision)) if source == self.source => Ok(Some(revision)),
+        // Only the message tells this destination from a directory above or inside it.
+        let is_own =
+            |revision| fold_path(&first.message) == fold_path(&self.format_message(revision));
+        match &parse_origin(origin) {
+            Some((source, revision)) if *source == self.source && is_own(revision) => {
+                Ok(Some(revision.clone()))
+            }
             _ => self.refuse_destination(),
         }
     }
@@ -118,7 +158,7 @@ impl Branch<'_> {
 
     async fn list_source_files(&self, revision: &Revision) -> Result<Vec<TagEntry>> {
         let (client, source) = (self.client, &self.source);
-        let (files, is_partial) = match *revision {
+        let (mut files, is_partial) = match *revision {
             Revision::Tag(ref name) => {
                 let tag = client.get_tag_under(name, source).await?;
                 let folded_source = fold_path(source);
@@ -134,6 +174,10 @@ impl Branch<'_> {
                 (tag.entries, tag.hidden_count > 0)
             }
             Revision::Number(number) => {
+                let incomplete = client.find_incomplete_change(source, number).await?;
+                if let Some(operation) = incomplete.and_then(|mut tree| tree.operations.pop()) {
+                    return Err(Error::NeedsDecision(operation.to_string()));
+                }
                 let query = TreeQuery { prefix: source.clone(), ..TreeQuery::default() };
                 let empty_tree: TreeReply = client.query_depot("/v1/tree", source, &query).await?;
                 let files = client.get_tree(source, number, false).await?.into_iter();
@@ -146,12 +190,20 @@ impl Branch<'_> {
                 format!("the token may read only a part of source={source:?}; branch that part");
             return Err(ErrorCode::Forbidden.with_message(message).into());
         }
+        let mut nested_paths = NestedPathFinder::default();
+        files.iter().filter(|file| !file.purged).for_each(|file| nested_paths.add_path(&file.path));
+        if !self.takes_newest {
+            nested_paths.check_collisions()?;
+        }
+        let keys =
+            HashSet::<_>::from_iter(nested_paths.colliding_paths.iter().map(FilePath::get_folded));
+        files.retain(|file| !keys.contains(file.path.get_folded()));
         Ok(files)
     }
 
     async fn plan_entries(&self, revision: &Revision) -> Result<Plan> {
         let plan_entry = |TagEntry { path, id, mut attributes, .. }| {
-            attributes.remove(ORIGIN_ATTRIBUTE);
+            attributes.retain(|name, _| name != ORIGIN_ATTRIBUTE && !is_operation_attribute(name));
             Ok(SaveEntry {
                 path: FilePath::parse(
                     &[&self.destination, strip_directory(&path, &self.source)].concat(),
@@ -167,8 +219,7 @@ impl Branch<'_> {
         let Some(first) = entries.first_mut() else {
             return refuse_request(format!("source={:?} has no file at {revision}", self.source));
         };
-        let origin = serde_json::json!([self.source, revision]);
-        first.attributes.insert(ORIGIN_ATTRIBUTE.into(), origin.to_string());
+        first.attributes.insert(ORIGIN_ATTRIBUTE.into(), self.format_origin(revision));
         Ok((entries, purged_paths))
     }
 
@@ -179,11 +230,18 @@ impl Branch<'_> {
         entries: Vec<SaveEntry>,
         is_last: bool,
     ) -> Result<usize> {
-        let message = format!("Branch {} from {} at {revision}", self.destination, self.source);
-        let key_prefix = if is_last { "" } else { IdempotencyKey::INCOMPLETE_PREFIX };
-        let idempotency_key = format!("{key_prefix}{}", ContentHash::compute(message.as_bytes()));
-        let entry_count = entries.len();
-        let request = SaveRequest { idempotency_key, message, author: None, time: None, entries };
+        let (message, entry_count) = (self.format_message(revision), entries.len());
+        let idempotency_key = ContentHash::compute(message.as_bytes()).to_string();
+        let id =
+            format!("{:.32}", ContentHash::compute(fold_path(&message).as_bytes()).to_string());
+        let is_first = entries[0].attributes.contains_key(ORIGIN_ATTRIBUTE);
+        let mut request =
+            SaveRequest { idempotency_key, message, author: None, time: None, entries };
+        match (is_first, is_last) {
+            (_, false) => request.set_operation_mark(OperationMark::Part(id)),
+            (false, true) => request.set_operation_mark(OperationMark::End(vec![id])),
+            (true, true) => {}
+        }
         self.client.save_change(request, &Progress::default()).await?;
         Ok(entry_count)
     }
@@ -206,10 +264,21 @@ impl Branch<'_> {
         if changes.is_empty() && is_edited { self.refuse_destination() } else { Ok(changes) }
     }
 
-    /// Saves the first change. Returns its size and the plan.
-    async fn begin_branch(&self, revision: &Revision) -> Result<(usize, Plan)> {
-        let (entries, purged_paths) = self.plan_entries(revision).await?;
+    /// Saves the first change. Returns its size and the plan. Unless `revision` `is_fixed`, that of an
+    /// earlier run replaces it.
+    async fn begin_branch(&self, revision: &mut Revision, is_fixed: bool) -> Result<(usize, Plan)> {
+        let known_claim = self.client.claim_value(&self.destination, ORIGIN_CLAIM, None).await?;
+        if known_claim.is_some() {
+            *revision = self.claim_destination(revision, is_fixed).await?;
+        }
+        // A run that is refused must leave no claim, so the checks come first.
+        let (mut entries, mut purged_paths) = self.plan_entries(revision).await?;
         self.client.check_unlocked(&self.destination, entries.iter().map(|e| &e.path)).await?;
+        let claimed = self.claim_destination(revision, is_fixed).await?;
+        if claimed != *revision {
+            (entries, purged_paths) = self.plan_entries(&claimed).await?;
+            *revision = claimed;
+        }
         let first_entries = entries.iter().take(FIRST_CHANGE_ENTRY_COUNT).cloned().collect();
         let copied_count = self
             .save_entries(revision, first_entries, entries.len() <= FIRST_CHANGE_ENTRY_COUNT)
@@ -238,12 +307,12 @@ impl Client {
         let branch =
             Branch { client: self, source, destination, takes_newest: options.takes_newest };
         let origin = branch.find_origin().await?;
-        let revision = match options.revision.as_ref().or(origin.as_ref()) {
+        let mut revision = match options.revision.as_ref().or(origin.as_ref()) {
             Some(revision) => revision.clone(),
             None => Revision::Number(self.get_current_position(&branch.source).await?.number),
         };
         let (first_count, (entries, purged_paths)) = match origin {
-            None => branch.begin_branch(&revision).await?,
+            None => branch.begin_branch(&mut revision, options.revision.is_some()).await?,
             Some(origin) if origin == revision => (0, branch.plan_entries(&revision).await?),
             Some(_) => return branch.refuse_destination(),
         };

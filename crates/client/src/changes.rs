@@ -3,7 +3,7 @@
 use deltastore_model::PathPrefix;
 use deltastore_model::api::{
     ChangeDocument, ChangeFilesQuery, ChangeFilesReply, ChangeSelector, ChangesQuery, ChangesReply,
-    DepotPosition, PositionQuery, TreeVersion, WAIT_MS_MAX,
+    DepotPosition, PositionQuery, TreeVersion, UnfinishedOperation, WAIT_MS_MAX,
 };
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use hyper::Method;
@@ -24,6 +24,15 @@ pub struct ChangeDetails {
     pub versions: Vec<TreeVersion>,
     /// Whether the token's rights hide versions under the prefix.
     pub is_partial: bool,
+}
+
+/// A tree that has only a part of a branch or of a save.
+#[derive(Clone, Debug)]
+pub struct IncompleteTree {
+    /// Its last change under the prefix.
+    pub number: u64,
+    /// It lacks the operations that have no id.
+    pub operations: Vec<UnfinishedOperation>,
 }
 
 impl Client {
@@ -72,16 +81,27 @@ impl Client {
         self.query_depot("/v1/changes", &query.prefix, query).await
     }
 
-    /// Returns the last change under `prefix` up to `number`, if it is marked as incomplete. The tree
-    /// at `number` then has only a part of a branch or of a save.
+    /// Describes the tree under `prefix` at `number`, if it has only a part of a branch or of a save.
     pub async fn find_incomplete_change(
         &self,
         prefix: &str,
         number: u64,
-    ) -> Result<Option<ChangeDocument>> {
+    ) -> Result<Option<IncompleteTree>> {
         let (prefix, before) = (prefix.into(), Some(number.saturating_add(1)));
-        let query = ChangesQuery { prefix, before, limit: Some(1), ..Default::default() };
-        Ok(self.find_changes(query).await?.pop().filter(|change| change.is_incomplete))
+        let query = ChangesQuery {
+            prefix,
+            before,
+            limit: Some(1),
+            includes_operations: true,
+            ..Default::default()
+        };
+        let mut page = self.get_changes_page(&query).await?;
+        if page.changes.is_empty() && page.next.is_some() {
+            page.changes = self.find_changes(ChangesQuery { before: page.next, ..query }).await?;
+        }
+        let operations = page.unfinished_operations;
+        let last = page.changes.pop().filter(|last| last.is_incomplete || !operations.is_empty());
+        Ok(last.map(|last| IncompleteTree { number: last.number, operations }))
     }
 
     /// Returns the first `query.limit` selected changes, or all of them.
@@ -114,7 +134,8 @@ impl Client {
         }
     }
 
-    /// Returns `change` with its readable versions under `prefix`; `not_found` if it has none.
+    /// Returns `change` with its readable versions under `prefix`; `not_found` if it has none
+    /// and completes no branch or save there.
     pub async fn get_change(
         &self,
         prefix: &str,

@@ -6,6 +6,7 @@ mod binary;
 mod branch;
 mod catalog;
 mod changes;
+mod claims;
 mod client;
 mod download;
 mod endpoint;
@@ -30,7 +31,7 @@ mod upload;
 pub use activity::{Activity, set_activity_observer};
 pub use branch::{BranchOptions, BranchReport, normalize_prefix, strip_directory};
 pub use catalog::{Changes, ListOptions, Listing, VersionReference, ignore_error};
-pub use changes::ChangeDetails;
+pub use changes::{ChangeDetails, IncompleteTree};
 pub use client::{Client, create_idempotency_key};
 pub use deltastore_model::api::{
     ChangeDocument, ChangeSelector, ChangesQuery, Continuity, DepotPosition, FeedPosition,

@@ -11,7 +11,8 @@ use deltastore_model::api::{
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{
     Change, ChangeHeader, ChangeId, ContentHash, CopySource, Entry, ErrorCode, FilePath,
-    LockRequestId, VersionId,
+    IdempotencyKey, LockRequestId, OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE,
+    OperationMark, VersionId,
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use hyper::Method;
@@ -49,6 +50,23 @@ pub struct SaveRequest {
     pub time: Option<Timestamp>,
     /// Distinct files of one depot.
     pub entries: Vec<SaveEntry>,
+}
+
+impl SaveRequest {
+    /// Makes the change a part or the end of an operation. Call it once, when the entries are final.
+    pub fn set_operation_mark(&mut self, mark: OperationMark) {
+        let (name, value) = match mark {
+            OperationMark::Part(id) => {
+                self.idempotency_key.insert_str(0, IdempotencyKey::INCOMPLETE_PREFIX);
+                (OPERATION_PART_ATTRIBUTE, id)
+            }
+            OperationMark::End(ids) => (OPERATION_END_ATTRIBUTE, ids.join(" ")),
+        };
+        let entries = self.entries.iter_mut();
+        if let Some(first) = entries.min_by(|a, b| a.path.get_folded().cmp(b.path.get_folded())) {
+            first.attributes.insert(name.into(), value);
+        }
+    }
 }
 
 /// What a save states besides its versions. None of it is part of their ids.

@@ -58,16 +58,18 @@ fn sort_depth_first(commits: Vec<Commit>, tips: &[String]) -> Vec<Commit> {
 }
 
 /// Returns a chain of parents from a root to the last of the sorted `commits`. It follows first
-/// parents, unless only another one leads to the chain of earlier runs, as after `git pull`.
+/// parents, unless another leads to more of the chain or tips of earlier runs, as after `git pull`.
 /// Importing a part of the chain does not alter it, so overlapping runs save the same changes.
 fn find_main_chain(commits: &[Commit], imported: &Imported) -> Vec<String> {
-    // For each commit, the last number of the imported chain that it reaches, and its chain parent.
-    let mut links = HashMap::<&String, (u64, Option<&String>)>::new();
+    // For each commit: the last imported number and the count of tips on its chain, and its parent there.
+    let mut links = HashMap::<&String, ((u64, usize), Option<&String>)>::new();
     for commit in commits {
         let parent = commit.parents.iter().rev().max_by_key(|id| links[id].0);
+        let (number, tip_count) = parent.map_or((0, 0), |id| links[id].0);
         let stored = imported.commits.get(&commit.id).filter(|stored| !stored.has_merge_time);
-        let number = stored.map(|stored| stored.number).max(parent.map(|id| links[id].0));
-        links.insert(&commit.id, (number.unwrap_or(0), parent));
+        let number = number.max(stored.map_or(0, |stored| stored.number));
+        let tip_count = tip_count + usize::from(imported.tips.contains(&commit.id));
+        links.insert(&commit.id, ((number, tip_count), parent));
     }
     let ids = std::iter::successors(commits.last().map(|tip| &tip.id), |id| links[id].1);
     let mut chain = Vec::from_iter(ids.cloned());

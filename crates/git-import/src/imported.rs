@@ -43,6 +43,8 @@ pub(super) struct Imported {
     /// A commit of each folded path that has a version from an import to another prefix.
     pub foreign_commits: HashMap<String, String>,
     pub branch_point: Option<String>,
+    /// The result of `register_tip`.
+    pub tips: Vec<String>,
 }
 
 /// Returns the changes under `prefix` with a number above `after`, oldest first.

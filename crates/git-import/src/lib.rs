@@ -13,6 +13,7 @@ mod manifest;
 mod patterns;
 mod plan;
 mod settings;
+mod tips;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -28,6 +29,7 @@ use self::commits::list_line;
 use self::git::{Repository, describe_git_error};
 use self::imported::{Imported, list_changes};
 use self::plan::Plan;
+use self::tips::register_tip;
 use self::writer::{Writer, list_copy_sources};
 
 #[derive(Clone, Debug)]
@@ -113,13 +115,13 @@ impl Planner<'_> {
     fn create_plan(
         &mut self,
         revision: &str,
+        tip: &str,
         prefix: &str,
         tagged_revisions: &[String],
         imported: &Imported,
     ) -> io::Result<Plan> {
-        let tip = self.repository.resolve_tip(revision, !self.plans.is_empty())?;
-        let branch_point = self.select_branch_point(&tip, imported)?;
-        let commits = list_line(&self.repository, &tip, branch_point.as_deref(), imported)?;
+        let branch_point = self.select_branch_point(tip, imported)?;
+        let commits = list_line(&self.repository, tip, branch_point.as_deref(), imported)?;
         for name in tagged_revisions {
             let id = self.repository.resolve_commit(name)?;
             if commits.iter().all(|line| line.commit.id != id) {
@@ -127,7 +129,7 @@ impl Planner<'_> {
                 return Err(io::Error::other(message));
             }
         }
-        let tags = self.find_tags(&tip, tagged_revisions)?;
+        let tags = self.find_tags(tip, tagged_revisions)?;
         Plan::create(&self.repository, prefix, commits, branch_point.as_deref(), &tags, imported)
     }
 
@@ -141,10 +143,16 @@ impl Planner<'_> {
                 )));
             }
         }
+        let tip = &self
+            .repository
+            .resolve_tip(revision, !self.plans.is_empty())
+            .map_err(describe_git_error)?;
+        let tips = register_tip(self.client, prefix, tip).await?;
         let changes = list_changes(self.client, prefix, 0).await?;
-        let imported = Imported::fetch(self.client, prefix, &changes).await?;
-        let plan =
-            self.create_plan(revision, prefix, tagged, &imported).map_err(describe_git_error)?;
+        let imported = Imported { tips, ..Imported::fetch(self.client, prefix, &changes).await? };
+        let plan = self
+            .create_plan(revision, tip, prefix, tagged, &imported)
+            .map_err(describe_git_error)?;
         self.report.commit_count += plan.steps.len();
         self.report.existing_version_count +=
             plan.history.nodes.iter().filter(|node| node.stored.is_some()).count();

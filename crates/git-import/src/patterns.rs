@@ -82,7 +82,8 @@ fn convert_attributes(content: &[u8], macros: &Macros) -> Option<Vec<u8>> {
         if pattern.ends_with(' ') {
             pattern.insert(pattern.len() - 1, '\\');
         }
-        let may_name_directory = pattern.rsplit('/').take(1).any(|name| !name.contains('.'));
+        let may_name_directory =
+            pattern.rsplit('/').take(1).any(|name| !name.contains('.') || name.ends_with(".*"));
         text += &match (is_lockable, may_name_directory) {
             (false, _) => format!("!{pattern}\n"),
             (true, false) => format!("{pattern}\n"),
@@ -197,6 +198,7 @@ mod tests {
         let text = String::from_utf8(convert_attributes(attributes.as_bytes(), &macros).unwrap());
         let expected = ["*.umap", "!*.psd", "\\#a b.x\\ ", "Maps/*", "!Maps/*/"];
         assert_eq!(text.unwrap().lines().skip(1).collect::<Vec<_>>(), expected);
+        assert!(convert_attributes(b"*.* lockable", &macros).unwrap().ends_with(b"\n!*.*/\n"));
         assert_eq!(convert_attributes(b"*.png filter=lfs", &macros), None);
     }
 }

@@ -11,7 +11,7 @@ use deltastore_client::{
 };
 use deltastore_model::api::TagRequest;
 use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
-use deltastore_model::{ChangeId, ContentHash, IdempotencyKey, MERGE_TIME_ATTRIBUTE};
+use deltastore_model::{ChangeId, ContentHash, MERGE_TIME_ATTRIBUTE, OperationMark};
 use deltastore_system::run_blocking;
 use deltastore_workspace::{Failure, FileMode, create_copy_source};
 use futures::{StreamExt, stream};
@@ -179,15 +179,20 @@ impl Writer<'_> {
             let source = self.create_source(history, node, checkout);
             SaveEntry { path: node.path.clone(), parents, attributes, source }
         };
-        let is_last = change_index + 1 == step.changes.len();
-        let mark = if is_last { "" } else { IdempotencyKey::INCOMPLETE_PREFIX };
-        SaveRequest {
-            idempotency_key: format!("{mark}git-{}-{change_index}-{prefix_hash}", commit.id),
+        let mut request = SaveRequest {
+            idempotency_key: format!("git-{}-{change_index}-{prefix_hash}", commit.id),
             message: truncate_text(&commit.message, MESSAGE_BYTES_MAX),
             author: Some(truncate_text(&commit.author, AUTHOR_BYTES_MAX)),
             time: Some(convert_time(commit.time_s)),
             entries: nodes.iter().map(create_entry).collect(),
+        };
+        let id = format!("{:.16}{prefix_hash}", commit.id);
+        if change_index + 1 < step.changes.len() {
+            request.set_operation_mark(OperationMark::Part(id));
+        } else if change_index > 0 {
+            request.set_operation_mark(OperationMark::End(vec![id]));
         }
+        request
     }
 
     fn create_source(&self, history: &History, node: &Node, checkout: &Checkout) -> SaveSource {

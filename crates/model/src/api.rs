@@ -17,6 +17,7 @@
 mod administration;
 mod backups;
 mod changes;
+mod claims;
 mod files;
 mod frame;
 mod locks;
@@ -31,6 +32,7 @@ mod trees;
 pub use administration::*;
 pub use backups::*;
 pub use changes::*;
+pub use claims::*;
 pub use files::*;
 pub use frame::*;
 pub use locks::*;

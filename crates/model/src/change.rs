@@ -107,8 +107,15 @@ impl ChangeHeader {
 impl Entry {
     pub fn check_limits(&self) -> Result<()> {
         check_limit("parent_count", self.parents.len(), PARENT_COUNT_MAX)?;
-        let attribute_bytes = self.attributes.iter().map(|(name, value)| name.len() + value.len());
-        check_limit("attribute_bytes", attribute_bytes.sum(), ATTRIBUTE_BYTES_MAX)?;
+        // The ids of operations count separately, so that any version has room for them.
+        for is_operation in [false, true] {
+            let attributes = self
+                .attributes
+                .iter()
+                .filter(|(name, _)| crate::is_operation_attribute(name) == is_operation);
+            let attribute_bytes = attributes.map(|(name, value)| name.len() + value.len());
+            check_limit("attribute_bytes", attribute_bytes.sum(), ATTRIBUTE_BYTES_MAX)?;
+        }
         match (1..self.parents.len()).find(|&end| self.parents[..end].contains(&self.parents[end]))
         {
             None => Ok(()),

@@ -11,6 +11,8 @@ mod layout;
 pub mod limits;
 mod lock;
 mod message;
+mod nested_paths;
+mod operation;
 mod path;
 mod path_range;
 mod path_set;
@@ -35,6 +37,10 @@ pub use layout::{
 };
 pub use lock::{Lock, LockAction, LockBreak, LockOutcome, LockOwner, LockRequest};
 pub use message::{PageBudget, intern_message};
+pub use nested_paths::NestedPathFinder;
+pub use operation::{
+    OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE, OperationMark, is_operation_attribute,
+};
 pub use path::{FilePath, PathPrefix, fold_path};
 pub use path_range::PathRange;
 pub use path_set::PathSet;

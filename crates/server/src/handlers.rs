@@ -5,6 +5,7 @@ pub mod backups;
 mod bases;
 pub mod batches;
 pub mod changes;
+pub mod claims;
 mod disclosure;
 pub mod downloads;
 mod listing_filters;

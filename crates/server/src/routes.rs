@@ -11,8 +11,8 @@ use hyper::{Method, StatusCode};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 use crate::handlers::{
-    administration, backups, batches, changes, downloads, listings, locks, polls, purges, reads,
-    saves, tag_creation, tags, tickets, tokens, trees, uploads,
+    administration, backups, batches, changes, claims, downloads, listings, locks, polls, purges,
+    reads, saves, tag_creation, tags, tickets, tokens, trees, uploads,
 };
 use crate::http::*;
 use crate::service::{Call, Service};
@@ -221,6 +221,10 @@ fn list_history_routes() -> Vec<Route> {
             .with_summary("List the readable files that differ between two numbers or tags")
             .with_query::<DiffQuery>()
             .with_reply(describe_json::<DiffReply>()),
+        route!(POST "/v1/claims", Save, claims::claim_value)
+            .with_summary("Agree on one permanent value, such as the revision of a branch")
+            .with_request(describe_json::<ClaimRequest>())
+            .with_reply(describe_json::<ClaimReply>()),
         route!(PUT "/v1/tags/{name}", Save, tag_creation::create_tag)
             .with_summary("Create an immutable manifest of one version per path")
             .with_headers(&["Idempotency-Key"])

@@ -11,5 +11,5 @@ mod visibility;
 pub use expansion::ConflictPolicy;
 pub use manifest::{BaseTree, Manifest, ManifestLine, ManifestWriter, TagHasher};
 pub use outcomes::OutcomeRecord;
-pub use owner::{StoredTag, TagAttributes, TagName};
+pub use owner::{StoredTag, TagAttributes, TagName, find_first_root};
 pub use verification::VerifiedTags;

@@ -15,9 +15,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
-    BaseTrial, ChangeDetails, ChangeDocument, ChangeSelector, CommitOptions, DepotPosition,
-    DepotState, Download, FileDifference, FinishDownload, ListedFile, Listing, Lock, Result,
-    SaveRequest, SavedVersion, Tag, Version, VersionReference,
+    BaseTrial, ChangeDetails, ChangeSelector, CommitOptions, DepotPosition, DepotState, Download,
+    FileDifference, FinishDownload, IncompleteTree, ListedFile, Listing, Lock, Result, SaveRequest,
+    SavedVersion, Tag, Version, VersionReference,
 };
 use deltastore_model::api::{
     AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PollRequest,
@@ -70,7 +70,7 @@ pub trait Cluster {
         &self,
         prefix: &str,
         number: u64,
-    ) -> Result<Option<ChangeDocument>>;
+    ) -> Result<Option<IncompleteTree>>;
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag>;
 
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes>;

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use deltastore_client::{ChangeDocument, Error, Lock, describe_causes};
+use deltastore_model::api::UnfinishedOperation;
 use deltastore_model::api::convert_time;
 use deltastore_model::{ChangeId, VersionId, fold_path};
 use jiff::Timestamp;
@@ -333,6 +334,8 @@ pub struct SyncReport {
     pub is_partial: bool,
     /// The change up to which the target has only a part of a branch or of a save.
     pub incomplete_change: Option<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unfinished_operations: Vec<UnfinishedOperation>,
     /// Whether the depot's log no longer has the position that the last sync saw.
     pub is_cluster_restored: bool,
     /// Whether a release without change numbers stored other manifests under the tag's name too.

@@ -4,6 +4,7 @@ pub(crate) mod file;
 pub(crate) mod locks;
 mod migration;
 pub(crate) mod numbering;
+pub(crate) mod operations;
 pub(crate) mod pending;
 pub(crate) mod pins;
 pub(crate) mod sentinels;

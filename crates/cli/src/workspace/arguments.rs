@@ -181,6 +181,9 @@ pub struct SaveArguments {
     /// Save a new file that resembles a deleted one as a rename of it, without asking
     #[arg(long)]
     pub accept_renames: bool,
+    /// Accept the stored part of an abandoned branch or save as complete; `sync` names its id
+    #[arg(long, value_name = "ID")]
+    pub completes: Option<String>,
     /// Save files that someone else has locked, and files with conflict markers
     #[arg(long)]
     pub force: bool,

@@ -366,6 +366,9 @@ report.suspected.iter().for_each(|file| self.write_heads(text, file, "stale", re
             self.write_kept_files(text, report);
 if let Some(number) = report.incomplete_change {
 write_line(text, &format!("Change {number} is incomplete: it has only a part of a branch or of a save. Use a later one."));
+for operation in &report.unfinished_operations {
+write_line(text, &format!("hint: {operation}"));
+}
 }
             self.write_lock_notices(text, &report.locks);
         })?;

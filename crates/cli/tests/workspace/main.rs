@@ -27,6 +27,7 @@ mod merges;
 mod model;
 mod names;
 mod numbers;
+mod operations;
 mod refusals;
 mod renames;
 mod resolutions;

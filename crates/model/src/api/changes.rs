@@ -117,8 +117,8 @@ pub struct ChangeDocument {
     pub author: Arc<str>,
     pub message: Arc<str>,
     pub site: Name,
-    /// Under the queried prefix, its tree has only a part of a branch or of a save: of its own, or of
-    /// another user's whose latest part is at most an hour and 65,536 changes older.
+    /// Under the queried prefix, its tree has only a part of a branch or of a save whose latest part
+    /// is at most an hour older. `ChangesReply::unfinished_operations` has no such limit.
     #[serde(default)]
     pub is_incomplete: bool,
 }
@@ -145,6 +145,30 @@ pub struct ChangesQuery {
     pub limit: Option<usize>,
     /// With `oldest_first`: how long to wait until the depot has a number above `after`.
     pub wait_ms: Option<u64>,
+    /// Also lists the change that completes a branch or save with a part under `prefix`. If it has
+    /// no file there, it shows the author, message and site of that part. `wait_ms` implies this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub includes_operations: bool,
+}
+
+/// A branch or a save that lacks its last change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct UnfinishedOperation {
+    pub id: String,
+    /// Its first change with a readable file under the queried prefix.
+    pub number: u64,
+}
+
+impl fmt::Display for UnfinishedOperation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, number } = self;
+        write!(
+            formatter,
+            "the tree has only a part of the branch or save of change={number}; use a number after \
+             its last change. If it was interrupted, repeat its command, or accept the part by \
+             saving any edit with `--completes {id}`"
+        )
+    }
 }
 
 /// The reply of `GET /v1/changes`. Only a null `next` ends the list, not a short page.
@@ -159,6 +183,9 @@ pub struct ChangesReply {
     /// only set without `before` and `wait_ms`.
     #[serde(default)]
     pub is_numbering_behind: bool,
+    /// With `includes_operations`: those of the tree at the highest number that the query selects.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unfinished_operations: Vec<UnfinishedOperation>,
 }
 
 /// The query of `GET /v1/changes/{change}`.

@@ -15,6 +15,7 @@ use super::listings::check_page_limit;
 use super::trees::describe_head;
 use crate::http::*;
 use crate::service::Call;
+use crate::tags::BaseTree;
 
 /// The store bounds the encoding of a page. This covers it decoded and as JSON too.
 const PAGE_MEMORY_BYTES_MAX: usize = 16 << 20;
@@ -61,7 +62,22 @@ impl DepotPrefix {
             numbers,
             is_oldest_first: false,
             limit: 1,
+            includes_operations: true,
         }
+    }
+}
+
+/// Fails if `tree` has only a part of a branch or save.
+pub async fn check_finished_operations(call: &Call, tree: &BaseTree) -> Result<()> {
+    if tree.number == 0 {
+        return Ok(());
+    }
+    let scope = DepotPrefix::from_prefix(call, tree.prefix.clone())?;
+    let mut filter = scope.create_filter(call, tree.number..tree.number + 1);
+    filter.ranges = tree.to_path_set().get_ranges().into();
+    match call.service.node.search_changes(filter).await?.unfinished_operations.first() {
+        Some(operation) => Err(ErrorCode::MultipleHeads.with_message(operation.to_string())),
+        None => Ok(()),
     }
 }
 
@@ -154,6 +170,7 @@ pub async fn search_changes(call: &mut Call) -> HandlerResult {
     let get_time_us = |time: Option<_>, default| time.map_or(default, Timestamp::as_microsecond);
     let mut filter = ChangeFilter {
         author: query.author,
+        includes_operations: query.includes_operations || query.wait_ms.is_some(),
         times_us: get_time_us(query.since, i64::MIN)..=get_time_us(query.until, i64::MAX),
         is_oldest_first: query.oldest_first,
         limit: reserve_items(call, query.limit, end.saturating_sub(start))?,
@@ -169,12 +186,19 @@ pub async fn search_changes(call: &mut Call) -> HandlerResult {
             next: None,
             last_number,
             is_numbering_behind,
+            unfinished_operations: Vec::new(),
         });
     }
     let page = call.service.node.search_changes(filter).await?;
     let next = Some(page.remaining).filter(|numbers| !numbers.is_empty());
     let next = next.map(|numbers| if query.oldest_first { numbers.start - 1 } else { numbers.end });
-    reply_json(&ChangesReply { changes: page.changes, next, last_number, is_numbering_behind })
+    reply_json(&ChangesReply {
+        changes: page.changes,
+        next,
+        last_number,
+        is_numbering_behind,
+        unfinished_operations: page.unfinished_operations,
+    })
 }
 
 pub async fn get_change(call: &mut Call) -> HandlerResult {
@@ -182,13 +206,13 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
     let selector: ChangeSelector = call.get_parameter()?.parse().map_err(create_request_error)?;
     let (node, scope) = (call.service.node.clone(), DepotPrefix::parse(call, &query.prefix)?);
     let number = find_change(call, &scope.depot, selector.clone()).await?.number;
-    if node.search_changes(scope.create_filter(call, number..number + 1)).await?.changes.is_empty()
-    {
-        Err(ErrorCode::NotFound.with_message(format!(
+    let filter = scope.create_filter(call, number..number + 1);
+    let change = node.search_changes(filter).await?.changes.pop().ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format!(
             "change={selector} has no readable file under prefix={:?}; see `deltastore changes`",
             query.prefix
-        )))?;
-    }
+        ))
+    })?;
     let first_index = call.open_cursor(query.cursor.as_deref())?.unwrap_or(0);
     let limit = reserve_items(call, query.limit, u64::MAX)?;
     let range = PathRange::for_prefix(scope.prefix.as_str());
@@ -198,7 +222,7 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
     let viewer = Viewer::new(call);
     reply_json(&ChangeFilesReply {
         versions: page.versions.into_iter().map(|head| describe_head(&viewer, head)).collect(),
-        change: page.change,
+        change: ChangeDocument { is_incomplete: page.change.is_incomplete, ..change },
         is_partial: page.is_partial,
         next_cursor: page.next_index.map(|index| call.seal_cursor(&index)),
     })

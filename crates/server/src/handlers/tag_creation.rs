@@ -1,5 +1,6 @@
 //! The creation of a tag: its manifest is saved, and then the log decides who owns the name.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, Upload};
@@ -14,6 +15,7 @@ use futures::{Stream, StreamExt, stream};
 use hyper::StatusCode;
 use parking_lot::Mutex;
 
+use super::changes::check_finished_operations;
 use super::disclosure::Viewer;
 use super::downloads::get_content;
 use super::tags::TAG_MEMORY_BYTES;
@@ -58,16 +60,18 @@ async fn find_base(node: &Arc<Node>, prefix: PathPrefix, request: &TagRequest) -
 /// A path of a manifest, and its version unless the tag omits the file.
 type LineReference = (FilePath, Option<VersionId>);
 
-/// Returns `request.entries` and `request.removed`, in order of their folded paths.
+/// Returns `request.entries`, `request.removed` and `omitted_paths`, in order of their folded paths.
 fn parse_references(
     call: &Call,
     prefix: &PathPrefix,
     request: &TagRequest,
+    omitted_paths: &[FilePath],
 ) -> Result<Vec<LineReference>> {
     let entries = request.entries.as_deref().unwrap_or_default();
     let line_count = entries.len() + request.removed.len();
     check_limit("entry_count", line_count as u64, TAG_ENTRY_COUNT_MAX as u64)?;
     let mut references = Vec::with_capacity(line_count);
+    references.extend(omitted_paths.iter().map(|path| (path.clone(), None)));
     for path in &request.removed {
         references.push((FilePath::parse(path)?, None));
     }
@@ -116,9 +120,11 @@ async fn append_heads(
     node: &Arc<Node>,
     prefix: PathPrefix,
     policy: ConflictPolicy,
+    omitted_paths: &[FilePath],
     writer: &mut ManifestWriter,
 ) -> Result<TagHasher> {
     let (mut hasher, limit) = (TagHasher::new(&prefix), PAGE_ENTRY_COUNT_MAX);
+    let omitted_keys = HashSet::<_>::from_iter(omitted_paths.iter().map(FilePath::get_folded));
     let mut request = ListRequest { prefix, cursor: None, limit, includes_deleted: false };
     loop {
         let page = node.list_files(request.clone()).await.map_err(|error| {
@@ -130,6 +136,7 @@ async fn append_heads(
             file.0.sort_by_key(Version::get_time_us);
             if let Some(entry) =
                 policy.select_head(file.0.into_iter().map(TreeHead::from).collect())?
+                && !omitted_keys.contains(entry.path.get_folded())
             {
                 hasher.add_entry(&entry);
                 writer.append_line(&ManifestLine::Entry(entry))?;
@@ -150,19 +157,22 @@ struct PreparedTag {
     entry: EntryRequest,
 }
 
+/// Leaves out `omitted_paths` like `request.removed`.
 async fn write_manifest(
     call: &Call,
     base: BaseTree,
     request: &TagRequest,
+    omitted_paths: &[FilePath],
 ) -> Result<(ManifestWriter, TagHasher)> {
     let node = &call.service.node;
     let policy =
         if request.takes_newest { ConflictPolicy::TakeNewest } else { ConflictPolicy::Refuse };
     let mut writer = ManifestWriter::new(node.create_blob_writer(), base.clone());
     let hasher = if base.prefix.get_depot().is_none() && request.entries.is_none() {
-        append_heads(node, base.prefix, policy, &mut writer).await?
+        append_heads(node, base.prefix, policy, omitted_paths, &mut writer).await?
     } else {
-        let references = run_inline(true, || parse_references(call, &base.prefix, request))?;
+        let references =
+            run_inline(true, || parse_references(call, &base.prefix, request, omitted_paths))?;
         let shared_writer = Arc::new(Mutex::new(writer));
         let line_writer = shared_writer.clone();
         let lines = look_up_lines(node.clone(), references).map(move |line| {
@@ -190,7 +200,18 @@ impl PreparedTag {
     ) -> Result<Self> {
         let base =
             find_base(&call.service.node, PathPrefix::parse(&request.prefix)?, request).await?;
-        let (writer, hasher) = write_manifest(call, base.clone(), request).await?;
+        let (mut writer, mut hasher) = write_manifest(call, base.clone(), request, &[]).await?;
+        if request.entries.is_none() {
+            check_finished_operations(call, &base).await?;
+            let nested_paths = std::mem::take(&mut hasher.nested_paths);
+            if !request.takes_newest {
+                nested_paths.check_collisions()?;
+            } else if !nested_paths.colliding_paths.is_empty() {
+                (writer, hasher) =
+                    write_manifest(call, base.clone(), request, &nested_paths.colliding_paths)
+                        .await?;
+            }
+        }
         let (entry_count, manifest_hash) = (hasher.entry_count, hasher.finish());
         let attributes = TagAttributes {
             prefix: request.prefix.clone(),

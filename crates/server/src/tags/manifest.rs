@@ -15,7 +15,8 @@ use bytes::{Bytes, BytesMut};
 use deltastore_cluster::Node;
 use deltastore_model::api::TagEntry;
 use deltastore_model::{
-    ChangeNumber, ContentHash, ErrorCode, FilePath, PathPrefix, PathRange, PathSet, Result,
+    ChangeNumber, ContentHash, ErrorCode, FilePath, NestedPathFinder, PathPrefix, PathRange,
+    PathSet, Result,
 };
 use deltastore_store::{Blob, BlobWriter};
 use futures::stream::{self, BoxStream};
@@ -137,17 +138,24 @@ pub struct TagHasher {
     hasher: blake3::Hasher,
     buffer: Vec<u8>,
     pub entry_count: u64,
+    pub nested_paths: NestedPathFinder,
 }
 
 impl TagHasher {
     pub fn new(prefix: &PathPrefix) -> Self {
         let header = format!("{{\"format\":1,\"prefix\":{}}}\n", serde_json::json!(prefix));
-        Self { hasher: blake3::Hasher::new(), buffer: header.into(), entry_count: 0 }
+        Self {
+            hasher: blake3::Hasher::new(),
+            buffer: header.into(),
+            entry_count: 0,
+            nested_paths: Default::default(),
+        }
     }
 
     pub fn add_entry(&mut self, entry: &TagEntry) {
         append_line(&mut self.buffer, entry);
         self.entry_count += 1;
+        self.nested_paths.add_path(&entry.path);
         if self.buffer.len() >= WRITE_BUFFER_BYTES {
             self.hasher.update(&self.buffer);
             self.buffer.clear();

@@ -104,6 +104,25 @@ impl StoredTag {
     }
 }
 
+/// Returns the version of the system file `path` with the lowest number, if that is at most `number`.
+pub async fn find_first_root(
+    node: &Arc<Node>,
+    path: &FilePath,
+    number: u64,
+) -> Result<Option<Version>> {
+    let query = ComparisonQuery {
+        prefix: PathPrefix::create_system_prefix("")?,
+        numbers: [0, number],
+        selection: FileSelection::Paths(vec![path.clone()]),
+        limit: 1,
+    };
+    let page = node.compare_trees(query).await?;
+    match page.files.first().and_then(|[_, heads]| heads.first()) {
+        Some(head) => Ok(Some(node.get_version(path, head.id).await?)),
+        None => Ok(None),
+    }
+}
+
 /// The file of a tag name.
 pub struct TagName(pub FilePath);
 
@@ -132,17 +151,7 @@ impl TagName {
 
     /// Returns the owner, if the changes up to `number` of the system depot include it.
     async fn find_owner_at(&self, node: &Arc<Node>, number: u64) -> Result<Option<StoredTag>> {
-        let query = ComparisonQuery {
-            prefix: Self::create_directory_prefix(),
-            numbers: [0, number],
-            selection: FileSelection::Paths(vec![self.0.clone()]),
-            limit: 1,
-        };
-        let page = node.compare_trees(query).await?;
-        match page.files.first().and_then(|[_, heads]| heads.first()) {
-            Some(head) => Ok(Some(StoredTag(node.get_version(&self.0, head.id).await?))),
-            None => Ok(None),
-        }
+        Ok(find_first_root(node, &self.0, number).await?.map(StoredTag))
     }
 
     async fn require_owner_at(&self, node: &Arc<Node>, number: u64) -> Result<StoredTag> {

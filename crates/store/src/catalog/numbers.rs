@@ -3,7 +3,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use deltastore_model::{
-    ChangeId, ChangeNumber, FilePath, LogDigest, NumberQuery, NumberedChange, Partition,
+    ChangeId, ChangeNumber, FilePath, LogDigest, NumberQuery, NumberedChange, OperationMark,
+    Partition,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,7 @@ pub(super) struct LocatedChange {
     pub address: u64,
     last_version_address: u64,
     is_incomplete: bool,
+    operation_mark: Option<OperationMark>,
 }
 
 impl Transaction<'_> {
@@ -93,8 +95,9 @@ impl Transaction<'_> {
         self.batch.put_unordered(&change_key, &encode_value(&row.number));
         self.batch.put(&keys::create_number_key(depot, row.number), &row.encode_fields());
         self.batch.put(&keys::create_change_id_key(depot, change.id, row.number), &[]);
-        if change.is_incomplete {
-            self.batch.put(&keys::create_incomplete_key(depot, row.number), &[]);
+        if change.is_incomplete || change.operation_mark.is_some() {
+            let value = change.operation_mark.as_ref().map(encode_value).unwrap_or_default();
+            self.batch.put(&keys::create_incomplete_key(depot, row.number), &value);
         }
         self.batch.delete(&keys::create_unnumbered_key(partition, change.address));
         Ok(true)
@@ -125,6 +128,7 @@ impl Tables {
                 address: first.address,
                 last_version_address,
                 is_incomplete,
+                operation_mark: self.read_operation_mark(&first)?,
             })
         })?;
         Ok(lookup.into_option())

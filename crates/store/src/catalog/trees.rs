@@ -2,6 +2,7 @@
 
 mod changes;
 mod comparison;
+mod identified_operations;
 mod operations;
 mod reader;
 

@@ -5,6 +5,7 @@ mod faults;
 mod fuzz;
 mod many_heads;
 mod model;
+mod operations;
 mod trees;
 
 use std::collections::BTreeMap;

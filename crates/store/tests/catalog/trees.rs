@@ -103,6 +103,7 @@ fn create_filter(prefix: &str, last_number: u64, is_oldest_first: bool) -> Chang
         numbers: 0..last_number + 1,
         is_oldest_first,
         limit: 7,
+        includes_operations: false,
     }
 }
 

@@ -35,6 +35,11 @@ async fn list_edits(
     let (cluster, prefix) = (source.cluster, source.prefix.as_str());
     let details = cluster.get_change(prefix, change).await?;
     let number = details.change.number;
+    if details.versions.is_empty() {
+        return Err(Error::Workspace(format!(
+            "change={number} has no readable file under prefix={prefix:?}"
+        )));
+    }
     if details.is_partial {
         return Err(Error::Workspace(format!(
             "change={number} has files under prefix={prefix:?} that the token may not read"

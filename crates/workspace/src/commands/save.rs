@@ -17,7 +17,7 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use deltastore_client::{Lock, Result, describe_causes};
+use deltastore_client::{Error, Lock, Result, describe_causes};
 use deltastore_model::{ErrorCode, fold_path};
 use futures::future::{Either, select};
 
@@ -99,6 +99,8 @@ pub struct SaveOptions {
     pub is_forced: bool,
     /// Decides on the new files that resemble a deleted one of another name. Without it they are new.
     pub confirm_renames: Option<ConfirmRenames>,
+    /// The id of an abandoned branch or save, which counts as complete from this save on.
+    pub completed_operation: Option<String>,
 }
 
 /// What a save learns from the requests that run beside it.
@@ -213,7 +215,7 @@ async fn save_selection(
         let change_count = report.changes.len();
         let (result, probe) = match select(
             pin!(probe),
-            pin!(save_unsaved(workspace, depot, unsaved, user, options, report)),
+            pin!(save_unsaved(workspace, depot, selection, unsaved, user, options, report)),
         )
         .await
         {
@@ -420,15 +422,31 @@ async fn move_locks(
     }
 }
 
+/// Fails unless the workspace's tree has a part of the operation `id`, and a change can complete it.
+async fn check_completion(depot: &Depot<'_>, id: &str, has_edits: bool) -> Result<()> {
+    let tree = depot.cluster.find_incomplete_change(depot.prefix.as_str(), u64::MAX).await?;
+    let problem = match tree.is_some_and(|tree| tree.operations.iter().any(|other| other.id == id))
+    {
+        false => "is no unfinished branch or save with files in this workspace",
+        true if !has_edits => "is completed by a change, so edit a file first",
+        true => return Ok(()),
+    };
+    Err(Error::Workspace(format!("operation={id:?} {problem}")))
+}
+
 /// Stores `unsaved`. `user` is known if they may need several changes.
 async fn save_unsaved(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
+    selection: &Selection,
     mut unsaved: Vec<WorkingFile>,
     user: Option<&str>,
     options: &SaveOptions,
     report: &mut SaveReport,
 ) -> Result<()> {
+    if let Some(id) = options.completed_operation.as_ref().filter(|_| report.changes.is_empty()) {
+        check_completion(depot, id, !unsaved.is_empty()).await?;
+    }
     detect_renames(&workspace.prefix, &mut unsaved)?;
     detect_edited_renames(workspace, depot, &mut unsaved, options.confirm_renames).await?;
     let heads = fetch_neighbors(workspace, depot, &unsaved).await?;
@@ -455,15 +473,13 @@ async fn save_unsaved(
         if options.keeps_open {
             move_locks(workspace, depot, &entries).await?;
         }
-        let create_save = |entries| {
-            let mut save = PendingSave::new(&options.message, options.keeps_open, entries);
-            if index + 1 < change_count {
-                save.mark_incomplete();
-            }
-            save
-        };
         let mut submit = async |workspace: &mut Workspace, entries| {
-            submit_change(workspace, depot, create_save(entries), options.is_forced, report).await
+            let save = PendingSave::new(&options.message, options.keeps_open, entries);
+            workspace.state.commit_operations(|operations| match index + 1 < change_count {
+                true => operations.add_part(&save, selection),
+                false => operations.add_end(&save, selection, options.completed_operation.as_ref()),
+            })?;
+            submit_change(workspace, depot, save, options.is_forced, report).await
         };
         submit_with_bases(workspace, depot, entries, &mut submit).await?;
     }

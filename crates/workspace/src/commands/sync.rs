@@ -280,7 +280,11 @@ async fn apply_target(
     let (applied, update) = apply_plan(workspace, Some(depot), plan).await?;
     record_end(workspace, update, scope, &target, is_behind)?;
     report_collisions(&workspace.state, &collisions, &target.heads, &mut report.conflicts)?;
-    (report.files, report.incomplete_change) = (applied.files, target.incomplete_change);
+    report.files = applied.files;
+    if let Some(tree) = target.incomplete_change.clone() {
+        (report.incomplete_change, report.unfinished_operations) =
+            (Some(tree.number), tree.operations);
+    }
     report.failures.extend(applied.failures);
     Ok(report)
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
-    BaseTrial, ChangeDetails, ChangeDocument, ChangeSelector, Client, CommitOptions, DeltaCache,
-    DepotPosition, DepotState, Download, Error, FileDifference, FinishDownload, ListOptions,
+    BaseTrial, ChangeDetails, ChangeSelector, Client, CommitOptions, DeltaCache, DepotPosition,
+    DepotState, Download, Error, FileDifference, FinishDownload, IncompleteTree, ListOptions,
     ListedFile, Listing, Lock, Method, Progress, Result, Revision, SaveRequest, SaveSource,
     SavedVersion, Tag, Version, VersionReference,
 };
@@ -56,7 +56,7 @@ impl Cluster for Connection<'_> {
         &self,
         prefix: &str,
         number: u64,
-    ) -> Result<Option<ChangeDocument>> {
+    ) -> Result<Option<IncompleteTree>> {
         self.client.find_incomplete_change(prefix, number).await
     }
 

@@ -103,11 +103,6 @@ impl PendingSave {
         Self { idempotency_key, message: message.into(), keeps_open, entries }
     }
 
-    /// Marks the change as one that a further change of the same save completes.
-    pub fn mark_incomplete(&mut self) {
-        self.idempotency_key.insert_str(0, deltastore_model::IdempotencyKey::INCOMPLETE_PREFIX);
-    }
-
     pub fn create_request(&self, entries: Vec<SaveEntry>) -> SaveRequest {
         let (idempotency_key, message) = (self.idempotency_key.clone(), self.message.clone());
         SaveRequest { idempotency_key, message, author: None, time: None, entries }

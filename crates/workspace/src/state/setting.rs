@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::selection::Selection;
 use crate::state::locks::HeldLocks;
 use crate::state::numbering::{Checkpoint, Numbering};
+use crate::state::operations::Operations;
 use crate::state::pending::{
     ConcurrentDeletions, MarkedMerge, MergeSource, PendingLock, PendingRename, PendingSave,
     PendingTransfer, PendingWrite,
@@ -69,6 +70,7 @@ pub const SHOWN_FILES: Setting<BTreeMap<String, BTreeSet<VersionId>>> =
 /// By key.
 pub const CONCURRENT_DELETIONS: Setting<BTreeMap<String, ConcurrentDeletions>> =
     Setting::new("\0concurrent_deletions");
+pub const OPERATIONS: Setting<Operations> = Setting::new("\0operations");
 pub const PENDING_LOCK: Setting<PendingLock> = Setting::new("\0pending_lock");
 pub const PENDING_PREDECESSORS: Setting<Vec<ChangeId>> = Setting::new("\0pending_predecessors");
 pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");

@@ -421,7 +421,7 @@ impl Cluster for MemoryCluster<'_> {
         &self,
         _prefix: &str,
         _number: u64,
-    ) -> Result<Option<ChangeDocument>> {
+    ) -> Result<Option<deltastore_client::IncompleteTree>> {
         Ok(None)
     }
 

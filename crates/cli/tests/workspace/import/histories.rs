@@ -191,8 +191,10 @@ fn a_whole_import_before_any_request_of_another_stores_each_commit_once() {
         git.files.run_json(&["import", "git", ".", &depot, "--revision", "main~"], 0);
         let (user, other_depot, request_count) =
             (git.files.clone(), depot.clone(), AtomicUsize::new(0));
-        let proxy = Proxy::start(&cluster.get_urls("a"), move |_| {
-            if request_count.fetch_add(1, Ordering::SeqCst) == request_index {
+        let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+            if !line.contains("/v1/claims")
+                && request_count.fetch_add(1, Ordering::SeqCst) == request_index
+            {
                 user.run_json(&["import", "git", ".", &other_depot], 0);
             }
             Verdict::Forward
@@ -202,21 +204,33 @@ fn a_whole_import_before_any_request_of_another_stores_each_commit_once() {
     }
 }
 
-#[test]
-fn a_concurrent_import_in_another_order_is_reported() {
+/// Imports `revisions[1]` just before the first save of an import of `revisions[0]`, which must exit
+/// with `expected_status`.
+fn check_overlapping_imports(revisions: [&'static str; 2], expected_status: i32) {
     let cluster = DevCluster::start(2, 1);
     let git = create_pulled_history(&cluster);
-    let (user, has_run) = (git.files.clone(), std::sync::Once::new());
+    let [first, second] = revisions.map(|name| ["import", "git", ".", "game", "--revision", name]);
+    let (user, second_run) = (git.files.clone(), std::sync::Once::new());
     let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
         if is_save_request(line) {
-            has_run.call_once(|| {
-                drop(user.run_json(&["import", "git", ".", "game", "--revision", "main"], 0))
-            });
+            second_run.call_once(|| drop(user.run_json(&second, 0)));
         }
         Verdict::Forward
     });
-    let message = git.files.use_proxy(&proxy).run_text(&git.get_arguments(), 1);
-    assert!(message.contains("a concurrent import"), "{message}");
+    git.files.use_proxy(&proxy).run_text(&first, expected_status);
+    assert_eq!(count_changes(&git.files, "game"), 4, "a commit is stored twice");
+    assert_equals_git(&cluster, &git, "game", "pulled");
+}
+
+#[test]
+fn an_import_keeps_the_order_of_a_running_import_of_its_second_parent() {
+    check_overlapping_imports(["main", "pulled"], 0);
+}
+
+#[test]
+#[should_panic(expected = "a commit is stored twice")]
+fn an_import_keeps_the_order_of_a_running_import_of_a_later_merge() {
+    check_overlapping_imports(["pulled", "main"], 1);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::slice::from_mut;
 
-use deltastore_model::api::{ChangeDocument, SharedFields, convert_time};
+use deltastore_model::api::{ChangeDocument, SharedFields, UnfinishedOperation, convert_time};
 use deltastore_model::{ChangeNumber, PathRange, PathSet};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub struct ChangeFilter {
     pub numbers: Range<ChangeNumber>,
     pub is_oldest_first: bool,
     pub limit: usize,
+    /// See `ChangesQuery`.
+    pub includes_operations: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +42,7 @@ pub struct ChangePage {
     pub changes: Vec<ChangeDocument>,
     /// The numbers that are left for later pages.
     pub remaining: Range<ChangeNumber>,
+    pub unfinished_operations: Vec<UnfinishedOperation>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,8 +69,18 @@ impl Tables {
     fn describe_change(&self, row: &NumberRow, first: &StoredVersion) -> Result<ChangeDocument> {
         let SharedFields { author, message, site, .. } = self.read_shared_fields(first)?;
         let (number, id, time) = (row.number, first.header.id, convert_time(row.time_us));
-        let is_incomplete = first.header.idempotency_key.marks_incomplete_change();
+        let is_incomplete = first.header.idempotency_key.marks_incomplete_change()
+            && self.read_operation_mark(first)?.is_none();
         Ok(ChangeDocument { number, id, time, author, message, site, is_incomplete })
+    }
+
+    pub(super) fn has_entry_in(&self, first: &StoredVersion, ranges: &[PathRange]) -> Result<bool> {
+        for range in ranges {
+            if !self.find_entry_indexes(first, range)?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Marks as incomplete those of `changes` whose trees have a part of an operation within `ranges`.
@@ -80,8 +93,12 @@ impl Tables {
         let numbers = changes.iter().map(|change| change.number);
         let Some((first, last)) = numbers.clone().min().zip(numbers.max()) else { return Ok(()) };
         let mut operations = Operations::list(self, depot, ranges, first..last)?;
+        let identified_operations = self.list_operations(depot, ranges, first..last + 1)?;
         for change in changes.iter_mut().filter(|change| !change.is_incomplete) {
             change.is_incomplete = operations.interrupts_operation(change.number)?;
+            for operation in &identified_operations {
+                change.is_incomplete |= operation.is_running_at(self, depot, change.number)?;
+            }
         }
         Ok(())
     }
@@ -105,15 +122,56 @@ impl ChangeSearch<'_> {
             || self.byte_count >= PAGE_BYTES_TARGET
     }
 
+    fn is_selected_author(&self, author: &str) -> bool {
+        self.filter.author.as_ref().is_none_or(|selected| selected == author)
+    }
+
     fn is_selected(&self, first: &StoredVersion) -> Result<bool> {
-        if self.filter.author.as_ref().is_none_or(|author| author == first.header.author) {
-            for range in &self.filter.ranges {
-                if !self.tables.find_entry_indexes(first, range)?.is_empty() {
-                    return Ok(true);
-                }
+        Ok(self.is_selected_author(first.header.author)
+            && self.tables.has_entry_in(first, &self.filter.ranges)?)
+    }
+
+    fn read_change(&self, number: ChangeNumber) -> Result<ChangeDocument> {
+        let row = self.tables.require_number_row(&self.filter.depot, number)?;
+        self.tables
+            .visit_version(row.change_address, |first| self.tables.describe_change(&row, &first))
+    }
+
+    /// Adds the unfinished operations to the filled page of `numbers`, and the last changes that have
+    /// no selected file.
+    fn add_operations(&mut self, numbers: Range<ChangeNumber>) -> Result<()> {
+        let &ChangeFilter { ref depot, ref ranges, is_oldest_first, limit, .. } = self.filter;
+        for operation in self.tables.list_operations(depot, ranges, numbers.clone())? {
+            let Some(end) = operation.end else {
+                let unfinished = UnfinishedOperation { id: operation.id, number: operation.start };
+                self.page.unfinished_operations.push(unfinished);
+                continue;
+            };
+            if self.page.remaining.contains(&end)
+                || self.page.changes.iter().any(|c| c.number == end)
+            {
+                continue;
+            }
+            let ChangeDocument { author, message, site, .. } = self.read_change(operation.start)?;
+            if self.is_selected_author(&author) {
+                self.page.changes.push(ChangeDocument {
+                    author,
+                    message,
+                    site,
+                    ..self.read_change(end)?
+                });
             }
         }
-        Ok(false)
+        let ChangePage { changes, remaining, .. } = &mut self.page;
+        changes.sort_by_key(
+            |change| if is_oldest_first { change.number } else { u64::MAX - change.number },
+        );
+        if let Some(&ChangeDocument { number, .. }) = changes.get(limit.max(1)) {
+            *remaining =
+                if is_oldest_first { number..numbers.end } else { numbers.start..number + 1 };
+            changes.truncate(limit.max(1));
+        }
+        Ok(())
     }
 
     /// Examines the ascending `rows` in the order of the page, until it is complete.
@@ -194,14 +252,18 @@ impl Catalog {
         let (_session, tables) = (self.enter_session()?, &self.tables);
         tables.require_number_row(&filter.depot, filter.numbers.end.saturating_sub(1))?;
         let remaining = filter.numbers.start.max(1)..filter.numbers.end;
-        let page = ChangePage { changes: Vec::new(), remaining };
+        let page = ChangePage { changes: Vec::new(), remaining, unfinished_operations: Vec::new() };
         let mut search = ChangeSearch { tables, filter, page, byte_count: 0 };
         if filter.times_us != (i64::MIN..=i64::MAX) {
             let start = search.find_time_boundary(|time_us| time_us < *filter.times_us.start())?;
             let end = search.find_time_boundary(|time_us| time_us <= *filter.times_us.end())?;
             search.page.remaining = start..end;
         }
+        let numbers = search.page.remaining.clone();
         search.fill_page()?;
+        if filter.includes_operations {
+            search.add_operations(numbers)?;
+        }
         tables.mark_interruptions(&filter.depot, &filter.ranges, &mut search.page.changes)?;
         Ok(search.page)
     }

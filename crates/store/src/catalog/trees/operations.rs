@@ -1,5 +1,5 @@
-//! Operations that take several changes. The trees between their first and last change have only a
-//! part of them, also those of a colleague's change.
+//! Operations without an id, as releases through 0.3.0 stored them. The trees between their first and
+//! last change have only a part of them, also those of a colleague's change.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,7 +12,7 @@ use crate::catalog::keys;
 use crate::catalog::tables::Tables;
 
 /// An operation counts as abandoned this long after its latest part, or after this many changes.
-const PART_TIMEOUT_US: i64 = 3_600_000_000;
+pub(super) const PART_TIMEOUT_US: i64 = 3_600_000_000;
 const LATER_CHANGE_COUNT_MAX: u64 = 65_536;
 
 /// The incomplete changes that may affect the trees of some numbers within `ranges`.
@@ -37,7 +37,8 @@ impl<'a> Operations<'a> {
             true => tables.index.scan(&start, Some(&end), usize::MAX)?,
             false => Default::default(),
         };
-        let numbers = rows.iter().filter_map(|(key, _)| keys::parse_trailing_address(key));
+        let rows = rows.iter().filter(|(_, operation_mark)| operation_mark.is_empty());
+        let numbers = rows.filter_map(|(key, _)| keys::parse_trailing_address(key));
         Ok(Self { tables, depot, ranges, ends: numbers.map(|number| (number, None)).collect() })
     }
 
@@ -45,12 +46,7 @@ impl<'a> Operations<'a> {
     fn find_end(&self, part: ChangeNumber) -> Result<ChangeNumber> {
         let (tables, row) = (self.tables, self.tables.require_number_row(self.depot, part)?);
         let author = tables.visit_version(row.change_address, |first| {
-            for range in self.ranges {
-                if !tables.find_entry_indexes(&first, range)?.is_empty() {
-                    return Ok(Some(first.header.author.to_owned()));
-                }
-            }
-            Ok(None)
+            Ok(tables.has_entry_in(&first, self.ranges)?.then(|| first.header.author.to_owned()))
         })?;
         let Some(author) = author else { return Ok(part) };
         let mut numbers = part + 1..part + LATER_CHANGE_COUNT_MAX;

@@ -81,7 +81,10 @@ async fn send_change(
     is_forced: bool,
 ) -> Result<Vec<SavedVersion>> {
     let entries = save.entries.iter().map(|entry| create_save_entry(workspace, entry));
-    let request = save.create_request(entries.collect::<Result<_>>()?);
+    let mut request = save.create_request(entries.collect::<Result<_>>()?);
+    if let Some(mark) = workspace.state.get_or_default(setting::OPERATIONS)?.get_mark(save) {
+        request.set_operation_mark(mark);
+    }
     let is_upload = |(_, entry): &(_, &SaveEntry)| matches!(entry.source, SaveSource::Upload(_));
     let uploads = save.entries.iter().zip(&request.entries).filter(is_upload);
     let upload_bytes = uploads.filter_map(|(entry, _)| Some(entry.value?.content.size)).sum();
@@ -315,6 +318,9 @@ async fn record_versions(
     workspace
         .state
         .record_moved_keys(&mut update, save.entries.iter().map(|e| fold_path(&e.path)))?;
+    workspace.state.change_setting(&mut update, setting::OPERATIONS, |operations| {
+        operations.record_save(&save)
+    })?;
     // A lock that was taken after an interruption of the save is for the next edit.
     let mut renewed = BTreeSet::new();
     if workspace.state.has_setting(setting::PENDING_GRANTS) {

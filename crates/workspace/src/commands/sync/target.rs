@@ -6,7 +6,8 @@
 use std::collections::HashSet;
 
 use deltastore_client::{
-    ChangeSelector, DepotPosition, DepotState, Error, Result, Tag, Version, ignore_error,
+    ChangeSelector, DepotPosition, DepotState, Error, IncompleteTree, Result, Tag, Version,
+    ignore_error,
 };
 use deltastore_model::api::{Continuity, FeedPosition, PollRequest};
 use deltastore_model::limits::PREDECESSOR_COUNT_MAX;
@@ -86,7 +87,7 @@ pub struct Target {
     /// Whether the token's rights hide, or may hide, selected files.
     pub is_partial: bool,
     pub readable: Selection,
-    pub incomplete_change: Option<u64>,
+    pub incomplete_change: Option<IncompleteTree>,
     /// Whether the log no longer has the position that the last sync saw.
     pub is_restored: bool,
     /// The heads of `Depot::list_inherited_paths`: at the number of a pinned tree, or else the latest.
@@ -197,7 +198,7 @@ pub async fn fetch_target(
                 depot.cluster.find_incomplete_change(depot.prefix.as_str(), position.number);
             let tree = fetch_tree(state, depot, scope, checkpoint.filter(is_intact), position);
             let (incomplete, tree) = futures::try_join!(incomplete, tree)?;
-            Target { incomplete_change: incomplete.map(|change| change.number), ..tree }
+            Target { incomplete_change: incomplete, ..tree }
         }
     };
     if let Some(number) = fetched.numbering.number.number.filter(|_| fetched.pin.is_some()) {

@@ -1,0 +1,49 @@
+//! Claims. Each is a root version of a file in the system depot, and as with the name of a tag, the
+//! version with the lowest change number wins.
+
+use std::sync::Arc;
+
+use deltastore_cluster::{EntryRequest, EntrySource, Node};
+use deltastore_model::api::{ClaimReply, ClaimRequest};
+use deltastore_model::{
+    ChangeHeader, ContentHash, FilePath, IdempotencyKey, NumberQuery, PathPrefix, Result,
+};
+
+use crate::http::*;
+use crate::service::Call;
+use crate::tags::find_first_root;
+
+const BODY_BYTES_MAX: usize = 64 << 10;
+
+async fn find_value(
+    node: &Arc<Node>,
+    path: &FilePath,
+    query: NumberQuery,
+) -> Result<Option<String>> {
+    let number = node.find_numbered_change(path.get_depot(), query).await?.number;
+    Ok(find_first_root(node, path, number).await?.map(|version| version.message.to_string()))
+}
+
+pub async fn claim_value(call: &mut Call) -> HandlerResult {
+    call.principal.check_write_any()?;
+    let request: ClaimRequest = call.read_json(BODY_BYTES_MAX).await?;
+    let (node, prefix) = (&call.service.node, PathPrefix::parse(&request.prefix)?);
+    call.principal.check_write_all(&prefix)?;
+    let hash = ContentHash::compute(format!("{}\0{}", prefix.as_str(), request.name).as_bytes());
+    let path = FilePath::create_system_path(&format!("claims/{hash}"))?;
+    let mut value = find_value(node, &path, NumberQuery::Last).await?;
+    if let (None, Some(proposed_value)) = (&value, request.value) {
+        let header = ChangeHeader {
+            idempotency_key: IdempotencyKey::compute(&hash.0),
+            author: call.principal.get_user().into(),
+            message: proposed_value.into(),
+            authored_time_us: None,
+        };
+        let (parents, attributes) = Default::default();
+        let entry =
+            EntryRequest { path: path.clone(), parents, attributes, source: EntrySource::Deletion };
+        let saved = node.save_change(header, vec![entry]).await?;
+        value = find_value(node, &path, NumberQuery::Change(saved[0].version.change_id)).await?;
+    }
+    reply_json(&ClaimReply { value })
+}
