@@ -24,6 +24,9 @@ use crate::working_copy::scan::{Candidate, scan_files};
 use crate::working_copy::{Hasher, LocalFile, get_local_value, inspect_files};
 use crate::workspace::Workspace;
 
+/// After a merge has ended, only files up to this size are searched for a copy of its markers.
+const MARKED_COPY_BYTES_MAX: u64 = 1 << 20;
+
 /// Inspects the working file of each of `files`. A failure names its file.
 pub fn observe_each(
     workspace: &Workspace,
@@ -209,7 +212,13 @@ pub fn read_local_text(workspace: &Workspace, local: &LocalFile) -> Result<Optio
 pub fn list_undecided_paths(workspace: &Workspace, files: &[WorkingFile]) -> Result<Vec<String>> {
     let (marked, mut paths) =
         (workspace.state.get_or_default(setting::CONFLICT_MARKERS)?, Vec::new());
-    for WorkingFile { file, local, .. } in files.iter().filter(|_| !marked.is_empty()) {
+    let has_merged = workspace.state.has_setting(setting::CONFLICT_MARKERS);
+    let may_have_markers = |working: &&WorkingFile| {
+        let is_small =
+            working.get_value().is_some_and(|value| value.content.size <= MARKED_COPY_BYTES_MAX);
+        !marked.is_empty() || (has_merged && is_small)
+    };
+    for WorkingFile { file, local, .. } in files.iter().filter(may_have_markers) {
         let text =
             local.as_ref().map(|local| read_local_text(workspace, local)).transpose()?.flatten();
         paths.extend(text.filter(|text| has_conflict_markers(text)).map(|_| file.path.clone()));

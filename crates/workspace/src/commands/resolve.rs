@@ -31,8 +31,8 @@ use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::renames::list_chained_renames;
 use crate::plan::resolve::{
-    find_decided_heads, find_head, find_only_edit, find_uncarried_head, is_replaceable_merge,
-    is_superseded, plan_merges,
+    find_decided_heads, find_head, find_only_edit, find_uncarried_head, has_changed_value,
+    is_replaceable_merge, is_superseded, plan_merges,
 };
 use crate::plan::save::{check_message, plan_entry};
 use crate::plan::{Plan, WorkingFile, WriteSource};
@@ -122,9 +122,7 @@ async fn resolve_path(
     }
     keys.iter().try_for_each(|key| check_included(&constraints.included, key, key))?;
     let carried = find_carried_edit(workspace, key, destination.as_deref())?;
-    if carried.is_none() {
-        check_not_renamed(workspace, &keys)?;
-    }
+    check_not_renamed(workspace, &keys, carried.as_ref().map(|working| &working.key))?;
     let rights = depot.fetch_rights().await?;
     report.failures.extend(keys.iter().filter_map(|key| rights.find_write_failure(key, key)));
     if !report.failures.is_empty() {
@@ -182,9 +180,14 @@ fn find_carried_edit(
     Ok(is_carried.then_some(new))
 }
 
-fn check_not_renamed(workspace: &mut Workspace, keys: &[String]) -> Result<()> {
+fn check_not_renamed(
+    workspace: &mut Workspace,
+    keys: &[String],
+    carried_key: Option<&String>,
+) -> Result<()> {
     let mut renames = list_chained_renames(&workspace.prefix, &workspace.state)?.into_iter();
-    let Some((old, new)) = renames.find(|(old, new)| keys.contains(old) || keys.contains(new))
+    let Some((old, new)) = renames
+        .find(|(old, new)| Some(new) != carried_key && (keys.contains(old) || keys.contains(new)))
     else {
         return Ok(());
     };
@@ -403,6 +406,11 @@ async fn move_edit(
     }
     if !is_forced {
         new.check_replaceable(&workspace.state.get_locks()?)?;
+        if has_changed_value(&new) {
+            return refuse(format!(
+                "path={destination:?} has an unsaved undo or restore; save it first"
+            ));
+        }
         depot.check_stored(&new.key, &new.file).await?;
     }
     let contained = Ancestry::new(history).collect_contained_versions(&old.file);

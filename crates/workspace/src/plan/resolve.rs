@@ -35,8 +35,9 @@ pub fn list_mergeable_heads(working: &WorkingFile) -> Option<Vec<&Head>> {
         Vec::from_iter(file.shown_heads.iter().filter(|head| head.base.value.is_some()));
     let is_regular =
         |head: &&Head| head.base.value.is_some_and(|value| value.mode != FileMode::SymbolicLink);
-    let is_untouched =
-        !working.has_unsaved_work() || heads.iter().any(|head| head.base.value == value);
+    let is_restored = file.source.is_some() && !working.is_new() && has_changed_value(working);
+    let is_untouched = !working.has_unsaved_work()
+        || (!is_restored && heads.iter().any(|head| head.base.value == value));
     heads.sort_by_key(|head| head.base.value != value);
     let has_differences = heads.iter().any(|head| head.base.value != heads[0].base.value);
     (has_differences && heads.iter().all(is_regular) && is_untouched).then_some(heads)
@@ -99,10 +100,15 @@ pub fn create_merge_write(working: WorkingFile, text: MergedText, mode: FileMode
     working.create_write_from(target, Some(value), WriteSource::Text(text))
 }
 
+/// Returns whether the working file exists and differs from its parent, be it by an undo.
+pub fn has_changed_value(working: &WorkingFile) -> bool {
+    working.local.is_some() && working.get_value() != working.file.get_base_value()
+}
+
 /// Returns the head whose edit goes to the new path of a moved file, unless `working` holds an edit.
 pub fn find_uncarried_head(working: &WorkingFile) -> Option<&Head> {
     let mut edits = working.file.shown_heads.iter().filter(|head| head.base.value.is_some());
-    let holds_edit = working.has_unsaved_content()
+    let holds_edit = has_changed_value(working)
         || edits.clone().any(|head| head.base.value == working.get_value());
     edits.next().filter(|_| !holds_edit)
 }

@@ -210,6 +210,10 @@ impl SyncPlanner<'_> {
                 }
             }
             Action::Rebase if self.merged_keys.contains(advance.key) => Action::KeepUnsaved,
+            // An edit that `resolve --into` has moved here does not derive from the new version either.
+            Action::Rebase if value.is_some() && self.renamed_keys.contains(advance.key) => {
+                Action::KeepUnsaved
+            }
             // The new version may be a rename back to this path, which the deletion would undo.
             Action::Rebase if value.is_none() && !self.renamed_keys.contains(advance.key) => {
                 Action::KeepUnsaved

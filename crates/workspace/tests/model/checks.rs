@@ -105,6 +105,9 @@ impl Model {
             assert!(is_kept || is_merged, "{path} lost its content under {fault:?}");
         }
         let (store, status) = (self.store.borrow(), user.get_status());
+        if self.uses_other_programs {
+            self.check_heads();
+        }
         for path in status.locked.iter().filter(|_| status.pending_save.is_none()) {
             assert!(self.holds_lock(user, path), "the lock of {path} has ended");
         }
@@ -115,6 +118,20 @@ impl Model {
                 !is_lockable(path) || heads.iter().all(|head| head.hash == heads[0].hash),
                 "{path} has a conflict despite its locks"
             );
+        }
+    }
+
+    /// No head has conflict markers, and each line that is not undone is in a head or a working file.
+    fn check_heads(&self) {
+        let store = self.store.borrow();
+        let heads = store.read_tree(PREFIXES[0], store.get_last_number()).into_values().flatten();
+        let text = String::from_iter(heads.filter_map(|head| Some(self.read_text(head.hash?))));
+        assert!(!text.contains(MARKER_STARTS[0]), "a head has conflict markers");
+        let files = Vec::from_iter(
+            self.users.iter().flat_map(|user| user.files.read_contents().into_values()),
+        );
+        for line in self.written_lines.iter().filter(|line| !text.contains(*line)) {
+            assert!(files.iter().any(|text| text.contains(line)), "line={line} is lost");
         }
     }
 
@@ -325,7 +342,8 @@ impl Model {
             assert!(lost_lines.is_empty(), "lost_lines={lost_lines:?}");
             for line in self.undone_lines.difference(&self.moved_lines) {
                 let is_forked = |text: &String| {
-                    self.shown_renames.iter().any(|identity| text.contains(identity))
+                    let identity = text.lines().next();
+                    contents.values().filter(|other| other.lines().next() == identity).count() > 1
                 };
                 let has_line =
                     contents.values().any(|text| text.contains(line) && !is_forked(text));

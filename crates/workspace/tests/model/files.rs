@@ -71,16 +71,16 @@ impl Tree {
 pub struct MemoryFiles {
     root: PathBuf,
     /// The detector of stale edits reads real files, so it gets copies there.
-    directory: Option<TempDir>,
+    directory: TempDir,
     pub injector: Arc<Injector>,
     tree: Mutex<Tree>,
     state: Mutex<Vec<u8>>,
 }
 
 impl MemoryFiles {
-    pub fn new(name: &str, detects_stale_edits: bool) -> Self {
-        let directory = detects_stale_edits.then(|| TempDir::new().unwrap());
-        let root = directory.as_ref().map_or(Path::new("/nonexistent"), TempDir::path).join(name);
+    pub fn new(name: &str) -> Self {
+        let directory = TempDir::new().unwrap();
+        let root = directory.path().join(name);
         Self {
             root,
             directory,
@@ -160,10 +160,10 @@ impl WorkingCopy for MemoryFiles {
     }
 
     fn get_path(&self, location: &str) -> PathBuf {
-        let (Some(directory), Ok(text)) = (&self.directory, self.read_text(location)) else {
+        let Ok(text) = self.read_text(location) else {
             return self.root.join(location);
         };
-        let path = directory.path().join(location.replace('/', "_"));
+        let path = self.directory.path().join(location.replace('/', "_"));
         std::fs::write(&path, text).map(|()| path).unwrap()
     }
 

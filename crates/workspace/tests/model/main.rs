@@ -66,7 +66,7 @@ fn create_model(seed: u64) -> Model {
     // A save that arrives after its successor is a second head, even under a lock.
     store.borrow_mut().delays_saves = seed % 4 == 1;
     let users = [("ann", 0), ("bob", 0), ("cy", 1)]
-        .map(|(name, index)| User::new(name, PREFIXES[index], &store, detects_stale_edits));
+        .map(|(name, index)| User::new(name, PREFIXES[index], &store));
     Model {
         random: StdRng::seed_from_u64(seed),
         store,

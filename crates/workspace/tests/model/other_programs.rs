@@ -97,9 +97,23 @@ impl Model {
         }
     }
 
-    /// Undoes a change that only edited files.
-    async fn undo_edit(&mut self, user: &User) {
-        let number = self.random.random_range(3..=self.store.borrow().get_last_number().max(3));
+    /// Saves an edit that both users sync, renames its file, and undoes the edit.
+    async fn undo_across_rename(&mut self, user: &User, path: &str) {
+        self.edit_file(user, path).await;
+        self.save_files(user, Selection::select_all(), false).await;
+        let number = self.store.borrow().get_last_number();
+        for user in &self.users.clone()[..2] {
+            self.sync_files(user, Default::default()).await;
+        }
+        if user.files.read_contents().contains_key(path) {
+            self.transfer_file(user, path).await;
+            self.save_files(user, Selection::select_all(), false).await;
+            self.undo_edit(user, number).await;
+        }
+    }
+
+    /// Undoes the change `number`, if that only edited files.
+    async fn undo_edit(&mut self, user: &User, number: u64) {
         if !self.store.borrow().is_plain_edit(number) {
             return;
         }
@@ -136,7 +150,12 @@ impl Model {
             70..77 => self.resolve_conflicts(user).await,
             77..90 => self.resolve_all(user).await,
             _ if self.reuses_paths => self.copy_line(user, path),
-            _ => self.undo_edit(user).await,
+            90..93 => self.undo_across_rename(user, path).await,
+            _ => {
+                let number =
+                    self.random.random_range(3..=self.store.borrow().get_last_number().max(3));
+                self.undo_edit(user, number).await
+            }
         }
     }
 }

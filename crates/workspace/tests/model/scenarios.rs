@@ -16,7 +16,7 @@ async fn create_conflict(texts: [Option<&str>; 2]) -> (Model, User) {
     let mut model = create_model(3);
     model.create_project().await;
     model.has_faults = false;
-    let observer = User::new("dee", PREFIXES[0], &model.store, false);
+    let observer = User::new("dee", PREFIXES[0], &model.store);
     model.sync_files(&observer, SyncOptions::default()).await;
     for (user, text) in model.users.clone().iter().zip(texts) {
         if let Some(text) = text {
@@ -85,7 +85,7 @@ async fn resolve_of_three_heads_does_not_drop_the_undoing_of_a_shared_edit() {
     model.create_project().await;
     model.has_faults = false;
     let [ann, bob] = [0, 1].map(|index| model.users[index].clone());
-    let dee = User::new("dee", PREFIXES[0], &model.store, false);
+    let dee = User::new("dee", PREFIXES[0], &model.store);
     let save_edit = async |model: &mut Model, user: &User, old: &str, new: &str| {
         user.files.write_file(PATH, user.files.read_contents()[PATH].replace(old, new));
         model.save_files(user, Selection::select_all(), false).await;

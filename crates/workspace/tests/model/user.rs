@@ -20,13 +20,8 @@ pub struct User {
 }
 
 impl User {
-    pub fn new(
-        name: &'static str,
-        prefix: &'static str,
-        store: &Rc<RefCell<Store>>,
-        detects_stale_edits: bool,
-    ) -> Self {
-        let files = Arc::new(MemoryFiles::new(name, detects_stale_edits));
+    pub fn new(name: &'static str, prefix: &'static str, store: &Rc<RefCell<Store>>) -> Self {
+        let files = Arc::new(MemoryFiles::new(name));
         Workspace::create_with(files.clone(), files.clone(), prefix).unwrap();
         Self { name, prefix, files, store: store.clone() }
     }

@@ -101,12 +101,16 @@ pub async fn check_absent_files(
     report: &mut SaveReport,
 ) -> Result<()> {
     let shown_files = workspace.state.get_or_default(setting::SHOWN_FILES)?;
-    for working @ WorkingFile { key, file, .. } in
-        files.iter().filter(|file| is_deletion_of_edit(file))
-    {
+    let is_deleted = |working: &&WorkingFile| {
+        is_deletion_of_edit(working) || (working.local.is_none() && !working.is_new())
+    };
+    for working @ WorkingFile { key, file, .. } in files.iter().filter(is_deleted) {
         check_deletion(working, shown_files.get(key))?;
         let has_deletion = file.shown_heads.iter().any(|head| head.base.value.is_none());
-        if has_deletion && !depot.find_new_paths(key, None).await?.paths.is_empty() {
+        if has_deletion
+            && is_deletion_of_edit(working)
+            && !depot.find_new_paths(key, None).await?.paths.is_empty()
+        {
             report
                 .add_refusal(&file.path, "Deleting it would drop an edit that its new path lacks.");
             report.conflicts.push(Conflict::new(&file.path, &file.shown_heads, file.get_base_id()));

@@ -8,7 +8,8 @@ use crate::commands::observe::{list_undecided_paths, load_constraints, read_loca
 use crate::commands::resolve::ResolveOptions;
 use crate::commands::resolve::ancestors::{Ancestors, Text, read_text};
 use crate::plan::resolve::{
-    create_merge_write, find_decided_heads, find_origin, is_replaceable_merge, list_mergeable_heads,
+    create_merge_write, find_decided_heads, find_origin, has_changed_value, is_replaceable_merge,
+    list_mergeable_heads,
 };
 use crate::plan::text::{
     MergedText, has_conflict_markers, has_merged_lines, keeps_only_our_lines, merge_modes,
@@ -17,7 +18,7 @@ use crate::plan::text::{
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::report::SaveReport;
-use crate::state::file::{FileMode, Head};
+use crate::state::file::{FileMode, FileValue, Head};
 use crate::state::pending::MergeSource;
 use crate::state::setting;
 use crate::workspace::Workspace;
@@ -201,6 +202,15 @@ async fn reopen_merge(
     Ok(inputs.map(|inputs| MergedHeads { text, mode, inputs }))
 }
 
+/// Returns whether `working` went from its parent to `sides[0]`, a head that adds nothing to that parent.
+async fn is_undo(depot: &Depot<'_>, working: &WorkingFile, sides: &[&Head]) -> Result<bool> {
+    let parent = sides.iter().find(|head| Some(head.base) == working.file.base);
+    let Some(parent) = parent.filter(|_| has_changed_value(working)) else { return Ok(false) };
+    let merged = merge_heads(depot, &working.key, &[parent, sides[0]]).await?;
+    Ok(merged.map(|merged| FileValue::from_bytes(&merged.text.bytes, merged.mode))
+        == parent.base.value)
+}
+
 /// Returns the merge of `heads` for `working`, which has none yet, and what it started from.
 async fn start_merge(
     workspace: &Workspace,
@@ -208,7 +218,9 @@ async fn start_merge(
     working: &WorkingFile,
     heads: &[Head],
 ) -> Result<Option<(MergedHeads, MergeSource)>> {
-    let (merged, origin, ours) = if let Some(sides) = list_mergeable_heads(working) {
+    let (merged, origin, ours) = if let Some(sides) = list_mergeable_heads(working)
+        && !is_undo(depot, working, &sides).await?
+    {
         let Some(merged) = merge_heads(depot, &working.key, &sides).await? else { return Ok(None) };
         // An editor may hold the working file, also if that is older than every head.
         let older = find_origin(&workspace.prefix, &working.file)

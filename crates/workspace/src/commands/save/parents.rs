@@ -19,6 +19,7 @@ use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
 use crate::report::{Conflict, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{FileState, Head, HeadsByKey, is_conflict};
+use crate::state::pending::MergeSource;
 use crate::state::setting;
 use crate::workspace::Workspace;
 
@@ -96,8 +97,13 @@ pub async fn choose_parents(
         {
             let others = heads.iter().map(|head| head.base.id).filter(|id| Some(*id) != base_id);
             working.file.equal_heads = others.collect();
-        } else if source.is_some_and(|source| source.origin.is_none()) {
-            // Only the merge gave the file a parent.
+        } else if let Some(MergeSource { origin, .. }) = source
+            && origin.as_ref().map(|origin| origin.base.id) != base_id
+        {
+            // Only the merge gave the file its parent.
+            let origin = origin.clone().unwrap_or_default();
+            working.file.source =
+                workspace.prefix.create_reference(&origin.path, Some(origin.base))?;
             working.file.base = None;
             changed.push((working.key.clone(), working.file.clone()));
         }
