@@ -122,7 +122,9 @@ impl Request for SelectNumbered {
     type Handler = Trees;
     type Reply = Vec<ChangeId>;
 
-    async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
+    async fn serve(self, trees: &Arc<Trees>, view: &Arc<View>) -> Outcome<Self::Reply> {
+        // The log of an unready replica may have diverged.
+        trees.log.replica.check_ready(view, view.layout.get_partition(&self.depot))?;
         let is_short = self.ids.len() <= SHORT_ENTRY_COUNT && self.readable_paths.is_none();
         let select = move |catalog: &Catalog| {
             let find = |query| catalog.find_numbered_change(&self.depot, query);

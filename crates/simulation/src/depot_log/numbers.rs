@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_cluster::Node;
-use deltastore_model::{ChangeNumber, ErrorCode, NumberQuery, NumberedChange, Result};
+use deltastore_model::{ChangeId, ChangeNumber, ErrorCode, NumberQuery, NumberedChange, Result};
 
 use super::{Claim, DepotHistory};
 use crate::client::check_error;
@@ -123,6 +123,25 @@ impl World {
     ) -> Result<NumberedChange> {
         let request = async |node: Arc<Node>| node.find_quorum_number(depot).await;
         self.observe_answer(depot, machine.send_request(("quorum number", 0), request).await)
+    }
+
+    /// Returns whether `machine` says that its last number may omit acknowledged saves.
+    pub async fn is_numbering_behind(&self, machine: &Machine, depot: &str) -> Result<bool> {
+        let request = async |node: Arc<Node>| node.find_recent_number(depot).await;
+        Ok(machine.send_request(("recent number", 0), request).await?.1)
+    }
+
+    /// Returns whether the change `id` has a number up to `number`.
+    pub async fn is_numbered(
+        &self,
+        machine: &Machine,
+        (depot, number): (&str, ChangeNumber),
+        id: ChangeId,
+    ) -> Result<bool> {
+        let request = async |node: Arc<Node>| {
+            node.select_numbered(depot.into(), number, vec![id], None).await
+        };
+        Ok(!machine.send_request(("numbered changes", 0), request).await?.is_empty())
     }
 
     fn observe_answer(

@@ -7,7 +7,7 @@ use deltastore_model::{ErrorCode, FilePath, Name, Partition};
 use deltastore_simulation::IntentEntry;
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
-    CAST_LOG_VOTE, COMMIT, COMPARE_RANGES, FETCH_CHANGES, LEARN_LOG,
+    CAST_LOG_VOTE, COMMIT, COMPARE_RANGES, FETCH_CHANGES, GET_ROOTS, LEARN_LOG,
 };
 
 use crate::support::*;
@@ -75,5 +75,30 @@ fn first_failed_save_makes_a_node_refuse_the_saves_to_every_depot() {
             attempt_save(world, origin, &world.create_intent(vec![entry])).await.unwrap_err().code
         });
         assert_eq!(futures::future::join_all(saves).await, [ErrorCode::InsufficientSites; 20]);
+    });
+}
+
+/// Only a1 has the unnumbered change: a3 missed it, and a2 is catching up with an empty disk.
+#[test]
+fn unready_replica_says_nothing_about_unnumbered_changes() {
+    check_scenario(&[3, 1], async |world| {
+        let blocks = world.block_messages(|message| match message.request_kind {
+            COMMIT => *message.receiver.name == *"a3",
+            FETCH_CHANGES | GET_ROOTS => ["a2", "a3"].contains(&&*message.sender.name),
+            kind => kind == CAST_LOG_VOTE,
+        });
+        let version = retry_save(world, "a1", &create_intent(world, None, draw_bytes(50))).await;
+        let [erased, lagging] = ["a2", "a3"].map(|name| world.get_machine(name));
+        world.mark_disk_fault();
+        erased.replace_disk();
+        sleep_ms(3000).await;
+        for _ in 0..8 {
+            assert!(world.is_numbering_behind(&lagging, "depot").await.unwrap());
+        }
+        let isolation = world.block_messages(|message| *message.sender.name == *"a2");
+        world.is_numbered(&erased, ("depot", 0), version.change_id).await.unwrap_err();
+        drop((blocks, isolation));
+        world.wait_until_repaired("a").await;
+        world.mark_disk_fault();
     });
 }
