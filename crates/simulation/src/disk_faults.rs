@@ -11,7 +11,7 @@ use deltastore_runtime::DiskSnapshot;
 use tokio::time::{Instant, sleep};
 
 use crate::faults::draw_duration;
-use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
+use crate::random::{draw_bool, draw_in, draw_item, draw_ms, try_draw_item};
 use crate::verdict::{Checker, count_event, report_violation};
 use crate::world::{Machine, World};
 
@@ -51,7 +51,7 @@ impl World {
         let machines = self.list_site_machines(site);
         let has_volumes = machines.iter().any(|machine| !machine.list_volumes().is_empty());
         match draw_in(0..if has_volumes { 18 } else { 8 }) {
-            0..3 if draw_bool(0.3) => self.restart_after_found_damage(site).await,
+            0..3 if draw_bool(0.4) => self.restart_after_found_damage(site).await,
             0..3 => self.corrupt_disks(site).await,
             3 => self.fail_reads(site).await,
             4..8 => self.revert_disks(site, backups).await,
@@ -125,10 +125,22 @@ impl World {
     /// site reports no pending work, those versions must rebuild from its disks.
     async fn restart_after_found_damage(&self, site: &str) {
         let machine = draw_item(&self.list_site_machines(site));
-        let flip = machine.draw_disk().flip_random_byte(|name| {
-            name.starts_with("content") && (name.ends_with(".log") || name.ends_with(".large"))
-        });
-        tracing::info!("{} has a flipped byte: {flip:?}", machine.name);
+        let disk = machine.draw_disk();
+        let mut candidates = Vec::new();
+        for (name, bytes) in disk.take_snapshot() {
+            // The zeros at the end of a log are padding.
+            let length = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0) as u64;
+            let file = disk.mount().open_existing_file(&name);
+            let length = length.min(file.and_then(|file| file.get_length()).unwrap_or(0));
+            let holds_contents = name.ends_with(".log") || name.ends_with(".large");
+            if name.starts_with("content") && holds_contents && length > 0 {
+                candidates.push((name, draw_in(0..length as usize) as u64));
+            }
+        }
+        if let Some((name, offset)) = try_draw_item(&candidates) {
+            tracing::info!("{} has a flipped byte in {name} at {offset}", machine.name);
+            disk.flip_byte(&name, offset);
+        }
         let ids = self.history.lock().list_acknowledged_ids();
         let verify = |id| {
             let path = self.history.lock().get_entry(id).path.clone();
@@ -143,8 +155,7 @@ impl World {
                 Ok(is_damaged.then_some(version))
             })
         };
-        let results =
-            futures::future::join_all(ids.into_iter().filter(|_| draw_bool(0.5)).map(verify)).await;
+        let results = futures::future::join_all(ids.into_iter().map(verify)).await;
         let mut versions = Vec::from_iter(results.into_iter().flatten().flatten());
         machine.disk.crash();
         machine.schedule_restart(draw_ms(0..300));

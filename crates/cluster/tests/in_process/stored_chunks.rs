@@ -161,10 +161,11 @@ async fn cached_chunks_of_a_recompressed_content_fail_no_read() {
     let scenario = Scenario::start(&[&content], true).await;
     let (reader, version) = (&scenario.reader, &scenario.versions[0]);
     let stale_chunk = reader.read_chunk(version, None, None, 0).await.unwrap();
-    // An export that is cancelled after its first chunk.
-    let mut export = Box::pin(scenario.export_snapshot(version));
-    assert!(tokio::time::timeout(Duration::from_millis(1), &mut export).await.is_err());
-    drop(export);
+    // A failed export evicts its first chunk, and leaves later ones in the cache.
+    let disk = scenario.fixture.get_disk(&reader.get_status().name);
+    disk.set_capacity(Some(0));
+    assert!(scenario.export_snapshot(version).await.is_err());
+    disk.set_capacity(None);
     let owner = scenario.fixture.get_node(&scenario.owner);
     sleep(Duration::from_secs(300)).await;
     assert!(owner.get_status().content_bytes < stale_chunk.representation.get_length(0));

@@ -106,3 +106,11 @@ fn a_purge_compacts_a_segment_that_exceeds_the_free_space() {
         store.assert_readable(StorageKey([index; 8]), &[create_content(index, 20_000)]);
     }
 }
+
+/// A record that covers no whole block cannot become a hole.
+#[test]
+#[should_panic(expected = "Full")]
+fn small_contents_are_dropped_from_a_disk_without_space() {
+    let store = create_full_store(0, 2000, 0);
+    (0..KEY_COUNT).for_each(|index| store.drop_key(StorageKey([index; 8])));
+}

@@ -114,3 +114,20 @@ fn replica_notices_that_another_program_has_filled_its_disk() {
         machine.disk.set_capacity(None);
     });
 }
+
+/// A vote needs space in the catalog. Until it does not, the remedy is a larger volume or a disk.
+#[test]
+#[should_panic(expected = "no site can store a vote")]
+fn sites_without_a_free_byte_agree_on_a_node() {
+    check_scenario(&[1, 1], async |world| {
+        let machines = ["a1", "b1"].map(|name| world.get_machine(name));
+        for machine in &machines {
+            machine.disk.set_capacity(Some(0));
+            machine.disk.close_handles();
+        }
+        let addition =
+            tokio::time::timeout(std::time::Duration::from_secs(60), world.add_node("a"));
+        addition.await.expect("no site can store a vote");
+        machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+    });
+}
