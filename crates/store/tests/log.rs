@@ -432,3 +432,17 @@ fn abandoned_unreadable_tail_keeps_the_records_before_the_checkpoint() {
     let (actual, damage_count) = scan_log(&open_log(&disk));
     assert_eq!((actual.len(), damage_count), (records.len() + 2, 0));
 }
+
+/// Without its watermark, the batch has the bytes of a torn tail. Only a second sync for each
+/// acknowledgement could tell them apart.
+#[test]
+#[should_panic(expected = "the batch was cut off")]
+fn damage_to_the_last_batch_is_reported_after_its_watermark_was_lost() {
+    let disk = MemoryDisk::new(0);
+    let log = open_log(&disk);
+    let location = log.append(&[b"record"]).unwrap();
+    log.sync().unwrap();
+    disk.restore_snapshot(&disk.take_snapshot());
+    disk.flip_byte(FIRST_SEGMENT, location.payload_address);
+    assert_eq!(scan_log(&open_log(&disk)).1, 1, "the batch was cut off");
+}
