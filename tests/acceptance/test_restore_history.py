@@ -138,8 +138,15 @@ async def test_site_that_was_lost_during_a_restore_rejoins_and_serves(tmp_path):
         await run_cli(admin, "site", "mark-lost", lost.site, "--yes")
         await run_cli(admin, "backup", "restore", tmp_path)
         user = await create_user(admin, read=["game"])
-        cluster.restart_nodes([lost])
         await run_cli(admin, "site", "rejoin", lost.site)
+
+        async def find_problem():
+            sites = (await run_cli(admin, "cluster", "status"))["layout"]["sites"]
+            return None if sites[2]["state"] == "active" else "the site has not joined"
+
+        # So the node sees no epoch in which its site is lost or joining.
+        await wait_until(find_problem)
+        cluster.restart_nodes([lost])
         await cluster.wait_until_converged()
         await lost.client.check_version(version)
         await run_cli(admin, "backup", "restore", tmp_path, expected_status=1)

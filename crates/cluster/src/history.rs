@@ -106,6 +106,22 @@ impl History {
         state.id != state.layout.get_history_id()
     }
 
+    /// Sets the mark that this node had when it stopped.
+    pub fn load_restore_mark(&self, has_restore_mark: bool) {
+        let mut state = self.state.write();
+        state.has_restore_mark = has_restore_mark;
+        self.remove_obsolete_mark(&mut state);
+    }
+
+    /// A restore that ended while this node was away could not remove its mark.
+    fn remove_obsolete_mark(&self, state: &mut State) {
+        let is_complete =
+            |restore: &Restore| restore.history_id == state.id && restore.completion.is_some();
+        if state.has_restore_mark && state.layout.restores.iter().any(is_complete) {
+            state.has_restore_mark = self.catalog.put_metadata(RESTORE_METADATA_NAME, &[]).is_err();
+        }
+    }
+
     pub fn set_restore_mark(&self, has_restore_mark: bool) {
         self.state.write().has_restore_mark = has_restore_mark;
     }
@@ -141,14 +157,12 @@ impl EpochObserver for History {
         state.layout = next.layout.clone();
         // After an error the node keeps its history until the next epoch, recovery or start.
         let _ = self.update_id(&mut state);
-        // A restore that ends while this site is lost cannot remove its mark.
-        let is_complete =
-            |restore: &Restore| restore.history_id == state.id && restore.completion.is_some();
-        if state.has_restore_mark
-            && [previous, next].iter().any(|view| view.get_site().state != SiteState::Active)
-            && next.layout.restores.iter().any(is_complete)
+        // The epochs that this node has skipped may have lost and readmitted its site.
+        let site_epoch = next.layout.site_epochs.get(&next.get_site().name);
+        if [previous, next].iter().any(|view| view.get_site().state != SiteState::Active)
+            || site_epoch.is_some_and(|&epoch| epoch > previous.get_epoch() + 1)
         {
-            state.has_restore_mark = self.catalog.put_metadata(RESTORE_METADATA_NAME, &[]).is_err();
+            self.remove_obsolete_mark(&mut state);
         }
     }
 }

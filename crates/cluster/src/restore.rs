@@ -201,7 +201,7 @@ impl Restorer {
     /// Continues to refuse saves and votes after a restart during a restore.
     pub fn load_mark(&self) {
         // If the mark cannot be read, the layout still records the restore.
-        self.rpc.history.set_restore_mark(matches!(self.read_mark(), Ok(Some(_))));
+        self.rpc.history.load_restore_mark(matches!(self.read_mark(), Ok(Some(_))));
     }
 
     fn read_mark(&self) -> Outcome<Option<Mark>> {
