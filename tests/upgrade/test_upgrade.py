@@ -200,7 +200,9 @@ def test_released_clients_lock_files_at_new_nodes(release, current, tmp_path):
     release.run_command("clone", "game", "other", **other_user)
     release.run_command("edit", "art/wall.raw", cwd="other", status=3, **other_user)
     save_files(release, 3)
-    release.run_command("edit", "art/wall.raw", cwd="other", **other_user)
+    # Since 0.3.0, `edit` exits with 3 when it has replaced the file with a newer version.
+    status = 0 if RELEASE_VERSION == "0.2.0" else 3
+    release.run_command("edit", "art/wall.raw", cwd="other", status=status, **other_user)
     assert (tmp_path / "other/art/wall.raw").read_bytes() == create_files(3)["art/wall.raw"]
     release.run_command("unlock", "art/wall.raw", cwd="other", **other_user)
     release.run_command("branch", "create", "game", "branch")
@@ -241,7 +243,7 @@ def test_released_clients_work_with_new_nodes(release, current, tmp_path):
         connection = release.read_connection() | {"token": issued["token"]}
         assert len(release.run_command("ls", "game", **connection)["files"]) == 3
         # A token of `--dir` has no record, which 0.2.0 reports with status 1 after it revokes it.
-        expected_status = int(bool(options) and RELEASE_VERSION == "0.2.0")
+        expected_status = int(bool(options) and RELEASE_VERSION != "0.1.0")
         release.run_command("token", "revoke", issued["id"], status=expected_status)
         assert (
             release.run_command("ls", "game", status=1, **connection)["error"] == "unauthenticated"
