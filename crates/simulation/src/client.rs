@@ -23,9 +23,10 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::history::{AttemptGuard, History, Intent, IntentEntry, IntentOptions, Moment};
+use crate::network::SLOW_TRANSFER_EVENT;
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms};
 use crate::streaming::stream_upload;
-use crate::verdict::{Checker, count_event, digest_event, report_violation};
+use crate::verdict::{Checker, count_event, digest_event, get_event_count, report_violation};
 use crate::world::{Machine, World};
 
 pub(crate) const DEPTH_MAX: usize = 16;
@@ -153,7 +154,14 @@ impl Machine {
         let (pause_count, start_time) = (process.get_pause_count(), Instant::now());
         let limit =
             ANSWER_TIMEOUT + Duration::from_secs((byte_count / TRANSFER_BYTES_PER_S) as u64);
-        let answer = timeout(limit, process.run_future(Box::pin(request(node)))).await;
+        let mut pending = Box::pin(process.run_future(Box::pin(request(node))));
+        let answer = loop {
+            let signal_count = get_event_count(SLOW_TRANSFER_EVENT);
+            let answer = timeout(limit, &mut pending).await;
+            if answer.is_ok() || get_event_count(SLOW_TRANSFER_EVENT) == signal_count {
+                break answer;
+            }
+        };
         let was_paused = pause_count % 2 == 1 || process.get_pause_count() != pause_count;
         if answer.is_err() && !was_paused && process.is_alive() {
             let message = format!("node={} gave no answer to {kind} in {limit:?}", self.name);

@@ -28,6 +28,9 @@ const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(250);
 /// The messages on a link with a limited bandwidth take turns in frames of this size.
 const FRAME_BYTES: usize = 16 << 10;
 
+/// Counted only on a link with a limited bandwidth.
+pub(crate) const SLOW_TRANSFER_EVENT: &str = "progress signals of slow transfers";
+
 /// The probabilities that apply to each message.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetworkFaults {
@@ -221,7 +224,7 @@ impl Call {
                     return false;
                 }
                 if self.world.find_retransmission_count(envelope).is_none() {
-                    count_event("progress signals of slow transfers");
+                    count_event(SLOW_TRANSFER_EVENT);
                     self.signal_progress();
                 }
                 progress_time = Instant::now();

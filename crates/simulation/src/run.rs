@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::depot_log::LogClient;
 use crate::process::describe_panic;
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms, set_seed};
+use crate::slow_links::SLOW_LINK_FIRST_SEED;
 use crate::verdict::{self, Checker, Verdict, Violation, count_event};
 use crate::workload::{Client, Workload};
 use crate::world::{POLL_INTERVAL, World};
@@ -77,10 +78,10 @@ pub fn run_seed(seed: u64) -> Report {
     let site_count = draw_item(&[2, 2, 2, 2, 3, 3, 3, 3, 4, 5]);
     let node_counts: Vec<_> =
         (0..site_count).map(|_| draw_item(&[1, 1, 1, 2, 3, 3, 3, 4, 5])).collect();
-    run_scenario(seed, &node_counts, run_random_scenario)
+    run_scenario(seed, &node_counts, async |world| run_random_scenario(world, seed).await)
 }
 
-async fn run_random_scenario(world: Arc<World>) {
+async fn run_random_scenario(world: Arc<World>, seed: u64) {
     // These runs are longer, so that a fault can follow a site's loss and its replacement.
     let stresses_membership = draw_bool(0.25);
     let duration = draw_ms(if stresses_membership { 15_000..50_000 } else { 5000..20_000 });
@@ -93,6 +94,10 @@ async fn run_random_scenario(world: Arc<World>) {
         }
     }
     let mut actors = JoinSet::new();
+    if seed >= SLOW_LINK_FIRST_SEED {
+        world.limit_links(seed);
+        actors.spawn_local(world.clone().send_large_requests(end_time));
+    }
     for _ in 0..workload.client_count {
         let site = draw_item(&world.list_sites(|_| true));
         actors

@@ -27,7 +27,7 @@ pub enum Checker {
     Refusal,
     /// No error denies an acknowledged version or calls a valid request invalid.
     FalseError,
-    /// A request gets its answer within 10 seconds.
+    /// A request gets its answer within 10 seconds, unless a slow link is carrying a long transfer.
     Deadline,
     /// With one bad node, the other nodes serve every request without a long wait.
     Availability,
@@ -105,6 +105,10 @@ pub(crate) fn has_violation() -> bool {
 
 pub(crate) fn count_event(name: &'static str) {
     VERDICT.with_borrow_mut(|verdict| *verdict.counters.entry(name).or_default() += 1);
+}
+
+pub(crate) fn get_event_count(name: &str) -> u64 {
+    VERDICT.with_borrow(|verdict| verdict.counters.get(name).copied().unwrap_or(0))
 }
 
 /// Adds `bytes` and the time to the digest that two runs of one seed must share.

@@ -5,8 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_model::{Name, Partition};
+use deltastore_runtime::progress::run_until_progress;
 use derive_new::new;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -71,17 +73,20 @@ impl Proposer {
         count_clocks_before(view.get_active_sites(), clocks, time_us.max(0) as u64) >= 2
     }
 
-    /// The call continues after the motion is decided, so that its report is recorded.
+    /// The call continues after the motion is decided, so that its report is recorded. A slow
+    /// one ends once `has_failed` is set.
     fn request_vote<S: Send + 'static, R: Request<Reply = Vote<S>>>(
         self: &Arc<Self>,
         view: &Arc<View>,
         peer: Arc<Peer>,
         request: R,
+        has_failed: Arc<AtomicBool>,
     ) -> impl Future<Output = Outcome<Vote<S>>> + use<S, R> {
         let (proposer, call) = (self.clone(), self.rpc.call_peer(view, &peer, request));
         self.executor.run_parallel(async move {
             let send_time = Instant::now();
-            let vote = call.await?;
+            let outcome = run_until_progress(call, || has_failed.load(Ordering::Relaxed)).await;
+            let vote = outcome.ok_or(Failure::Restarted)??;
             let sample =
                 ClockSample { time_us: vote.time_us, send_time, receive_time: Instant::now() };
             let mut reports = proposer.reports.lock();
@@ -120,14 +125,19 @@ impl Proposer {
             |votes: &Replies<Vote<S>>| votes.iter().any(|(_, vote)| vote.objection.is_some());
         for _ in 0..ATTEMPT_COUNT_MAX {
             let generations = self.reports.lock().generations.clone();
-            let request_vote = |peer| self.request_vote(view, peer, request.clone());
+            let has_failed = Arc::<AtomicBool>::default();
+            let request_vote =
+                |peer| self.request_vote(view, peer, request.clone(), has_failed.clone());
             let is_decided = |votes: &Replies<Vote<S>>| is_met(votes, None) || has_objection(votes);
             let voters = view.get_peers(groups.keys());
-            let Ok(votes) = self.rpc.gather_replies(voters, request_vote, is_decided).await else {
+            let result = self.rpc.gather_replies(voters, request_vote, is_decided).await;
+            let has_passed = result.as_ref().is_ok_and(|votes| is_met(votes, Some(&generations)));
+            has_failed.store(!has_passed, Ordering::Relaxed);
+            let Ok(votes) = result else {
                 self.rpc.check_epoch(view)?;
                 return Err(Failure::NoReply("too few sites have a quorum that votes".into()));
             };
-            if is_met(&votes, Some(&generations)) {
+            if has_passed {
                 return Ok(votes);
             }
             if has_objection(&votes) {

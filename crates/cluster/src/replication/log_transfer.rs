@@ -223,6 +223,9 @@ impl Replicator {
         source: &Arc<Peer>,
     ) -> Outcome<()> {
         let start_id = self.replica.get_start_id();
+        let restoration =
+            self.restore_omitted_suffix(view, (partition, start_id), state.clone(), source);
+        let state = Box::pin(restoration).await?;
         self.ensure_suffix(view, partition, &state.clone().into_suffix(), source).await?;
         self.merge_closed_times(partition, state.closed_times.clone()).await?;
         self.update_acceptor(partition, start_id, |acceptor| acceptor.merge_state(&state.acceptor))

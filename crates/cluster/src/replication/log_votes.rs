@@ -12,11 +12,12 @@ use super::log_replicas::LogAcceptor;
 use super::state::Replicator;
 use crate::consensus::{Ballot, LogSuffix, Motion, Vote};
 use crate::rpc::{
-    Failure, Outcome, Request, View, compute_encoded_size, decode_value, encode_value,
+    Failure, Outcome, Peer, Request, View, compute_encoded_size, decode_value, encode_value,
 };
 
 /// The encoded size of the states in one reply to `GetRoots`.
 const LISTED_STATE_BYTES_MAX: usize = 256 << 10;
+const REPORTED_SUFFIX_BYTES_MAX: usize = 4 << 10;
 
 /// The chosen log of one replica, and its votes. An accepted suffix starts at `head`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -24,9 +25,30 @@ pub(crate) struct LogState {
     pub head: LogHead,
     pub acceptor: LogAcceptor,
     pub closed_times: ClosedTimes,
+    /// Replaces `acceptor.accepted`; see `omit_large_suffix`.
+    omitted_suffix: Option<OmittedSuffix>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct OmittedSuffix {
+    ballot: Ballot,
+    head: LogHead,
+    /// That of the replica which has accepted the suffix.
+    start_id: u64,
 }
 
 impl LogState {
+    /// Many replicas report the same suffix, so the receiver fetches a large one only if it lacks it.
+    fn omit_large_suffix(mut self, start_id: u64) -> Self {
+        let is_large =
+            |accepted: &mut _| compute_encoded_size(accepted) > REPORTED_SUFFIX_BYTES_MAX;
+        if let Some((ballot, suffix)) = self.acceptor.accepted.take_if(is_large) {
+            self.omitted_suffix =
+                Some(OmittedSuffix { ballot, head: suffix.compute_head(), start_id });
+        }
+        self
+    }
+
     /// Returns the accepted entries that are not known to be chosen.
     pub fn into_suffix(self) -> LogSuffix {
         let entries = self.acceptor.accepted.map(|(_, suffix)| suffix.entries);
@@ -44,7 +66,7 @@ fn create_promise_name(partition: Partition) -> String {
     format!("promise.1/{partition}")
 }
 
-/// Returns a state that `Roots` has omitted, within the start that it reported.
+/// Returns a whole state, within the start that a reply which omitted it has reported.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetLogState {
     pub partition: Partition,
@@ -106,6 +128,7 @@ impl Request for CastLogVote {
             (!acceptor.apply_motion(motion)).then_some(acceptor.promised)
         })?;
         let state = reports_state.then(|| replicator.get_log_state(partition)).transpose()?;
+        let state = state.map(|state| state.omit_large_suffix(start_id));
         replicator.catalog.sync_store().await?;
         replicator.create_vote(view, (partition, start_id), objection, state)
     }
@@ -208,7 +231,10 @@ impl Replicator {
         &self,
         partitions: &[Partition],
     ) -> Outcome<BTreeMap<Partition, Option<LogState>>> {
-        let read_state = |&partition: &Partition| Ok((partition, self.get_log_state(partition)?));
+        let start_id = self.replica.get_start_id();
+        let read_state = |&partition: &Partition| {
+            Ok((partition, self.get_log_state(partition)?.omit_large_suffix(start_id)))
+        };
         let mut states = partitions.iter().map(read_state).collect::<Outcome<BTreeMap<_, _>>>()?;
         states.retain(|_, state| state.head.length > 0 || state.acceptor.promised.0 > 0);
         let replica = self.replica.read_state();
@@ -227,6 +253,31 @@ impl Replicator {
         let head = self.get_log_head(partition)?;
         acceptor.accepted.iter_mut().for_each(|(_, suffix)| suffix.advance_base(head));
         self.replica.check_start(start_id)?;
-        Ok(LogState { head, acceptor, closed_times: self.catalog.get_closed_times(partition) })
+        let closed_times = self.catalog.get_closed_times(partition);
+        Ok(LogState { head, acceptor, closed_times, omitted_suffix: None })
+    }
+
+    /// Returns `state` with the suffix that `source` has omitted, unless a merge would discard it.
+    pub(super) async fn restore_omitted_suffix(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        (partition, start_id): (Partition, u64),
+        mut state: LogState,
+        source: &Arc<Peer>,
+    ) -> Outcome<LogState> {
+        let Some(omitted) = state.omitted_suffix.take() else { return Ok(state) };
+        let (_, own_rank) = self.lock_acceptor(partition, start_id)?.get_rank();
+        if own_rank >= Some((omitted.ballot, omitted.head.length)) {
+            return Ok(state);
+        }
+        let mut own_suffix = self.get_log_state(partition)?.into_suffix();
+        own_suffix.advance_base(state.head);
+        if own_suffix.base == state.head && own_suffix.compute_head() == omitted.head {
+            state.acceptor.accepted = Some((omitted.ballot, own_suffix));
+            return Ok(state);
+        }
+        self.rpc
+            .call_peer(view, source, GetLogState { partition, start_id: omitted.start_id })
+            .await
     }
 }

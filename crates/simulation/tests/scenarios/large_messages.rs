@@ -147,6 +147,23 @@ fn large_lock_request_is_decided_once_and_copied_over_a_slow_link() {
     });
 }
 
+/// Known issue: each of the 12 transfers of a round moves too slowly to signal progress in time.
+#[test]
+#[should_panic(expected = "the lock request is undecided")]
+fn large_lock_request_is_decided_over_a_congested_link() {
+    check_with_large_caches(&[3; 5], async |world| {
+        world.set_wan_bytes_per_s(Some(30_000));
+        let request = create_lock_request("depot", 100);
+        let repeat_request = async {
+            while world.send_lock_request(&world.get_machine("a1"), &request).await.is_err() {
+                sleep_ms(1000).await;
+            }
+        };
+        let result = timeout(Duration::from_secs(150), repeat_request).await;
+        assert!(result.is_ok(), "the lock request is undecided");
+    });
+}
+
 /// Each change releases 500 KB of paths, and the log has no majority while they are saved.
 #[test]
 fn backlog_of_releases_above_the_message_limit_is_numbered() {
