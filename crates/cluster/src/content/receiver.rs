@@ -10,13 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use deltastore_delta::Encoding;
 use deltastore_model::{Content, ContentHash};
-use deltastore_runtime::progress::{PROGRESS_INTERVAL, report_progress};
 use deltastore_runtime::{Priority, watch};
 use deltastore_store::{Blob, ContentStore, IncomingEncoding, IncomingRebuild};
 use derive_new::new;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::holder::Holder;
 use super::name::{ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
@@ -356,19 +355,11 @@ impl PushReceiver {
             _ => return PushState::Closed,
         };
         let mut states = push.subscribe();
-        let (mut last_length, mut last_chunk_time) = (0, Instant::now());
         loop {
             states.mark_unchanged();
             // With a full queue, it is the sender that waits.
             let is_sender_awaited = match &*push.borrow() {
-                PushState::Receiving { queue, length } => {
-                    if std::mem::replace(&mut last_length, *length) < *length {
-                        // A faster push stays within the timeout for its size.
-                        if last_chunk_time.elapsed() >= PROGRESS_INTERVAL {
-                            report_progress();
-                        }
-                        last_chunk_time = Instant::now();
-                    }
+                PushState::Receiving { queue, .. } => {
                     queue.as_ref().is_none_or(|queue| queue.capacity() > 0)
                 }
                 PushState::Finishing => false,
