@@ -12,7 +12,7 @@ use deltastore_simulation::random::{draw_bytes, draw_long_paths};
 use deltastore_simulation::request_kind::CAST_LOG_VOTE;
 use deltastore_simulation::{Intent, IntentEntry, IntentOptions, Saver, World, run_scenario};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::support::*;
 
@@ -244,7 +244,9 @@ fn save_with_many_unknown_parents_fails_in_time_while_a_site_is_down() {
             entry.parents.push(version.id);
             entry.parents.extend((1..64).map(|_| VersionId(draw_id())));
         }
+        let start_time = Instant::now();
         let result = attempt_save(world, "a1", &world.create_intent(entries)).await;
+        assert!(start_time.elapsed() < Duration::from_secs(6), "{:?}", start_time.elapsed());
         assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
     });
 }

@@ -26,10 +26,11 @@ fn leader_that_missed_the_first_change_closes_the_time_for_imports() {
             find_number(world, second, NumberQuery::Change(id)).await
         };
         import_change(DAY_US).await;
-        // The first candidate has the change and healthy peers, but not the number.
+        // The first candidate has healthy peers, but neither the change nor its number.
         let name = first.clone();
         let entries = world.delay_messages(move |message| {
-            message.request_kind == FETCH_LOG_ENTRIES && message.sender.name == name
+            [FETCH_LOG_ENTRIES, FETCH_CHANGES].contains(&message.request_kind)
+                && message.sender.name == name
         });
         sleep_ms(6000).await;
         drop(partition);
