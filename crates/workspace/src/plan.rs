@@ -7,6 +7,7 @@ pub(crate) mod ancestry;
 pub(crate) mod collision;
 pub(crate) mod constraints;
 pub(crate) mod history;
+pub(crate) mod merge_outcome;
 pub(crate) mod pick;
 pub(crate) mod renames;
 pub(crate) mod resolve;

@@ -218,3 +218,30 @@ fn an_undo_that_is_then_edited_or_renamed_survives_a_merge() {
         assert_lines(&bob, "b", &["line 5", "ann", "bob"]);
     }
 }
+
+#[test]
+fn a_merge_tool_or_a_move_does_not_bypass_the_check_of_the_result() {
+    let (_cluster, ann, bob, _) = start_marked_merge(true);
+    let tool = create_copying_tool(if find_windows_client().is_some() {
+        r#""%MERGED%""#
+    } else {
+        r#""$MERGED""#
+    });
+    let report = bob.run_json(&["resolve", "a", "--tool", &tool], 3);
+    assert_eq!(list_fields(&report["refused"], "path"), ["a"]);
+    fs::rename(bob.root.join("a"), bob.root.join("b")).unwrap();
+    bob.run_json(&["save", "-m", "move"], 3);
+    assert_eq!(ann.get_heads("a").len(), 2);
+}
+
+#[test]
+fn a_merge_tool_gets_no_conflict_markers_from_a_third_head() {
+    let (cluster, ann, bob) = start_pair(&[("a", &number_lines())]);
+    let cy = User::create_clone(&cluster, "a");
+    save_line(&ann, "a", 5, "ann", 0);
+    save_line(&cy, "a", 25, "cy", 3);
+    save_line(&bob, "a", 5, "bob", 3);
+    let own_text = bob.read_text("a");
+    bob.run_json(&["resolve", "a", "--tool", &create_copying_tool("recovered")], 3);
+    assert_eq!(bob.read_text("recovered"), own_text);
+}

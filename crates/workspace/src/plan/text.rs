@@ -1,7 +1,5 @@
 //! Merging text line by line.
 
-use std::collections::HashSet;
-
 use crate::state::file::{FileMode, Head};
 
 const FIRST_MARKER: &[u8] = b"<<<<<<< ours";
@@ -19,7 +17,7 @@ pub struct MergedText {
     pub has_edits: bool,
 }
 
-fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     bytes.split_inclusive(|&byte| byte == b'\n')
 }
 
@@ -75,20 +73,6 @@ pub fn select_our_sections(mut marked: Vec<u8>) -> Vec<u8> {
         marked = ours;
     }
     marked
-}
-
-/// Returns whether `edited` has all lines of `ours`, and no other line of `marked`.
-pub fn keeps_only_our_lines(ours: &[u8], edited: &[u8], marked: &[u8]) -> bool {
-    let [ours, edited] = [ours, edited].map(|text| HashSet::<_>::from_iter(split_lines(text)));
-    ours.is_subset(&edited)
-        && split_lines(marked).all(|line| ours.contains(line) || !edited.contains(line))
-}
-
-/// Returns whether `edited` has all lines of `required`, and no line of `ours` that `marked` lacks.
-pub fn has_merged_lines([ours, marked, required]: [&[u8]; 3], edited: &[u8]) -> bool {
-    let [marked, edited] = [marked, edited].map(|text| HashSet::<_>::from_iter(split_lines(text)));
-    split_lines(required).all(|line| edited.contains(line))
-        && split_lines(ours).all(|line| marked.contains(line) || !edited.contains(line))
 }
 
 /// Returns the mode of the side that changed it.

@@ -342,3 +342,26 @@ async fn resolve_merges_a_long_sequence_of_concurrent_merges() {
         model.sync_files(&users[0], SyncOptions::default()).await;
     }
 }
+
+/// The new file is stored as an edit of the moved one, so the hint carries it to the new path.
+#[tokio::test]
+#[should_panic(expected = "the edit is lost")]
+async fn an_edit_survives_a_new_file_at_the_old_path_of_a_concurrent_rename() {
+    let mut model = create_model(3);
+    model.create_project().await;
+    model.has_faults = false;
+    let [ann, bob] = [0, 1].map(|index| model.users[index].clone());
+    move_file(&ann, PATH, "xa.txt").await;
+    bob.files.write_file(PATH, bob.files.read_contents()[PATH].replace('3', "edit"));
+    for user in [&ann, &bob] {
+        model.save_files(user, Selection::select_all(), false).await;
+    }
+    move_file(&bob, PATH, "xa.txt").await;
+    bob.files.write_file(PATH, "another file\n".into());
+    model.save_files(&bob, Selection::select_all(), false).await;
+    model.check_convergence().await;
+    assert!(
+        bob.files.read_contents().values().any(|text| text.contains("edit")),
+        "the edit is lost"
+    );
+}

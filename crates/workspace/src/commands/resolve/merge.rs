@@ -7,13 +7,14 @@ use crate::commands::executor::execute_plan;
 use crate::commands::observe::{list_undecided_paths, load_constraints, read_local_text};
 use crate::commands::resolve::ResolveOptions;
 use crate::commands::resolve::ancestors::{Ancestors, Text, read_text};
+pub use crate::plan::merge_outcome::MergeOutcome;
+use crate::plan::merge_outcome::classify_text;
 use crate::plan::resolve::{
     create_merge_write, find_decided_heads, find_origin, has_changed_value, is_replaceable_merge,
     list_mergeable_heads,
 };
 use crate::plan::text::{
-    MergedText, has_conflict_markers, has_merged_lines, keeps_only_our_lines, merge_modes,
-    merge_texts, select_our_sections, split_marked_text,
+    MergedText, has_conflict_markers, merge_modes, merge_texts, split_marked_text,
 };
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
@@ -22,6 +23,10 @@ use crate::state::file::{FileMode, FileValue, Head};
 use crate::state::pending::MergeSource;
 use crate::state::setting;
 use crate::workspace::Workspace;
+
+const INCOMPLETE_MERGE_MESSAGE: &str = "It lacks merged edits that overlap nothing, as when an editor \
+    kept the earlier text loaded. To merge them, run `deltastore save PATH -m TEXT`, or \
+    `deltastore revert PATH` if it has no unsaved change, and resolve again. Or add --force to drop them.";
 
 /// The texts of a merge whose edits overlap.
 pub struct MergeInputs<'a> {
@@ -39,21 +44,43 @@ pub type MergeTool<'a> = &'a dyn Fn(MergeInputs) -> Result<Option<Vec<u8>>>;
 pub struct MergedHeads {
     pub text: MergedText,
     mode: FileMode,
-    /// The base, ours and theirs of the last step.
-    inputs: [Vec<u8>; 3],
+    ours: Vec<u8>,
+    /// The base and theirs of each step.
+    steps: Vec<[Vec<u8>; 2]>,
 }
 
 /// Merges each of `others`, which is a base and a text, into `ours`.
-fn merge_all((bytes, mode): Text, others: Vec<[Text; 2]>) -> MergedHeads {
-    let text = MergedText { bytes, ..MergedText::default() };
-    let mut merged = MergedHeads { text, mode, inputs: Default::default() };
+fn merge_all((ours, mode): Text, others: Vec<[Text; 2]>) -> MergedHeads {
+    let text = MergedText { bytes: ours.clone(), ..MergedText::default() };
+    let mut merged = MergedHeads { text, mode, ours, steps: Vec::new() };
     for [(base, base_mode), (theirs, mode)] in others {
         let mut text = merge_texts(&base, &merged.text.bytes, &theirs);
         text.has_conflicts |= merged.text.has_conflicts;
-        let inputs = [base, merged.text.bytes, theirs];
-        merged = MergedHeads { text, mode: merge_modes(base_mode, merged.mode, mode), inputs };
+        (merged.text, merged.mode) = (text, merge_modes(base_mode, merged.mode, mode));
+        merged.steps.push([base, theirs]);
     }
     merged
+}
+
+/// Runs `tool` on each step of `merged` that overlaps, until one stays undecided. Returns `None` if
+/// the user gave up at the first.
+fn run_tool(tool: MergeTool, path: &str, merged: &MergedHeads) -> Result<Option<Vec<u8>>> {
+    let (mut ours, mut has_result) = (merged.ours.clone(), false);
+    for [base, theirs] in &merged.steps {
+        let step = match merged.steps.len() {
+            1 => merged.text.clone(),
+            _ => merge_texts(base, &ours, theirs),
+        };
+        if !step.has_conflicts || (has_result && has_conflict_markers(&ours)) {
+            ours = step.bytes;
+            continue;
+        }
+        match tool(MergeInputs { path, base, ours: &ours, theirs, marked: &step.bytes })? {
+            None if !has_result => return Ok(None),
+            result => (ours, has_result) = (result.unwrap_or(step.bytes), true),
+        }
+    }
+    Ok(Some(ours))
 }
 
 /// Merges `heads` of `key`. Returns `None` unless they are text.
@@ -123,16 +150,6 @@ async fn merge_into_edit(
     Ok((!others.is_empty()).then(|| merge_all(ours, others)))
 }
 
-/// What a working file without conflict markers shows about the merge that was written into it.
-#[derive(PartialEq)]
-pub enum MergeOutcome {
-    Complete,
-    /// It lacks an edit that overlaps nothing, as when an editor wrote the text from before the merge.
-    Incomplete,
-    /// It has nothing of the other heads: a decision, or the text from before the merge.
-    Ambiguous,
-}
-
 /// Classifies `working`, into which `heads` were merged as `source` records.
 pub async fn classify_merge(
     workspace: &Workspace,
@@ -141,43 +158,37 @@ pub async fn classify_merge(
     heads: &[Head],
     source: Option<&MergeSource>,
 ) -> Result<MergeOutcome> {
-    let is_edited = |(bytes, _): &Text| {
-        source.is_none_or(|source| source.merged_hash != ContentHash::compute(bytes))
-    };
-    let Some((edited, mode)) = read_working_text(workspace, working)?.filter(is_edited) else {
+    let hash = working.get_value().map(|value| value.content.hash);
+    if source.is_some_and(|source| Some(source.merged_hash) == hash) {
         return Ok(MergeOutcome::Complete);
-    };
-    let origin = find_origin(&workspace.prefix, &working.file);
+    }
+    match read_working_text(workspace, working)? {
+        Some((edited, _)) => classify_result(depot, working, &edited, heads, source).await,
+        None => Ok(MergeOutcome::Ambiguous),
+    }
+}
+
+/// Like `classify_merge`, for the text `edited`.
+async fn classify_result(
+    depot: &Depot<'_>,
+    working: &WorkingFile,
+    edited: &[u8],
+    heads: &[Head],
+    source: Option<&MergeSource>,
+) -> Result<MergeOutcome> {
+    let origin = find_origin(&depot.prefix, &working.file);
     let origin = source.map_or(&origin, |source| &source.origin);
-    let merge_into = async |bytes: &Vec<u8>| -> Result<_> {
-        let merged = merge_into_edit(depot, &working.key, ((bytes.clone(), mode), origin), heads);
-        Ok(merged.await?.map_or_else(|| bytes.clone(), |merged| merged.text.bytes))
-    };
-    // Conflict markers add a line ending to an unterminated last line.
-    let has_only_overlaps = |merged: &[u8], ours: &[u8]| {
-        select_our_sections(merged.into()).trim_ascii_end() == ours.trim_ascii_end()
-    };
-    let (remerged, is_ambiguous) = match source.and_then(|source| source.text.as_ref()) {
-        Some(before) => {
-            let marked = merge_into(before).await?;
-            let is_ambiguous = keeps_only_our_lines(before, &edited, &marked)
-                || (has_only_overlaps(&marked, before)
-                    && !merge_texts(before, &edited, &marked).has_conflicts);
-            let automatic = select_our_sections(marked.clone());
-            // A merge may misalign repeated lines, so it is asked only if a line is missing or back.
-            match has_merged_lines([before, &marked, &automatic], &edited) {
-                true => (edited.clone(), is_ambiguous),
-                false => (merge_texts(before, &edited, &automatic).bytes, is_ambiguous),
-            }
+    let before = match (source.and_then(|source| source.text.clone()), origin) {
+        (None, Some(origin)) => {
+            let text = read_text(depot, &origin.path, origin.base).await;
+            ignore_error(text, ErrorCode::Purged)?.flatten().unwrap_or_default().0
         }
-        None => (merge_into(&edited).await?, false),
+        (text, _) => text.unwrap_or_default(),
     };
-    Ok(if !has_conflict_markers(&edited) && !has_only_overlaps(&remerged, &edited) {
-        MergeOutcome::Incomplete
-    } else if is_ambiguous {
-        MergeOutcome::Ambiguous
-    } else {
-        MergeOutcome::Complete
+    let ours = (before.clone(), FileMode::default());
+    Ok(match merge_into_edit(depot, &working.key, (ours, origin), heads).await? {
+        Some(merged) => classify_text(&before, &merged.text.bytes, edited),
+        None => MergeOutcome::Complete,
     })
 }
 
@@ -197,9 +208,11 @@ async fn reopen_merge(
         }
         _ => None,
     };
-    let inputs = merged.map(|merged| merged.inputs).or_else(|| split_marked_text(&bytes));
+    let split_text =
+        || split_marked_text(&bytes).map(|[base, ours, theirs]| (ours, vec![[base, theirs]]));
+    let inputs = merged.map(|merged| (merged.ours, merged.steps)).or_else(split_text);
     let text = MergedText { bytes, has_conflicts: true, ..MergedText::default() };
-    Ok(inputs.map(|inputs| MergedHeads { text, mode, inputs }))
+    Ok(inputs.map(|(ours, steps)| MergedHeads { text, mode, ours, steps }))
 }
 
 /// Returns whether `working` went from its parent to `sides[0]`, a head that adds nothing to that parent.
@@ -284,9 +297,7 @@ pub async fn merge_files(
         } else if let Some(heads) = find_decided_heads(&marked, key) {
             let outcome = classify_merge(workspace, depot, &working, heads, source);
             if !options.is_forced && outcome.await? == MergeOutcome::Incomplete {
-                report.add_refusal(path, "It lacks merged edits that overlap nothing, as when an editor kept the earlier text \
-                     loaded. Run `deltastore save PATH -m TEXT` and resolve again to merge them, or \
-                     add --force to drop them.");
+                report.add_refusal(path, INCOMPLETE_MERGE_MESSAGE);
             }
             continue;
         } else {
@@ -299,25 +310,30 @@ pub async fn merge_files(
             sources.insert(key.clone(), source);
             (merged, heads)
         };
-        let MergedHeads { mut text, mode, inputs: [base, ours, theirs] } = merged;
-        if let Some(tool) = options.tool.filter(|_| text.has_conflicts)
-            && let Some(bytes) = tool(MergeInputs {
-                path,
-                base: &base,
-                ours: &ours,
-                theirs: &theirs,
-                marked: &text.bytes,
-            })?
-        {
+        let tool = options.tool.filter(|_| merged.text.has_conflicts);
+        let result = tool.map(|tool| run_tool(tool, path, &merged)).transpose()?.flatten();
+        let (MergedHeads { mut text, mode, .. }, mut is_incomplete) = (merged, false);
+        let had_conflicts = text.has_conflicts;
+        if let Some(bytes) = result {
+            let outcome = classify_result(depot, &working, &bytes, &heads, sources.get(key)).await;
+            // After a failed read the result is still written, and the next command classifies it.
+            is_incomplete = !options.is_forced
+                && !outcome.is_ok_and(|outcome| outcome != MergeOutcome::Incomplete);
             let has_conflicts = has_conflict_markers(&bytes);
             let has_edits = text.has_edits || bytes != text.bytes;
             text = MergedText { bytes, has_conflicts, has_edits, ..text };
         }
-        if let Some(source) = sources.get_mut(key).filter(|_| !text.has_conflicts) {
-            (source.text, source.merged_hash) = (None, ContentHash::compute(&text.bytes));
+        if text.has_conflicts {
+            report.overlapping.push(path.clone());
+        } else if is_incomplete {
+            report.add_refusal(path, INCOMPLETE_MERGE_MESSAGE);
+        } else {
+            report.merged.push(path.clone());
+            if let Some(source) = sources.get_mut(key) {
+                source.text.take_if(|_| !had_conflicts);
+                source.merged_hash = ContentHash::compute(&text.bytes);
+            }
         }
-        if text.has_conflicts { &mut report.overlapping } else { &mut report.merged }
-            .push(path.clone());
         report.updated.extend(working.file.is_open.then(|| path.clone()));
         plan.writes.push(create_merge_write(working, MergedText { heads, ..text }, mode));
     }
