@@ -29,6 +29,8 @@ FIXED_BUGS = [
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
     "forced_mark_lost_splits_cluster --copy",
+    "cut_off_site_misses_purge_or_revocation",
+    "cut_off_site_misses_purge_or_revocation --token",
 ]
 EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 

@@ -1,0 +1,363 @@
+"""Expected failures, one for each of the README's known issues that no other test shows.
+
+Only the assertion after `open_setup` may fail. When a bug is fixed, move its test to its area.
+"""
+
+import asyncio
+import os
+import signal
+import subprocess
+from contextlib import asynccontextmanager, suppress
+from datetime import UTC, datetime
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from cluster import Client, build_target, find_binary, wait_until
+from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json
+
+# The CLI's exit statuses.
+FAILED, CONFLICT, OUTCOME_UNKNOWN = 1, 3, 4
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@asynccontextmanager
+async def open_setup(*options, **topology):
+    """Like open_dev, but an AssertionError in the block is raised as a RuntimeError."""
+    try:
+        async with open_dev(*options, **topology) as cluster:
+            yield cluster
+    except AssertionError as error:
+        raise RuntimeError(f"the set-up failed: {error}") from error
+
+
+async def run_unchecked(client, *arguments, cwd=None, wrapper=()):
+    """Run a command against the node of client, and return its CompletedProcess."""
+    environment = os.environ | {"DELTASTORE_URL": client.url, "DELTASTORE_TOKEN": client.token}
+    options = {"cwd": cwd, "env": environment, "stdin": subprocess.DEVNULL, "text": True}
+    command = [*wrapper, find_binary(), *arguments]
+    return await asyncio.to_thread(
+        subprocess.run, command, check=False, capture_output=True, **options
+    )
+
+
+async def restore_backup(cluster, backup_directory):
+    cluster.kill_nodes(cluster.nodes)
+    cluster.wipe_nodes(cluster.nodes)
+    cluster.restart_nodes(cluster.nodes)
+    await cluster.wait_until_ready()
+    await run_cli(cluster.nodes[0].client, "backup", "restore", backup_directory)
+
+
+async def get_number(client, **query):
+    target = build_target("position", prefix="game/", **query)
+    return (await client.send_request("GET", target)).get_json()["number"]
+
+
+@expect_failure("rm looks for lost versions only with its lock request, and needs every site")
+@pytest.mark.parametrize("cause", ["no_lock", "stopped_site"])
+async def test_rm_keeps_the_only_copy_of_a_version_that_a_restore_lost(tmp_path, cause):
+    workspace = tmp_path / "workspace"
+    async with open_setup(sites=3) as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a.txt", b"first\n")
+        await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, "backup", "create", tmp_path / "backup")
+        (workspace / "a.txt").write_text("saved after the backup\n")
+        await run_cli(admin, "save", "-m", "edit", cwd=workspace)
+        await restore_backup(cluster, tmp_path / "backup")
+        await cluster.wait_until_converged()
+        if cause == "stopped_site":
+            cluster.kill_nodes(cluster.sites[2])
+        options = ["--no-lock"] if cause == "no_lock" else []
+        result = await run_unchecked(admin, "rm", "a.txt", *options, cwd=workspace)
+    assert (workspace / "a.txt").exists(), result
+
+
+@expect_failure("only the CLI checks that the survivors are ready")
+async def test_membership_request_does_not_mark_the_only_holder_of_a_version_lost():
+    async with open_setup(sites=3) as cluster:
+        wiped, holder, lagging = cluster.nodes
+        cluster.kill_nodes([lagging])
+        await holder.client.save_file("game/a", b"acknowledged")
+        cluster.kill_nodes([wiped, holder])
+        cluster.wipe_nodes([wiped])
+        cluster.restart_nodes([wiped, lagging])
+        await lagging.client.get_status()
+        await wiped.client.get_status()
+        refusal = await run_unchecked(wiped.client, "site", "mark-lost", holder.site)
+        assert refusal.returncode == FAILED and "data may be lost" in refusal.stderr, refusal
+        change = {"operation": "mark_lost", "site": holder.site, "force": False}
+        reply = await send_json(wiped.client, "POST", "/v1/membership", **change)
+    assert reply.status != 200
+
+
+@expect_failure("a node completes an accepted proposal without checking the survivors again")
+async def test_unconfirmed_mark_lost_does_not_complete_after_a_survivor_is_erased(tmp_path):
+    library, source = tmp_path / "crash.so", Path(__file__).with_name("crash_on_accept.c")
+    await asyncio.to_thread(
+        subprocess.check_call, ["cc", "-shared", "-fPIC", "-O2", "-o", library, source]
+    )
+    async with open_setup(sites=3) as cluster:
+        proposer, voter, lost = cluster.nodes
+        command = voter.command
+        cluster.kill_nodes([voter])
+        voter.command = ["env", f"LD_PRELOAD={library}", f"NODE_URL={voter.client.url}", *command]
+        cluster.restart_nodes([voter])
+        await run_cli(proposer.client, "cluster", "status", "--wait", "90")
+        cluster.kill_nodes([lost])
+        arguments = ("site", "mark-lost", lost.site)
+        variables = {"DELTASTORE_RETRY_TIMEOUT_S": "7"}  # Two attempts of 8 s each.
+        await run_cli(proposer.client, *arguments, expected_status=OUTCOME_UNKNOWN, **variables)
+        cluster.wipe_nodes([voter])
+        voter.command = command
+        cluster.restart_nodes([voter])
+
+        async def get_site_state():
+            reply = await proposer.client.send_request("GET", "/v1/layout")
+            return reply.get_json()["layout"]["sites"][2]["state"]
+
+        async def find_problem():
+            return "state=active" if await get_site_state() == "active" else None
+
+        with suppress(TimeoutError):
+            await wait_until(find_problem)
+        state = await get_site_state()
+    assert state == "active"
+
+
+@expect_failure("the closed time of a depot without a change does not apply to imports")
+async def test_import_into_an_empty_depot_keeps_the_number_of_a_time():
+    async with open_setup() as cluster:
+        admin, time = cluster.nodes[0].client, "2010-01-01T00:00:00Z"
+        expected_number = await get_number(admin, at=time)
+        await admin.save_file("game/a", b"imported", author="ada", time="2001-01-01T00:00:00Z")
+        assert await get_number(admin) == 1
+        number = await get_number(admin, at=time)
+    assert number == expected_number
+
+
+@expect_failure("a backup does not know later purges")
+async def test_restore_does_not_serve_a_content_that_was_purged_after_the_backup(tmp_path):
+    async with open_setup() as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/key", b"secret")
+        await run_cli(admin, "backup", "create", tmp_path / "backup")
+        purge = {"path": version["path"], "versions": [version["id"]]}
+        (await send_json(admin, "POST", "/v1/purges", **purge)).get_json(201)
+        await restore_backup(cluster, tmp_path / "backup")
+        reply = await admin.read_file(version["path"], version["id"])
+    assert reply.body != b"secret"
+
+
+@expect_failure("the layout does not record removed nodes")
+async def test_finished_node_remove_can_be_repeated():
+    async with open_setup(nodes=2) as cluster:
+        admin = cluster.nodes[0].client
+        await run_cli(admin, "node", "remove", "a2")
+        layout = (await run_cli(admin, "cluster", "status", "--wait", "90"))["layout"]
+        assert [node["name"] for node in layout["sites"][0]["nodes"]] == ["a1"]
+        result = await run_unchecked(admin, "node", "remove", "a2")
+        assert result.returncode == 0 or "is not in the layout" in result.stderr, result
+    assert result.returncode == 0, result
+
+
+@expect_failure("a replica keeps closed times only in memory")
+async def test_site_without_a_majority_answers_a_closed_time_after_a_rolling_restart():
+    async with open_setup(nodes=3) as cluster:
+        client = cluster.nodes[0].client
+        await client.save_file("game/a", b"content")
+        assert await get_number(client) == 1
+        time = datetime.now(UTC).isoformat()
+        for node in cluster.sites[0]:
+            assert await get_number(node.client, at=time) == 1
+        for node in cluster.sites[0]:
+            cluster.kill_nodes([node])
+            cluster.restart_nodes([node])
+            await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.sites[1])
+        reply = await client.send_once("GET", build_target("position", prefix="game/", at=time))
+    assert reply.status == 200, reply
+
+
+@expect_failure("a Save As is stored with its source, and any token may read a node's counters")
+async def test_counters_do_not_show_a_restricted_token_the_holder_of_a_hidden_source():
+    async with open_setup(nodes=3) as cluster:
+        admin, nodes = cluster.nodes[0].client, cluster.sites[0]
+
+        async def list_nodes_above(token, size):
+            clients = {node.name: Client(cluster.session, node.client.url, token) for node in nodes}
+            statuses = {name: await client.get_status() for name, client in clients.items()}
+            return [name for name in statuses if statuses[name].get("content_bytes", 0) > size]
+
+        source = await admin.save_file("game/secret/plan", Random(1).randbytes(100_000))
+        await cluster.wait_until_converged()
+        source_holders = await list_nodes_above(admin.token, 50_000)
+        assert source_holders
+        entry = {"path": "game/ada/plan", "source": {"base": {"version": get_reference(source)}}}
+        reply = await send_json(admin, "POST", "/v1/changes", entries=[entry])
+        user = await create_user(admin, write=["game/ada/"])
+        parents = reply.get_json(201)["versions"]
+        await user.save_file(entry["path"], Random(2).randbytes(MIB), parents)
+        await cluster.wait_until_converged()
+        edit_holders = await list_nodes_above(user.token, MIB)
+    assert set(edit_holders).isdisjoint(source_holders)
+
+
+def measure_temporary_bytes(node):
+    """Return the total size of the unlinked files that node has open."""
+    sizes = {}
+    for descriptor in (node.process.directory / "fd").iterdir():
+        with suppress(FileNotFoundError):
+            if (status := descriptor.stat()).st_nlink == 0:
+                sizes[status.st_ino] = status.st_size
+    return sum(sizes.values())
+
+
+@expect_failure("the cache counts an eighth of an encoding in a temporary file, or 4 MiB")
+async def test_cached_encodings_are_within_content_cache_bytes():
+    cache_bytes = 32 * MIB
+    async with open_setup(f"--set=content_cache_bytes={cache_bytes}") as cluster:
+        node = cluster.nodes[0]
+        content = Random(1).randbytes(32 * MIB)
+        version = await node.client.save_file("game/a", content)
+        prefixes = (content[: size_mib * MIB] for size_mib in (17, 18, 19, 20))
+        bases = [await node.client.save_file("game/a", prefix, [version]) for prefix in prefixes]
+        await cluster.wait_until_converged()
+        sizes = []
+        for base in bases:
+            target = build_target("delta", "game/a", version=version["id"], base=base["id"])
+            reply = await node.client.send_request("GET", target)
+            assert reply.status == 200, reply
+            sizes.append(measure_temporary_bytes(node))
+    assert max(sizes) <= cache_bytes, sizes
+
+
+@expect_failure("an insert traces its chain only if its own link is scattered")
+async def test_chain_of_reordering_deltas_is_within_the_read_work_limit():
+    """After 3 shuffles, each of the 64 windows needs every frame of the first version.
+
+    That is 4 GiB, and the limit is 32 * 64 + 256 MiB, so one of the edits must be a snapshot.
+    """
+    rng = Random(1)
+    orders = [[rng.randbytes(1024).hex().encode() for _ in range(64 * MIB // 2048)]]
+    stride = len(orders[0]) // 8
+    for _ in range(3):
+        orders.append([block for index in range(stride) for block in orders[-1][index::stride]])
+    async with open_setup() as cluster:
+        client = cluster.nodes[0].client
+
+        async def count_snapshots(path, history):
+            versions = []
+            for blocks in history:
+                versions.append(await client.save_file(path, b"".join(blocks), versions[-1:]))
+            await cluster.wait_until_converged()
+            reply = await client.send_request("GET", build_target("inspect", path))
+            depths = [content["depth"] for content in reply.get_json()["holders"][0]["contents"]]
+            assert len(depths) == len(versions)
+            return depths.count(0)
+
+        assert await count_snapshots("game/one-edit", [orders[0], orders[-1]]) == 2
+        snapshot_count = await count_snapshots("game/three-edits", orders)
+    assert snapshot_count > 1
+
+
+async def clone_files(client, workspace, texts):
+    """Save each of texts under game/ as a change, clone that to workspace, and return the versions."""
+    versions = [await client.save_file(f"game/{path}", texts[path].encode()) for path in texts]
+    assert await get_number(client) == len(texts)
+    await run_cli(client, "clone", "game", workspace)
+    return versions
+
+
+async def run_until_killed(client, workspace, path, system_call, *arguments):
+    """Run a command in workspace, and kill it at its first system_call on path."""
+    wrapper = ["strace", "-f", "-P", workspace / path, "-e", f"inject={system_call}:signal=KILL"]
+    result = await run_unchecked(client, *arguments, cwd=workspace, wrapper=wrapper)
+    assert result.returncode == -signal.SIGKILL, result
+
+
+@expect_failure("a partial sync reads the inherited ignore files at their heads")
+async def test_partial_sync_keeps_a_file_that_the_numbered_tree_ignores(tmp_path):
+    workspace = tmp_path / "workspace"
+    async with open_setup() as cluster:
+        client = cluster.nodes[0].client
+        patterns = await client.save_file("game/.deltastoreignore", b"*.old")
+        await client.save_file("game/code/engine/a", b"content")
+        assert await get_number(client) == 2
+        await client.save_file(patterns["path"], b"*.new", [patterns])
+        await run_cli(client, "clone", "game/code", workspace)
+        (workspace / "engine/output.old").write_text("output")
+        await run_cli(client, "sync", "--exact", "--change", "2", "engine", cwd=workspace)
+    assert (workspace / "engine/output.old").exists()
+
+
+@expect_failure("the merge base is empty if the edits of two common ancestors overlap")
+async def test_resolve_merges_separate_edits_after_two_equal_resolutions(tmp_path):
+    workspace = tmp_path / "workspace"
+    async with open_setup() as cluster:
+        client = cluster.nodes[0].client
+
+        async def save_lines(characters, parents):
+            content = "".join(f"{character}\n" for character in characters).encode()
+            return await client.save_file("game/a.txt", content, parents)
+
+        roots = await clone_files(client, workspace, {"a.txt": "1\n2\n3\n4\n5\n"})
+        ancestors = [await save_lines(characters, roots) for characters in ("x2345", "y2345")]
+        for characters in ("z2A45", "z234B"):
+            await save_lines(characters, [await save_lines("z2345", ancestors)])
+        await run_cli(client, "sync", cwd=workspace, expected_status=CONFLICT)
+        result = await run_unchecked(client, "resolve", "a.txt", cwd=workspace)
+        assert result.returncode in (0, CONFLICT), result
+    assert (workspace / "a.txt").read_text().split() == list("z2A4B")
+
+
+@expect_failure("a file that undo has merged and renamed counts as an unsaved edit")
+async def test_killed_undo_of_an_edited_rename_can_be_repeated(tmp_path):
+    workspace = tmp_path / "workspace"
+    async with open_setup() as cluster:
+        client = cluster.nodes[0].client
+        await clone_files(client, workspace, {"a": "1\n2\n3\n", "sub/b": "1\n2\n3\n"})
+        await run_cli(client, "mv", "a", "moved", cwd=workspace)
+        for text in ("one\n2\n3\n", "one\n2\nthree\n"):
+            for path in ("moved", "sub/b"):
+                (workspace / path).write_text(text)
+            await run_cli(client, "save", "-m", "edit", cwd=workspace)
+        assert await get_number(client) == 4
+        await run_until_killed(client, workspace, "sub", "renameat2", "undo", "3")
+        assert (workspace / "a").read_text() == "1\n2\nthree\n"
+        result = await run_unchecked(client, "undo", "3", cwd=workspace)
+    assert result.returncode == 0, result
+
+
+@expect_failure("the repetition of a save looks only for files with several heads")
+async def test_repetition_of_a_killed_save_names_a_conflict_with_a_directory(tmp_path):
+    workspace = tmp_path / "workspace"
+    async with open_setup() as cluster:
+        client = cluster.nodes[0].client
+        await clone_files(client, workspace, {".deltastorelockable": "*.blend"})
+        await client.save_file("game/notes/a", b"content")
+        for path in ("new.blend", "notes"):
+            (workspace / path).write_text(path)
+        await run_until_killed(client, workspace, "new.blend", "/chmod", "save", "-m", "edit")
+        result = await run_unchecked(client, "save", "-m", "edit", cwd=workspace)
+        assert result.returncode in (0, CONFLICT) and await client.get_heads("game/notes"), result
+    assert result.returncode == CONFLICT, result
+
+
+@expect_failure("save does not sync working files, so a power cut can truncate a saved one")
+async def test_save_syncs_the_working_file_that_it_records(tmp_path):
+    workspace, trace = tmp_path / "workspace", tmp_path / "trace"
+    async with open_setup() as cluster:
+        client = cluster.nodes[0].client
+        await clone_files(client, workspace, {"a.txt": "first"})
+        (workspace / "a.txt").write_text("second")
+        wrapper = ["strace", "-fqqy", "-o", trace, "-e", "trace=fsync,fdatasync,syncfs"]
+        result = await run_unchecked(client, "save", "-m", "edit", cwd=workspace, wrapper=wrapper)
+        calls = trace.read_text()
+        assert result.returncode == 0 and "/.deltastore/" in calls, result
+    assert "/a.txt>" in calls or "syncfs(" in calls, calls
