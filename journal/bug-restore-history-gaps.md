@@ -6,3 +6,9 @@
 - **Fix.** The id, and the fact that a node has applied a purge, are names of empty files. Stored contents do not keep a node in its history, because one whose data disk was replaced must adopt the current one. A rejoining site drops the mark of a completed restore, and a repetition only removes marks. Log segments have version 4. After a restore, requests wait until the purges are read.
 - **Cost.** 0.3.0 refuses a directory that 0.3.1 has written.
 - **Test.** `tests/acceptance/test_restore_history.py`, `test_release_refuses_upgraded_data_and_leaves_it_whole`
+
+A second tester found two more gaps. An intact copy counted as "restored already" after a damaged one, so the completion now says whether it was partial
+(`test_intact_copy_is_not_reported_as_restored_after_a_damaged_one`). The nodes without a record at a large lost site adopted the new history, which broke its backup, so
+one that has served keeps its history while its site is lost (the scenario `abandoned_site_cannot_be_backed_up`).
+
+**Open:** a content disk records no history, so it can keep the tombstone of an undone purge. A lost site with a higher epoch than the restored cluster never learns of the restore.

@@ -114,6 +114,18 @@ async def test_backup_that_began_on_a_full_disk_is_whole(tmp_path):
         assert 0 in statuses
 
 
+async def test_intact_copy_is_not_reported_as_restored_after_a_damaged_one(tmp_path):
+    intact, damaged = tmp_path / "intact", tmp_path / "damaged"
+    async with open_dev() as source, open_dev() as target:
+        admin, restored = source.nodes[0].client, target.nodes[0].client
+        await admin.save_file("game/damaged", SECRET)
+        await run_cli(admin, "backup", "create", intact)
+        flip_byte(shutil.copytree(intact, damaged), SECRET, "content-*.log")
+        await run_cli(restored, "backup", "restore", damaged, "--allow-damage", expected_status=1)
+        refusal = await run_cli(restored, "backup", "restore", intact, expected_status=1)
+        assert "with damage" in refusal["message"]
+
+
 async def test_undone_purge_returns_what_the_backup_has_and_lists_the_rest(tmp_path):
     async with open_dev() as source, open_dev() as target:
         admin, restored = source.nodes[0].client, target.nodes[0].client

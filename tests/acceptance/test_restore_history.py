@@ -155,7 +155,7 @@ async def test_site_that_was_lost_during_a_restore_rejoins_and_serves(tmp_path):
 
 async def test_node_refuses_the_data_directory_of_another():
     async with open_dev() as cluster, open_dev() as pilot:
-        node, foreign = cluster.nodes[0], pilot.nodes[1]
+        node, foreign = cluster.nodes[0], pilot.nodes[0]
         cluster.kill_nodes([node])
         pilot.kill_nodes([foreign])
         shutil.rmtree(node.data_directory)

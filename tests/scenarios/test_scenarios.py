@@ -19,6 +19,8 @@ TIMEOUT_S = 600
 OPEN_BUG_RUN_COUNT = 5
 
 FIXED_BUGS = [
+    "abandoned_site_cannot_be_backed_up",
+    "interrupted_discard_saves_truncated_upload",
     "purge_fails_unrelated_upload",
     "forced_mark_lost_splits_cluster",
     "old_layout_file_splits_cluster",

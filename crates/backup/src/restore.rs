@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
 use deltastore_model::api::{
-    RestoreRequest, RestoreStatus, RestoreStep, RestoredContent, TAG_DIRECTORY, VersionReference,
-    parse_purge_path,
+    COMPLETE_PROGRESS, RestoreRequest, RestoreStatus, RestoreStep, RestoredContent, TAG_DIRECTORY,
+    VersionReference, parse_purge_path,
 };
 use deltastore_model::{
     ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Partition, PathPrefix, RestoreId,
@@ -331,6 +331,9 @@ impl Backup {
         }
         for (&partition, times) in &restore.snapshot.closed_times {
             restore.run_step(RestoreStep::CloseTimes(vec![(partition, times.clone())])).await?;
+        }
+        if is_whole && damaged_versions.is_empty() && uncopied_versions.is_empty() {
+            restore.send_records(Vec::new(), Vec::new(), COMPLETE_PROGRESS).await?;
         }
         restore.run_step(RestoreStep::Finish { keeps_tokens }).await?;
         Ok(RestoreReport {

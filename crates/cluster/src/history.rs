@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use deltastore_model::{Error, ErrorCode, HistoryId, Layout, Partition, Restore, SiteState};
+use deltastore_model::{Error, ErrorCode, HistoryId, Layout, Name, Partition, Restore, SiteState};
 use deltastore_runtime::Disk;
 use deltastore_store::{Catalog, StoreError};
 use parking_lot::RwLock;
@@ -21,6 +21,8 @@ pub(crate) const RESTORE_METADATA_NAME: &str = "restore.1";
 const ID_FILE_PREFIX: &str = "history.";
 /// An empty file that says that the content stores may have tombstones of this node's history.
 const PURGE_FILE_NAME: &str = "has-purges";
+/// An empty file that says that this node has read its history's records from a quorum.
+const SERVICE_FILE_NAME: &str = "has-served";
 
 struct State {
     id: HistoryId,
@@ -28,11 +30,13 @@ struct State {
     /// Whether a restore has begun at this node, and not ended there.
     has_restore_mark: bool,
     has_purges: bool,
+    has_served: bool,
 }
 
 pub(crate) struct History {
     catalog: Arc<Storage<Catalog>>,
     disk: Arc<dyn Disk>,
+    name: Name,
     state: RwLock<State>,
 }
 
@@ -56,14 +60,16 @@ impl History {
     pub fn new(
         catalog: Arc<Storage<Catalog>>,
         disk: Arc<dyn Disk>,
+        name: Name,
         layout: Arc<Layout>,
         file_names: &[String],
     ) -> Self {
         let parse_id = |name: &String| name.strip_prefix(ID_FILE_PREFIX)?.parse().ok();
         let id = file_names.iter().find_map(parse_id).unwrap_or_default();
         let has_purges = file_names.iter().any(|name| name == PURGE_FILE_NAME);
-        let state = State { id, layout, has_restore_mark: false, has_purges };
-        let history = Self { catalog, disk, state: state.into() };
+        let has_served = file_names.iter().any(|name| name == SERVICE_FILE_NAME);
+        let state = State { id, layout, has_restore_mark: false, has_purges, has_served };
+        let history = Self { catalog, disk, name, state: state.into() };
         // After an error, the recovery of the catalog tries again.
         let _ = history.catalog.check_result(history.restore_state());
         history
@@ -72,7 +78,15 @@ impl History {
     fn update_id(&self, state: &mut State) -> Result<(), StoreError> {
         let (partitions, id) =
             (0..state.layout.get_partition_count() as Partition, state.layout.get_history_id());
-        if state.id != id && !state.has_purges && is_catalog_empty(&self.catalog, partitions)? {
+        // The nodes of a lost site stay together, also those without a record, because its backup
+        // needs their contents and votes.
+        let has_missed_restore = state.has_served
+            && state.layout.find_node(&self.name).is_some_and(|(site, _)| !site.is_voter());
+        if state.id != id
+            && !state.has_purges
+            && !has_missed_restore
+            && is_catalog_empty(&self.catalog, partitions)?
+        {
             // A rename, so that a crash cannot leave two such files.
             let previous_name = format!("{ID_FILE_PREFIX}{}", state.id);
             self.disk.open_file(&previous_name)?;
@@ -85,10 +99,24 @@ impl History {
 
     /// Keeps this node in its history even if its catalog is empty: another may undo the purges.
     pub fn record_purges(&self) -> Result<(), StoreError> {
-        if !self.state.read().has_purges {
-            self.disk.open_file(PURGE_FILE_NAME)?;
+        self.set_flag(PURGE_FILE_NAME, |state| &mut state.has_purges)
+    }
+
+    /// Tells this node from one that was emptied after its site was lost.
+    pub fn record_service(&self) -> Result<(), StoreError> {
+        self.set_flag(SERVICE_FILE_NAME, |state| &mut state.has_served)
+    }
+
+    fn set_flag(
+        &self,
+        file_name: &str,
+        get_flag: fn(&mut State) -> &mut bool,
+    ) -> Result<(), StoreError> {
+        let is_set = *get_flag(&mut self.state.write());
+        if !is_set {
+            self.disk.open_file(file_name)?;
             self.disk.sync_directory()?;
-            self.state.write().has_purges = true;
+            *get_flag(&mut self.state.write()) = true;
         }
         Ok(())
     }

@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use deltastore_model::api::{RestoreRequest, RestoreStatus, RestoreStep, RestoredContent};
+use deltastore_model::api::{
+    COMPLETE_PROGRESS, RestoreRequest, RestoreStatus, RestoreStep, RestoredContent,
+};
 use deltastore_model::{
     ChangeRecord, ClosedTimes, Error, ErrorCode, HistoryId, Layout, LogEntry, Partition, Restore,
     RestoreCompletion, RestoreId, Result, Site,
@@ -192,9 +194,13 @@ fn refuse<T>(message: &str) -> Result<T> {
     Err(ErrorCode::InvalidRequest.with_message(message))
 }
 
-fn create_completion(states: &[NodeState], keeps_tokens: bool) -> RestoreCompletion {
+fn create_completion(
+    states: &[NodeState],
+    keeps_tokens: bool,
+    is_partial: bool,
+) -> RestoreCompletion {
     let change_count = states.iter().map(|state| state.change_count).sum();
-    RestoreCompletion { keeps_tokens, change_count }
+    RestoreCompletion { keeps_tokens, is_partial, change_count }
 }
 
 impl Restorer {
@@ -284,7 +290,7 @@ impl Restorer {
         if marks.iter().any(|mark| mark.id != id) || (is_other_unfinished && !is_empty) {
             return refuse(
                 "the cluster holds a part of another restore; repeat that one with the same backup \
-                 and options, or empty the data directories",
+                 and options, or empty the data directories and content disks",
             );
         }
         if marks.is_empty() && is_empty {
@@ -296,15 +302,15 @@ impl Restorer {
             })
             .await?;
         } else if marks.is_empty() {
-            let unchanged = create_completion(&states, keeps_tokens);
+            let unchanged = create_completion(&states, keeps_tokens, false);
             match last.filter(|last| last.id == id).map(|last| last.completion) {
                 Some(None) => {}
                 Some(Some(completion)) if completion == unchanged => return Ok(states),
                 Some(Some(_)) => {
                     return refuse(
-                        "this backup is restored already, and the cluster has changed since, or \
-                         --keep-tokens differs; to discard all that it holds, empty every data \
-                         directory and restore again",
+                        "this backup is restored already, but with damage or another --keep-tokens, \
+                         or the cluster has changed since; to discard all that it holds, empty every \
+                         data directory and content disk, and restore again",
                     );
                 }
                 None => {
@@ -326,9 +332,13 @@ impl Restorer {
         {
             return refuse("a node was emptied or added during this restore; run it again");
         }
+        let is_partial = states
+            .iter()
+            .filter_map(|state| state.mark)
+            .any(|mark| mark.progress != COMPLETE_PROGRESS);
         self.update_restores(|restores| {
             if let Some(last) = restores.last_mut().filter(|last| is_unfinished(last)) {
-                last.completion = Some(create_completion(&states, keeps_tokens));
+                last.completion = Some(create_completion(&states, keeps_tokens, is_partial));
             }
         })
         .await?;

@@ -85,6 +85,8 @@ pub struct Site {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreCompletion {
     pub keeps_tokens: bool,
+    /// Whether the backup lacked records or contents, which another copy of it may have.
+    pub is_partial: bool,
     /// The sum over all catalog replicas.
     pub change_count: u64,
 }
@@ -108,6 +110,9 @@ pub struct Layout {
     /// For each site, an epoch after which it has not changed. Layouts of earlier releases have none.
     #[serde(default)]
     pub site_epochs: BTreeMap<Name, u64>,
+    /// Tells clusters with equal names apart, also after new keys. Earlier releases' clusters have 0.
+    #[serde(default)]
+    pub random_id: u32,
 }
 
 impl NodeEntry {
@@ -269,7 +274,13 @@ impl Layout {
 
     /// Returns the first epoch of a cluster.
     pub fn new(sites: Vec<Site>) -> Result<Self> {
-        let layout = Self { epoch: 1, sites, restores: Vec::new(), site_epochs: BTreeMap::new() };
+        let layout = Self {
+            epoch: 1,
+            sites,
+            restores: Vec::new(),
+            site_epochs: BTreeMap::new(),
+            random_id: 0,
+        };
         layout.validate()?;
         Ok(layout)
     }

@@ -73,7 +73,7 @@ impl ClusterDirectory {
     /// Generates the keys of a new cluster, and the directory of each node of `topology_text`.
     pub fn create(path: &Path, topology_text: &str) -> anyhow::Result<Self> {
         let topology = Topology::parse(topology_text)?;
-        let layout = topology.create_layout()?;
+        let layout = Layout { random_id: rand::random(), ..topology.create_layout()? };
         let path = std::path::absolute(path)?;
         ensure!(
             !path.join(SECRET_FILE).exists(),

@@ -39,6 +39,7 @@ impl<S: Into<Site>> StoredLayout<S> {
             sites,
             restores: Vec::new(),
             site_epochs: Default::default(),
+            random_id: 0,
         })
     }
 }

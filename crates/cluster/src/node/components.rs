@@ -95,7 +95,7 @@ define_components! {
         executor: Executor = [], host, JobQueues::new(settings.job_memory_bytes as u64);
         catalog: Storage<Catalog> = [executor, name], stores.catalog;
         store: ContentDisks = [name], create_data_disk(&executor, options, &disk, stores.content);
-        history: History = [catalog, disk], stores.view.layout.clone(), &stores.file_names;
+        history: History = [catalog, disk, name], stores.view.layout.clone(), &stores.file_names;
         rpc: Rpc = [executor, history], network, name.clone(), stores.site_name, stores.view.clone();
         replica: Replica = [executor, catalog], stores.view;
         proposer: Proposer = [executor, rpc];
@@ -144,7 +144,7 @@ define_components! {
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];
         announcer: Announcer = [rpc, purged, catalog_reader];
-        purges: Purges = [executor, purged, catalog_reader, depot_log, coordinator, announcer];
+        purges: Purges = [executor, history, purged, catalog_reader, depot_log, coordinator, announcer];
         eraser: Eraser = [executor, store, purged, holder, history],
             ExpiryWorker::new(executor.clone(), payloads.clone(), push_receiver.clone());
         unnamed: UnnamedContents = [executor, rpc, store];

@@ -23,6 +23,7 @@ use crate::catalog::CatalogReader;
 use crate::content::{ContentId, ContentName};
 use crate::depot_log::DepotLog;
 use crate::executor::Executor;
+use crate::history::History;
 use crate::purged_contents::PurgedContents;
 use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT};
 use crate::save::SaveCoordinator;
@@ -37,6 +38,7 @@ const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
 #[derive(new)]
 pub(crate) struct Purges {
     executor: Arc<Executor>,
+    history: Arc<History>,
     purged: Arc<PurgedContents>,
     catalog_reader: Arc<CatalogReader>,
     depot_log: Arc<DepotLog>,
@@ -185,7 +187,12 @@ impl Worker for PurgeLoader {
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let records = self.read_records().await.map_err(Failure::from)?;
-        let Purges { purged, depot_log, .. } = &*self.purges;
+        let Purges { executor, history, purged, depot_log, .. } = &*self.purges;
+        if !purged.is_loaded() {
+            // A full or hung disk must not delay the load. The next start tries again.
+            let history = history.clone();
+            executor.spawn_blocking(move || drop(history.record_service()));
+        }
         for record in records {
             let id = parse_purge_path(&record.entry.path);
             if let Some(id) = id.filter(|&id| !purged.is_durable(id)) {

@@ -66,6 +66,9 @@ impl RestoredContent {
     }
 }
 
+/// The `progress` of a restore that has sent every record and content, without damage.
+pub const COMPLETE_PROGRESS: u64 = u64::MAX;
+
 /// The body of `POST /v1/restore`. The reply is a `RestoreStatus`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreRequest {

@@ -180,7 +180,8 @@ impl SiteUpload {
     }
 
     async fn delete_found(call: &Call, key: &UploadKey, uploads: &[FoundUpload]) -> Result<()> {
-        for found in uploads {
+        // The shortest first, so that an interruption leaves no truncated upload by itself.
+        for found in uploads.iter().rev() {
             let Ok(upload) = Self::from_found(call, key, found) else { continue };
             match upload.apply_operation(UploadOperation::Delete).await {
                 Err(error) if error.code != ErrorCode::NotFound => return Err(error),

@@ -1,5 +1,5 @@
 //! Keeps a node from using the data directory of another node or cluster, whose changes and purges
-//! would spread. The name of an empty file says whose it is: `<node>.<cluster>.owner`.
+//! would spread. The name of an empty file says whose it is: `<node>.<layout id>.<keys>.owner`.
 
 use deltastore_model::{ErrorCode, Layout, Result};
 use deltastore_runtime::Disk;
@@ -19,7 +19,8 @@ pub(super) fn claim_directory(
     catalog: &Catalog,
 ) -> Result<()> {
     let NodeOptions { name, initial_layout, .. } = options;
-    let own_name = format!("{name}.{:016x}{SUFFIX}", derive_cluster_id(options));
+    let node_id = format!("{name}.{:08x}", initial_layout.random_id);
+    let own_name = format!("{node_id}.{:016x}{SUFFIX}", derive_cluster_id(options));
     let result = match file_names.iter().find(|file_name| file_name.ends_with(SUFFIX)) {
         None => disk.open_file(&own_name).map(drop),
         Some(found) if *found == own_name => return Ok(()),
@@ -27,7 +28,7 @@ pub(super) fn claim_directory(
             // New keys change the cluster's id, but neither the node's name nor its layout.
             let stored =
                 StoredMembership::load(catalog, Layout { epoch: 1, ..initial_layout.clone() });
-            if found.rsplitn(3, '.').nth(2) != Some(name)
+            if found.rsplitn(3, '.').nth(2) != Some(&node_id)
                 || stored.layout.epoch < initial_layout.epoch
             {
                 return Err(ErrorCode::InvalidRequest.with_message(format!(
