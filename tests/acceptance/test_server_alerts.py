@@ -137,12 +137,11 @@ async def test_each_fault_fires_its_alert_and_no_other(tmp_path):
         await wait_for_labels(prometheus, "deltastore_ready", "instance", targets)
         await expect_alerts()
 
-        # Contents need 16 times inline_bytes_max free, which the disk lacks, and the catalog 4 times.
-        inline_bytes_max = shutil.disk_usage(cluster.directory).free // 8
+        # The node reserves 16 times inline_bytes_max, which exceeds any disk.
         cluster.kill_nodes([others[0]])
         cluster.wipe_nodes([others[0]])
         config = Path(others[0].command[-1])
-        replacement = f"scrub_interval_s = 86400\ninline_bytes_max = {inline_bytes_max}"
+        replacement = f"scrub_interval_s = 86400\ninline_bytes_max = {1 << 50}"
         config.write_text(config.read_text().replace("scrub_interval_s = 1", replacement))
         cluster.restart_nodes([others[0]])
         await expect_alerts("DiskFull", "ScrubStale")

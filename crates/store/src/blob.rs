@@ -227,7 +227,8 @@ impl fmt::Debug for Blob {
 /// Builds a `Blob`, in memory up to `BLOB_MEMORY_BYTES_MAX` and in a temporary file above.
 pub struct BlobWriter {
     disk: Arc<dyn Disk>,
-    /// Takes the file instead of `disk` if that has less than the given free bytes.
+    /// Takes the file instead of `disk` if that has less than the given free bytes at the spill, or
+    /// only `reserved_bytes` later.
     alternative: Option<(Arc<dyn Disk>, u64)>,
     /// A write fails with `StorageFull` if it would leave less free space.
     reserved_bytes: u64,
@@ -267,11 +268,25 @@ impl BlobWriter {
         Ok(if self.file.is_some() { self.get_prefix() } else { self.buffer.take_bytes().into() })
     }
 
+    /// Copies the temporary file to the alternative disk. Fails with `StorageFull` unless that has
+    /// space for the file and `write_length` more bytes. Earlier prefixes keep the previous file.
+    fn move_to_alternative(&mut self, write_length: u64) -> io::Result<()> {
+        let (disk, _) = self.alternative.take().ok_or(io::ErrorKind::StorageFull)?;
+        if disk.get_free_bytes()? < self.reserved_bytes + self.file_length + write_length {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let target = ChecksummedFile::new(disk.create_temporary_file()?);
+        self.get_prefix().visit_chunks(|chunk| target.write_all_at(chunk, target.get_length()?))?;
+        self.disk = disk;
+        self.file = Some(Arc::new(target));
+        Ok(())
+    }
+
     fn write_to_file(&mut self, bytes: &[u8]) -> io::Result<()> {
         if self.reserved_bytes > 0
             && self.disk.get_free_bytes()? < self.reserved_bytes + bytes.len() as u64
         {
-            return Err(io::ErrorKind::StorageFull.into());
+            self.move_to_alternative(bytes.len() as u64)?;
         }
         self.file.iter().try_for_each(|file| file.write_all_at(bytes, self.file_length))?;
         self.file_length += bytes.len() as u64;
@@ -283,8 +298,9 @@ impl io::Write for BlobWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let buffered_bytes = self.buffer.get_length() + bytes.len();
         if self.file.is_none() && buffered_bytes > BLOB_MEMORY_BYTES_MAX {
-            if let Some((disk, free_bytes_min)) = self.alternative.take()
+            if let Some((_, free_bytes_min)) = self.alternative
                 && self.disk.get_free_bytes()? < free_bytes_min
+                && let Some((disk, _)) = self.alternative.take()
             {
                 self.disk = disk;
             }

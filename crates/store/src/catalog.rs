@@ -37,7 +37,7 @@ use crate::cache::{MemoryCache, create_cache};
 use crate::index::{Index, IndexOptions, compute_prefix_end};
 use crate::log::Log;
 use crate::replay::flush_index;
-use crate::reserve::Reserve;
+use crate::reserve::{CatalogReserve, CatchUpGuard};
 use crate::{Result, StoreError};
 use closed_times::ClosedTimeFile;
 pub use depot_log::AppliedEntry;
@@ -99,7 +99,7 @@ pub struct Catalog {
     recent_restamps: Mutex<RecentRestamps>,
     tables: Tables,
     closed_times: ClosedTimeFile,
-    reserve: Reserve,
+    reserve: CatalogReserve,
     /// By session and address. Every save reports the ids of all other heads of its file.
     head_ids: MemoryCache<(u64, u64), VersionId>,
 }
@@ -135,7 +135,7 @@ impl Catalog {
                 .map(|partition| Mutex::new(Timeline::new(partition)))
                 .collect(),
             recent_restamps: Mutex::default(),
-            reserve: Reserve::new(disk.clone(), 0),
+            reserve: CatalogReserve::new(disk.clone()),
             closed_times: ClosedTimeFile::open(disk)?,
             head_ids: create_cache(cache_bytes / 8, 1 << 20),
             tables: Tables {
@@ -153,13 +153,19 @@ impl Catalog {
 
     /// Makes all writes but `put_reserved_metadata` leave about `reserved_bytes` free.
     pub fn with_reserve(mut self, reserved_bytes: u64) -> Self {
-        self.reserve.reserved_bytes = reserved_bytes;
+        self.reserve.set_reserved_bytes(reserved_bytes);
         self
+    }
+
+    /// Lowers the reserve while the result exists. A replica votes only after its catch-up, so a
+    /// full node that lacks one record could otherwise not be relieved.
+    pub fn begin_catch_up(&self) -> CatchUpGuard {
+        self.reserve.begin_catch_up()
     }
 
     /// Fails with `Full` if only the reserve is free.
     pub fn check_reserve(&self) -> Result<()> {
-        self.reserve.check_free_space(self.tables.log.get_end(), 0)
+        self.reserve.get_active_reserve().check_free_space(self.tables.log.get_end(), 0)
     }
 
     /// Continues after `NeedsRecovery` as if the process had restarted: discards what a failed
@@ -243,7 +249,7 @@ impl Catalog {
     }
 
     pub fn put_metadata(&self, name: &str, value: &[u8]) -> Result<()> {
-        self.reserve.check_append(self.tables.log.get_end(), 0)?;
+        self.reserve.get_active_reserve().check_append(self.tables.log.get_end(), 0)?;
         self.put_reserved_metadata(name, value)
     }
 

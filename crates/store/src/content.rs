@@ -135,7 +135,7 @@ impl ContentStore {
     }
 
     /// Returns a writer whose temporary file is on the disk of the index, where it costs no seeks,
-    /// unless `expected_length` would make that disk full.
+    /// unless `expected_length`, or later the actual length, would make that disk full.
     pub fn create_blob_writer(&self, expected_length: u64) -> BlobWriter {
         let free_bytes_min = self.options.reserved_free_bytes.saturating_add(expected_length);
         BlobWriter::new(self.index_disk.clone())

@@ -9,6 +9,8 @@ use crate::{Result, StoreError};
 
 /// The free space is read again when the log has grown by the reserve divided by this.
 const CHECK_DIVISOR: u64 = 64;
+/// A catch-up leaves half of the catalog's reserve for votes and drops, but at most this.
+const CATCH_UP_RESERVED_BYTES_MAX: u64 = 8 << 20;
 
 pub(crate) struct Reserve {
     disk: Arc<dyn Disk>,
@@ -40,5 +42,39 @@ impl Reserve {
         let permitted_end = log_end + spare_bytes.min(self.reserved_bytes / CHECK_DIVISOR);
         self.permitted_end.store(permitted_end, Ordering::Relaxed);
         if length < spare_bytes { Ok(()) } else { Err(StoreError::Full) }
+    }
+}
+
+/// The reserve of a catalog, which is smaller during a catch-up.
+pub(crate) struct CatalogReserve {
+    regular: Reserve,
+    catch_up: Reserve,
+    /// Each `CatchUpGuard` holds a reference.
+    guard_counter: Arc<()>,
+}
+
+/// Lets the writes to a catalog use a part of its reserve until it is dropped.
+#[must_use]
+pub struct CatchUpGuard {
+    _counter: Arc<()>,
+}
+
+impl CatalogReserve {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        let (regular, catch_up) = (Reserve::new(disk.clone(), 0), Reserve::new(disk, 0));
+        Self { regular, catch_up, guard_counter: Arc::default() }
+    }
+
+    pub fn set_reserved_bytes(&mut self, reserved_bytes: u64) {
+        self.regular.reserved_bytes = reserved_bytes;
+        self.catch_up.reserved_bytes = (reserved_bytes / 2).min(CATCH_UP_RESERVED_BYTES_MAX);
+    }
+
+    pub fn begin_catch_up(&self) -> CatchUpGuard {
+        CatchUpGuard { _counter: self.guard_counter.clone() }
+    }
+
+    pub fn get_active_reserve(&self) -> &Reserve {
+        if Arc::strong_count(&self.guard_counter) > 1 { &self.catch_up } else { &self.regular }
     }
 }

@@ -31,13 +31,9 @@ impl Node {
         }
     }
 
-    /// Returns the space for request bodies: that of the data directory, or of a content disk if
-    /// the former is full.
+    /// Returns the space for request bodies: that of the disk with the most free space.
     pub fn get_spool_free_bytes(&self) -> u64 {
-        match self.store.data_disk.is_full() {
-            true => self.store.find_emptiest_disk().get_free_bytes(),
-            false => self.store.data_disk.get_free_bytes(),
-        }
+        self.store.find_emptiest_disk().get_free_bytes()
     }
 }
 

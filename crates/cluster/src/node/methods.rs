@@ -34,8 +34,8 @@ impl Node {
     }
 
     /// Returns a buffer for a request body, which spills to this node's disk.
-    pub fn create_blob_writer(&self) -> BlobWriter {
-        self.store.create_blob_writer(0)
+    pub fn create_blob_writer(&self, expected_length: Option<u64>) -> BlobWriter {
+        self.store.create_blob_writer(expected_length.unwrap_or(0))
     }
 
     pub fn get_upload_relay(&self) -> &UploadRelay {

@@ -184,6 +184,10 @@ impl Replicator {
             // A long transfer must not keep reporting the peers that an earlier attempt missed.
             self.blocked_on.lock().clear();
         }
+        // The audit of a ready replica must leave the whole reserve.
+        let is_unready =
+            |partition| !self.replica.read_state().ready_partitions.contains(partition);
+        let _reserve_guard = sources.keys().any(is_unready).then(|| self.catalog.begin_catch_up());
         self.copy_partitions(view, &replies, &sources).await?;
         let merged = self.merge_log_states(view, &replies, &sources).await?;
         self.consensus.merge_acceptors(

@@ -167,7 +167,7 @@ async fn write_manifest(
     let node = &call.service.node;
     let policy =
         if request.takes_newest { ConflictPolicy::TakeNewest } else { ConflictPolicy::Refuse };
-    let mut writer = ManifestWriter::new(node.create_blob_writer(), base.clone());
+    let mut writer = ManifestWriter::new(node.create_blob_writer(None), base.clone());
     let hasher = if base.prefix.get_depot().is_none() && request.entries.is_none() {
         append_heads(node, base.prefix, policy, omitted_paths, &mut writer).await?
     } else {

@@ -38,7 +38,7 @@ pub fn prepare_spooling(call: &mut Call, offset: u64) -> Result<()> {
 
 pub(super) async fn begin_upload(call: &Call, plan: UploadPlan) -> Upload {
     let (node, stated_size) = (&call.service.node, plan.length);
-    Upload::new(node.create_blob_writer(), node.begin_upload(plan).await, stated_size)
+    Upload::new(node.create_blob_writer(stated_size), node.begin_upload(plan).await, stated_size)
 }
 
 /// Returns the content of a request that names the upload `id`, and that upload.

@@ -235,7 +235,10 @@ impl Writer<'_> {
 
     /// Does what must precede an append.
     pub fn prepare_append(&mut self) -> Result<()> {
-        self.catalog.reserve.check_append(self.get_tables().log.get_end(), 0)?;
+        self.catalog
+            .reserve
+            .get_active_reserve()
+            .check_append(self.get_tables().log.get_end(), 0)?;
         self.prepare_reserved_append()
     }
 

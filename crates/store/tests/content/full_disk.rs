@@ -1,7 +1,10 @@
 //! The reserve, and the release of space on a disk that has none.
 
+use std::io::{ErrorKind, Write};
+
 use deltastore_model::StorageKey;
-use deltastore_store::{ContentOptions, StoreError};
+use deltastore_runtime::MemoryDisk;
+use deltastore_store::{ContentOptions, ContentStore, StoreError};
 
 use crate::support::*;
 
@@ -78,6 +81,30 @@ fn drops_release_space_on_a_disk_without_any_and_a_crash_harms_no_other_key() {
         store.run_scrub().unwrap();
         assert_eq!(store.list_damaged(9), []);
     }
+}
+
+#[test]
+fn temporary_file_that_exceeds_the_index_disk_moves_to_the_content_disk() {
+    let (disk, index_disk) = (MemoryDisk::new(0), MemoryDisk::new(1));
+    let options = ContentOptions { reserved_free_bytes: RESERVED_BYTES, ..create_options() };
+    let store =
+        ContentStore::open_with_index(disk.mount(), index_disk.mount(), "index", options).unwrap();
+    let content = create_content(0, 8 * MIB);
+    let write_blob = || {
+        index_disk.set_capacity(None);
+        let mut writer = store.create_blob_writer(0);
+        let (head, tail) = content.split_at(5_000_001);
+        writer.write_all(head)?;
+        let prefix = writer.get_prefix();
+        // `MemoryDisk` does not count temporary files as used space.
+        index_disk.set_capacity(Some(0));
+        tail.chunks(100_000).try_for_each(|chunk| writer.write_all(chunk))?;
+        assert!(prefix.read_bytes(0, usize::MAX).unwrap() == head);
+        writer.finish()
+    };
+    assert!(write_blob().unwrap().read_bytes(0, usize::MAX).unwrap() == content);
+    disk.set_capacity(Some(4 << 20));
+    assert_eq!(write_blob().unwrap_err().kind(), ErrorKind::StorageFull);
 }
 
 #[test]
