@@ -6,3 +6,6 @@
 - **Fix.** Pushes and published encodings carry their storage key, and an erasure drops only those of the purged keys. A raw upload has no key here, and ends with its request.
 - **Cost.** None.
 - **Test.** The scenario `purge_fails_unrelated_upload`. A shorter test with one pause passed without the fix, and was dropped.
+
+The same mistake discarded every stored resumable upload at any purge, so that the retry of its save got 404. An upload now remembers the hash of its content
+(the scenario `purge_ends_unrelated_stored_upload`).

@@ -19,6 +19,8 @@ TIMEOUT_S = 600
 OPEN_BUG_RUN_COUNT = 5
 
 FIXED_BUGS = [
+    "dead_node_removal_saves_truncated_upload",
+    "purge_ends_unrelated_stored_upload",
     "abandoned_site_cannot_be_backed_up",
     "interrupted_discard_saves_truncated_upload",
     "purge_fails_unrelated_upload",

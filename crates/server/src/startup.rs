@@ -104,10 +104,7 @@ fn start_service(
     tokio::spawn(async move {
         let Service { revocations, uploads, node, limits, .. } = &*background;
         let interval = Duration::from_millis(limits.revocation_interval_ms);
-        tokio::join!(
-            revocations.poll_forever(node, interval),
-            uploads.expire_forever(|| node.get_purged_count())
-        );
+        tokio::join!(revocations.poll_forever(node, interval), uploads.expire_forever(node));
     });
     Ok(service)
 }

@@ -4,15 +4,15 @@ mod receive;
 mod search;
 mod site;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use deltastore_cluster::{SealedUpload, UploadKey, UploadStatus, UploadStream};
+use deltastore_cluster::{Node, SealedUpload, UploadKey, UploadStatus, UploadStream};
 use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UPLOAD_OFFSET_MESSAGE, UploadReply};
-use deltastore_model::{Error, ErrorCode, Result};
+use deltastore_model::{ContentHash, Error, ErrorCode, Name, NodeState, Result};
 use deltastore_store::{Blob, BlobWriter};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -46,7 +46,7 @@ pub struct Upload {
     stream: Option<UploadStream>,
     offset: AtomicU64,
     is_sealed: AtomicBool,
-    is_stored: AtomicBool,
+    stored_hash: Mutex<Option<ContentHash>>,
     is_lost: AtomicBool,
     last_use_time: Mutex<Instant>,
     stated_size: Option<u64>,
@@ -83,7 +83,7 @@ impl Upload {
             lock_requests: watch::Sender::new(()),
             offset: 0.into(),
             is_sealed: false.into(),
-            is_stored: false.into(),
+            stored_hash: None.into(),
             is_lost: false.into(),
             last_use_time: Instant::now().into(),
             stated_size,
@@ -100,7 +100,7 @@ impl Upload {
     }
 
     fn is_finished(&self) -> bool {
-        self.is_stored.load(Relaxed) || self.is_lost.load(Relaxed)
+        self.stored_hash.lock().is_some() || self.is_lost.load(Relaxed)
     }
 
     fn record_use(&self) {
@@ -112,9 +112,9 @@ impl Upload {
     }
 
     /// Lets the upload expire soon, or make room for another.
-    pub fn mark_stored(&self) {
+    pub fn mark_stored(&self, hash: ContentHash) {
         self.record_use();
-        self.is_stored.store(true, Relaxed);
+        *self.stored_hash.lock() = Some(hash);
     }
 
     /// Appends `body`, which starts at `offset`.
@@ -183,6 +183,9 @@ struct LossLog {
     start_time: Instant,
     /// The oldest first.
     losses: VecDeque<(UploadKey, Instant)>,
+    /// The live nodes of the site when `find_removal_time` last ran, and its result.
+    node_names: HashSet<Name>,
+    removal_time: Option<Instant>,
 }
 
 impl LossLog {
@@ -232,7 +235,13 @@ fn discard_uploads(uploads: Vec<Arc<Upload>>) {
 impl Uploads {
     pub fn new(limits: &Limits) -> Self {
         let idle_timeout = Duration::from_secs(limits.upload_idle_timeout_s);
-        let loss_log = LossLog { start_time: Instant::now(), losses: VecDeque::new() }.into();
+        let loss_log = LossLog {
+            start_time: Instant::now(),
+            node_names: HashSet::new(),
+            removal_time: None,
+            losses: VecDeque::new(),
+        }
+        .into();
         Self {
             entries: Mutex::default(),
             loss_log,
@@ -319,15 +328,33 @@ impl Uploads {
         get_idle_duration(upload) > timeout
     }
 
-    /// Also discards the finished uploads when `get_purged_count` rises: any may be of that content.
-    pub async fn expire_forever(&self, get_purged_count: impl Fn() -> usize) {
+    /// Returns when a node, with any upload, was last seen to have left the site or to be dead.
+    fn find_removal_time(&self, node: &Node) -> Option<Instant> {
+        let layout = node.get_layout();
+        let nodes = layout.find_site(node.get_site_name()).into_iter().flat_map(|site| &site.nodes);
+        let live_nodes = nodes.filter(|entry| entry.state != NodeState::Dead);
+        let names = HashSet::from_iter(live_nodes.map(|entry| entry.name.clone()));
+        let mut loss_log = self.loss_log.lock();
+        if !loss_log.node_names.is_subset(&names) {
+            loss_log.removal_time = Some(Instant::now());
+        }
+        loss_log.node_names = names;
+        loss_log.removal_time
+    }
+
+    /// Also discards the uploads of the contents that `node` learns to be purged.
+    pub async fn expire_forever(&self, node: &Node) {
         let mut purged_count = 0;
         loop {
+            self.find_removal_time(node);
             tokio::time::sleep(EXPIRY_INTERVAL.min(self.idle_timeout / 4)).await;
-            let has_purge = std::mem::replace(&mut purged_count, get_purged_count()) < purged_count;
+            let purged_hashes = node.list_purged_hashes(purged_count);
+            purged_count += purged_hashes.len();
+            let purged_hashes = HashSet::<_>::from_iter(purged_hashes);
             let mut entries = self.entries.lock();
             let expired = entries.extract_if(|_, upload| {
-                self.is_expired(upload) || has_purge && upload.is_finished()
+                let hash = *upload.stored_hash.lock();
+                self.is_expired(upload) || hash.is_some_and(|hash| purged_hashes.contains(&hash))
             });
             let expired = expired.inspect(|(key, _)| self.loss_log.lock().record_loss(key.clone()));
             discard_uploads(expired.map(|(_, upload)| upload).collect());

@@ -129,7 +129,13 @@ fn later_save_of_a_large_file_is_one_request_and_survives_a_wrong_signature() {
         Verdict::Forward
     });
     let save_content = |content: &[u8]| {
-        fs::write(fixture.directory.join("level"), content).unwrap();
+        // A process that another test is starting can inherit the descriptor until its `exec`, and
+        // `save` keeps no signature of a file with a writer. The lock ends with the last copy.
+        let path = fixture.directory.join("level");
+        let mut file = fs::File::create(&path).unwrap();
+        file.lock().and_then(|()| std::io::Write::write_all(&mut file, content)).unwrap();
+        drop(file);
+        fs::File::open(&path).unwrap().lock().unwrap();
         run_command(fixture.create_command(&proxy.url), &SAVE_ARGUMENTS, 0);
         (std::mem::take(&mut *requests.lock().unwrap()), proxy.take_byte_count())
     };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UploadReply};
-use deltastore_model::{ErrorCode, Name, Result};
+use deltastore_model::{ContentHash, ErrorCode, Name, Result};
 use deltastore_runtime::Priority;
 use deltastore_store::Blob;
 use derive_new::new;
@@ -26,7 +26,7 @@ pub enum UploadOperation {
     Describe,
     Append { offset: u64, bytes: Bytes },
     Seal,
-    MarkStored,
+    MarkStored(ContentHash),
     Delete,
 }
 

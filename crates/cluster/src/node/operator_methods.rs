@@ -35,9 +35,9 @@ impl Node {
         self.history.check_current()
     }
 
-    /// Increases with each purge that this node learns.
-    pub fn get_purged_count(&self) -> usize {
-        self.purged.get_durable_count()
+    /// Returns the hashes of the purged contents that this node learned after the first `start_index`.
+    pub fn list_purged_hashes(&self, start_index: usize) -> Vec<ContentHash> {
+        self.purged.list_durable(start_index).into_iter().map(|(_, hash)| hash).collect()
     }
 
     /// `hash` is `None` for a deletion.

@@ -116,7 +116,14 @@ pub async fn stage_contents(call: &mut Call) -> HandlerResult {
         let StagedFrame { path, first_parent, upload } = frame;
         let scope = ReceiptScope { site: node.get_site_name(), user, path: &path, first_parent };
         if let Some(upload) = upload {
-            upload.release_after_save(staged.as_ref().err().map(|error| error.code));
+            upload.release_after_save(
+                staged
+                    .as_ref()
+                    .map(|staged: &deltastore_cluster::StagedContent| {
+                        staged.to_storage_base().content.hash
+                    })
+                    .map_err(|error| error.code),
+            );
         }
         Ok(call.service.secret.create_receipt(&scope, &staged?))
     };

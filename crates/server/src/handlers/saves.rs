@@ -209,9 +209,12 @@ async fn commit_entry(
         (&call.service.node, parse_directives(call, &header, [(&entry.path, query.release)])?);
     Ok(match node.save_unless_locked(header, directives, vec![entry], lock_check).await? {
         Ok(mut saved) => {
+            let hash = saved[0].version.entry.content.map(|content| content.hash);
             let mut saved = describe_saved(saved.swap_remove(0));
             Viewer::new(call).mark_version(&mut saved.version);
-            create_json_response(StatusCode::CREATED, &saved)
+            let mut response = create_json_response(StatusCode::CREATED, &saved);
+            response.extensions_mut().insert(hash.unwrap_or_default());
+            response
         }
         Err(locks) => create_locked_response(locks),
     })
@@ -243,9 +246,10 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
     let (sealed, upload) = receive_content(call, query.upload.as_deref(), plan.clone()).await?;
     entry.source = EntrySource::Upload(create_upload(call, plan, sealed));
     let result = commit_entry(call, &query, header, entry).await;
-    let is_locked = result.as_ref().is_ok_and(|response| !response.status().is_success());
-    if let Some(upload) = upload.filter(|_| !is_locked) {
-        upload.release_after_save(result.as_ref().err().map(|reply| reply.error));
+    // The response to a save that a lock refused has no hash.
+    let hash = result.as_ref().map(|response| response.extensions().get::<ContentHash>().copied());
+    if let Some((upload, outcome)) = upload.zip(hash.map_err(|reply| reply.error).transpose()) {
+        upload.release_after_save(outcome);
     }
     result
 }

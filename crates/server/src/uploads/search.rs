@@ -43,6 +43,7 @@ impl UploadSearch {
                 None => search.silent_node = Some(node),
             }
         }
+        search.loss_time = search.loss_time.max(service.uploads.find_removal_time(&service.node));
         search.uploads.sort_by_key(|upload| Reverse(upload.state.offset));
         search
     }

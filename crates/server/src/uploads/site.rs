@@ -6,7 +6,7 @@ use deltastore_cluster::{
     SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadPlan, UploadResult,
 };
 use deltastore_model::api::UploadReply;
-use deltastore_model::{ErrorCode, Name, Result};
+use deltastore_model::{ContentHash, ErrorCode, Name, Result};
 use futures::future::BoxFuture;
 
 use super::receive::begin_upload;
@@ -35,7 +35,7 @@ impl UploadHandler for Service {
                     upload.append_body(offset, &mut RequestBody::from_relayed(bytes)).await?;
                 }
                 UploadOperation::Seal => sealed = Some(upload.seal().await?),
-                UploadOperation::MarkStored => upload.mark_stored(),
+                UploadOperation::MarkStored(hash) => upload.mark_stored(hash),
                 UploadOperation::Delete => self.uploads.delete_upload(&key),
             }
             Ok((upload.get_status(), sealed))
@@ -154,15 +154,15 @@ impl SiteUpload {
         self.apply_operation(UploadOperation::Seal).await?.1.ok_or_else(create_missing_error)
     }
 
-    /// Lets the upload expire soon if it was stored, and deletes it if `error` says that its content
-    /// is purged. After any other `error`, or if its node is unreachable, it expires when idle.
-    pub fn release_after_save(self, error: Option<ErrorCode>) {
-        let operation = match (error, &self.location) {
-            (None, _) if self.is_transient => UploadOperation::Delete,
-            (None, Location::Local(upload)) => return upload.mark_stored(),
-            (None, Location::Remote(_)) => UploadOperation::MarkStored,
-            (Some(ErrorCode::Purged), _) => UploadOperation::Delete,
-            (Some(_), _) => return,
+    /// Lets the upload expire soon if it was stored, and deletes it if `outcome` says that its content
+    /// is purged. After any other error, or if its node is unreachable, it expires when idle.
+    pub fn release_after_save(self, outcome: std::result::Result<ContentHash, ErrorCode>) {
+        let operation = match (outcome, &self.location) {
+            (Ok(_), _) if self.is_transient => UploadOperation::Delete,
+            (Ok(hash), Location::Local(upload)) => return upload.mark_stored(hash),
+            (Ok(hash), Location::Remote(_)) => UploadOperation::MarkStored(hash),
+            (Err(ErrorCode::Purged), _) => UploadOperation::Delete,
+            (Err(_), _) => return,
         };
         tokio::spawn(async move {
             let _ = self.apply_operation(operation).await;
