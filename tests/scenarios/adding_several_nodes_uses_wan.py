@@ -20,6 +20,7 @@ WAN_BYTES_MAX = FILE_COUNT * FILE_BYTES // 40
 
 def check_wan_bytes(is_control):
     with Deployment({"a": 3, "b": 1, "c": 1}) as deployment:
+
         def count_sent_bytes():
             return sum(deployment.get_status(name)["wan_bytes_sent"] for name in ("b1", "c1"))
 

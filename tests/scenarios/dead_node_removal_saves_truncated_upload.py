@@ -17,12 +17,20 @@ CONTENT = os.urandom(5000)
 
 def find_violations():
     with Cluster(site_count=2, nodes_per_site=4) as cluster:
+
         def upload_bytes(node, content):
-            assert require_reply(cluster, "PUT", "/v1/uploads/u?path=game/level", node=node)["offset"] == 0
-            assert require_reply(cluster, "PATCH", "/v1/uploads/u?offset=0", content, node=node)["offset"] == len(content)
+            assert (
+                require_reply(cluster, "PUT", "/v1/uploads/u?path=game/level", node=node)["offset"]
+                == 0
+            )
+            assert require_reply(cluster, "PATCH", "/v1/uploads/u?offset=0", content, node=node)[
+                "offset"
+            ] == len(content)
 
         def save_upload():
-            status, reply = cluster.send_request("PUT", "/v1/files/game/level?upload=u", headers={"Idempotency-Key": "save"})
+            status, reply = cluster.send_request(
+                "PUT", "/v1/files/game/level?upload=u", headers={"Idempotency-Key": "save"}
+            )
             print("save:", status, str(reply)[:200])
             return status, reply
 
@@ -48,7 +56,9 @@ def find_violations():
                 time.sleep(3)
                 status, reply = save_upload()
         if status == 201:
-            content = require_reply(cluster, "GET", f"/v1/files/game/level?version={reply['id']}", node="b1")
+            content = require_reply(
+                cluster, "GET", f"/v1/files/game/level?version={reply['id']}", node="b1"
+            )
             if content != CONTENT:
                 yield f"the save got status=201 with size={len(content)}, after the site had confirmed offset={len(CONTENT)}"
 

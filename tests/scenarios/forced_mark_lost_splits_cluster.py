@@ -7,11 +7,13 @@ know that it is one, and the manual says that `site add` then refuses it.
    has a copy of the directory of `cluster init`.
 2. One directory. Of three sites, c was marked lost earlier. a and b cannot reach each other, and each forces
    the other's loss. a lets c rejoin, and b adds a site.
+--copy: in case 1, `mark-lost` uses the copy too, so that nothing can refuse it.
 --control: case 1 has one directory, and in case 2 site b runs no command.
 Needs root, unshare and nft.
 """
 
 import shutil
+import sys
 
 from harness import wait_until
 from known_support import IS_CONTROL, Deployment, require_condition, require_reply, run_reproduction
@@ -29,8 +31,11 @@ def add_site(cluster, name, site, directory, cut_names):
     return True
 
 
-def force_loss(cluster, name, site):
-    return cluster.run_logged(name, "site", "mark-lost", site, "--force", "--yes").returncode == 0
+def force_loss(cluster, name, site, *options):
+    return (
+        cluster.run_logged(name, "site", "mark-lost", site, "--force", "--yes", *options).returncode
+        == 0
+    )
 
 
 def check_halves(cluster, label):
@@ -46,12 +51,19 @@ def check_halves(cluster, label):
         yield f"{label}: a1 and b1 have both granted the exclusive lock of game/hero.psd"
     if len(saved_paths) < 2:
         return
-    changes = [cluster.run_cli(name, "changes", "game", "--after", 1, "-n", 1).stdout.strip() for name in ("a1", "b1")]
+    changes = [
+        cluster.run_cli(name, "changes", "game", "--after", 1, "-n", 1).stdout.strip()
+        for name in ("a1", "b1")
+    ]
     if changes[0] != changes[1]:
         yield f"{label}: one number names two changes: {changes}"
     cluster.restore_links()
-    list_missing = lambda: [(name, path) for name in ("a1", "b1") for path in saved_paths
-                            if cluster.send_request(name, "GET", f"/v1/files/{path}")[0] != 200]
+    list_missing = lambda: [
+        (name, path)
+        for name in ("a1", "b1")
+        for path in saved_paths
+        if cluster.send_request(name, "GET", f"/v1/files/{path}")[0] != 200
+    ]
     if not wait_until(lambda: not list_missing(), 25, 1):
         yield f"{label}: 25 s after the links returned, these nodes lack these acknowledged files: {list_missing()}"
     for name in ("a1", "b1"):
@@ -70,8 +82,14 @@ def check_copied_directory():
         original = cluster.directory
         copy = original if IS_CONTROL else shutil.copytree(original, cluster.root / "copy")
         cluster.cut_links(["a1"], ["b1"])
-        require_condition(force_loss(cluster, "a1", "b") and add_site(cluster, "a1", "c", original, ["b1"]), "site a did not recover")
-        if force_loss(cluster, "b1", "a") and add_site(cluster, "b1", "d", copy, ["a1", "c1"]):
+        require_condition(
+            force_loss(cluster, "a1", "b") and add_site(cluster, "a1", "c", original, ["b1"]),
+            "site a did not recover",
+        )
+        options = ["--dir", copy] if "--copy" in sys.argv else []
+        if force_loss(cluster, "b1", "a", *options) and add_site(
+            cluster, "b1", "d", copy, ["a1", "c1"]
+        ):
             yield from check_halves(cluster, "copied directory")
 
 
@@ -80,7 +98,12 @@ def check_rejoined_site():
         save_first_file(cluster)
         cluster.stop_node("c1")
         cluster.run_setup("a1", "site", "mark-lost", "c", "--yes")
-        require_condition(wait_until(lambda: all(cluster.get_site_states(name)["c"] == "lost" for name in ("a1", "b1"))), "c is not lost")
+        require_condition(
+            wait_until(
+                lambda: all(cluster.get_site_states(name)["c"] == "lost" for name in ("a1", "b1"))
+            ),
+            "c is not lost",
+        )
         cluster.require_convergence()
         cluster.cut_links(["a1", "c1"], ["b1"])
         require_condition(force_loss(cluster, "a1", "b"), "site a did not recover")

@@ -20,8 +20,13 @@ def check_promise(is_control):
         raise
     with deployment:
         save_version(deployment, "game/level.map", os.urandom(70 << 20))
-        status = print_result("cluster status", deployment.run_cli("a1", "cluster", "status", "--wait", 25))
-        print("wan_bytes_sent:", {name: deployment.get_status(name)["wan_bytes_sent"] for name in deployment.nodes})
+        status = print_result(
+            "cluster status", deployment.run_cli("a1", "cluster", "status", "--wait", 25)
+        )
+        print(
+            "wan_bytes_sent:",
+            {name: deployment.get_status(name)["wan_bytes_sent"] for name in deployment.nodes},
+        )
         reply = deployment.save_file("c1", "game/other.map", os.urandom(70 << 20))
         print(f"a save at site c: {str(reply)[:200]}")
         return status.returncode == 0 and reply[0] == 201

@@ -28,9 +28,14 @@ def find_faults():
             cluster.run_setup("b1", "site", "add", site)
             cluster.install_node(f"{site}1")
             cluster.start_node(f"{site}1")
-            require_condition(wait_until(lambda: cluster.get_site_states("b1")[site] == "active"), f"site={site} did not join")
+            require_condition(
+                wait_until(lambda: cluster.get_site_states("b1")[site] == "active"),
+                f"site={site} did not join",
+            )
         version = require_reply(cluster.save_file("b1", "game/later.txt", b"later"), 201)
-        lock_file = lambda name, token: cluster.send_request(name, "POST", "/v1/locks", {"paths": ["game/hero.psd"], "workspace": "w"}, token)
+        lock_file = lambda name, token: cluster.send_request(
+            name, "POST", "/v1/locks", {"paths": ["game/hero.psd"], "workspace": "w"}, token
+        )
         require_reply(lock_file("c1", ann_token), 201)
         cluster.require_convergence(["b1", "c1", "d1"])
 
@@ -43,8 +48,12 @@ def find_faults():
         cluster.cut_links(["a1", "b1"], ["c1", "d1"])
         cluster.start_node("b1")
         cluster.wait_for_convergence(["b1"], 15)
-        print(f"b1 is {cluster.get_status('b1').get('state')} with the sites {cluster.get_site_states('b1')}")
-        status, reply = cluster.send_request("b1", "GET", f"/v1/files/game/later.txt?version={version['id']}")
+        print(
+            f"b1 is {cluster.get_status('b1').get('state')} with the sites {cluster.get_site_states('b1')}"
+        )
+        status, reply = cluster.send_request(
+            "b1", "GET", f"/v1/files/game/later.txt?version={version['id']}"
+        )
         lock_status = lock_file("b1", bob_token)[0]
         print(f"the read gives {status} {reply}, and bob's lock request gives {lock_status}")
         if status == 404:

@@ -16,13 +16,27 @@ from history_support import create_key_header, require_status, run_reproduction
 def has_violation(is_control):
     with Cluster() as cluster:
         cluster.wait_for_convergence()
-        secret = require_status(cluster.send_request("PUT", "/v1/files/documents/secret.txt", b"a secret"), 201)
+        secret = require_status(
+            cluster.send_request("PUT", "/v1/files/documents/secret.txt", b"a secret"), 201
+        )
         require_status(cluster.send_request("PUT", "/v1/uploads/scene?path=game/scene.bin"), 200)
         require_status(cluster.send_request("PATCH", "/v1/uploads/scene?offset=0", b"a scene"), 200)
-        save = ("PUT", "/v1/files/game/scene.bin?upload=scene", b"", "a1", None, create_key_header())
+        save = (
+            "PUT",
+            "/v1/files/game/scene.bin?upload=scene",
+            b"",
+            "a1",
+            None,
+            create_key_header(),
+        )
         saved = require_status(cluster.send_request(*save), 201)
         if not is_control:
-            require_status(cluster.send_request("POST", "/v1/purges", {"path": secret["path"], "versions": [secret["id"]]}), 201)
+            require_status(
+                cluster.send_request(
+                    "POST", "/v1/purges", {"path": secret["path"], "versions": [secret["id"]]}
+                ),
+                201,
+            )
         time.sleep(2)
         status, body = cluster.send_request(*save)
         print(f"first attempt: 201; retry: {status}", body.get("message"))

@@ -30,23 +30,41 @@ def generate_parts(content):
     yield 0, content[:offset]
     for _ in range(SLOW_PART_COUNT):
         time.sleep(SLOW_PART_INTERVAL_S)
-        yield offset, content[offset:offset + 100]
+        yield offset, content[offset : offset + 100]
         offset += 100
     yield offset, content[offset:]
 
 
 def save_resumable_upload(cluster, node, path, content):
     upload_id = os.urandom(8).hex()
-    require_status(cluster.send_request("PUT", f"/v1/uploads/{upload_id}?path={path}&size={len(content)}", node=node), 200)
+    require_status(
+        cluster.send_request(
+            "PUT", f"/v1/uploads/{upload_id}?path={path}&size={len(content)}", node=node
+        ),
+        200,
+    )
     for offset, part in generate_parts(content):
-        require_status(cluster.send_request("PATCH", f"/v1/uploads/{upload_id}?offset={offset}", part, node), 200)
-    return cluster.send_request("PUT", f"/v1/files/{path}?upload={upload_id}", b"", node, headers=create_key_header())
+        require_status(
+            cluster.send_request("PATCH", f"/v1/uploads/{upload_id}?offset={offset}", part, node),
+            200,
+        )
+    return cluster.send_request(
+        "PUT", f"/v1/files/{path}?upload={upload_id}", b"", node, headers=create_key_header()
+    )
 
 
 def save_streamed_body(cluster, node, path, content):
-    connection = http.client.HTTPConnection(urllib.parse.urlparse(cluster.nodes[node]["url"]).netloc, timeout=60)
-    headers = {"Authorization": f"Bearer {cluster.token}", "Content-Length": str(len(content)), **create_key_header()}
-    connection.request("PUT", f"/v1/files/{path}", (part for _, part in generate_parts(content)), headers)
+    connection = http.client.HTTPConnection(
+        urllib.parse.urlparse(cluster.nodes[node]["url"]).netloc, timeout=60
+    )
+    headers = {
+        "Authorization": f"Bearer {cluster.token}",
+        "Content-Length": str(len(content)),
+        **create_key_header(),
+    }
+    connection.request(
+        "PUT", f"/v1/files/{path}", (part for _, part in generate_parts(content)), headers
+    )
     response = connection.getresponse()
     return response.status, response.read()
 
@@ -54,8 +72,15 @@ def save_streamed_body(cluster, node, path, content):
 def purge_until_stopped(cluster, stop_event):
     while not stop_event.is_set():
         path = f"documents/secret-{os.urandom(4).hex()}.txt"
-        version = require_status(cluster.send_request("PUT", f"/v1/files/{path}", os.urandom(100), "b1"), 201)
-        require_status(cluster.send_request("POST", "/v1/purges", {"path": path, "versions": [version["id"]]}, "b1"), 201)
+        version = require_status(
+            cluster.send_request("PUT", f"/v1/files/{path}", os.urandom(100), "b1"), 201
+        )
+        require_status(
+            cluster.send_request(
+                "POST", "/v1/purges", {"path": path, "versions": [version["id"]]}, "b1"
+            ),
+            201,
+        )
         stop_event.wait(PURGE_INTERVAL_S)
 
 
@@ -75,7 +100,10 @@ def has_violation(is_control):
                 for path, future in saves.items():
                     status, body = future.result()
                     save_count += 1
-                    if status != 201 or cluster.send_request("GET", f"/v1/files/{path}") != (200, content):
+                    if status != 201 or cluster.send_request("GET", f"/v1/files/{path}") != (
+                        200,
+                        content,
+                    ):
                         failure_count += 1
                         print(f"path={path}: status={status} {body}")
         finally:

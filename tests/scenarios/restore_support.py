@@ -6,32 +6,25 @@ from membership_support import require_condition
 
 
 def print_result(label, result):
-    print(f"{label}: exit status {result.returncode}: {(result.stdout + result.stderr).strip()[:1800]}")
+    print(
+        f"{label}: exit status {result.returncode}: {(result.stdout + result.stderr).strip()[:1800]}"
+    )
     return result
 
 
 def save_version(deployment, path, content, parent=None, node="a1"):
-    status, body = deployment.save_file(node, path, content, f"?parent={parent['id']}" if parent else "")
+    status, body = deployment.save_file(
+        node, path, content, f"?parent={parent['id']}" if parent else ""
+    )
     require_condition(status == 201, f"the save of path={path} got status={status}: {body}")
     return body.get("version", body)
 
 
 def read_version(deployment, node, version, token=None):
-    return deployment.send_request(node, "GET", f"/v1/files/{version['path']}?version={version['id']}", token=token)
+    return deployment.send_request(
+        node, "GET", f"/v1/files/{version['path']}?version={version['id']}", token=token
+    )
 
 
 def run_json(deployment, node, *arguments):
     return json.loads(deployment.run_setup(node, "--json", *arguments).stdout)
-
-
-def wait_until_settled(deployment, node="a1"):
-    deployment.run_setup(node, "cluster", "status", "--wait", 60)
-
-
-def erase_nodes(deployment, names):
-    """Stops all of `names`, empties their data directories, and starts them."""
-    for name in names:
-        deployment.stop_node(name)
-    for name in names:
-        deployment.erase_disk(name)
-        deployment.start_node(name)

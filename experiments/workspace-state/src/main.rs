@@ -49,6 +49,9 @@ mod state {
 mod working_copy {
     pub mod disk {
         pub mod platform {
+            pub fn count_hard_links(file: &std::fs::File) -> std::io::Result<u64> {
+                Ok(std::os::unix::fs::MetadataExt::nlink(&file.metadata()?))
+            }
             pub struct Directory(std::fs::File);
             impl Directory {
                 pub fn open(path: &std::path::Path) -> std::io::Result<Self> {
