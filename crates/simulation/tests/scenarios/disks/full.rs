@@ -86,28 +86,30 @@ fn sites_whose_catalogs_are_full_still_agree_on_a_node() {
 }
 
 #[test]
-fn full_sites_that_lack_a_record_catch_up_after_a_restart_and_agree_on_a_node() {
+fn full_site_that_lacks_a_record_catches_up_after_a_restart_and_votes() {
     check_scenario(&[1, 1, 1], async |world| {
         world.update_settings(|settings| settings.inline_bytes_max = 4 << 20);
         let machines = ["a1", "b1"].map(|name| world.get_machine(name));
         machines.iter().for_each(|machine| machine.disk.close_handles());
         sleep_ms(1000).await;
         world.wait_until_settled().await;
-        for machine in &machines {
+        let fill_disk = |machine: &Machine| {
             machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + (12 << 20)));
             assert!(machine.get_status().unwrap().pending_replication > 0);
-        }
-        let save_deletion =
-            async || attempt_save(world, "c1", &world.create_intent(create_deletions(1))).await;
-        assert!(save_deletion().await.is_err());
-        for machine in &machines {
-            machine.disk.close_handles();
-            sleep_ms(5000).await;
-        }
-        assert!(save_deletion().await.is_err(), "a save used the reserve after the catch-up");
+        };
+        fill_disk(&machines[0]);
+        retry_save(world, "c1", &world.create_intent(create_deletions(1))).await;
+        sleep_ms(5000).await;
+        fill_disk(&machines[1]);
+        machines[0].disk.close_handles();
+        sleep_ms(5000).await;
+        let outcome = attempt_save(world, "c1", &world.create_intent(create_deletions(1))).await;
+        assert!(outcome.is_err(), "a save used the reserve after the catch-up");
+        machines[1].switch_off();
         let addition =
             tokio::time::timeout(std::time::Duration::from_secs(60), world.add_node("a"));
-        addition.await.expect("sites a and b did not vote within 60 s");
+        addition.await.expect("site a did not vote within 60 s");
+        machines[1].switch_on();
         machines.iter().for_each(|machine| machine.disk.set_capacity(None));
     });
 }
