@@ -95,3 +95,15 @@ async def test_change_with_an_unknown_parameter_is_refused(cluster):
         cluster.nodes[0].client, "POST", "/v1/changes?workspce=w", entries=entries
     )
     reply.check_error(400, "invalid_request")
+
+
+async def test_break_of_a_shared_lock_without_the_shared_field_keeps_the_exclusive_lock():
+    async with open_dev() as cluster:
+        admin, request = cluster.nodes[0].client, {"paths": ["game/hero.psd"], "workspace": "w"}
+        user = await create_user(admin, write=["game"])
+        exclusive = (await send_json(user, "POST", "/v1/locks", **request)).get_json(201)
+        shared = (await send_json(admin, "POST", "/v1/locks", **request, shared=True)).get_json(201)
+        reference = {"path": "game/hero.psd", "grant": shared["grant"]}
+        (await send_json(admin, "POST", "/v1/locks/break", shared_locks=[reference])).get_json()
+        locks = (await admin.send_request("GET", "/v1/locks")).get_json()["locks"]
+        assert [lock["grant"] for lock in locks] == [exclusive["grant"]]

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from random import Random
 
 import pytest
 from aiohttp import web
@@ -248,4 +249,22 @@ async def test_revocation_at_a_node_with_a_slow_clock_covers_an_unrecorded_token
         token = await run_cli(None, "token", "create", "--dir", directory, "--user", "ada")
         await slow.client.send_request("DELETE", "/v1/user-tokens/ada")
         user = Client(cluster.session, slow.client.url, token["token"])
+        assert await get_statuses(cluster, user) == {401}
+
+
+async def test_user_revocation_is_confirmed_after_a_slow_transfer_of_the_token_records():
+    async with open_dev("--wan-mbit-s", "1", sites=3) as cluster:
+        admin, random = cluster.nodes[0].client, Random(1)
+        # The records total 1 MB, which takes 8 s at 1 Mbit/s.
+        for _ in range(200):
+            prefixes = [f"game/{random.randbytes(100).hex()}" for _ in range(24)]
+            user = await create_user(admin, read=prefixes)
+        await cluster.wait_until_converged()
+
+        async def find_unconfirmed_nodes():
+            reply = await admin.send_request("DELETE", "/v1/user-tokens/ada", None, REPRESENTATION)
+            nodes = reply.get_json()["unconfirmed_nodes"]
+            return repr(nodes) if nodes else None
+
+        await wait_until(find_unconfirmed_nodes)
         assert await get_statuses(cluster, user) == {401}

@@ -1,6 +1,7 @@
 """Requests within the stated limits take bounded memory and time. Each test has its own cluster."""
 
 import asyncio
+import json
 from random import Random
 from urllib.parse import urlsplit
 
@@ -77,8 +78,15 @@ async def test_replies_with_many_heads_are_reserved_or_bounded():
 
         feeds = [{"prefix": "game/", "cursor": cursor}] * 4
         reply = await send_json(client, "POST", "/v1/poll", prefix="game/", feeds=feeds)
-        assert len(reply.body) < MIB
-        assert reply.get_json()["feeds"] == [{"files": [], "cursor": cursor, "has_more": True}] * 4
+        first_feed, *other_feeds = reply.get_json()["feeds"]
+        assert [len(file["heads"]) for file in first_feed["files"]] == [512]
+        assert first_feed["cursor"] != cursor
+        assert other_feeds == [{"files": [], "cursor": cursor, "has_more": True}] * 3
+        body = json.dumps({"prefix": "game/", "feeds": feeds}).encode()
+        async with start_request(client, "POST", "/v1/poll", len(body)) as request:
+            request.writer.write(body)
+            assert b" 200 " in await request.reader.readline()
+            assert await read_metric(client, "request_memory_bytes") > len(reply.body)
 
 
 async def test_every_node_lists_the_heads_that_a_replica_sends_as_ids():

@@ -2,11 +2,13 @@
 //! replica has no false entry, so the union of enough replicas' lists does without a local quorum.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::api::{PAGE_ENTRY_COUNT_DEFAULT, UnconfirmedNodes};
 use deltastore_model::{FileHeads, Name, Partition, PathPrefix, Result, Site};
+use deltastore_runtime::progress::run_until_stalled;
 use futures::future::{FutureExt, select_ok};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::sleep;
@@ -15,7 +17,7 @@ use super::state::CatalogReader;
 use crate::api::ListRequest;
 use crate::rpc::{Failure, Peer, View};
 
-/// How long a silent replica is awaited.
+/// How long a replica is awaited while its transfer makes no progress.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a quorum of this site has before the other sites are asked too.
 const LOCAL_READ_DURATION: Duration = Duration::from_millis(100);
@@ -77,14 +79,14 @@ impl CatalogReader {
         let view = self.rpc.get_view();
         let partition = view.layout.get_partition(prefix.get_depot().unwrap_or_default());
         let list = |peer: Arc<Peer>| async move {
-            (peer.name.clone(), self.list_replica(&peer, partition, prefix).await)
+            let listing = pin!(self.list_replica(&peer, partition, prefix));
+            (peer.name.clone(), run_until_stalled(MERGE_TIMEOUT, listing).await)
         };
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
-        let lists = FuturesUnordered::from_iter(replicas.map(list));
-        let mut lists = std::pin::pin!(lists.take_until(sleep(MERGE_TIMEOUT)));
+        let mut lists = FuturesUnordered::from_iter(replicas.map(list));
         let (mut files, mut readiness) = (Vec::new(), BTreeMap::new());
         while let Some((name, outcome)) = lists.next().await {
-            let Ok((list, is_ready)) = outcome else { continue };
+            let Some(Ok((list, is_ready))) = outcome else { continue };
             files.extend(list);
             readiness.insert(name, is_ready);
             if coverage.is_met(&view, partition, &readiness) {

@@ -3,20 +3,32 @@
 
 use std::sync::Arc;
 
-use deltastore_model::{ErrorCode, Lock, Result};
+use deltastore_model::{ErrorCode, Lock, LockOutcome, Result};
+use deltastore_store::Catalog;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::state::DepotLog;
 use crate::consensus::{Vote, VotingRule};
 use crate::replication::{ENTRY_WORK_BYTES, LearnLog, SHORT_ENTRY_COUNT};
-use crate::rpc::{Outcome, Request, View, run_until};
+use crate::rpc::{Failure, Outcome, Request, View, run_until};
 
 /// Makes a ready replica apply `announcement`. Its vote has the indexes of the ended `locks`.
+/// A replica with a full disk votes if it has already applied the grants of `locks`.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ConfirmLocks {
     announcement: LearnLog,
     locks: Arc<Vec<Lock>>,
+}
+
+fn has_applied_grants(catalog: &Catalog, locks: &[Lock]) -> deltastore_store::Result<bool> {
+    for lock in locks {
+        let outcome = catalog.get_lock_outcome(lock.path.get_depot(), lock.grant)?;
+        if !matches!(outcome, Some(LockOutcome::Granted { .. })) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 impl Request for ConfirmLocks {
@@ -32,8 +44,17 @@ impl Request for ConfirmLocks {
         let Self { announcement, locks } = self;
         let partition = announcement.partition;
         let start_id = log.replica.check_ready(view, partition)?;
-        announcement.serve(&log.replicator, view).await?;
         let is_short = locks.len() <= SHORT_ENTRY_COUNT;
+        match announcement.serve(&log.replicator, view).await {
+            Err(failure @ Failure::Full(_)) if !locks.is_empty() => {
+                let locks = locks.clone();
+                let check_grants = move |catalog: &Catalog| has_applied_grants(catalog, &locks);
+                if !log.catalog.run_job(is_short, check_grants).await? {
+                    return Err(failure);
+                }
+            }
+            outcome => outcome?,
+        }
         let indexes =
             log.catalog.run_job(is_short, move |catalog| catalog.find_ended_locks(&locks));
         log.replicator.create_vote(view, (partition, start_id), None, indexes.await?)

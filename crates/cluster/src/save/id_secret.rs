@@ -1,19 +1,30 @@
 //! The secret in the ids of some changes. The first such save stores it in the system depot, so a
 //! retry has the same id after the cluster's keys were replaced, or a backup was restored.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::{
-    Change, ChangeHeader, ChangeRecord, Entry, ErrorCode, FilePath, IdempotencyKey, PathPrefix,
-    Result, Stamp,
+    Change, ChangeHeader, ChangeRecord, Entry, ErrorCode, FileHeads, FilePath, IdempotencyKey,
+    PathPrefix, Result, Stamp,
 };
-use tokio::time::Instant;
+use futures::StreamExt;
+use futures::future::{FutureExt, select_ok};
+use tokio::time::{Instant, sleep};
 
 use super::coordinator::SaveCoordinator;
-use crate::rpc::run_until;
+use crate::rpc::{Failure, run_until};
 
 /// The file of the system depot whose message is the secret of change ids, in hex.
 pub const ID_SECRET_RECORD_NAME: &str = "change-id-secret";
+/// The delay after which a record from a single replica replaces a confirmed listing.
+const REPLICA_SEARCH_DELAY: Duration = Duration::from_millis(500);
+
+fn parse_secret(files: &[FileHeads]) -> Option<[u8; 32]> {
+    let messages = files.iter().flat_map(|file| &file.0).map(|record| &*record.message);
+    blake3::Hash::from_hex(messages.min()?).ok().map(Into::into)
+}
 
 fn create_record(secret: [u8; 32], stamp: Stamp) -> Result<ChangeRecord> {
     let header = ChangeHeader {
@@ -65,10 +76,24 @@ impl SaveCoordinator {
         deadline: Instant,
     ) -> Result<[u8; 32]> {
         let prefix = PathPrefix::create_system_prefix(ID_SECRET_RECORD_NAME)?;
-        let (files, _) = self.catalog_reader.list_confirmed_records(&prefix).await?;
-        let messages = files.iter().flat_map(|file| &file.0).map(|record| &*record.message);
-        if let Some(Ok(secret)) = messages.min().map(blake3::Hash::from_hex) {
-            return Ok(secret.into());
+        let confirmed_read = async {
+            let (files, _) = self.catalog_reader.list_confirmed_records(&prefix).await?;
+            Result::Ok(parse_secret(&files))
+        };
+        // The record is immutable, so only its absence needs a quorum.
+        let replica_search = async {
+            sleep(REPLICA_SEARCH_DELAY).await;
+            let mut listings = pin!(self.catalog_reader.list_replica_files(&prefix));
+            while let Some(listing) = listings.next().await {
+                if let Some(secret) = listing.ok().and_then(|files| parse_secret(&files)) {
+                    return Ok(Some(secret));
+                }
+            }
+            Result::<_>::Err(Failure::NotReady.into())
+        };
+        let (secret, _) = select_ok([confirmed_read.boxed(), replica_search.boxed()]).await?;
+        if let Some(secret) = secret {
+            return Ok(secret);
         }
         let record = create_record(self.id_secret, stamp.clone())?;
         match self.commit_change(record, Vec::new(), deadline).await {

@@ -8,8 +8,11 @@ use deltastore_model::{CopySource, FilePath, Version};
 use deltastore_store::ContentInput;
 use tokio::time::sleep;
 
-use crate::fixture::{Fixture, RequestFault, create_header, start_cluster};
+use crate::fixture::{
+    Fixture, RequestFault, create_header, save_content, save_source, start_cluster,
+};
 
+const GET_SNAPSHOT: u8 = 15;
 const EXPORT_CONTENTS: u8 = 33;
 const REPLICATE: u8 = 40;
 /// More than fit into the message of a commit.
@@ -68,4 +71,20 @@ async fn branch_gives_its_contents_to_a_second_site_that_lacks_them() {
     for node in ["c1", "c2", "c3", "c4", "c5"] {
         assert!(fixture.get_request_bytes(REPLICATE, node) > 0, "node={node}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn edit_of_a_copy_succeeds_if_only_one_remote_site_lists_the_id_secret() {
+    let fixture = start_cluster(&["a", "b", "c"]).await;
+    let [source_path, path] = ["game/old", "game/new"].map(|path| FilePath::parse(path).unwrap());
+    let node = fixture.get_node("b1");
+    let original = save_content(&node, &source_path, &[], b"content".into()).await.unwrap();
+    let source = EntrySource::Copy(CopySource { path: source_path, id: original.id });
+    let parents = [save_source(&node, &path, &[], source).await.unwrap()];
+    let expected = save_content(&node, &path, &parents, b"edit".into()).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let fault = RequestFault { kind: GET_SNAPSHOT, sites: &['a', 'c'], delay: Duration::ZERO };
+    fixture.request_faults.lock().push(fault);
+    let retry = save_content(&fixture.get_node("a1"), &path, &parents, b"edit".into()).await;
+    assert_eq!(retry.unwrap().id, expected.id);
 }

@@ -130,8 +130,9 @@ pub async fn break_locks(call: &mut Call) -> HandlerResult {
     let (BreakRequest { paths, shared_locks }, id) = read_request(call).await?;
     check_limit("path_count", shared_locks.len() as u64, LOCK_PATH_COUNT_MAX as u64)?;
     let mut paths = paths.iter().map(|path| FilePath::parse(path)).collect::<Result<Vec<_>>>()?;
-    for lock in &shared_locks {
-        paths.push(find_logged_path(&call.service.node, FilePath::parse(&lock.path)?, lock).await?);
+    for lock in shared_locks {
+        let (file, lock) = (FilePath::parse(&lock.path)?, LockReference { shared: true, ..lock });
+        paths.push(find_logged_path(&call.service.node, file, &lock).await?);
     }
     submit_action(call, id, "", LockAction::Break(paths)).await
 }

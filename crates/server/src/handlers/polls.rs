@@ -20,8 +20,10 @@ use crate::service::Call;
 /// A sync of the heads works without the log, so a poll waits only this long for each answer of it.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The memory of the files of all feeds in one reply, which is serialized at once.
+/// The memory of the files of several feeds in one reply, which is serialized at once.
 const FEED_BYTES_MAX: usize = 1 << 20;
+/// The memory for each byte of a page: itself, and up to six bytes of escaped JSON.
+const REPLY_MEMORY_FACTOR: usize = 7;
 const FEED_CONCURRENCY: usize = 4;
 
 fn describe_position(change: NumberedChange) -> DepotPosition {
@@ -81,21 +83,23 @@ async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Opt
     }
 }
 
-/// Returns the first page of each of `feeds`. From the one that exceeds `FEED_BYTES_MAX` on, the
-/// pages are empty, and the client continues them at `/v1/feed`, which streams its reply.
+/// Returns the first page of each of `feeds`, and the memory of their files. From the one that
+/// exceeds `FEED_BYTES_MAX` on, the pages are empty and keep their cursors. The first page with
+/// files is exempt, so that every poll advances a cursor.
 async fn read_feeds(
     call: &Call,
     feeds: &[FeedPosition],
     limit: usize,
-) -> Result<Vec<Option<FeedReply>>> {
+) -> Result<(Vec<Option<FeedReply>>, usize)> {
     let reads = Vec::from_iter(feeds.iter().map(|feed| read_feed(call, feed, limit)));
     let mut pages = stream::iter(reads).buffered(FEED_CONCURRENCY);
     let (mut replies, mut byte_count) = (Vec::new(), 0);
     while let Some(page) = pages.try_next().await? {
-        byte_count += page.as_ref().map_or(0, |page| estimate_file_bytes(&page.files));
-        if byte_count > FEED_BYTES_MAX {
+        let page_bytes = page.as_ref().map_or(0, |page| estimate_file_bytes(&page.files));
+        if byte_count > 0 && byte_count + page_bytes > FEED_BYTES_MAX {
             break;
         }
+        byte_count += page_bytes;
         replies.push(page.map(|page| {
             let mut files = Vec::from_iter(page.files.into_iter().map(FileDocument::from));
             files.iter_mut().flat_map(|file| &mut file.heads).for_each(create_message_filter(call));
@@ -105,7 +109,7 @@ async fn read_feeds(
     replies.extend(feeds[replies.len()..].iter().map(|feed| {
         Some(FeedReply { files: Vec::new(), cursor: feed.cursor.clone(), has_more: true })
     }));
-    Ok(replies)
+    Ok((replies, byte_count))
 }
 
 async fn read_heads(call: &Call, path: &str) -> Result<Option<Vec<VersionDocument>>> {
@@ -126,14 +130,21 @@ pub async fn poll_depot(call: &mut Call) -> HandlerResult {
     check_limit("feed_count", request.feeds.len() as u64, POLL_FEED_COUNT_MAX as u64)?;
     let limit = reserve_page(call, None)? / request.feeds.len().max(1);
     check_limit("path_count", request.paths.len() as u64, POLL_FEED_COUNT_MAX as u64)?;
-    let call = &*call;
     let heads = try_join_all(request.paths.iter().map(|path| read_heads(call, path)));
-    let (reply, heads) = tokio::try_join!(read_depot(call, &request, limit), heads)?;
+    let ((reply, feed_bytes), heads) = tokio::try_join!(read_depot(call, &request, limit), heads)?;
+    if feed_bytes > FEED_BYTES_MAX {
+        call.permit.raise_reservation(feed_bytes * REPLY_MEMORY_FACTOR)?;
+    }
     reply_json(&PollReply { heads, ..reply })
 }
 
-/// Returns the reply without its `heads`. `limit` is the page length of each feed.
-async fn read_depot(call: &Call, request: &PollRequest, limit: usize) -> Result<PollReply> {
+/// Returns the reply without its `heads`, and the memory of its feeds. `limit` is the page length
+/// of each feed.
+async fn read_depot(
+    call: &Call,
+    request: &PollRequest,
+    limit: usize,
+) -> Result<(PollReply, usize)> {
     let depot = match DepotPrefix::parse(call, &request.prefix) {
         Err(error) if error.code == ErrorCode::Forbidden => None,
         scope => Some(scope?.depot),
@@ -150,7 +161,7 @@ async fn read_depot(call: &Call, request: &PollRequest, limit: usize) -> Result<
         known.map(|(depot, known)| check_continuity(call, depot, known, last.as_ref()));
     let feeds = read_feeds(call, &request.feeds, limit);
     let (continuity, feeds) = tokio::join!(OptionFuture::from(continuity), feeds);
-    let (continuity, feeds) = (continuity.unwrap_or(Continuity::Unknown), feeds?);
+    let (continuity, (feeds, feed_bytes)) = (continuity.unwrap_or(Continuity::Unknown), feeds?);
     let position = select_position(request, continuity, last);
     let heads = feeds.iter().flatten().flat_map(|feed| &feed.files).flat_map(|file| &file.heads);
     let ids = BTreeSet::from_iter(heads.map(|head| head.change).chain(request.unnumbered.clone()));
@@ -163,7 +174,8 @@ async fn read_depot(call: &Call, request: &PollRequest, limit: usize) -> Result<
         numbered.extend(timeout(LOG_TIMEOUT, select).await.into_iter().flatten().flatten());
     }
     let identity = call.principal.identity.clone();
-    Ok(PollReply { identity, continuity, position, numbered, feeds, heads: Vec::new() })
+    let reply = PollReply { identity, continuity, position, numbered, feeds, heads: Vec::new() };
+    Ok((reply, feed_bytes))
 }
 
 #[cfg(test)]

@@ -155,3 +155,21 @@ fn majority_of_five_sites_names_no_holder_whose_save_has_released_the_lock() {
         assert_eq!(outcome, LockOutcome::Granted { number: 1 });
     });
 }
+
+#[test]
+fn full_replicas_confirm_a_lock_whose_grant_they_have_applied() {
+    check_scenario(&[3, 3, 3], async |world| {
+        let ([(_, leader), ..], (_, nodes)) = (&list_candidates(world), select_follower(world));
+        decide_request(world, leader, &create_acquire(1, "ann")).await;
+        sleep_ms(2000).await;
+        let full_machines = [nodes[1], nodes[2]].map(|node| world.get_machine(node));
+        full_machines.iter().for_each(|machine| machine.disk.set_capacity(Some(0)));
+        sleep_ms(2000).await;
+        let path = FilePath::parse("depot/unrelated").unwrap();
+        save_root(world, leader, path, IntentOptions::default()).await;
+        sleep_ms(3000).await;
+        let locks = world.list_locks(&world.get_machine(nodes[0]), "depot/", false).await;
+        assert_eq!(locks.unwrap().len(), 1);
+        full_machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+    });
+}
