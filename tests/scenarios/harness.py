@@ -29,6 +29,12 @@ def wait_until(predicate, timeout_s=60, interval_s=0.1):
     return False
 
 
+def write_file(path, content):
+    path = Path(path)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(content if isinstance(content, bytes) else content.encode())
+
+
 class Cluster:
     def __init__(self, *options, site_count=3, nodes_per_site=1):
         SCRATCH_DIRECTORY.mkdir(parents=True, exist_ok=True)

@@ -5,11 +5,13 @@ installed from the operator's directory without `cluster refresh`. It starts whi
 It becomes ready in the first epoch, gives 404 for a version that it acknowledged, and grants a lock that
 another user holds.
 The manual excludes this fault, and asks for `cluster refresh`.
+--copy: the machine gets a copy of its first `layout.json`, which no command has refreshed.
 --control: the operator runs `cluster refresh` first.
 Needs root, unshare and nft.
 """
 
 import shutil
+import sys
 
 from harness import wait_until
 from known_support import IS_CONTROL, Deployment, require_condition, require_reply, run_reproduction
@@ -20,6 +22,8 @@ def find_faults():
         ann_token, bob_token = cluster.create_token("ann"), cluster.create_token("bob")
         require_reply(cluster.save_file("a1", "game/hero.psd", b"hero"), 201)
         cluster.require_convergence()
+        layout_file = cluster.directory / "b1/layout.json"
+        first_layout = layout_file.read_bytes()
         cluster.cut_links(["a1"], ["b1"])
         cluster.run_setup("b1", "site", "mark-lost", "a", "--force", "--yes")
         for site in "cd":
@@ -43,6 +47,8 @@ def find_faults():
         shutil.rmtree(cluster.get_machine_path("b1"))
         if IS_CONTROL:
             cluster.run_setup("c1", "cluster", "refresh", "--dir", "cluster")
+        if "--copy" in sys.argv:
+            layout_file.write_bytes(first_layout)
         cluster.install_node("b1")
         cluster.cut_pairs.clear()
         cluster.cut_links(["a1", "b1"], ["c1", "d1"])

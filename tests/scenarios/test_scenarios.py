@@ -32,6 +32,13 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
+    "mapped_edit_on_overlayfs_is_lost",
+    "equal_new_file_needs_holder_of_original",
+    "raw_upload_misses_compressed_member",
+    "paused_node_repeats_finished_command",
+    "site_with_later_epoch_misses_restore",
+    "rejoined_node_keeps_tombstone_of_undone_purge",
+    "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",
     "cut_off_site_misses_purge_or_revocation",
     "cut_off_site_misses_purge_or_revocation --token",
