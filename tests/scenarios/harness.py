@@ -124,6 +124,11 @@ class Cluster:
             stderr=subprocess.STDOUT,
         )
 
+    def clone_workspace(self, prefix, name, *options, **keywords):
+        result = self.run_cli("clone", prefix, name, *options, **keywords)
+        assert result.returncode in (0, 3), result.stderr
+        return self.root / name
+
     def get_status(self, node):
         return self.send_request("GET", "/v1/status", node=node, timeout_s=20)[1]
 

@@ -32,6 +32,9 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
+    "past_listing_gains_top_level_file",
+    "lock_retry_after_503_names_former_holder",
+    "forced_exact_sync_fails_on_ignored_directory",
     "mapped_edit_on_overlayfs_is_lost",
     "equal_new_file_needs_holder_of_original",
     "raw_upload_misses_compressed_member",

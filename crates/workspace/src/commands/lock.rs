@@ -63,6 +63,10 @@ async fn lock_granted_tree(
     directories: &Selection,
 ) -> Result<u64> {
     let directories = directories.intersect(&workspace.state.get_included()?);
+    if directories.list_roots().next().is_some() {
+        // A grant's number need not include a recent save of a file that it does not name.
+        depot.cluster.get_current_position(workspace.prefix.as_str()).await?;
+    }
     loop {
         let (number, locked_count) =
             (acquire_locks(workspace, depot, files, false).await?, files.len());
