@@ -39,8 +39,9 @@ const SEARCH_LENGTH_MAX: usize = 65_536;
 const SEARCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A change whose time is further ahead of the cluster's than this has a wrong time.
 const CLOCK_SKEW_MAX_US: i64 = 1_000_000;
-/// About the longest time from a save's acknowledgement until the leader proposes its number.
-const PROPOSAL_DELAY_US: i64 = 250_000;
+/// About the longest time from a save's acknowledgement until the leader proposes its number. A new
+/// leader first needs several WAN round trips for its ballot and the sites' clocks.
+const PROPOSAL_DELAY_US: i64 = 1_000_000;
 
 /// Returns the time of a change, at most `now_us`. A wrong time says nothing about when the change
 /// was acknowledged, and `now_us` would be after that.
