@@ -1,6 +1,7 @@
 """Saves above the 4 MiB from which a node replicates an upload while it arrives."""
 
 import random
+import re
 import uuid
 from functools import partial
 
@@ -12,7 +13,7 @@ FILE_COUNT = 5
 SIZE_MIN, SIZE_MAX = 4_200_000, 7_000_000
 CUT_OFFSET_MIN = 1 << 20
 # While a node of the site is silent, only a request with the hash may seal an upload.
-HASH_REQUIRED_MESSAGE = b"retry, or state the hash of the content"
+HASH_REQUEST_PATTERN = re.compile(rb"node=(\S+) did not reply, .* state the hash of the content")
 
 
 def choose_transfer(length: int, awaits_reply: bool = True, is_chunked: bool = False) -> Transfer:
@@ -79,7 +80,7 @@ class LargeSaves:
             target = build_save_target(key, entry, upload_id)
             headers = {"Idempotency-Key": key}
             reply = self.recorder.send_request(node, "PUT", target, b"", headers)
-            if HASH_REQUIRED_MESSAGE not in reply.body:
+            if not self.record_hash_request(reply):
                 return reply
             headers["Deltastore-Hash"] = hash_content(entry.content or b"")
             return self.recorder.send_request(node, "PUT", target, b"", headers)
@@ -92,10 +93,16 @@ class LargeSaves:
             for fields in ({}, {"hash": hash_content(entry.content or b"")}):
                 frame = encode_frame(header | fields, b"")
                 reply = self.recorder.send_request(node, "POST", "/v1/stage", frame, FRAMES_TYPE)
-                if HASH_REQUIRED_MESSAGE not in reply.body:
+                if not self.record_hash_request(reply):
                     break
             return self.load.commit_staged(node, key, [entry], reply)
         return None
+
+    def record_hash_request(self, reply: Reply) -> bool:
+        """Returns whether `reply` asks for the hash, and records the node that it calls silent."""
+        if match := HASH_REQUEST_PATTERN.search(reply.body):
+            self.recorder.record_reply(reply, "hash_request", silent_node=match[1].decode())
+        return match is not None
 
     def upload_content(self, node: Node, entry: Entry) -> str | None:
         """Creates an upload, sometimes with a wrong size or no parent, cuts it and resumes it."""

@@ -196,6 +196,23 @@ mod tests {
         }
     }
 
+    #[test]
+    fn the_loss_of_a_repeated_line_is_found() {
+        let create_scene = |flags: [u8; 4]| {
+            let objects = flags.iter().enumerate();
+            String::from_iter(objects.map(|(index, flag)| format!("door{index} x {flag} y ")))
+        };
+        let [older, newer] = [[0, 0, 1, 1], [1, 0, 1, 1]].map(create_scene);
+        for (flags, expected) in [([0, 1, 1, 1], true), ([0, 0, 0, 1], true), ([1, 0, 0, 1], false)]
+        {
+            assert_eq!(
+                is_stale([&create_scene(flags), &older, &newer]),
+                expected,
+                "flags={flags:?}"
+            );
+        }
+    }
+
     /// An edit of the newer version can give the same bytes.
     #[test]
     #[should_panic(expected = "the stale edit is missed")]

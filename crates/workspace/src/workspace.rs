@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use deltastore_client::{Activity, Error, Result, normalize_prefix};
+use deltastore_client::{Activity, Error, Result, create_idempotency_key, normalize_prefix};
 use deltastore_model::limits::PATH_BYTES_MAX;
 
 use crate::commands::executor::recovery::recover_writes;
@@ -81,6 +81,11 @@ fn open_state_file(root: &Path, is_read_only: bool) -> Arc<dyn StateFile> {
     Arc::new(DiskStateFile { path: root.join(STATE_DIRECTORY).join(STATE_FILE), is_read_only })
 }
 
+/// Returns the id of the workspace at `root`, without locking or changing it.
+pub(crate) fn read_workspace_id(root: &Path) -> Result<String> {
+    State::open(open_state_file(root, true))?.get_or_default(setting::WORKSPACE_ID)
+}
+
 fn locate_root(directory: &Path) -> Result<PathBuf> {
     let directory = canonicalize_path(directory)?;
     find_root(&directory).map(Into::into).ok_or_else(|| {
@@ -139,7 +144,10 @@ impl Workspace {
              {prefix}` and `deltastore sync` in it"
             )));
         }
-        Self::create(directory, prefix)
+        // A clone recovers no locks: those in its name may belong to a workspace that was moved.
+        let (mut workspace, mut update) = (Self::create(directory, prefix)?, Update::default());
+        update.put_setting(setting::LOCKS, &Default::default());
+        workspace.state.commit_update(update).map(|()| workspace)
     }
 
     /// Opens the workspace that contains `directory`, and completes the bookkeeping of a command
@@ -179,6 +187,7 @@ impl Workspace {
         let mut update = Update::default();
         update.put_setting(setting::PREFIX, &normalize_prefix(prefix)?);
         update.put_setting(setting::ROOT, &files.get_root().to_string_lossy().into());
+        update.put_setting(setting::WORKSPACE_ID, &create_idempotency_key());
         Self::load(files, State::create(file, update)?)
     }
 

@@ -89,6 +89,22 @@ fn locks_move_with_a_workspace_but_are_not_copied() {
 }
 
 #[test]
+fn a_clone_at_the_former_path_leaves_the_locks_to_the_moved_workspace() {
+    let (_cluster, ann, _) = start_with_patterns();
+    ann.run_json(&["edit", "art/a.map"], 0);
+    let mut moved = ann.clone();
+    moved.root = ann.root.with_extension("moved");
+    fs::rename(&ann.root, &moved.root).unwrap();
+    moved.run_json(
+        &["clone", "game", &format!("../{}", ann.root.file_name().unwrap().display())],
+        0,
+    );
+    assert_eq!(ann.run_json(&["status"], 0)["locked"], json!([]));
+    assert_eq!(moved.run_json(&["status"], 0)["locked"], json!(["art/a.map"]));
+    moved.save_file("art/a.map", "2", 0);
+}
+
+#[test]
 fn pattern_files_apply_before_they_are_synced() {
     let (cluster, ann, bob) = start_with_patterns();
     let check_patterns = |user: &User, name: &str| {

@@ -85,7 +85,7 @@ fn nodes_refuse_put_and_branch_over_the_lock_of_another_user() {
 }
 
 #[test]
-fn a_lock_after_a_lost_reply_leaves_the_outcome_unknown_and_is_not_overridden() {
+fn a_lock_after_a_lost_reply_refuses_the_retry_and_reports_that_the_save_may_be_stored() {
     let (cluster, ann, _) = start_artists();
     let ada = User::create_clone(&cluster, "a").use_token(&ann.create_token(&["--write=game/"]));
     ada.write_file("notes", "ada");
@@ -97,8 +97,13 @@ fn a_lock_after_a_lost_reply_leaves_the_outcome_unknown_and_is_not_overridden() 
             let fails = is_save && is_first.swap(false, Ordering::SeqCst);
             if fails { Verdict::DropReply } else { Verdict::Forward }
         });
-        assert!(ada.use_proxy(&proxy).run_text(arguments, 3).contains("locked by admin"));
-        assert!(ada.run_text(arguments, 3).contains("locked by admin"));
+        for user in [&ada.use_proxy(&proxy), &ada] {
+            let text = user.run_text(arguments, 3);
+            assert!(
+                text.contains("locked by admin") && text.contains("may still be stored"),
+                "{text}"
+            );
+        }
     }
     assert_eq!(ann.get_log("notes").len(), 1);
     ada.run_json(&["save", "-m", "edit", "--force"], 0);

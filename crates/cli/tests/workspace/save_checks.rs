@@ -135,3 +135,78 @@ fn a_stale_edit_is_refused_after_edit_accepted_an_update() {
     bob.run_text(&["save", "-m", "stale"], 3);
     assert_eq!(Vec::from_iter(bob.get_heads("a.map").iter().map(|head| head["id"].clone())), [id]);
 }
+
+#[test]
+fn a_stale_edit_is_found_after_a_reverted_restore_or_undo() {
+    for is_undo in [false, true] {
+        let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+        let get_head_field = |name: &str| ann.get_heads("a")[0][name].as_str().unwrap().to_owned();
+        let first_id = get_head_field("id");
+        save_line(&ann, "a", 5, "ann", 0);
+        bob.run_json(&["sync"], 0);
+        match is_undo {
+            true => bob.run_json(&["undo", &get_head_field("change")], 0),
+            false => bob.run_json(&["restore", "a", "--version", &first_id], 0),
+        };
+        bob.run_json(&["revert", "a"], 0);
+        write_stale_edit(&bob);
+        assert_eq!(bob.run_json(&["save", "-m", "edit"], 3)["stale"], json!(["a"]));
+    }
+}
+
+#[test]
+fn an_edited_copy_does_not_change_the_parent_of_its_source() {
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+    save_line(&ann, "a", 5, "ann", 0);
+    bob.run_json(&["sync"], 0);
+    bob.run_json(&["cp", "a", "b"], 0);
+    bob.write_file("b", create_long_text());
+    save_line(&bob, "a", 900, "bob", 0);
+    assert_eq!(bob.get_heads("a").len(), 1);
+}
+
+#[test]
+fn a_stale_edit_is_found_after_a_saved_rename() {
+    for (is_own_rename, is_stale) in [(true, true), (false, true), (true, false), (false, false)] {
+        let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+        save_line(&ann, "a", 5, "ann", 0);
+        bob.run_json(&["sync"], 0);
+        save_rename(if is_own_rename { &bob } else { &ann }, "a", "b", 0);
+        bob.run_json(&["sync"], 0);
+        if is_stale {
+            bob.write_file("b", create_long_text());
+            save_line(&bob, "b", 900, "bob", 3);
+            bob.run_json(&["resolve", "b"], 0);
+        } else {
+            save_line(&bob, "b", 900, "bob", 0);
+        }
+        assert_lines(&bob, "b", &["ann", "bob"]);
+        assert_eq!(bob.get_heads("b").len(), 1);
+    }
+}
+
+#[test]
+fn a_new_file_that_equals_a_version_that_was_never_synced_is_saved() {
+    let (_cluster, ann, bob) = start_pair(&[("a", "1")]);
+    ann.save_file("settings", "default", 0);
+    ann.run_json(&["rm", "settings"], 0);
+    ann.run_json(&["save", "-m", "delete"], 0);
+    bob.save_file("settings", "default", 0);
+    bob.run_json(&["sync"], 0);
+    assert_eq!(bob.read_text("settings"), "default");
+}
+
+/// An editor that holds the text from before the merge writes the same bytes.
+#[test]
+#[should_panic(expected = "the reversal is taken for a stale edit")]
+fn a_merged_line_can_be_changed_back() {
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+    save_line(&ann, "a", 5, "ann", 0);
+    save_line(&bob, "a", 900, "bob", 3);
+    let own_text = bob.read_text("a");
+    bob.run_json(&["resolve", "a"], 0);
+    bob.run_json(&["edit", "a"], 0);
+    bob.write_file("a", own_text);
+    let output = bob.create_command(&["save", "-m", "reverse"]).output().unwrap();
+    assert!(output.status.success(), "the reversal is taken for a stale edit");
+}

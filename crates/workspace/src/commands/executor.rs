@@ -30,7 +30,7 @@ use crate::plan::renames::{pair_renames, record_renames, record_restored_edits};
 use crate::plan::{Plan, Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
-use crate::state::file::FileState;
+use crate::state::file::{FileState, RenameOrigin};
 use crate::state::pending::{MarkedMerge, PendingRename};
 use crate::state::{State, Update, setting};
 use crate::working_copy::{LocalFile, get_local_value};
@@ -191,6 +191,14 @@ pub async fn apply_plan(
     let renames = Vec::from_iter(plan.list_renames().map(|(old, new)| (&*old.key, &*new.key)));
     update_moved_permissions(workspace, plan.writes.iter().map(|write| &*write.key), &renames)?;
     let mut update = Update::default();
+    workspace.state.change_setting(&mut update, setting::RENAME_ORIGINS, |origins| {
+        // The old path of an unsaved rename still has its parent.
+        let synced = plan.list_renames().filter(|(old, _)| !old.target.is_tracked());
+        origins.extend(synced.filter_map(|(old, new)| {
+            let renamed = new.target.base.filter(|base| base.value == new.value)?;
+            Some((new.key.clone(), RenameOrigin::from_state(&old.target, renamed)?))
+        }))
+    })?;
     workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
         for (Write { key, .. }, _) in
             plan.writes.iter().zip(&results).filter(|(_, result)| result.is_ok())

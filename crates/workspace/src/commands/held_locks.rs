@@ -20,7 +20,7 @@ use crate::state::file::{Head, HeadsByKey, has_content, is_conflict};
 use crate::state::locks::{Grant, HeldLocks};
 use crate::state::pending::PendingLock;
 use crate::state::{State, Update, setting};
-use crate::workspace::Workspace;
+use crate::workspace::{Workspace, read_workspace_id};
 
 pub fn describe_kept_lock(lock: &Lock) -> String {
     format!(
@@ -354,10 +354,13 @@ pub fn forget_copied_locks(workspace: &mut Workspace) -> Result<()> {
         return Ok(());
     }
     update.put_setting(setting::ROOT, &root.to_string_lossy().into());
+    update.put_setting(setting::WORKSPACE_ID, &create_idempotency_key());
+    let own_id = workspace.state.get_or_default(setting::WORKSPACE_ID)?;
+    let is_unrelated = || read_workspace_id(Path::new(&recorded_root)).is_ok_and(|id| id != own_id);
     let [own, recorded] = [root, Path::new(&recorded_root)]
         .map(|root| root.join(STATE_DIRECTORY).canonicalize().ok());
     let mut held = BTreeMap::new();
-    if !recorded_root.is_empty() && recorded.is_some() && recorded != own {
+    if !recorded_root.is_empty() && recorded.is_some() && recorded != own && !is_unrelated() {
         held = workspace.state.get_locks()?.held;
         update.remove_setting(setting::LOCKS);
         update.remove_setting(setting::PENDING_LOCK);

@@ -1,19 +1,41 @@
 //! Telling from its lines which version a text descends from, however short the edit between them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-/// Returns each pair of adjacent lines. An empty slice stands for the start and for the end.
-fn collect_line_pairs(text: &[u8]) -> HashSet<(&[u8], &[u8])> {
-    let (lines, boundary) = (text.split_inclusive(|&byte| byte == b'\n'), [&text[..0]]);
-    boundary.into_iter().chain(lines.clone()).zip(lines.chain(boundary)).collect()
+fn split_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split_inclusive(|&byte| byte == b'\n')
 }
 
-/// Returns whether `edited` has adjacent lines that only `older` has, and none that only `newer` has.
+/// Returns each pair of adjacent lines, after the last of `anchors` that precedes its second line.
+/// An empty slice stands for the start and for the end.
+fn collect_line_pairs<'a>(text: &'a [u8], anchors: &HashSet<&[u8]>) -> HashSet<[&'a [u8]; 3]> {
+    let boundary = &text[..0];
+    let (mut anchor, mut previous, mut pairs) = (boundary, boundary, HashSet::new());
+    for line in split_lines(text).chain([boundary]) {
+        pairs.insert([anchor, previous, line]);
+        previous = line;
+        if anchors.contains(line) {
+            anchor = line;
+        }
+    }
+    pairs
+}
+
+/// Returns whether `edited` has adjacent lines that only `older` has, and none that only `newer` has:
+/// in the whole text, or after the same unique line, which distinguishes repeated lines.
 /// Versions without a common line are a replacement, and give no evidence.
 pub fn restores_only_older_lines(edited: &[u8], older: &[u8], newer: &[u8]) -> bool {
-    let [edited, older, newer] = [edited, older, newer].map(collect_line_pairs);
-    let older_lines: HashSet<_> = older.iter().map(|(line, _)| line).collect();
-    newer.iter().any(|(line, _)| !line.is_empty() && older_lines.contains(line))
-        && older.difference(&newer).any(|pair| edited.contains(pair))
-        && !newer.difference(&older).any(|pair| edited.contains(pair))
+    let (texts, mut line_counts) = ([edited, older, newer], HashMap::<_, [usize; 3]>::new());
+    for (index, text) in texts.into_iter().enumerate() {
+        split_lines(text).for_each(|line| line_counts.entry(line).or_default()[index] += 1);
+    }
+    let restores_pairs = |anchors: HashSet<&[u8]>| {
+        let [edited, older, newer] = texts.map(|text| collect_line_pairs(text, &anchors));
+        older.difference(&newer).any(|pair| edited.contains(pair))
+            && !newer.difference(&older).any(|pair| edited.contains(pair))
+    };
+    let unique_lines = line_counts.iter().filter(|(_, counts)| **counts == [1; 3]);
+    line_counts.values().any(|&[_, older_count, newer_count]| older_count.min(newer_count) > 0)
+        && (restores_pairs(HashSet::new())
+            || restores_pairs(unique_lines.map(|(line, _)| *line).collect()))
 }

@@ -91,8 +91,8 @@ pub fn is_replaceable_merge(marked: &BTreeMap<String, MarkedMerge>, working: &Wo
 /// Returns the write that gives `working` the result of a merge, as unsaved work.
 pub fn create_merge_write(working: WorkingFile, text: MergedText, mode: FileMode) -> Write {
     // `undo` reverses a change on purpose, which `save` must not take for a stale edit.
-    let target = FileState { source: None, ..working.file.clone() }
-        .succeed_state(&working.file, text.heads.is_empty());
+    let target = FileState { source: None, ..working.file.clone() };
+    let target = if text.heads.is_empty() { target.suspend_stale_check() } else { target };
     // A file without a parent would become a new one if it were renamed before it is saved.
     let target =
         FileState { base: target.base.or(text.heads.first().map(|head| head.base)), ..target };

@@ -15,7 +15,7 @@ pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
     if let Some(source) = file.source.as_ref().filter(|s| Some(s.id) == file.get_base_id()) {
         target.path = prefix.get_relative_path(&source.path).into();
     }
-    target
+    target.resume_stale_check()
 }
 
 /// Gives `files` the values of their parents. A file that was never saved is kept, unless it is an
@@ -75,6 +75,9 @@ pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> 
         .filter(|_| is_respelled || Some(value) != working.file.get_base_value());
     let target = FileState { source, is_removed: false, ..working.file.clone() };
     // After a rename it has no source, and `save` must not take it for a stale edit.
-    let target = target.succeed_state(&working.file, Some(value) != working.file.get_base_value());
+    let target = match Some(value) == working.file.get_base_value() {
+        true => target.resume_stale_check(),
+        false => target.suspend_stale_check(),
+    };
     working.create_write_from(target, Some(value), WriteSource::Version(version.into()))
 }

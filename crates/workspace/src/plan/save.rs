@@ -179,15 +179,20 @@ pub fn list_saved_renames(prefix: &Prefix, entries: &[PendingEntry]) -> Vec<(Str
 }
 
 /// Returns the versions of `file`, other than its parent, that `value` may have been written from.
-pub fn list_loaded_versions(file: &FileState, value: FileValue) -> Vec<Base> {
+/// `renamed_bases` are those of its old path.
+pub fn list_loaded_versions(
+    file: &FileState,
+    renamed_bases: &[Base],
+    value: FileValue,
+) -> Vec<Base> {
     let get_content = |base: &Base| base.value.map(|value| value.content);
     let base_content = file.base.as_ref().and_then(get_content);
     let is_edit = value.mode != FileMode::SymbolicLink
         && value.content.size > 0
         && Some(value.content) != base_content;
-    let loaded = file.earlier_bases.iter().filter(|earlier| is_edit && earlier.may_be_loaded);
+    let loaded = file.list_loaded_bases().chain(renamed_bases.iter().copied());
     let differs = |base: &Base| base.value.is_some() && get_content(base) != base_content;
-    loaded.map(|earlier| earlier.base).filter(differs).collect()
+    loaded.filter(|base| is_edit && differs(base)).collect()
 }
 
 #[cfg(test)]

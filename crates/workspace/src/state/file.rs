@@ -112,7 +112,7 @@ pub struct FileState {
     pub is_open: bool,
     /// Set by `rm`: the working file is missing on purpose.
     pub is_removed: bool,
-    /// The latest first.
+    /// The latest first. `suspend_stale_check` puts `base` itself before them.
     pub earlier_bases: Vec<EarlierBase>,
 }
 
@@ -168,12 +168,73 @@ impl FileState {
     /// Returns this state as the successor of `previous`. After an edit, no editor holds an earlier
     /// version.
     pub fn succeed_state(mut self, previous: &Self, is_edit: bool) -> Self {
+        if previous.is_stale_check_suspended() {
+            let previous = previous.clone().resume_stale_check();
+            return match self.base == previous.base && !is_edit {
+                true => self.succeed_state(&previous, false).suspend_stale_check(),
+                false => self.succeed_state(&previous, true),
+            };
+        }
         let replaced = previous.base.map(|base| EarlierBase { base, may_be_loaded: true });
         let earlier = replaced.into_iter().chain(previous.earlier_bases.iter().copied());
         let earlier = earlier.filter(|earlier| Some(earlier.base) != self.base);
         self.earlier_bases = earlier.take(EARLIER_BASE_COUNT_MAX).collect();
         self.earlier_bases.iter_mut().for_each(|earlier| earlier.may_be_loaded &= !is_edit);
         self
+    }
+
+    fn is_stale_check_suspended(&self) -> bool {
+        let first = self.earlier_bases.first();
+        first.is_some_and(|first| Some(first.base) == self.base && !first.may_be_loaded)
+    }
+
+    /// Returns the state of a working file that reverses a change on purpose, and so is no stale
+    /// edit. `resume_stale_check` is the inverse.
+    pub fn suspend_stale_check(mut self) -> Self {
+        let Some(base) = self.base else { return self.clone().succeed_state(&self, true) };
+        if !self.is_stale_check_suspended() {
+            self.earlier_bases.insert(0, EarlierBase { base, may_be_loaded: false });
+        }
+        self
+    }
+
+    pub fn resume_stale_check(mut self) -> Self {
+        if self.is_stale_check_suspended() {
+            self.earlier_bases.remove(0);
+        }
+        self
+    }
+
+    /// Returns the earlier versions that the check for stale edits compares, the latest first.
+    pub fn list_loaded_bases(&self) -> impl Iterator<Item = Base> {
+        let is_checked = !self.is_stale_check_suspended();
+        let earlier = self.earlier_bases.iter();
+        earlier.filter(move |earlier| is_checked && earlier.may_be_loaded).map(|e| e.base)
+    }
+}
+
+/// The versions at the old path of a renamed file that an editor may still hold.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct RenameOrigin {
+    /// The version that the rename created at the new path.
+    pub renamed_id: VersionId,
+    pub old_path: String,
+    pub loaded_bases: Vec<Base>,
+}
+
+impl RenameOrigin {
+    /// Returns `None` unless an editor may hold a version of `old` that differs from `renamed`.
+    pub fn from_state(old: &FileState, renamed: Base) -> Option<Self> {
+        let differs = |base: &Base| base.value.is_some() && base.value != renamed.value;
+        let loaded_bases = Vec::from_iter(old.list_loaded_bases().filter(differs));
+        let origin = Self { renamed_id: renamed.id, old_path: old.path.clone(), loaded_bases };
+        (!origin.loaded_bases.is_empty()).then_some(origin)
+    }
+
+    /// Returns whether `file` has had no saved edit and no deliberate reversal since the rename.
+    pub fn applies_to(&self, file: &FileState) -> bool {
+        let mut bases = file.base.into_iter().chain(file.list_loaded_bases());
+        !file.is_stale_check_suspended() && bases.any(|base| base.id == self.renamed_id)
     }
 }
 

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::selection::Selection;
+use crate::state::file::RenameOrigin;
 use crate::state::locks::HeldLocks;
 use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::operations::Operations;
@@ -35,6 +36,11 @@ impl<T> Setting<T> {
 pub const PREFIX: Setting<String> = Setting::new("\0prefix");
 /// Where the workspace was when it was last opened.
 pub const ROOT: Setting<String> = Setting::new("\0root");
+/// A random value that is replaced whenever `ROOT` is. Only a copy of the workspace shares it.
+pub const WORKSPACE_ID: Setting<String> = Setting::new("\0workspace_id");
+/// By the key of the new path, until that is saved again.
+pub const RENAME_ORIGINS: Setting<BTreeMap<String, RenameOrigin>> =
+    Setting::new("\0rename_origins");
 pub const ALIASES: Setting<Aliases> = Setting::new("\0aliases");
 pub const OBSOLETE_DIRECTORIES: Setting<ObsoleteDirectories> =
     Setting::new("\0obsolete_directories");

@@ -79,8 +79,10 @@ pub async fn choose_parents(
     let deleted_keys = BTreeSet::from_iter(deleted.map(|working| working.key.clone()));
     let known =
         unsaved.iter_mut().filter(|working| working.is_new() && heads.contains_key(&working.key));
+    let synced = workspace.state.get_synced_paths()?;
     let adopt = async |working: &mut WorkingFile| {
-        working.file = adopt_heads(depot, working, &heads[&working.key], &deleted_keys).await?;
+        working.file =
+            adopt_heads(depot, working, &heads[&working.key], &deleted_keys, &synced).await?;
         Ok((working.key.clone(), working.file.clone()))
     };
     let mut changed = map_concurrently(known, adopt).await?;
@@ -124,13 +126,17 @@ pub async fn choose_parents(
             ));
         }
     }
-    for StaleEdit { index, origin_index, base } in
+    for StaleEdit { index, origin_index, base, old_path } in
         stale.into_iter().filter(|_| report.suspected.is_empty())
     {
         let origin = &mut unsaved[origin_index].file;
         (origin.base, origin.stat, origin.equal_heads) = (Some(base), None, Vec::new());
         let file = &mut unsaved[index].file;
-        if let Some(source) = file.source.take() {
+        if let Some(old_path) = old_path {
+            // A version of another path can only be a source, not a parent.
+            (file.base, file.source) =
+                (None, workspace.prefix.create_reference(&old_path, Some(base))?);
+        } else if let Some(source) = file.source.take() {
             let path = workspace.prefix.get_relative_path(&source.path);
             file.source = workspace.prefix.create_reference(path, Some(base))?;
         }
@@ -160,11 +166,13 @@ async fn descends_from_parents(
 
 /// Returns the state of a new file that has `heads` on the server. One that is equal there needs
 /// no save, an old version is only outdated, and any other continues a history that was deleted.
+/// A file in `synced` is never an old version.
 async fn adopt_heads(
     depot: &Depot<'_>,
     unsaved: &WorkingFile,
     heads: &[Head],
     deleted_keys: &BTreeSet<String>,
+    synced: &Selection,
 ) -> Result<FileState> {
     let (WorkingFile { key, local: Some(local), .. }, [.., head]) = (unsaved, heads) else {
         return Ok(unsaved.file.clone());
@@ -183,9 +191,11 @@ async fn adopt_heads(
         return Ok(FileState { stat: local.get_reliable_stat(), is_open: file.is_open, ..adopted });
     }
     if file.base.is_none() && file.source.is_none() {
-        file = depot.identify_file(key, &file, local).await?;
-        if file.base.is_some() {
-            return Ok(FileState { shown_heads: heads.to_vec(), ..file });
+        let identified = depot.identify_file(key, &file, local).await?;
+        if identified.base.is_none() {
+            file = identified;
+        } else if !synced.contains(key) {
+            return Ok(FileState { shown_heads: heads.to_vec(), ..identified });
         }
     }
     if !is_conflict(heads) && head.base.value.is_none() {

@@ -13,7 +13,7 @@ use crate::names::STATE_DIRECTORY;
 use crate::plan::WorkingFile;
 use crate::plan::save::list_loaded_versions;
 use crate::remote::depot::Depot;
-use crate::state::file::{Base, FileState};
+use crate::state::file::{Base, FileState, RenameOrigin};
 use crate::state::setting;
 use crate::working_copy::LocalFile;
 use crate::workspace::Workspace;
@@ -57,6 +57,18 @@ pub struct StaleEdit {
     /// The index of the file that has those versions: the old path of a rename, or else `index`.
     pub origin_index: usize,
     pub base: Base,
+    /// The path of `base`, if a saved rename has moved the file from there.
+    pub old_path: Option<String>,
+}
+
+fn find_old_path(rename: Option<&RenameOrigin>, base: Base) -> Option<&str> {
+    rename.filter(|rename| rename.loaded_bases.contains(&base)).map(|rename| &*rename.old_path)
+}
+
+/// Returns whether the file is still at its path, so that a file with it as the source is a copy.
+fn is_copy_source(WorkingFile { file, local, .. }: &WorkingFile) -> bool {
+    let is_own_version = |source: &VersionReference| Some(source.id) == file.get_base_id();
+    local.is_some() && !file.is_removed && file.source.as_ref().is_none_or(is_own_version)
 }
 
 /// Returns the stale edits among `unsaved`.
@@ -69,11 +81,15 @@ pub async fn find_stale_edits(
     // An interrupted command may have left downloads. Creating new ones reports any real fault.
     workspace.files.remove_temporary_directory(&directory);
     let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    let renames = workspace.state.get_or_default(setting::RENAME_ORIGINS)?;
     let indexes_by_base: HashMap<_, _> =
         unsaved.iter().map(|working| working.file.get_base_id()).zip(0..).collect();
     let check_file = async |(index, WorkingFile { key, file, local }): (usize, &WorkingFile)| {
         let origin_index = match &file.source {
-            Some(source) => indexes_by_base.get(&Some(source.id)).copied(),
+            Some(source) => indexes_by_base
+                .get(&Some(source.id))
+                .copied()
+                .filter(|&other| other == index || !is_copy_source(&unsaved[other])),
             None => Some(index),
         };
         // A merge was compared before it was written, and may undo a change on purpose.
@@ -83,8 +99,15 @@ pub async fn find_stale_edits(
             return Result::Ok(None);
         };
         let origin = &unsaved[origin_index].file;
-        let base = find_loaded_base(workspace, depot, origin, local, &directory).await?;
-        Ok(base.map(|base| StaleEdit { index, origin_index, base }))
+        let rename =
+            renames.get(key).filter(|rename| file.source.is_none() && rename.applies_to(file));
+        let base = find_loaded_base(workspace, depot, origin, rename, local, &directory).await?;
+        Ok(base.map(|base| StaleEdit {
+            index,
+            origin_index,
+            base,
+            old_path: find_old_path(rename, base).map(String::from),
+        }))
     };
     let checks = stream::iter(unsaved.iter().enumerate()).map(check_file);
     let edits: Vec<_> = checks.buffered(CONCURRENT_FILE_COUNT).try_collect().await?;
@@ -95,10 +118,12 @@ async fn find_loaded_base(
     workspace: &Workspace,
     depot: &Depot<'_>,
     file: &FileState,
+    rename: Option<&RenameOrigin>,
     local: &LocalFile,
     directory: &Path,
 ) -> Result<Option<Base>> {
-    let candidates = list_loaded_versions(file, local.value);
+    let renamed_bases = rename.map_or(&[][..], |rename| &rename.loaded_bases);
+    let candidates = list_loaded_versions(file, renamed_bases, local.value);
     if candidates.is_empty() {
         return Ok(None);
     }
@@ -116,7 +141,8 @@ async fn find_loaded_base(
     // The version that the sync replaced is usually retained, so all others arrive as deltas.
     let mut delta_base = None;
     let mut fetch_base = async |base: Base| -> Result<_> {
-        let Some(version) = workspace.prefix.create_reference(&file.path, Some(base))? else {
+        let base_path = find_old_path(rename, base).unwrap_or(&file.path);
+        let Some(version) = workspace.prefix.create_reference(base_path, Some(base))? else {
             return Ok(None);
         };
         let copy = match workspace.cache.find_retained_file(&version).await {

@@ -3,7 +3,7 @@
 //! A change and its idempotency key are durable in the workspace before it is sent. Sending it
 //! again therefore gives the same versions, whatever happened to the first attempt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use deltastore_client::{
     CommitOptions, Error, Result, SaveEntry, SaveSource, SavedVersion, Upload, Version,
@@ -20,7 +20,7 @@ use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
 use crate::report::{ChangeKind, Conflict, FileChange, SaveReport};
 use crate::selection::Selection;
-use crate::state::file::{FileState, is_conflict};
+use crate::state::file::{Base, FileState, RenameOrigin, is_conflict};
 use crate::state::pending::{PendingEntry, PendingSave};
 use crate::state::sentinels::Sentinel;
 use crate::state::{Update, setting};
@@ -352,6 +352,7 @@ async fn record_versions(
         report.changes.push(saved.version.change);
         report.change_number = saved.number;
     }
+    record_rename_origins(workspace, &mut update, &save, &versions)?;
     let merge_sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
     for (entry, SavedVersion { version, other_heads, .. }) in save.entries.into_iter().zip(versions)
     {
@@ -389,6 +390,31 @@ async fn record_versions(
     update.remove_setting(setting::PENDING_SAVE);
     update.remove_setting(setting::PENDING_GRANTS);
     workspace.state.commit_update(update)
+}
+
+/// Keeps the check for stale edits for the files that `save` has renamed without an edit.
+fn record_rename_origins(
+    workspace: &Workspace,
+    update: &mut Update,
+    save: &PendingSave,
+    versions: &[SavedVersion],
+) -> Result<()> {
+    let renames = list_saved_renames(&workspace.prefix, &save.entries);
+    let old_keys: HashMap<_, _> = renames.into_iter().map(|(old, new)| (new, old)).collect();
+    let mut added = Vec::new();
+    for (entry, SavedVersion { version, .. }) in save.entries.iter().zip(versions) {
+        let key = fold_path(&entry.path);
+        let Some(old_key) = old_keys.get(&key) else { continue };
+        let old = workspace.state.find_file(old_key, old_key)?;
+        if old.get_base_value() == entry.value {
+            let origin = RenameOrigin::from_state(&old, Base::from_version(version));
+            added.extend(origin.map(|origin| (key, origin)));
+        }
+    }
+    workspace.state.change_setting(update, setting::RENAME_ORIGINS, |origins| {
+        save.entries.iter().for_each(|entry| _ = origins.remove(&fold_path(&entry.path)));
+        origins.extend(added);
+    })
 }
 
 fn report_unknown_outcome(cause: &Error) -> Error {
