@@ -143,7 +143,16 @@ class Cluster:
         return wait_until(is_converged, timeout_s, 0.02)
 
     def send_signal(self, node, signal_number):
-        os.kill(self.nodes[node]["pid"], signal_number)
+        pid = self.nodes[node]["pid"]
+        os.kill(pid, signal_number)
+
+        def has_stopped():
+            paths = Path(f"/proc/{pid}/task").glob("*/stat")
+            return all(path.read_text().rpartition(") ")[2][0] == "T" for path in paths)
+
+        # Until each thread has taken the signal, the node can still answer a request.
+        if signal_number == signal.SIGSTOP:
+            assert wait_until(has_stopped, 20, 0.001), f"node={node} did not stop"
 
     def stop_node(self, node, signal_number=signal.SIGKILL):
         self.send_signal(node, signal_number)
