@@ -36,7 +36,6 @@ OPEN_BUGS = [
     "lock_retry_after_503_names_former_holder",
     "forced_exact_sync_fails_on_ignored_directory",
     "mapped_edit_on_overlayfs_is_lost",
-    "equal_new_file_needs_holder_of_original",
     "raw_upload_misses_compressed_member",
     "paused_node_repeats_finished_command",
     "site_with_later_epoch_misses_restore",

@@ -279,6 +279,21 @@ fn plan_uploads(request: &SaveRequest) -> Result<Vec<PlannedUpload>> {
     request.entries.iter().enumerate().filter_map(plan_upload).collect()
 }
 
+/// Returns one upload for each saved content that entries of `request` name instead of sending it.
+async fn plan_equal_uploads(request: &SaveRequest) -> Result<Vec<PlannedUpload>> {
+    let (mut content_ids, mut entries) = (HashSet::new(), Vec::new());
+    for (index, entry) in request.entries.iter().enumerate() {
+        if let (Some(base), SaveSource::Upload(upload)) = (entry.get_equal_base(), &entry.source)
+            && !base.is_entry()
+            && content_ids.insert((base.storage_key, base.content.hash))
+        {
+            entries.push((index, entry.clone(), upload.clone()));
+        }
+    }
+    let plan_upload = |(index, entry, upload)| PlannedUpload::new(index, &entry, &upload);
+    run_blocking(move || entries.into_iter().map(plan_upload).collect()).await
+}
+
 /// Inline bytes and their hash come from one buffer, so a mismatch is damage in transit.
 fn retry_if_damaged(error: Error) -> Error {
     match error.get_code() {
@@ -333,12 +348,12 @@ fn create_commit_request(
                 SaveSource::Deletion => ChangeSource::Deletion,
                 SaveSource::Copy(source) => ChangeSource::Copy(convert_copy_source(source)),
                 SaveSource::Upload(_) => match entry.get_equal_base() {
-                    Some(base) => ChangeSource::Base(
+                    Some(base) if !receipts.contains_key(&index) => ChangeSource::Base(
                         commit
                             .refer_to_base(base, &receipts)
                             .ok_or_else(|| create_base_error(&entry.path))?,
                     ),
-                    None => ChangeSource::Receipt(receipts[&index].clone()),
+                    _ => ChangeSource::Receipt(receipts[&index].clone()),
                 },
             },
         })
@@ -635,6 +650,7 @@ impl Client {
     }
 
     /// Stages `uploads` again whenever a holder has stopped or lost its disk since it gave a receipt.
+    /// It then also stages the files that equal a saved version, whose holders may be down.
     async fn commit_change(
         &self,
         commit @ Commit { request, .. }: &Commit<'_>,
@@ -658,6 +674,7 @@ impl Client {
                     // A hedged attempt may have staged them meanwhile.
                     if Arc::ptr_eq(&latest_request, &sent_request) {
                         receipt_file.remove_file().await;
+                        let uploads = &[uploads, &plan_equal_uploads(request).await?].concat();
                         let receipts = self
                             .stage_in_order(
                                 commit,

@@ -71,3 +71,24 @@ fn a_save_finishes_by_itself_while_the_holder_of_its_base_hangs() {
     }
     assert_eq!((author.get_heads("asset").len(), author.get_log("asset").len()), (1, 4));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn duplicates_are_saved_while_every_holder_of_their_original_is_down() {
+    let cluster = DevCluster::start(2, 3);
+    let (author, content) = (User::create_clone(&cluster, "a"), create_content(0, 100_000));
+    author.save_file("original", &content, 0);
+    let layout = create_client(&cluster, "a1").get_layout().await.unwrap().layout;
+    let key = FilePath::parse("game/original").unwrap().compute_storage_key();
+    layout.sites.iter().for_each(|site| cluster.kill_node(&site.get_owner(key).name));
+    for name in ["copy1", "copy2"] {
+        author.write_file(name, &content);
+    }
+    author.write_file("notes", "unrelated");
+    author.run_text(&["save", "-m", "copies"], 0);
+    for name in ["copy1", "copy2"] {
+        author.run_text(&["get", &format!("game/{name}"), "-o", "output"], 0);
+        assert!(fs::read(author.root.join("output")).unwrap() == content);
+        fs::remove_file(author.root.join("output")).unwrap();
+    }
+    assert_eq!(author.get_heads("notes").len(), 1);
+}

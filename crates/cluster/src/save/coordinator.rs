@@ -26,7 +26,7 @@ pub(super) struct HeldContent {
     pub receipt: Option<Receipt>,
     /// Whether an earlier version has this content, so that other sites probably hold it.
     pub is_copy: bool,
-    /// Whether the user stored it with an earlier request, and can do so again.
+    /// Whether an earlier request stored it, and the user can stage it again.
     pub is_staged: bool,
     pub transfer: Option<(Transfer, Arc<PayloadLease>)>,
 }

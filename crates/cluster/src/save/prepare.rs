@@ -336,7 +336,7 @@ impl SaveCoordinator {
                 name: ContentName { key, content, parent: None },
                 receipt: None,
                 is_copy: true,
-                is_staged: false,
+                is_staged: matches!(source, EntrySource::Base(_)),
                 transfer: None,
             }),
             EntrySource::Upload(upload) => {

@@ -192,9 +192,8 @@ impl SaveCoordinator {
             Ok(receipt) => Ok(HeldContent { receipt: Some(receipt), ..held }),
             Err(Failure::Absent | Failure::NotSent(_) | Failure::NoReply(_)) if held.is_staged => {
                 let hash = held.name.content.hash;
-                let message = format!(
-                    "no reachable node holds the staged content hash={hash}; stage it again"
-                );
+                let message =
+                    format!("no reachable node holds the content hash={hash}; stage it again");
                 Err(ErrorCode::ReceiptExpired.with_message(message).into())
             }
             Err(failure) => Err(failure),
