@@ -1,10 +1,13 @@
 """A cluster that an earlier release has installed, as docs/operator/install.md describes."""
 
+import http.client
 import json
 import os
 import socket
+import ssl
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -87,6 +90,18 @@ class Program:
         site = json.loads((directory / "a1/layout.json").read_text())["sites"][site_index]
         token = (directory / "admin.token").read_text().strip()
         return {"url": site["nodes"][0]["url"], "token": token, "ca_file": directory / "ca.pem"}
+
+
+def send_get(program, target, **headers):
+    """Return the status and the body of node a1's reply."""
+    options = program.read_connection()
+    context = ssl.create_default_context(cafile=options["ca_file"])
+    address = urlsplit(options["url"]).netloc
+    with closing(http.client.HTTPSConnection(address, timeout=60, context=context)) as connection:
+        headers["Authorization"] = f"Bearer {options['token']}"
+        connection.request("GET", target, headers=headers)
+        response = connection.getresponse()
+        return response.status, response.read()
 
 
 @pytest.fixture

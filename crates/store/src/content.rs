@@ -63,6 +63,7 @@ pub use self::scrub::ScrubCursor;
 pub use self::slots::SlotSummary;
 pub(crate) use self::spool::Attachment;
 use self::storage::{FILE_PREFIX, Storage};
+use self::trailer::AttachmentChecks;
 pub use self::types::*;
 use crate::replay::flush_index;
 use crate::reserve::Reserve;
@@ -77,6 +78,7 @@ pub struct ContentStore {
     caches: Caches,
     read_ahead: Arc<BlockPool>,
     inline_reserve: Reserve,
+    attachment_checks: AttachmentChecks,
     damage: DamageSet,
     damage_marks: StoredMarks,
     drops: Arc<DropRegistry>,
@@ -108,6 +110,7 @@ impl ContentStore {
             disk,
             index_disk,
             options,
+            attachment_checks: AttachmentChecks::default(),
             damage: DamageSet::default(),
             damage_marks: StoredMarks::default(),
             drops: Arc::default(),

@@ -1,16 +1,18 @@
 //! Reading a content as a pipeline of parts, each of which may come from any holder.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_delta::{PART_BYTES, PartHasher, hash_part};
 use deltastore_model::{ContentHash, ErrorCode, Result, Version};
+use deltastore_runtime::progress::{PROGRESS_INTERVAL, report_progress};
 use deltastore_store::cache::{CacheItem, CachedValue, ContentCache};
 use deltastore_store::{Blob, ContentStore};
 use derive_new::new;
 use futures::stream::{self, BoxStream, StreamExt};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::chunks::Chunk;
 use super::export::GetSignature;
@@ -180,7 +182,19 @@ impl ContentReader {
             let (bytes, depth) = reader.store.access_content((key, hash), read)?;
             Ok(Chunk { bytes, depth, ..Chunk::default() })
         };
-        self.executor.run_job(self, self.executor.is_short_content(name.content.size), read).await
+        let is_short = self.executor.is_short_content(name.content.size);
+        let (mut job, mut checked_bytes) = (pin!(self.executor.run_job(self, is_short, read)), 0);
+        // The first read of a large file of an earlier release checks all of that file.
+        loop {
+            if let Ok(outcome) = timeout(PROGRESS_INTERVAL, &mut job).await {
+                return outcome;
+            }
+            let get_bytes = |store: &ContentStore| Ok(store.get_checked_attachment_bytes());
+            let byte_count = self.store.access_content((key, hash), get_bytes)?;
+            if std::mem::replace(&mut checked_bytes, byte_count) != byte_count {
+                report_progress();
+            }
+        }
     }
 
     /// Runs `attempt` on the nodes that may hold `name` until it succeeds on one.

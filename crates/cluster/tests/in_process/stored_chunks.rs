@@ -142,12 +142,10 @@ async fn file_with_another_valid_encoding_is_repaired() {
         let file = disk.open_file(&scenario.list_attachments()[0]).unwrap();
         assert_eq!(file.get_length().unwrap(), bytes.len() as u64);
         file.write_all_at(bytes, 0).unwrap();
-        if has_trailer {
-            assert!(scenario.read_prefix(1000).await.unwrap() == content[..1000]);
-        } else {
+        if !has_trailer {
             file.set_length(bytes.len() as u64 - 8).unwrap();
-            assert!(scenario.read_prefix(CONTENT_BYTES).await.is_err());
         }
+        assert!(scenario.read_prefix(1000).await.unwrap() == content[..1000]);
         scenario.assert_repaired().await;
         assert!(scenario.read_prefix(CONTENT_BYTES).await.unwrap() == content);
     }

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::ContentStore;
-use super::record::{ContentId, Entry};
+use super::record::{Attachment, ContentId, Entry};
 use crate::error::is_unreadable;
 use crate::{Blob, Result, StoreError};
 
@@ -151,6 +151,10 @@ pub fn compute_checksum(blob: &Blob) -> io::Result<[u8; 8]> {
     Ok(hasher.digest().to_le_bytes())
 }
 
+pub fn create_checksum_error(attachment: Attachment) -> StoreError {
+    StoreError::Corrupt(format!("attachment={} does not match its checksum", attachment.id))
+}
+
 impl ContentStore {
     /// Returns the encoding of `entry` after checking every byte of its record and attachment.
     /// The attachment of a small content is read once, with one call.
@@ -170,8 +174,7 @@ impl ContentStore {
             blob = blob.read_bytes(0, usize::MAX)?.into();
         }
         if compute_checksum(&blob)? != attachment.checksum {
-            let message = format!("attachment={} does not match its checksum", attachment.id);
-            return Err(StoreError::Corrupt(message));
+            return Err(create_checksum_error(attachment));
         }
         Ok(blob)
     }

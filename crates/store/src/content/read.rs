@@ -135,6 +135,7 @@ impl ContentStore {
     ) -> Result<(Bytes, u8)> {
         let id = ContentId::new(key, hash);
         let open_links = |chain: &StoredChain| {
+            self.check_attachments(chain)?;
             let (content, depth) = (chain.get_content(0), chain.get_depth());
             let encodings = chain.encodings.clone();
             Ok(Arc::new(OpenLinks { content, depth, epoch: chain.epoch, encodings }))

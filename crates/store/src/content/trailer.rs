@@ -3,11 +3,27 @@
 //! An encoding's own checksums do not name its content, and a read of a range cannot afford to hash
 //! the whole file. So only the trailer shows that a file holds another valid encoding.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use deltastore_delta::compute_hash;
 use deltastore_runtime::DiskFile;
+use parking_lot::Mutex;
 
 use super::ContentStore;
+use super::chain::{StoredChain, check_rebuilt_hash};
+use super::damage::{compute_checksum, create_checksum_error, is_damage};
 use super::record::{Attachment, Entry};
-use crate::{Result, StoreError};
+use crate::{Blob, Result, StoreError};
+
+/// The checks of whole attachments that have no trailer.
+#[derive(Default)]
+pub struct AttachmentChecks {
+    /// By attachment id, whether it has matched its checksum. A check holds the inner lock.
+    results: Mutex<BTreeMap<u64, Arc<Mutex<bool>>>>,
+    read_bytes: Arc<AtomicU64>,
+}
 
 /// Returns whether `file` has its trailer after `stored_bytes`, and fails if it has another one.
 pub fn check_trailer(
@@ -33,6 +49,45 @@ pub fn check_trailer(
 }
 
 impl ContentStore {
+    /// Fails if a range of `chain` may have the bytes of another content.
+    pub(super) fn check_attachments(&self, chain: &StoredChain) -> Result<()> {
+        match chain.entries.iter().try_for_each(|entry| self.check_attachment(entry)) {
+            // The content may need none of the damaged bytes of a base.
+            Err(error) if is_damage(&error) => {
+                let actual = compute_hash(&chain.fold_links(None, 0)?)?;
+                check_rebuilt_hash(actual.into(), chain.get_content(0).hash)
+            }
+            result => result,
+        }
+    }
+
+    /// Reads an attachment without a trailer whole, once for all callers, and adds the trailer.
+    fn check_attachment(&self, entry: &Entry) -> Result<()> {
+        let Some(attachment) = entry.header.attachment else { return Ok(()) };
+        let file = self.storage.log.open_attachment(attachment.id)?;
+        if check_trailer(&*file, entry.header.stored_bytes, attachment)? {
+            return Ok(());
+        }
+        let AttachmentChecks { results, read_bytes } = &self.attachment_checks;
+        let result = results.lock().entry(attachment.id).or_default().clone();
+        let mut is_intact = result.lock();
+        let blob = Blob::from_file(file, 0, entry.header.stored_bytes, Some(read_bytes.clone()));
+        if !*is_intact && compute_checksum(&blob)? != attachment.checksum {
+            return Err(create_checksum_error(attachment));
+        }
+        *is_intact = true;
+        // On a full disk the result stays in memory.
+        if self.add_trailer(entry).is_ok() {
+            results.lock().remove(&attachment.id);
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes that calls of `read_range` have read to check attachments without a trailer.
+    pub fn get_checked_attachment_bytes(&self) -> u64 {
+        self.attachment_checks.read_bytes.load(Ordering::Relaxed)
+    }
+
     /// Adds the trailer that releases before 0.3.1 did not write. The caller has checked the file.
     pub(super) fn add_trailer(&self, entry: &Entry) -> Result<()> {
         let Some(attachment) = entry.header.attachment else { return Ok(()) };

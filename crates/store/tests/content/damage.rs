@@ -353,6 +353,39 @@ fn a_scrub_adds_the_trailer_that_an_earlier_release_or_a_crash_left_out() {
 }
 
 #[test]
+fn a_range_of_a_file_without_a_trailer_is_read_after_one_check_of_the_file() {
+    const SIZE: usize = 17 * MIB;
+    let [(mut store, versions), (other, _)] = [1, 2].map(|seed| {
+        let (store, versions) = (Fixture::new(), create_history(seed, SIZE, 1));
+        store.insert_history(KEY, &versions);
+        store.write_checkpoint().unwrap();
+        (store, versions)
+    });
+    let (name, hash) = (store.list_files(".large").remove(0), compute_hash(&versions[0]));
+    let own_bytes = store.disk.take_snapshot().remove(&name).unwrap();
+    let other_bytes = other.disk.take_snapshot().remove(&name).unwrap();
+    assert_eq!(own_bytes.len(), other_bytes.len());
+    let replace_file = |store: &mut Fixture, bytes: &[u8]| {
+        let file = store.disk.mount().open_file(&name).unwrap();
+        file.set_length(0).and_then(|()| file.write_all_at(&bytes[..bytes.len() - 8], 0)).unwrap();
+        store.disk.close_handles();
+        store.reopen().unwrap();
+    };
+    replace_file(&mut store, &own_bytes);
+    store.disk.set_capacity(Some(0));
+    for offset in [0, SIZE / 2] {
+        store.evict_key(KEY);
+        let (bytes, _) = store.read_range(KEY, hash, offset as u64, 1000).unwrap();
+        assert!(bytes == versions[0][offset..offset + 1000]);
+        assert_eq!(store.get_checked_attachment_bytes(), own_bytes.len() as u64 - 8);
+    }
+    store.disk.set_capacity(None);
+    replace_file(&mut store, &other_bytes);
+    assert!(matches!(store.read_range(KEY, hash, 0, 1000), Err(StoreError::Corrupt(_))));
+    assert_eq!(store.list_damaged(9).len(), 1);
+}
+
+#[test]
 fn a_scrub_records_any_number_of_damaged_contents() {
     const CONTENT_COUNT: u64 = 100_100;
     let store = Fixture::with_options(0, ContentOptions::default());
