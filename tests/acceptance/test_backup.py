@@ -390,3 +390,22 @@ async def test_restore_takes_the_purges_of_an_interrupted_run_and_not_its_conten
         await admin.check_version(kept)
         assert await admin.get_heads("game/later") == []
         assert list_files_with(SECRET[100:200], cluster.directory / "cluster") == []
+
+
+async def test_backup_without_two_sites_is_incomplete_until_one_returns(tmp_path):
+    backup = tmp_path / "backup"
+    async with open_dev(sites=3) as source, open_dev() as target:
+        (first, *others), restored = source.nodes, target.nodes[0].client
+        version = await first.client.save_file("game/a", b"content")
+        await source.wait_until_converged()
+        source.kill_nodes(others)
+        for client, action in [(first.client, "create"), (None, "verify"), (restored, "restore")]:
+            report = await run_cli(client, "backup", action, backup, expected_status=1)
+            assert report["missing_sites"] == ["b", "c"]
+        await restored.check_version(version)
+        source.restart_nodes(others)
+        await source.wait_until_converged()
+        await run_cli(first.client, "cluster", "status", "--wait", "90")
+        source.kill_nodes(others[1:])
+        for action in ("create", "verify"):
+            assert (await run_cli(first.client, "backup", action, backup))["missing_sites"] == []

@@ -9,16 +9,15 @@ import signal
 import subprocess
 from contextlib import asynccontextmanager, suppress
 from datetime import UTC, datetime
-from pathlib import Path
 from random import Random
 
 import pytest
 
-from cluster import Client, build_target, find_binary, wait_until
+from cluster import Client, build_target, find_binary
 from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json
 
-# The CLI's exit statuses.
-FAILED, CONFLICT, OUTCOME_UNKNOWN = 1, 3, 4
+# An exit status of the CLI.
+CONFLICT = 3
 
 
 def expect_failure(reason):
@@ -78,58 +77,6 @@ async def test_rm_keeps_the_only_copy_of_a_version_that_a_restore_lost(tmp_path,
     assert (workspace / "a.txt").exists(), result
 
 
-@expect_failure("only the CLI checks that the survivors are ready")
-async def test_membership_request_does_not_mark_the_only_holder_of_a_version_lost():
-    async with open_setup(sites=3) as cluster:
-        wiped, holder, lagging = cluster.nodes
-        cluster.kill_nodes([lagging])
-        await holder.client.save_file("game/a", b"acknowledged")
-        cluster.kill_nodes([wiped, holder])
-        cluster.wipe_nodes([wiped])
-        cluster.restart_nodes([wiped, lagging])
-        await lagging.client.get_status()
-        await wiped.client.get_status()
-        refusal = await run_unchecked(wiped.client, "site", "mark-lost", holder.site)
-        assert refusal.returncode == FAILED and "data may be lost" in refusal.stderr, refusal
-        change = {"operation": "mark_lost", "site": holder.site, "force": False}
-        reply = await send_json(wiped.client, "POST", "/v1/membership", **change)
-    assert reply.status != 200
-
-
-@expect_failure("a node completes an accepted proposal without checking the survivors again")
-async def test_unconfirmed_mark_lost_does_not_complete_after_a_survivor_is_erased(tmp_path):
-    library, source = tmp_path / "crash.so", Path(__file__).with_name("crash_on_accept.c")
-    await asyncio.to_thread(
-        subprocess.check_call, ["cc", "-shared", "-fPIC", "-O2", "-o", library, source]
-    )
-    async with open_setup(sites=3) as cluster:
-        proposer, voter, lost = cluster.nodes
-        command = voter.command
-        cluster.kill_nodes([voter])
-        voter.command = ["env", f"LD_PRELOAD={library}", f"NODE_URL={voter.client.url}", *command]
-        cluster.restart_nodes([voter])
-        await run_cli(proposer.client, "cluster", "status", "--wait", "90")
-        cluster.kill_nodes([lost])
-        arguments = ("site", "mark-lost", lost.site)
-        variables = {"DELTASTORE_RETRY_TIMEOUT_S": "7"}  # Two attempts of 8 s each.
-        await run_cli(proposer.client, *arguments, expected_status=OUTCOME_UNKNOWN, **variables)
-        cluster.wipe_nodes([voter])
-        voter.command = command
-        cluster.restart_nodes([voter])
-
-        async def get_site_state():
-            reply = await proposer.client.send_request("GET", "/v1/layout")
-            return reply.get_json()["layout"]["sites"][2]["state"]
-
-        async def find_problem():
-            return "state=active" if await get_site_state() == "active" else None
-
-        with suppress(TimeoutError):
-            await wait_until(find_problem)
-        state = await get_site_state()
-    assert state == "active"
-
-
 @expect_failure("the closed time of a depot without a change does not apply to imports")
 async def test_import_into_an_empty_depot_keeps_the_number_of_a_time():
     async with open_setup() as cluster:
@@ -152,18 +99,6 @@ async def test_restore_does_not_serve_a_content_that_was_purged_after_the_backup
         await restore_backup(cluster, tmp_path / "backup")
         reply = await admin.read_file(version["path"], version["id"])
     assert reply.body != b"secret"
-
-
-@expect_failure("the layout does not record removed nodes")
-async def test_finished_node_remove_can_be_repeated():
-    async with open_setup(nodes=2) as cluster:
-        admin = cluster.nodes[0].client
-        await run_cli(admin, "node", "remove", "a2")
-        layout = (await run_cli(admin, "cluster", "status", "--wait", "90"))["layout"]
-        assert [node["name"] for node in layout["sites"][0]["nodes"]] == ["a1"]
-        result = await run_unchecked(admin, "node", "remove", "a2")
-        assert result.returncode == 0 or "is not in the layout" in result.stderr, result
-    assert result.returncode == 0, result
 
 
 @expect_failure("a replica keeps closed times only in memory")

@@ -87,9 +87,13 @@ async def test_directory_with_an_undone_purge_without_a_number_is_refused(tmp_pa
         # Two of four sites store a change, and cannot number it.
         source.kill_nodes(source.nodes[2:])
         await run_cli(admin, "purge", "game/hero", "--yes", expected_status=4)
-        await run_cli(admin, "backup", "create", tmp_path)
+        report = await run_cli(admin, "backup", "create", tmp_path, expected_status=1)
+        assert report["missing_sites"] == ["c", "d"]
         (purge,) = (await run_cli(None, "backup", "purge", tmp_path))["purges"]
-        await run_cli(restored, "backup", "restore", tmp_path, "--undo-purge", purge["id"])
+        arguments = ("backup", "restore", tmp_path, "--undo-purge", purge["id"])
+        report = await run_cli(restored, *arguments, expected_status=1)
+        assert report["missing_sites"] == ["c", "d"] and not report["has_lost_records"]
+        assert (await restored.read_file("game/hero")).body == b"hero"
         refusal = await run_cli(restored, "backup", "create", tmp_path, expected_status=1)
         assert "Use a new directory" in refusal["message"]
 

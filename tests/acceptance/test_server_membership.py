@@ -1,7 +1,9 @@
 """Installing a cluster and changing its nodes and sites, also during faults. Each test has its own cluster."""
 
+import asyncio
 import json
 import ssl
+import subprocess
 from pathlib import Path
 from random import Random
 
@@ -19,7 +21,7 @@ from cluster import (
     gather_results,
     wait_until,
 )
-from operations import MIB, TopologyWriter, open_dev, run_cli, save_change
+from operations import MIB, TopologyWriter, open_dev, run_cli, save_change, send_json
 
 
 async def wait_until_settled(client: Client) -> Json:
@@ -99,7 +101,9 @@ async def test_nodes_are_added_and_removed_without_losing_a_version() -> None:
         assert (await added.client.get_status())["content_bytes"] > 0
         versions += await save_files(draining, "later")
         await run_cli(admin, "node", "remove", "a2")
-        await wait_until_settled(admin)
+        epoch = (await wait_until_settled(admin))["epoch"]
+        assert (await run_cli(admin, "node", "remove", "a2"))["epoch"] == epoch
+        await run_cli(admin, "node", "remove", "a9", expected_status=1)
         await gather_results(map(dead.check_version, versions))
         cluster.kill_nodes(cluster.sites[0][1:])
         problems = (await run_cli(admin, "cluster", "status"))["problems"]
@@ -290,3 +294,47 @@ async def test_saves_continue_when_a_node_is_added_while_a_site_and_a_node_are_d
             await added.client.save_file(f"depot{index}/file", b"content")
         cluster.restart_nodes(stopped)
         await wait_until_settled(added.client)
+
+
+async def test_request_marks_a_site_lost_only_if_it_names_the_unready_survivors() -> None:
+    async with open_dev(sites=3) as cluster:
+        wiped, holder, _ = cluster.nodes
+        await wait_until_settled(wiped.client)
+        cluster.kill_nodes([wiped, holder])
+        cluster.wipe_nodes([wiped])
+        cluster.restart_nodes([wiped])
+        await wait_for_problem(wiped.client, "cannot finish catching up without b1")
+        change: Json = {"operation": "mark_lost", "site": holder.site, "force": False}
+        reply = await send_json(wiped.client, "POST", "/v1/membership", **change)
+        assert "nodes=a1 are not ready" in reply.get_json(400)["message"]
+        assert (await wiped.client.get_status())["epoch"] == 1
+        change["unready_nodes"] = ["a1"]
+        (await send_json(wiped.client, "POST", "/v1/membership", **change)).get_json()
+        assert (await wait_until_settled(wiped.client))["sites"][1]["state"] == "lost"
+
+
+async def test_unconfirmed_mark_lost_does_not_complete_after_a_survivor_is_erased(
+    tmp_path: Path,
+) -> None:
+    library, source = tmp_path / "crash.so", Path(__file__).with_name("crash_on_accept.c")
+    await asyncio.to_thread(
+        subprocess.check_call, ["cc", "-shared", "-fPIC", "-O2", "-o", library, source]
+    )
+    async with open_dev(sites=3) as cluster:
+        proposer, voter, lost = cluster.nodes
+        command = voter.command
+        cluster.kill_nodes([voter])
+        voter.command = ["env", f"LD_PRELOAD={library}", f"NODE_URL={voter.client.url}", *command]
+        cluster.restart_nodes([voter])
+        await wait_until_settled(proposer.client)
+        cluster.kill_nodes([lost])
+        change = {"operation": "mark_lost", "site": lost.site, "force": False}
+        body = json.dumps(change).encode()
+        assert (await proposer.client.send_once("POST", "/v1/membership", body)).status == 504
+        cluster.wipe_nodes([voter])
+        voter.command = command
+        cluster.restart_nodes([voter])
+        await wait_for_problem(proposer.client, "node b1 cannot finish catching up without c1")
+        # The proposer repeats an accepted proposal every 2 s.
+        await asyncio.sleep(6)
+        assert (await proposer.client.get_status())["epoch"] == 1

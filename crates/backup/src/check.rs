@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use deltastore_model::api::VersionReference;
-use deltastore_model::{LogEntry, StorageKey, Version};
+use deltastore_model::{LogEntry, Name, StorageKey, Version};
 use deltastore_store::StoreError;
 use deltastore_system::run_blocking;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -23,6 +23,8 @@ const CONCURRENT_KEY_COUNT: usize = 8;
 #[derive(Debug, Serialize)]
 pub struct CheckReport {
     pub time: Timestamp,
+    /// The sites that did not answer the last run, if it lacks the saves that only they hold.
+    pub missing_sites: BTreeSet<Name>,
     pub version_count: u64,
     pub content_count: u64,
     /// The versions that are not purged, and whose contents are absent or do not rebuild.
@@ -184,7 +186,13 @@ impl Backup {
             )?);
         }
         let content_count = self.contents.get_statistics().content_count;
-        Ok(CheckReport { time: snapshot.time, version_count, content_count, damaged_versions })
+        Ok(CheckReport {
+            time: snapshot.time,
+            missing_sites: snapshot.missing_sites,
+            version_count,
+            content_count,
+            damaged_versions,
+        })
     }
 }
 

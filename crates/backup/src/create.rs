@@ -39,9 +39,9 @@ const PURGE_RECORD_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Serialize)]
 pub struct CreateReport {
-    /// The backup has every save that was acknowledged before this time, unless only
-    /// `unreachable_sites` hold it.
     pub time: Timestamp,
+    /// The backup has every save that was acknowledged before `time`, unless only these sites hold it.
+    pub missing_sites: BTreeSet<Name>,
     pub new_content_count: u64,
     pub content_count: u64,
     pub stored_bytes: u64,
@@ -301,7 +301,12 @@ impl Backup {
         report("copying records".into());
         let mut closed_times = previous.map(|snapshot| snapshot.closed_times).unwrap_or_default();
         let (mut history_id, mut unreachable_sites) = (Default::default(), BTreeSet::new());
-        for (partition, page) in run.copy_records().await? {
+        let pages = run.copy_records().await?;
+        // An acknowledged save is at two sites.
+        let site_lists = pages.iter().map(|(_, page)| &page.unreachable_sites);
+        let missing_sites =
+            BTreeSet::from_iter(site_lists.filter(|sites| sites.len() > 1).flatten().cloned());
+        for (partition, page) in pages {
             history_id = page.history_id;
             unreachable_sites.extend(page.unreachable_sites);
             self.store_undecided_entries(partition, time, &page.undecided_entries)?;
@@ -316,12 +321,20 @@ impl Backup {
         self.contents.write_checkpoint()?;
         self.catalog.write_checkpoint()?;
         let (position, log_lengths) = (self.catalog.get_position(), self.list_log_lengths()?);
-        let snapshot = Snapshot { time, position, log_lengths, history_id, closed_times };
+        let snapshot = Snapshot {
+            time,
+            position,
+            log_lengths,
+            history_id,
+            closed_times,
+            missing_sites: missing_sites.clone(),
+        };
         write_manifest(&*self.disk, Some(snapshot))?;
         self.disk.remove_if_present(SKIPPED_PAGE_MARK_NAME)?;
         let statistics = self.contents.get_statistics();
         Ok(CreateReport {
             time,
+            missing_sites,
             new_content_count,
             content_count: statistics.content_count,
             stored_bytes: statistics.content_bytes,

@@ -1,11 +1,11 @@
 //! The manifest, which says how much of the catalog the last complete run covers. It is stored
 //! twice, with a checksum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use deltastore_model::{ClosedTimes, ContentHash, HistoryId, Partition};
+use deltastore_model::{ClosedTimes, ContentHash, HistoryId, Name, Partition};
 use deltastore_runtime::Disk;
 use deltastore_store::LogPosition;
 use jiff::Timestamp;
@@ -28,6 +28,9 @@ pub(crate) struct Snapshot {
     pub history_id: HistoryId,
     #[serde(default)]
     pub closed_times: BTreeMap<Partition, ClosedTimes>,
+    /// The run lacks the saves that only these sites hold. Empty if it has every acknowledged save.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub missing_sites: BTreeSet<Name>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

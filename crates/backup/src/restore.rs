@@ -10,8 +10,8 @@ use deltastore_model::api::{
     VersionReference, parse_purge_path,
 };
 use deltastore_model::{
-    ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Partition, PathPrefix, RestoreId,
-    StorageKey, Version,
+    ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Name, Partition, PathPrefix,
+    RestoreId, StorageKey, Version,
 };
 use deltastore_store::StoreError;
 use deltastore_system::run_blocking;
@@ -45,6 +45,8 @@ pub struct RestoreOptions {
 pub struct RestoreReport {
     /// When the backup was made.
     pub time: Timestamp,
+    /// The sites that did not answer the last run, if it lacks the saves that only they hold.
+    pub missing_sites: BTreeSet<Name>,
     /// The versions that this call sent, which excludes those of an interrupted one.
     pub version_count: u64,
     /// Whether an earlier call had finished the restore, so that this one changed nothing.
@@ -338,6 +340,7 @@ impl Backup {
         restore.run_step(RestoreStep::Finish { keeps_tokens }).await?;
         Ok(RestoreReport {
             time,
+            missing_sites: restore.snapshot.missing_sites,
             version_count,
             was_finished,
             has_lost_records,

@@ -1,6 +1,6 @@
 //! The sites and nodes of a cluster, and the placement of records and content on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -113,6 +113,12 @@ pub struct Layout {
     /// Tells clusters with equal names apart, also after new keys. Earlier releases' clusters have 0.
     #[serde(default)]
     pub random_id: u32,
+    /// While a site is leaving, the nodes that the operator has allowed to be unready.
+    #[serde(default)]
+    pub unready_nodes: BTreeSet<Name>,
+    /// For each name of a removed node, the epoch in which it last left the layout.
+    #[serde(default)]
+    pub removal_epochs: BTreeMap<Name, u64>,
 }
 
 impl NodeEntry {
@@ -280,6 +286,8 @@ impl Layout {
             restores: Vec::new(),
             site_epochs: BTreeMap::new(),
             random_id: 0,
+            unready_nodes: BTreeSet::new(),
+            removal_epochs: BTreeMap::new(),
         };
         layout.validate()?;
         Ok(layout)

@@ -124,10 +124,17 @@ impl World {
         machines.iter().for_each(|machine| machine.install_node(&layout));
     }
 
+    /// Returns a request that allows every node to be unready.
+    pub fn create_mark_lost(&self, site: &str, force: bool) -> MembershipChange {
+        let machines = self.list_all_machines();
+        let unready_nodes = machines.iter().map(|machine| machine.name.clone()).collect();
+        MembershipChange::MarkLost { site: site.into(), force, unready_nodes }
+    }
+
     /// Returns when `site` has the state `Lost`.
     pub async fn mark_site_lost(&self, site: &str) {
         count_event("sites marked lost");
-        let change = MembershipChange::MarkLost { site: site.into(), force: false };
+        let change = self.create_mark_lost(site, false);
         self.change_membership(change).await.expect("another site is active");
         self.wait_until_clear(|| {
             let state = self.get_layout().find_site(site)?.state;
@@ -141,7 +148,7 @@ impl World {
         count_event("losses abandoned");
         let machine = self.draw_any_machine();
         let force = self.may_force_loss(&machine, site);
-        let change = MembershipChange::MarkLost { site: site.into(), force };
+        let change = self.create_mark_lost(site, force);
         let timeout = draw_ms(0..draw_item(&[200, 12_000]));
         drop(tokio::time::timeout(timeout, self.send_membership_change(&machine, &change)).await);
     }
@@ -232,8 +239,8 @@ impl World {
         loop {
             sleep(POLL_INTERVAL).await;
             let (machine, latest) = (self.draw_any_machine(), self.get_layout());
-            if let MembershipChange::MarkLost { site, force } = &mut change {
-                *force = self.may_force_loss(&machine, site);
+            if let MembershipChange::MarkLost { site, .. } = &change {
+                change = self.create_mark_lost(site, self.may_force_loss(&machine, site));
             }
             match self.send_membership_change(&machine, &change).await {
                 Ok(layout) if !is_confirmation(&change, first_epoch, &layout) => {

@@ -1,5 +1,6 @@
 //! `deltastore backup create|verify|restore|purge|get`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -7,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use deltastore_backup::{Backup, CreateReport, RestoreOptions};
 use deltastore_client::Client;
-use deltastore_model::ChangeId;
 use deltastore_model::api::{ClusterReply, NodeReport, VersionDocument, VersionReference};
+use deltastore_model::{ChangeId, Name};
 use serde_json::json;
 
 use super::purge::write_purges;
@@ -89,7 +90,8 @@ fn create_reporter() -> impl Fn(String) + Sync {
 
 fn describe_backup(report: &CreateReport, text: &mut String) {
     *text += &format!(
-        "The backup is complete as of {:.0}: {} new, {} in all, {} stored for {} of full copies.\n",
+        "The backup is {} as of {:.0}: {} new, {} in all, {} stored for {} of full copies.\n",
+        if report.missing_sites.is_empty() { "complete" } else { "INCOMPLETE" },
         report.time,
         format_count(report.new_content_count as usize, "content"),
         report.content_count,
@@ -102,6 +104,18 @@ fn describe_backup(report: &CreateReport, text: &mut String) {
     }
 }
 
+/// Names `missing_sites` on stderr, and returns the exit status.
+fn report_completeness(is_intact: bool, missing_sites: &BTreeSet<Name>) -> ExitStatus {
+    if !missing_sites.is_empty() {
+        print_warning(&format!(
+            "the backup is incomplete: sites {} did not answer, and the saves that only they hold \
+             are missing. Run `deltastore backup create` again when they are back",
+            Vec::from_iter(missing_sites.iter().cloned()).join(", ")
+        ));
+    }
+    if is_intact && missing_sites.is_empty() { ExitStatus::Done } else { ExitStatus::Failed }
+}
+
 async fn create_backup(
     directory: &Path,
     repairs: bool,
@@ -109,14 +123,8 @@ async fn create_backup(
 ) -> anyhow::Result<ExitStatus> {
     let (client, backup) = (context.create_client()?, Backup::open_or_create(directory, repairs)?);
     let report = backup.copy_cluster(&client, repairs, &create_reporter()).await?;
-    if report.unreachable_sites.len() > 1 {
-        let sites = Vec::from_iter(report.unreachable_sites.iter().cloned()).join(", ");
-        print_warning(&format!(
-            "sites {sites} did not answer; saves that only they hold are missing"
-        ));
-    }
     context.print(&report, |text| describe_backup(&report, text))?;
-    Ok(ExitStatus::Done)
+    Ok(report_completeness(true, &report.missing_sites))
 }
 
 fn write_damage(versions: &[VersionReference], text: &mut String) {
@@ -137,7 +145,7 @@ async fn verify_backup(directory: &Path, context: &Context) -> anyhow::Result<Ex
             (damaged_count > 0).then_some("`backup create --repair` fetches them again.\n"),
         );
     })?;
-    Ok(if damaged_count == 0 { ExitStatus::Done } else { ExitStatus::Failed })
+    Ok(report_completeness(damaged_count == 0, &report.missing_sites))
 }
 
 /// The nodes catch up once at the end of a restore, as after a restart.
@@ -195,7 +203,7 @@ async fn restore_backup(
             *text += "The listed versions have no content; purge them, so that repair stops seeking it.\n";
         }
     })?;
-    Ok(if is_intact { ExitStatus::Done } else { ExitStatus::Failed })
+    Ok(report_completeness(is_intact, &report.missing_sites))
 }
 
 fn purge_backup(

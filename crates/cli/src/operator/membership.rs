@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{bail, ensure};
 use deltastore_client::Method;
 use deltastore_model::api::{ClusterReply, LayoutReply, MembershipChange, StatusReply};
-use deltastore_model::{Layout, Name, NodeState, Site};
+use deltastore_model::{Layout, Name, NodeState, Site, SiteState};
 use deltastore_server::provision::{ClusterDirectory, NodeSpecification};
 use serde_json::json;
 
@@ -71,14 +71,17 @@ pub enum SiteCommand {
 /// A node accepts a change that its layout already includes, so a command can be run again.
 fn send_request(
     request: &MembershipChange,
-    seen_epoch: Option<u64>,
+    seen_epoch: u64,
     context: &Context,
 ) -> anyhow::Result<Layout> {
     let client = context.create_client()?;
-    let query = seen_epoch.map(|epoch| format!("?epoch={epoch}")).unwrap_or_default();
-    let target = format!("/v1/membership{query}");
+    let target = format!("/v1/membership?epoch={seen_epoch}");
     let reply = client.call_json::<LayoutReply>(Method::POST, &target, Some(request));
     Ok(context.block_on(reply)?.layout)
+}
+
+fn fetch_epoch(context: &Context) -> anyhow::Result<u64> {
+    Ok(context.block_on(context.create_client()?.get_layout())?.layout.epoch)
 }
 
 fn print_change(layout: &Layout, configs: &[PathBuf], context: &Context) -> anyhow::Result<()> {
@@ -96,15 +99,14 @@ fn print_change(layout: &Layout, configs: &[PathBuf], context: &Context) -> anyh
 }
 
 fn change_membership(request: MembershipChange, context: &Context) -> anyhow::Result<()> {
-    print_change(&send_request(&request, None, context)?, &[], context)
+    print_change(&send_request(&request, fetch_epoch(context)?, context)?, &[], context)
 }
 
-/// Sends `request` for the state of the cluster that `confirm` has accepted, and records the result
+/// Sends the request that `create_request` returns for the cluster's state, and records the result
 /// in `directory` if that is this cluster's. It may have been lost with a site, so it is optional.
 fn change_site_state(
-    request: MembershipChange,
     directory: &Path,
-    confirm: impl FnOnce(&ClusterReply) -> anyhow::Result<()>,
+    create_request: impl FnOnce(&ClusterReply) -> anyhow::Result<MembershipChange>,
     context: &Context,
 ) -> anyhow::Result<()> {
     let mut cluster = None;
@@ -115,8 +117,7 @@ fn change_site_state(
         }
     }
     let reply = context.block_on(context.create_client()?.get_json("/v1/cluster"))?;
-    confirm(&reply)?;
-    let layout = send_request(&request, Some(reply.layout.epoch), context)?;
+    let layout = send_request(&create_request(&reply)?, reply.layout.epoch, context)?;
     match cluster {
         Some(cluster) => drop(cluster.refresh_layouts(&layout)?),
         None => {
@@ -126,21 +127,24 @@ fn change_site_state(
     print_change(&layout, &[], context)
 }
 
-/// Returns the nodes of the other voting sites that are not ready, if `site` is not yet marked lost.
-fn list_unready_survivors<'a>(reply: &'a ClusterReply, site: &str) -> Vec<&'a str> {
-    if !reply.layout.find_site(site).is_some_and(Site::is_voter) {
+/// Returns the nodes of the other voting sites that are not ready and that the operator has not yet
+/// accepted as such, unless `site` is lost.
+pub(super) fn list_unready_survivors<'a>(reply: &'a ClusterReply, site: &str) -> Vec<&'a str> {
+    if reply.layout.find_site(site).is_none_or(|site| site.state == SiteState::Lost) {
         return Vec::new();
     }
     let sites = reply.layout.sites.iter();
     let survivors = sites.filter(|other| *other.name != *site && other.is_voter());
     let nodes = survivors.flat_map(|site| &site.nodes).filter(|node| node.state != NodeState::Dead);
-    let names = nodes.map(|node| &*node.name);
+    let is_leaving = !reply.layout.find_site(site).is_some_and(Site::is_voter);
+    let is_accepted = |name: &str| is_leaving && reply.layout.unready_nodes.contains(name);
+    let names = nodes.map(|node| &*node.name).filter(|name| !is_accepted(name));
     names.filter(|name| !reply.find_status(name).is_some_and(StatusReply::is_ready)).collect()
 }
 
 /// Says what marking `site` lost can lose, and fails unless the operator accepts that.
-fn confirm_loss(site: &str, is_accepted: bool, reply: &ClusterReply) -> anyhow::Result<()> {
-    let names = list_unready_survivors(reply, site);
+/// `names` are the unready survivors.
+fn confirm_loss(site: &str, is_accepted: bool, names: &[&str]) -> anyhow::Result<()> {
     if names.is_empty() {
         return Ok(());
     }
@@ -212,7 +216,7 @@ fn add_nodes(
         has_cluster_keys(&cluster)?,
         "directory={directory:?} has other keys than the cluster; name the current one with --dir"
     );
-    let layout = send_request(&create_request(&nodes), None, context)?;
+    let layout = send_request(&create_request(&nodes), fetch_epoch(context)?, context)?;
     nodes.iter().try_for_each(|node| cluster.write_node(node, &layout))?;
     // A machine that is installed again from an old layout could take a lost site for the cluster.
     cluster.refresh_layouts(&layout)?;
@@ -252,21 +256,20 @@ pub fn run_site_command(command: SiteCommand, context: &Context) -> anyhow::Resu
             context,
         ),
         SiteCommand::MarkLost { name, force, yes, cluster } => {
-            let request = MembershipChange::MarkLost { site: Name::from(&*name), force };
-            change_site_state(
-                request,
-                &cluster.directory,
-                |reply| confirm_loss(&name, yes, reply),
-                context,
-            )
+            let create_request = |reply: &ClusterReply| {
+                let names = list_unready_survivors(reply, &name);
+                confirm_loss(&name, yes, &names)?;
+                let unready_nodes = names.into_iter().map(Name::from).collect();
+                Ok(MembershipChange::MarkLost { site: Name::from(&*name), force, unready_nodes })
+            };
+            change_site_state(&cluster.directory, create_request, context)
         }
         SiteCommand::Rebalance { name } => {
             change_membership(MembershipChange::Rebalance { site: Name::from(&*name) }, context)
         }
         SiteCommand::Rejoin { name, cluster } => change_site_state(
-            MembershipChange::Rejoin { site: name.into() },
             &cluster.directory,
-            |_| Ok(()),
+            |_| Ok(MembershipChange::Rejoin { site: name.into() }),
             context,
         ),
     }

@@ -6,6 +6,7 @@ use deltastore_model::api::{ClusterReply, DiskState, DiskStatus, Readiness, Stat
 use deltastore_model::{Name, NodeEntry, NodeState, Site, SiteState};
 use jiff::{SignedDuration, Timestamp};
 
+use super::membership::list_unready_survivors;
 use crate::output::{escape_text, format_bytes, format_count};
 
 const NUMBERING_STALL_MS_MIN: u64 = 10_000;
@@ -150,6 +151,16 @@ fn list_node_problems(reply: &ClusterReply, node: &NodeEntry) -> Vec<String> {
     problems.into_iter().map(|problem| format!("node {} {problem}", node.name)).collect()
 }
 
+fn describe_leaving_site(reply: &ClusterReply, name: &str) -> String {
+    match list_unready_survivors(reply, name).join(", ").as_str() {
+        "" => format!("site {name} is being marked lost"),
+        names => format!(
+            "site {name} is being marked lost, which may wait until {names} are ready; start site \
+             {name} if you can, or run `deltastore site mark-lost {name}` again"
+        ),
+    }
+}
+
 /// Returns what is degraded or in progress. A site that is marked lost is neither.
 pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
     let mut problems = Vec::new();
@@ -175,7 +186,7 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
                 continue;
             }
             SiteState::Joining => problems.push(format!("site {} is joining", site.name)),
-            SiteState::Leaving => problems.push(format!("site {} is being marked lost", site.name)),
+            SiteState::Leaving => problems.push(describe_leaving_site(reply, &site.name)),
             SiteState::Active => {}
         }
         if site.state == SiteState::Active

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use deltastore_model::api::{ChangeExportRequest, LogExport, LogExportRequest};
-use deltastore_model::{ChangeRecord, ErrorCode, Partition, Result, Site};
+use deltastore_model::{ChangeRecord, ErrorCode, Partition, Result, Site, SiteState};
 use deltastore_runtime::Priority;
 use deltastore_store::{Catalog, LogPosition};
 use futures::future::join_all;
@@ -111,7 +111,12 @@ impl CatalogReader {
             return Ok(export);
         }
         let (view, mut reads) = (self.rpc.get_view(), Vec::new());
-        for site in view.get_other_active_sites() {
+        // A leaving site has acknowledged saves too. No other site has those of an abandoned history.
+        let has_saves = |site: &&Site| {
+            matches!(site.state, SiteState::Active | SiteState::Leaving)
+                && !self.rpc.history.is_abandoned()
+        };
+        for site in view.get_other_sites().filter(has_saves) {
             let read =
                 self.export_site_log(&view, site, LogExportRequest { start_index, ..request });
             reads.push(async move { (site, timeout(REQUEST_TIMEOUT / 2, read).await) });

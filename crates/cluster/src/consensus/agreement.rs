@@ -179,7 +179,7 @@ impl Consensus {
         for (_, vote) in collect_votes(Motion::Prepare(ballot)).await? {
             merged.merge_state(&vote.state);
         }
-        let layout = merged.accepted.map_or_else(|| Arc::new(proposal), |(_, layout)| layout);
+        let layout = merged.accepted.map_or_else(|| proposal.clone().into(), |(_, layout)| layout);
         collect_votes(Motion::Accept(ballot, layout.clone())).await?;
 
         self.rpc.adopt_layout(layout.clone())?;

@@ -116,7 +116,7 @@ impl Proposer {
                 votes.iter().any(|(peer, vote)| {
                     peer.name == *name
                         && generations.is_none_or(|known| known.get(name) == Some(&vote.generation))
-                        && (!rule.needs_ready || vote.ready_partitions.contains(&partition))
+                        && (!rule.needs_ready(name) || vote.ready_partitions.contains(&partition))
                         && vote.objection.is_none()
                 })
             })

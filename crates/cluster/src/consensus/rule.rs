@@ -1,5 +1,7 @@
 //! The votes that a motion needs.
 
+use std::collections::BTreeSet;
+
 use deltastore_model::{Layout, Name, Partition, Site, SiteState};
 
 use crate::rpc::{Health, View};
@@ -12,8 +14,15 @@ pub(crate) struct VotingRule<'a> {
     pub(super) sites: Vec<&'a Site>,
     site_count: usize,
     pub(super) partitions: Vec<Partition>,
-    /// Marking a site lost must work while the survivors wait for that site to catch up.
-    pub(super) needs_ready: bool,
+    readiness: ReadinessRule<'a>,
+}
+
+/// Which voters must be ready. Marking a site lost must work while the survivors wait for that site
+/// to catch up, but only if the operator accepts that it may have the only copy of their data.
+enum ReadinessRule<'a> {
+    Required,
+    RequiredExcept(&'a BTreeSet<Name>),
+    Optional,
 }
 
 fn count_sites(layout: &Layout, state: SiteState) -> usize {
@@ -28,20 +37,24 @@ impl<'a> VotingRule<'a> {
     /// A majority of the sites of `layout`. A site that `proposal` marks lost may have lost its
     /// earlier votes, so it has none, but it counts toward the threshold. Of two sites the survivor
     /// decides alone; only a forced change proposes that.
-    pub(super) fn create_majority(layout: &'a Layout, proposal: &Layout) -> Self {
+    pub(super) fn create_majority(layout: &'a Layout, proposal: &'a Layout) -> Self {
         let mut sites: Vec<_> = layout.sites.iter().filter(|site| site.is_voter()).collect();
         let voter_count = sites.len();
         sites.retain(|site| proposal.find_site(&site.name).is_some_and(Site::is_voter));
         let site_count = if voter_count == 2 { sites.len() } else { voter_count / 2 + 1 };
-        let needs_ready = !has_leaving_site(layout) && !has_leaving_site(proposal);
-        Self { site_count, sites, partitions: vec![LAYOUT_PARTITION], needs_ready }
+        // The fence checks readiness before a leaving site becomes lost.
+        let readiness = match has_leaving_site(layout) {
+            true => ReadinessRule::Optional,
+            false => ReadinessRule::RequiredExcept(&proposal.unready_nodes),
+        };
+        Self { site_count, sites, partitions: vec![LAYOUT_PARTITION], readiness }
     }
 
     /// Every partition at every active site.
     pub(super) fn create_fence(view: &'a View) -> Self {
         let sites: Vec<_> = view.get_active_sites().collect();
-        let needs_ready = !has_leaving_site(&view.layout);
-        Self { site_count: sites.len(), sites, partitions: view.get_all_partitions(), needs_ready }
+        let readiness = ReadinessRule::RequiredExcept(&view.layout.unready_nodes);
+        Self { site_count: sites.len(), sites, partitions: view.get_all_partitions(), readiness }
     }
 
     /// The active sites that an entry of the depot log needs: at least two, and enough to meet
@@ -51,7 +64,7 @@ impl<'a> VotingRule<'a> {
         let earlier_count = sites.len() + count_sites(&view.layout, SiteState::Leaving);
         let later_count = earlier_count + count_sites(&view.layout, SiteState::Joining);
         let site_count = (earlier_count / 2 + 1).max(later_count.div_ceil(2)).max(2);
-        Self { site_count, sites, partitions: vec![partition], needs_ready: true }
+        Self { site_count, sites, partitions: vec![partition], readiness: ReadinessRule::Required }
     }
 
     /// All active sites but one, which meet the two sites of every save. `None` if a majority does.
@@ -62,7 +75,17 @@ impl<'a> VotingRule<'a> {
     }
 
     pub fn create_site_quorum(site: &'a Site, partition: Partition) -> Self {
-        Self { site_count: 1, sites: vec![site], partitions: vec![partition], needs_ready: true }
+        let readiness = ReadinessRule::Required;
+        Self { site_count: 1, sites: vec![site], partitions: vec![partition], readiness }
+    }
+
+    /// Returns whether a vote of the node `name` counts only for its ready partitions.
+    pub(super) fn needs_ready(&self, name: &Name) -> bool {
+        match self.readiness {
+            ReadinessRule::Required => true,
+            ReadinessRule::RequiredExcept(names) => !names.contains(name),
+            ReadinessRule::Optional => false,
+        }
     }
 
     pub(super) fn is_met(&self, has_voted: impl Fn(&Name, Partition) -> bool) -> bool {

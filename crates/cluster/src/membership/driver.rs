@@ -27,10 +27,12 @@ use crate::replica::GetGeneration;
 use crate::rpc::{
     Failure, Health, Outcome, Peer, Ping, REQUEST_TIMEOUT, Replies, Request, Rpc, View,
 };
+use crate::status::GetStatus;
 use crate::storage::Storage;
 use crate::worker::{Worker, WorkerState};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long each candidate leaves a step to the candidates before it.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 
@@ -132,8 +134,10 @@ impl Membership {
         {
             load = self.measure_site(&view, site).await?;
         }
-        if let MembershipChange::Rejoin { site } = &change {
-            self.check_history(site).await?;
+        match &change {
+            MembershipChange::Rejoin { site } => self.check_history(site).await?,
+            MembershipChange::MarkLost { site, .. } => self.check_survivors(site, &change).await?,
+            _ => {}
         }
         let mut last_failure = Failure::from_timeout();
         while Instant::now() < deadline {
@@ -171,6 +175,57 @@ impl Membership {
             "a majority of sites has not confirmed the change ({last_failure}), but it may still \
              take effect; run the command again{alternative}"
         )))
+    }
+
+    /// Fails if `change` marks the site `name` lost while another site lacks a quorum of nodes that
+    /// are ready or in `unready_nodes`. The votes enforce that too, but could leave a proposal behind.
+    async fn check_survivors(&self, name: &Name, change: &MembershipChange) -> Result<()> {
+        let view = &self.rpc.get_view();
+        let proposal = plan_epoch(change, &view.layout, &SiteLoad::default())?;
+        let layout = proposal.as_ref().unwrap_or(&view.layout);
+        let sites = Vec::from_iter(layout.sites.iter().filter(|site| site.is_voter()));
+        let mut peers = Vec::from_iter(sites.iter().flat_map(|site| view.get_site_peers(site)));
+        peers.retain(|peer| !layout.unready_nodes.contains(&peer.name));
+        if peers.is_empty()
+            || layout.find_site(name).is_some_and(|site| site.state == SiteState::Lost)
+        {
+            return Ok(());
+        }
+        let check_ready = |peer: Arc<Peer>| async move {
+            let status = self.rpc.call_peer(view, &peer, GetStatus).await?;
+            status.is_ready().then_some(()).ok_or(Failure::NotReady)
+        };
+        let is_counted = |replies: &Replies<()>, name: &Name| {
+            layout.unready_nodes.contains(name)
+                || replies.iter().any(|(peer, ())| peer.name == *name)
+        };
+        let partitions = view.get_all_partitions();
+        let has_quorums = |replies: &Replies<()>| {
+            partitions.iter().all(|&partition| {
+                sites
+                    .iter()
+                    .all(|site| site.has_quorum(partition, |name| is_counted(replies, name)))
+            })
+        };
+        let result = self.rpc.gather_replies(peers.clone(), check_ready, has_quorums).await;
+        let Err(insufficient) = result else { return Ok(()) };
+        peers.retain(|peer| !is_counted(&insufficient.0, &peer.name));
+        Err(ErrorCode::InvalidRequest.with_message(format!(
+            "site={name} may hold the only copy of acknowledged data while nodes={} are not ready; \
+             start it if you can, or accept the loss: run `deltastore site mark-lost {name}` again, \
+             or list those nodes in unready_nodes",
+            Vec::from_iter(peers.iter().map(|peer| &*peer.name)).join(",")
+        )))
+    }
+
+    /// Returns once the site `name` is not leaving, or after `TAKEOVER_DELAY`. A survivor that
+    /// restarts while it is leaving needs that site or another command.
+    pub async fn wait_until_lost(&self, name: &str) {
+        let deadline = Instant::now() + TAKEOVER_DELAY;
+        let get_state = || self.rpc.get_view().layout.find_site(name).map(|site| site.state);
+        while get_state() == Some(SiteState::Leaving) && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Fails if a node of the lost site `name` has an abandoned history, so that it could not join.
@@ -247,6 +302,10 @@ impl Membership {
             let merges: Vec<_> =
                 sites.map(|site| self.merge_catalogs(view, site, !has_leaving_site)).collect();
             try_join_all(merges).await?;
+            if has_leaving_site {
+                // A survivor that was erased after the first fence has merged nothing.
+                self.consensus.fence_epoch(view).await?;
+            }
             return Ok(plan_completion(layout));
         }
         if let Some(mut next) = plan_replica_moves(layout) {

@@ -43,6 +43,9 @@ pub(super) fn plan_epoch(
         MembershipChange::RemoveNode { name, is_dead } => {
             let mut nodes = next.sites.iter_mut().flat_map(|site| &mut site.nodes);
             let node = nodes.find(|node| node.name == *name);
+            if node.is_none() && layout.removal_epochs.contains_key(name) {
+                return Ok(None);
+            }
             let node =
                 node.ok_or_else(|| create_error(format!("node={name} is not in the layout")))?;
             let is_dead = *is_dead || node.state == NodeState::Dead;
@@ -65,12 +68,16 @@ pub(super) fn plan_epoch(
                 next.sites.push(Site { state: SiteState::Joining, ..site });
             }
         }
-        MembershipChange::MarkLost { site, force } => {
-            let state = &mut find_site(&mut next, site)?.state;
-            if matches!(state, SiteState::Leaving | SiteState::Lost) {
-                return Ok(None);
+        MembershipChange::MarkLost { site, force, unready_nodes } => {
+            let names = unready_nodes.iter().filter(|name| layout.find_node(name).is_some());
+            next.unready_nodes.extend(names.cloned());
+            match &mut find_site(&mut next, site)?.state {
+                SiteState::Lost => return Ok(None),
+                SiteState::Leaving => {
+                    return Ok((next != *layout).then(|| finish_epoch(layout, next)));
+                }
+                state => *state = SiteState::Leaving,
             }
-            *state = SiteState::Leaving;
             if !next.sites.iter().any(|site| site.state == SiteState::Active) {
                 return Err(create_error(format!("site={site} is the last active site")));
             }
@@ -99,17 +106,23 @@ pub(super) fn plan_epoch(
     Ok((next != *layout).then(|| finish_epoch(layout, next)))
 }
 
-/// Fails if `proposal` changes the state of a site that has changed since the operator saw
-/// `seen_epoch`. A paused node can run a request long after another node has answered its repetition.
+/// Fails if `proposal` changes the state of a site that has changed, or of a node that has left the
+/// layout, since the operator saw `seen_epoch`. A paused node can run a request long after another
+/// node has answered its repetition.
 pub(super) fn check_seen_epoch(layout: &Layout, proposal: &Layout, seen_epoch: u64) -> Result<()> {
     let is_outdated = |site: &&Site| {
         !layout.is_site_unchanged_since(&site.name, seen_epoch)
             && proposal.find_site(&site.name).is_some_and(|next| next.state != site.state)
     };
-    match layout.sites.iter().find(is_outdated) {
+    let get_state = |layout: &Layout, name| layout.find_node(name).map(|(_, node)| node.state);
+    let sites = layout.sites.iter().filter(is_outdated).map(|site| ("site", &site.name));
+    let removals = layout.removal_epochs.iter().filter(|&(name, &epoch)| {
+        epoch > seen_epoch && get_state(layout, name) != get_state(proposal, name)
+    });
+    match sites.chain(removals.map(|(name, _)| ("node", name))).next() {
         None => Ok(()),
-        Some(Site { name, .. }) => Err(create_error(format!(
-            "site={name} has changed since epoch={seen_epoch}; see `deltastore cluster status`, and \
+        Some((kind, name)) => Err(create_error(format!(
+            "{kind}={name} has changed since epoch={seen_epoch}; see `deltastore cluster status`, and \
              run the command again if it still applies"
         ))),
     }
@@ -170,6 +183,7 @@ pub(super) fn plan_replica_moves(layout: &Layout) -> Option<Layout> {
 /// joining sites are active and the next replicas are current.
 pub(super) fn plan_completion(layout: &Layout) -> Layout {
     let mut next = layout.clone();
+    next.unready_nodes.clear();
     let has_leaving_site = layout.sites.iter().any(|site| site.state == SiteState::Leaving);
     for site in &mut next.sites {
         match site.state {
@@ -200,6 +214,7 @@ pub(super) fn list_retiring_nodes(layout: &Layout) -> Vec<(&Site, &NodeEntry)> {
 /// Returns the epoch without the node `name`, which `list_retiring_nodes` returned.
 pub(super) fn plan_removal(layout: &Layout, name: &Name) -> Layout {
     let mut next = layout.clone();
+    next.removal_epochs.insert(name.clone(), layout.epoch + 1);
     for site in &mut next.sites {
         if let Some(removed) = site.nodes.iter().position(|node| node.name == *name) {
             site.nodes.remove(removed);
@@ -239,6 +254,10 @@ pub(super) mod tests {
         Layout::new(vec![create_site("a"), create_site("b")]).unwrap()
     }
 
+    fn create_mark_lost(site: &str, force: bool) -> MembershipChange {
+        MembershipChange::MarkLost { site: site.into(), force, unready_nodes: Vec::new() }
+    }
+
     /// Carries out `change`, checking that each epoch changes at most one replica of a partition.
     fn apply_change(layout: &Layout, change: MembershipChange) -> Layout {
         let mut layout = plan_epoch(&change, layout).unwrap().unwrap();
@@ -276,7 +295,7 @@ pub(super) mod tests {
 
     #[test]
     fn late_request_does_not_mark_a_site_lost_that_has_rejoined() {
-        let mark_lost = MembershipChange::MarkLost { site: "b".into(), force: true };
+        let mark_lost = create_mark_lost("b", true);
         let first = create_layout(1);
         let lost = plan_completion(&apply_change(&first, mark_lost.clone()));
         for layout in [&first, &lost] {
@@ -284,6 +303,23 @@ pub(super) mod tests {
             let proposal = plan_epoch(&mark_lost, &rejoined).unwrap().unwrap();
             assert!(check_seen_epoch(&rejoined, &proposal, first.epoch).is_err());
             check_seen_epoch(&rejoined, &proposal, rejoined.epoch).unwrap();
+        }
+    }
+
+    #[test]
+    fn finished_removal_can_be_repeated_and_late_requests_for_its_node_are_refused() {
+        let remove =
+            |name: &str| MembershipChange::RemoveNode { name: name.into(), is_dead: false };
+        let add = MembershipChange::AddNode { site: "a".into(), node: create_node("a3") };
+        let first = create_layout(3);
+        let removed = apply_change(&first, remove("a3"));
+        assert_eq!(plan_epoch(&remove("a3"), &removed).unwrap(), None);
+        assert!(plan_epoch(&remove("a9"), &removed).is_err());
+        let added = apply_change(&removed, add.clone());
+        for (layout, change) in [(removed, add), (added, remove("a3"))] {
+            let proposal = plan_epoch(&change, &layout).unwrap().unwrap();
+            assert!(check_seen_epoch(&layout, &proposal, first.epoch).is_err());
+            check_seen_epoch(&layout, &proposal, layout.epoch).unwrap();
         }
     }
 
@@ -327,7 +363,7 @@ pub(super) mod tests {
     #[test]
     fn one_of_two_sites_is_marked_lost_only_by_force() {
         let layout = create_layout(1);
-        let mark_lost = |force| MembershipChange::MarkLost { site: "b".into(), force };
+        let mark_lost = |force| create_mark_lost("b", force);
         assert!(plan_epoch(&mark_lost(false), &layout).unwrap_err().message.contains("--force"));
         let leaving = plan_epoch(&mark_lost(true), &layout).unwrap().unwrap();
         assert_eq!(plan_completion(&leaving).sites[1].state, SiteState::Lost);

@@ -17,12 +17,17 @@ use crate::purge::PurgeTarget;
 
 impl Node {
     /// Like `change_membership`, but changes the state of no site that has changed since `seen_epoch`.
+    /// It waits briefly for the last epoch of a `MarkLost`.
     pub async fn change_membership_since(
         &self,
         change: MembershipChange,
         seen_epoch: Option<u64>,
     ) -> Result<Arc<Layout>> {
-        self.membership.change_membership(change, seen_epoch).await
+        let layout = self.membership.change_membership(change.clone(), seen_epoch).await?;
+        if let MembershipChange::MarkLost { site, .. } = change {
+            self.membership.wait_until_lost(&site).await;
+        }
+        Ok(layout)
     }
 
     /// Fails until this node has read the purges once since its start.

@@ -166,7 +166,8 @@ pub struct NodeReport {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MembershipQuery {
-    /// If the site has changed since this epoch, it is neither marked lost nor rejoined.
+    /// If the site has changed since this epoch, it is neither marked lost nor rejoined. A node
+    /// that has left the layout since is neither added nor removed again.
     pub epoch: Option<u64>,
 }
 
@@ -194,6 +195,10 @@ pub enum MembershipChange {
     MarkLost {
         site: Name,
         force: bool,
+        /// The nodes of other sites that may be down or catching up. If one has lost its disks,
+        /// the data of which `site` has the only copy is lost too.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        unready_nodes: Vec<Name>,
     },
     Rejoin {
         site: Name,

@@ -31,7 +31,7 @@ fn switch_site_on(world: &World, site: &str) {
 }
 
 async fn check_loss_is_not_agreed(world: &World, node: &str, site: &str) {
-    let change = MembershipChange::MarkLost { site: site.into(), force: false };
+    let change = world.create_mark_lost(site, false);
     let outcome = world.send_membership_change(&world.get_machine(node), &change).await;
     assert_eq!(outcome.map_err(|error| error.code).err(), Some(ErrorCode::OutcomeUnknown));
 }
@@ -194,7 +194,7 @@ fn site_that_missed_the_end_of_a_join_denies_no_acknowledged_version() {
         let is_joined = || has_final_epoch(&world.get_machine("c1"));
         world.wait_until_clear(|| (!is_joined()).then(|| "site=c is joining".into())).await;
         let _partition = isolate_site(world, "a");
-        let change = MembershipChange::MarkLost { site: "a".into(), force: true };
+        let change = world.create_mark_lost("a", true);
         world.send_membership_change(&world.get_machine("c1"), &change).await.unwrap();
         world.add_site(1).await;
         let version = save_history(world, "c1", 1).await.0.remove(0);
@@ -214,7 +214,7 @@ fn rejoin_cancels_an_unconfirmed_mark_lost() {
     for cut_delay_ms in (0..400).step_by(50) {
         check_scenario(&[1, 1, 1], async |world| {
             world.set_wan_delay_ms(40);
-            let change = MembershipChange::MarkLost { site: "c".into(), force: false };
+            let change = world.create_mark_lost("c", false);
             let cut_site = async {
                 sleep_ms(cut_delay_ms).await;
                 isolate_site(world, "a")
@@ -233,6 +233,65 @@ fn rejoin_cancels_an_unconfirmed_mark_lost() {
             assert_eq!(world.get_layout().sites[2].state, SiteState::Active, "{cut_delay_ms} ms");
         });
     }
+}
+
+/// Only sites b and c have a version. Site b loses its disk at each step of the loss of site c.
+#[test]
+fn mark_lost_does_not_complete_without_the_records_of_an_erased_survivor() {
+    for fault_delay_ms in (0..1500).step_by(50) {
+        check_scenario(&[1, 1, 1], async |world| {
+            world.set_wan_delay_ms(40);
+            let partition = isolate_site(world, "a");
+            let version = save_history(world, "b1", 1).await.0.remove(0);
+            switch_site_off(world, "c");
+            let replication_block = world.block_messages(|message| {
+                *message.sender.site == *"a" && message.request_kind == GET_ROOTS
+            });
+            drop(partition);
+            let change = MembershipChange::MarkLost {
+                site: "c".into(),
+                force: false,
+                unready_nodes: Vec::new(),
+            };
+            let erase_survivor = async {
+                sleep_ms(fault_delay_ms).await;
+                world.mark_disk_fault();
+                world.get_machine("b1").replace_disk();
+                drop(replication_block);
+            };
+            let machine = world.get_machine("a1");
+            let _ = tokio::join!(biased; world.send_membership_change(&machine, &change), erase_survivor);
+            sleep_ms(20_000).await;
+            assert_ne!(world.get_layout().sites[2].state, SiteState::Lost, "{fault_delay_ms} ms");
+            switch_site_on(world, "c");
+            world.rejoin_site("c").await;
+            world.wait_until_settled().await;
+            world.read_version(&machine, version.id).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn repeated_mark_lost_accepts_a_survivor_that_restarted_while_the_site_was_leaving() {
+    check_scenario(&[1, 1, 1], async |world| {
+        switch_site_off(world, "c");
+        let merge_block = world.block_messages(|message| message.request_kind == GET_ROOTS);
+        let change = MembershipChange::MarkLost {
+            site: "c".into(),
+            force: false,
+            unready_nodes: Vec::new(),
+        };
+        let machine = world.get_machine("a1");
+        world.send_membership_change(&machine, &change).await.unwrap();
+        switch_site_off(world, "b");
+        switch_site_on(world, "b");
+        drop(merge_block);
+        sleep_ms(20_000).await;
+        assert_eq!(world.get_layout().sites[2].state, SiteState::Leaving);
+        let error = world.send_membership_change(&machine, &change).await.unwrap_err();
+        assert!(error.message.contains("nodes=b1 are not ready"), "{error}");
+        world.mark_site_lost("c").await;
+    });
 }
 
 async fn wait_until_ready(world: &World, nodes: &[&str]) {

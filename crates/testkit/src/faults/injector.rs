@@ -178,8 +178,11 @@ impl<'a> Injector<'a> {
             move |layout: &Layout| layout.find_site(site).is_some_and(|site| site.state == state)
         };
         self.processes.erase_nodes(nodes).await?;
-        let request =
-            MembershipChange::MarkLost { site: site.clone(), force: target.sites.len() == 2 };
+        let request = MembershipChange::MarkLost {
+            site: site.clone(),
+            force: target.sites.len() == 2,
+            unready_nodes: target.nodes.iter().map(|node| (*node.name).into()).collect(),
+        };
         change_layout(target, operator, &request, timeout, has_state(SiteState::Lost)).await?;
         self.record_fault("  rejoin".into(), nodes);
         self.processes.start_nodes(nodes)?;
