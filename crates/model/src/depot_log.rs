@@ -95,7 +95,7 @@ impl ClosedTimes {
 }
 
 /// Identifies the first `length` entries of a partition's log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogHead {
     pub length: u64,
     pub digest: LogDigest,

@@ -95,7 +95,7 @@ async fn run_random_scenario(world: Arc<World>, seed: u64) {
     }
     let mut actors = JoinSet::new();
     if seed >= SLOW_LINK_FIRST_SEED {
-        world.limit_links(seed);
+        world.limit_links();
         actors.spawn_local(world.clone().send_large_requests(end_time));
     }
     for _ in 0..workload.client_count {

@@ -10,18 +10,13 @@ use crate::random::{draw_bool, draw_bytes, draw_in, draw_item, draw_long_paths, 
 use crate::world::World;
 
 pub const SLOW_LINK_FIRST_SEED: u64 = 1_000_000_000_000;
-const CONGESTED_LINK_FIRST_SEED: u64 = 2 * SLOW_LINK_FIRST_SEED;
 /// A little above the largest page of records.
 const MESSAGE_BYTES_MAX: usize = 6 << 20;
 
 impl World {
     /// Limits the links for the rest of the run.
-    pub(crate) fn limit_links(&self, seed: u64) {
-        let rates = match seed < CONGESTED_LINK_FIRST_SEED {
-            true => [625_000, 625_000, 1_250_000],
-            false => [100_000, 250_000, 1_000_000],
-        };
-        self.set_wan_bytes_per_s(Some(draw_item(&rates)));
+    pub(crate) fn limit_links(&self) {
+        self.set_wan_bytes_per_s(Some(draw_item(&[100_000, 250_000, 1_000_000])));
         self.set_message_bytes_max(MESSAGE_BYTES_MAX);
     }
 

@@ -17,7 +17,7 @@ fn random_seeds_violate_no_promise() {
 #[test]
 fn random_seeds_with_slow_links_violate_no_promise() {
     let (mut violations, mut signal_count) = (Vec::new(), 0);
-    run_seeds(SLOW_LINK_FIRST_SEED..SLOW_LINK_FIRST_SEED + 8, 4, |seed, report| {
+    run_seeds(SLOW_LINK_FIRST_SEED..SLOW_LINK_FIRST_SEED + 24, 4, |seed, report| {
         violations.extend(report.violation.map(|violation| format!("seed {seed}: {violation}")));
         signal_count += report.counters.get("progress signals of slow transfers").unwrap_or(&0);
     });

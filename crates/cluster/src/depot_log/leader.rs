@@ -93,7 +93,7 @@ impl LeaderContext {
 
     async fn collect_votes(
         &self,
-        motion: Motion<LogSuffix>,
+        mut motion: Motion<LogSuffix>,
         closed_times: ClosedTimes,
     ) -> Outcome<Replies<Vote<Option<LogState>>>> {
         self.check_validity()?;
@@ -102,7 +102,15 @@ impl LeaderContext {
             return Err(Failure::NoReply("no majority of sites is reachable".into()));
         }
         let (partition, leader) = (self.partition, self.view.name.clone());
-        let request = CastLogVote { partition, leader, motion, closed_times };
+        let motion_bytes = compute_encoded_size(&motion);
+        let omitted_head = match &mut motion {
+            Motion::Accept(_, suffix) => {
+                self.log.replicator.omit_large_proposal(&self.view, partition, suffix)?
+            }
+            _ => None,
+        };
+        let request =
+            CastLogVote { partition, leader, motion, omitted_head, motion_bytes, closed_times };
         self.log.proposer.collect_votes(&self.view, &rule, request).await
     }
 

@@ -26,8 +26,8 @@ use crate::membership::{IsDrained, MeasureLoad};
 use crate::repair::{AcceptHandoff, CompareInventory, CompareSlots};
 use crate::replica::GetGeneration;
 use crate::replication::{
-    CastLogVote, Commit, CompareRanges, FetchChanges, FetchLogEntries, GetLogState, GetRoots,
-    LearnLog, ScanContents,
+    CastLogVote, Commit, CompareRanges, FetchChanges, FetchLogEntries, FetchProposal, GetLogState,
+    GetRoots, LearnLog, ScanContents,
 };
 use crate::restore::{RestoreContent, RunRestoreAction};
 use crate::rpc::{
@@ -111,6 +111,7 @@ define_request_kinds! {
     52 => MeasureLoad at membership,
     57 => ConfirmLocks at depot_log,
     58 => GetLogState at replicator,
+    59 => FetchProposal at replicator,
     62 => PushChunk at push_receiver,
     63 => CancelPush at push_receiver,
     64 => RelayUpload at upload_relay,

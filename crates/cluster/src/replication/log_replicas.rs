@@ -1,9 +1,10 @@
 //! The volatile state of this node's replicas of the depot log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use deltastore_model::{Layout, Partition};
+use deltastore_model::{Layout, LogEntry, LogHead, Partition};
 use deltastore_runtime::progress::ProgressLock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -17,9 +18,11 @@ pub(crate) type LogAcceptor = Acceptor<LogSuffix>;
 pub(super) struct LogReplica {
     /// The stored acceptor, with the id of the start in which it was read.
     pub acceptor: Mutex<(Option<u64>, LogAcceptor)>,
-    /// Held while chosen entries are fetched and applied.
+    /// The undecided entries of large proposals, by the head that each ends.
+    pub proposed_entries: Mutex<BTreeMap<LogHead, Arc<LogEntry>>>,
     /// The length of the log, with its undecided entries, at the end of the last catch-up.
     pub recovered_length: AtomicU64,
+    /// Held while entries are fetched, and chosen ones applied.
     pub transfer_lock: ProgressLock,
     /// Held during a slow fetch of changes by id, until they are applied.
     pub fetch_lock: ProgressLock,

@@ -87,7 +87,7 @@ impl Replicator {
             results.find(|result| !matches!(result, Ok(AppliedEntry::Stored))).transpose()
         });
         match applied.await? {
-            None => Ok(()),
+            None => self.evict_decided_proposals(partition),
             Some(AppliedEntry::Diverged) => Err(Failure::DivergedLog),
             Some(_) => Err(Failure::Restarted),
         }
@@ -131,7 +131,7 @@ impl Replicator {
         self.ensure_changes(view, partition, ids, Some(source)).await
     }
 
-    /// Applies the chosen log `head`: from the accepted entries if they lead to it, else from the
+    /// Applies the chosen log `head`: from the proposed entries if they lead to it, else from the
     /// local replicas or `source`. Does not sync. The failure is `DivergedLog` if neither of `head`
     /// and this replica's log is a prefix of the other.
     pub async fn learn_log(
@@ -142,18 +142,38 @@ impl Replicator {
         source: &Arc<Peer>,
     ) -> Outcome<()> {
         while self.get_log_head(partition)?.length < head.length {
-            self.catalog.access_store(Catalog::check_reserve)?;
-            let transfer = pin!(async {
-                let mut suffix = self.get_log_state(partition)?.into_suffix();
-                suffix.entries.retain(|entry| entry.previous.length < head.length);
-                if suffix.base.length < head.length && suffix.compute_head() != head {
-                    suffix =
-                        Box::pin(self.fetch_suffix(view, partition, suffix.base, source)).await?;
-                }
-                self.apply_log_entries(partition, suffix.entries).await
-            });
+            let transfer = pin!(self.extend_chosen_log(view, partition, head, source));
             self.logs.get_replica(partition)?.transfer_lock.run_locked(transfer).await?;
         }
+        self.check_chosen_prefix(partition, head).await
+    }
+
+    /// Applies at least one missing entry of the chosen log `head`. The caller holds `transfer_lock`.
+    pub(super) async fn extend_chosen_log(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        partition: Partition,
+        head: LogHead,
+        source: &Arc<Peer>,
+    ) -> Outcome<()> {
+        let base = self.get_log_head(partition)?;
+        if base.length >= head.length {
+            return Ok(());
+        }
+        self.catalog.access_store(Catalog::check_reserve)?;
+        let suffix = match self.find_proposal(partition, head)? {
+            Some(suffix) => suffix,
+            None => Box::pin(self.fetch_suffix(view, partition, base, source)).await?,
+        };
+        self.apply_log_entries(partition, suffix.entries).await
+    }
+
+    /// Fails unless this replica's chosen log starts with the log `head`.
+    pub(super) async fn check_chosen_prefix(
+        &self,
+        partition: Partition,
+        head: LogHead,
+    ) -> Outcome<()> {
         if head.length == 0 {
             return Ok(());
         }

@@ -99,6 +99,10 @@ pub(crate) struct CastLogVote {
     pub partition: Partition,
     pub leader: Name,
     pub motion: Motion<LogSuffix>,
+    /// Replaces the entries of an `Accept`; see `omit_large_proposal`.
+    pub omitted_head: Option<LogHead>,
+    /// The encoded size of `motion` with all its entries.
+    pub motion_bytes: usize,
     /// They are stored before the vote, so every later promise reports them.
     pub closed_times: ClosedTimes,
 }
@@ -109,18 +113,31 @@ impl Request for CastLogVote {
     const IS_EPOCH_BOUND: bool = true;
 
     fn get_work_bytes(&self) -> u64 {
-        compute_encoded_size(self) as u64
+        self.motion_bytes as u64
     }
 
     async fn serve(self, replicator: &Arc<Replicator>, view: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { partition, leader, motion, closed_times } = self;
+        let Self { partition, leader, mut motion, omitted_head, closed_times, .. } = self;
         let start_id = replicator.replica.check_ready(view, partition)?;
         if replicator.rpc.history.check_current().is_err() {
             return Err(Failure::NotReady);
         }
         let reports_state = matches!(motion, Motion::Poll | Motion::Prepare(_));
-        if let Motion::Accept(_, suffix) = &motion {
+        if let Motion::Accept(ballot, suffix) = &mut motion {
             let leader = view.find_peer(&leader).ok_or(Failure::Absent)?;
+            if let Some(head) = omitted_head {
+                let promised = replicator.lock_acceptor(partition, start_id)?.promised;
+                if promised > *ballot {
+                    return replicator.create_vote(
+                        view,
+                        (partition, start_id),
+                        Some(promised),
+                        None,
+                    );
+                }
+                *suffix =
+                    Box::pin(replicator.obtain_proposal(view, partition, head, &leader)).await?;
+            }
             replicator.ensure_suffix(view, partition, suffix, &leader).await?;
         }
         replicator.merge_closed_times(partition, closed_times).await?;
@@ -270,11 +287,12 @@ impl Replicator {
         if own_rank >= Some((omitted.ballot, omitted.head.length)) {
             return Ok(state);
         }
-        let mut own_suffix = self.get_log_state(partition)?.into_suffix();
-        own_suffix.advance_base(state.head);
-        if own_suffix.base == state.head && own_suffix.compute_head() == omitted.head {
-            state.acceptor.accepted = Some((omitted.ballot, own_suffix));
-            return Ok(state);
+        if let Some(mut own_suffix) = self.find_proposal(partition, omitted.head)? {
+            own_suffix.advance_base(state.head);
+            if own_suffix.base == state.head && own_suffix.compute_head() == omitted.head {
+                state.acceptor.accepted = Some((omitted.ballot, own_suffix));
+                return Ok(state);
+            }
         }
         self.rpc
             .call_peer(view, source, GetLogState { partition, start_id: omitted.start_id })

@@ -104,6 +104,10 @@ impl Peer {
         *self.progress_time.lock() = Some(Instant::now());
     }
 
+    pub fn has_progress_within(&self, duration: Duration) -> bool {
+        self.progress_time.lock().is_some_and(|time| time.elapsed() < duration)
+    }
+
     fn mark_healthy(&self) {
         self.reply_count.fetch_add(1, Ordering::Relaxed);
         if self.get_health() == Health::Suspect {
@@ -121,7 +125,7 @@ impl Peer {
     }
 
     fn get_silence_margin(&self) -> Duration {
-        if self.progress_time.lock().is_some_and(|time| time.elapsed() < 2 * PROGRESS_INTERVAL) {
+        if self.has_progress_within(2 * PROGRESS_INTERVAL) {
             return SILENCE_MARGIN_MAX;
         }
         let Some((margin, time)) = *self.raised_margin.lock() else { return SILENCE_MARGIN };

@@ -147,9 +147,8 @@ fn large_lock_request_is_decided_once_and_copied_over_a_slow_link() {
     });
 }
 
-/// Known issue: each of the 12 transfers of a round moves too slowly to signal progress in time.
+/// With a copy for each of the 12 remote voters, no transfer would signal progress in time.
 #[test]
-#[should_panic(expected = "the lock request is undecided")]
 fn large_lock_request_is_decided_over_a_congested_link() {
     check_with_large_caches(&[3; 5], async |world| {
         world.set_wan_bytes_per_s(Some(30_000));
