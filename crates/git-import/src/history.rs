@@ -60,12 +60,13 @@ pub(super) struct StoredVersion {
     pub change: ChangeId,
     /// `None` for a deletion.
     pub reference: Option<VersionReference>,
+    pub is_purged: bool,
 }
 
 impl StoredVersion {
     pub fn from_version(version: &Version) -> Self {
         let reference = VersionReference::from_version(version);
-        Self { id: version.id, change: version.change, reference }
+        Self { id: version.id, change: version.change, reference, is_purged: version.purged }
     }
 
     pub fn from_tree_version(version: &TreeVersion) -> Self {
@@ -76,7 +77,7 @@ impl StoredVersion {
             content: Content { hash, size },
             storage_key,
         });
-        Self { id, change, reference }
+        Self { id, change, reference, is_purged: version.purged }
     }
 }
 
@@ -94,6 +95,8 @@ pub(super) struct History {
     /// The paths that cannot be imported.
     pub failures: BTreeSet<Failure>,
     pub warnings: BTreeSet<Failure>,
+    /// The ids of the blobs that have a purged version. They get no further one.
+    pub purged_blob_ids: HashSet<String>,
     /// The versions of each distinctive blob, by the hash of its id, oldest first.
     nodes_by_blob: HashMap<u64, Vec<NodeIndex>>,
     /// The folded paths that are a directory in some commit.
@@ -103,8 +106,8 @@ pub(super) struct History {
 }
 
 impl History {
-    pub fn new(prefix: &str) -> Self {
-        Self { prefix: prefix.into(), ..Self::default() }
+    pub fn new(prefix: &str, purged_blob_ids: HashSet<String>) -> Self {
+        Self { prefix: prefix.into(), purged_blob_ids, ..Self::default() }
     }
 
     fn parse_path(&self, path: &[u8]) -> Result<FilePath, String> {
@@ -331,7 +334,7 @@ impl History {
                 entries.entry(key.into()).or_insert(TreeEntry { path, blob, copied_from: None });
             }
         }
-        for (key, TreeEntry { path, blob, copied_from }) in entries {
+        for (key, TreeEntry { path, mut blob, copied_from }) in entries {
             let mut heads = self.find_heads(&key, parents);
             let stored = stored_versions.get(&key).cloned();
             if let [head] = heads[..]
@@ -346,7 +349,21 @@ impl History {
             // The first parent is the base of the delta, so it should have content.
             heads.sort_by_key(|&head| self.nodes[head].blob.is_none());
             let is_new = heads.iter().all(|&head| self.nodes[head].blob.is_none());
-            let copied_from = copied_from.filter(|_| is_new);
+            if stored.as_ref().is_some_and(|stored| stored.is_purged) {
+                self.purged_blob_ids.extend(blob.as_ref().map(|blob| blob.id.clone()));
+            } else if stored.as_ref().is_none_or(|stored| stored.reference.is_none())
+                && blob.take_if(|blob| self.purged_blob_ids.contains(&blob.id)).is_some()
+            {
+                if !is_complete {
+                    let message = "is left out, because its content was purged".into();
+                    self.add_failure(&path.as_str().as_bytes()[self.prefix.len()..], message);
+                }
+                if is_new && stored.is_none() && heads.len() < 2 {
+                    heads.iter().for_each(|&head| manifest.set_node(&key, head));
+                    continue;
+                }
+            }
+            let copied_from = copied_from.filter(|_| is_new && blob.is_some());
             manifest.set_node(&key, self.nodes.len());
             if let Some(blob) = blob.as_ref().filter(|blob| blob.is_distinctive()) {
                 let nodes = self.nodes_by_blob.entry(xxh3_64(blob.id.as_bytes())).or_default();

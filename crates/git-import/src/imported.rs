@@ -23,6 +23,10 @@ pub(super) fn hash_prefix(prefix: &str) -> String {
     blake3::hash(deltastore_model::fold_path(prefix).as_bytes()).to_hex()[..16].into()
 }
 
+pub(super) fn format_idempotency_key(commit: &str, change_index: usize, prefix: &str) -> String {
+    format!("git-{commit}-{change_index}-{}", hash_prefix(prefix))
+}
+
 pub(super) struct ImportedCommit {
     /// The number of its first change.
     pub number: u64,

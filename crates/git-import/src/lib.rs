@@ -10,6 +10,7 @@ mod history;
 mod imported;
 mod lfs;
 mod manifest;
+mod ownership;
 mod patterns;
 mod plan;
 mod settings;
@@ -27,9 +28,11 @@ use serde::Serialize;
 
 use self::commits::list_line;
 use self::git::{Repository, describe_git_error};
+use self::history::History;
 use self::imported::{Imported, list_changes};
+use self::ownership::identify_unmarked_commits;
 use self::plan::Plan;
-use self::tips::register_tip;
+use self::tips::{claim_commit, claim_merged_commits, register_tip};
 use self::writer::{Writer, list_copy_sources};
 
 #[derive(Clone, Debug)]
@@ -58,16 +61,18 @@ pub struct ImportReport {
     pub conflicts: Vec<String>,
     /// The paths and tags that could not be imported, and the files that are Git LFS pointers.
     pub failures: Vec<Failure>,
-    /// The ignore files with lines that have no effect.
+    /// The ignore files with lines that have no effect, and the commits whose text is truncated.
     pub warnings: Vec<Failure>,
 }
 
-/// Makes the plans of the main line and then of each branch. It stores nothing.
+/// Makes the plans of the main line and then of each branch. It stores only claims.
 struct Planner<'a> {
     client: &'a Client,
     repository: Repository,
     plans: Vec<Plan>,
     report: ImportReport,
+    /// By prefix, the results of `claim_merged_commits`.
+    claimed_tips: HashMap<String, BTreeSet<String>>,
 }
 
 impl Planner<'_> {
@@ -130,7 +135,9 @@ impl Planner<'_> {
             }
         }
         let tags = self.find_tags(tip, tagged_revisions)?;
-        Plan::create(&self.repository, prefix, commits, branch_point.as_deref(), &tags, imported)
+        let purged_ids = self.plans.iter().flat_map(|plan| plan.history.purged_blob_ids.clone());
+        let history = History::new(prefix, purged_ids.collect());
+        Plan::create(&self.repository, history, commits, branch_point.as_deref(), &tags, imported)
     }
 
     async fn add_line(&mut self, revision: &str, prefix: &str, tagged: &[String]) -> Result<()> {
@@ -147,15 +154,28 @@ impl Planner<'_> {
             .repository
             .resolve_tip(revision, !self.plans.is_empty())
             .map_err(describe_git_error)?;
-        let tips = register_tip(self.client, prefix, tip).await?;
+        let claiming_tip = &claim_commit(self.client, prefix, tip, tip).await?;
+        let mut tips = register_tip(self.client, prefix, claiming_tip).await?;
+        tips.extend(self.claimed_tips.get(prefix).into_iter().flatten().cloned());
         let changes = list_changes(self.client, prefix, 0).await?;
-        let imported = Imported { tips, ..Imported::fetch(self.client, prefix, &changes).await? };
+        let mut imported =
+            Imported { tips, ..Imported::fetch(self.client, prefix, &changes).await? };
         let plan = self
             .create_plan(revision, tip, prefix, tagged, &imported)
             .map_err(describe_git_error)?;
         self.report.commit_count += plan.steps.len();
         self.report.existing_version_count +=
             plan.history.nodes.iter().filter(|node| node.stored.is_some()).count();
+        if plan.has_unsaved_versions() {
+            if claiming_tip != tip {
+                return Err(Error::Workspace(format!(
+                    "an import of commit={claiming_tip}, which merges revision={revision:?}, has \
+                     begun at prefix={prefix:?}, so nothing was imported; wait for it, or import \
+                     that commit or a later one"
+                )));
+            }
+            identify_unmarked_commits(self.client, &plan, &mut imported).await?;
+        }
         if let Some(commit) = plan.find_diverged_commit(&self.repository, &imported) {
             return Err(Error::Workspace(format!(
                 "prefix={prefix:?} has commit={commit}, which is no ancestor of \
@@ -188,6 +208,35 @@ impl Planner<'_> {
         self.report.warnings.extend(warnings);
         Ok(())
     }
+
+    /// Plans and checks every line. Returns false if that must be repeated with another run's tip.
+    async fn create_plans(
+        &mut self,
+        remote: &Remote<'_>,
+        prefix: &str,
+        options: &ImportOptions,
+    ) -> Result<bool> {
+        (self.plans, self.report) = Default::default();
+        self.add_line(&options.revision, prefix, &options.tagged_revisions).await?;
+        for (revision, prefix) in &options.branches {
+            self.add_line(revision, prefix, &[]).await?;
+        }
+        for Plan { history, steps, .. } in &self.plans {
+            let nodes = steps.iter().flat_map(|step| step.changes.iter().flatten());
+            self.client
+                .check_unlocked(&history.prefix, nodes.map(|&node| &history.nodes[node].path))
+                .await?;
+        }
+        self.check_contents(remote)?;
+        let mut has_new_tip = false;
+        for plan in &self.plans {
+            let known_tips = self.claimed_tips.entry(plan.history.prefix.clone()).or_default();
+            for tip in claim_merged_commits(self.client, plan).await? {
+                has_new_tip |= known_tips.insert(tip);
+            }
+        }
+        Ok(!has_new_tip)
+    }
 }
 
 async fn list_conflicts(client: &Client, prefix: &str) -> Result<Vec<String>> {
@@ -207,18 +256,9 @@ pub async fn import_git(
     options: &ImportOptions,
 ) -> Result<ImportReport> {
     let (client, repository) = (remote.client, Repository::open(path).map_err(describe_git_error)?);
-    let mut planner = Planner { client, repository, plans: Vec::new(), report: Default::default() };
-    planner.add_line(&options.revision, prefix, &options.tagged_revisions).await?;
-    for (revision, prefix) in &options.branches {
-        planner.add_line(revision, prefix, &[]).await?;
-    }
-    for Plan { history, steps, .. } in &planner.plans {
-        let nodes = steps.iter().flat_map(|step| step.changes.iter().flatten());
-        client
-            .check_unlocked(&history.prefix, nodes.map(|&node| &history.nodes[node].path))
-            .await?;
-    }
-    planner.check_contents(&remote)?;
+    let (plans, report, claimed_tips) = Default::default();
+    let mut planner = Planner { client, repository, plans, report, claimed_tips };
+    while !planner.create_plans(&remote, prefix, options).await? {}
     let Planner { repository, plans, mut report, .. } = planner;
     let tips: Vec<_> =
         plans.iter().filter_map(|plan| Some(&*plan.steps.last()?.commit.id)).collect();

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use deltastore_client::Progress;
+use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
 use deltastore_workspace::{Failure, split_entries};
 use rayon::prelude::*;
 
@@ -62,11 +63,22 @@ fn split_into_changes(history: &History, start: NodeIndex) -> Vec<Vec<NodeIndex>
     parts.map(|part| (start + part.start..start + part.end).filter(is_pending).collect()).collect()
 }
 
+fn list_truncations(commit: &Commit) -> impl Iterator<Item = Failure> {
+    let fields = [
+        ("message", commit.message.len(), MESSAGE_BYTES_MAX),
+        ("author", commit.author.len(), AUTHOR_BYTES_MAX),
+    ];
+    fields.into_iter().filter(|(_, size, limit)| size > limit).map(|(name, size, limit)| Failure {
+        path: commit.id.clone(),
+        message: format!("the commit's {name} is truncated from {size} bytes to at most {limit}"),
+    })
+}
+
 impl Plan {
     /// `commits` come from `list_line`, and `tags` has the names for each commit.
     pub fn create(
         repository: &Repository,
-        prefix: &str,
+        mut history: History,
         commits: Vec<LineCommit>,
         branch_point: Option<&str>,
         tags: &HashMap<String, Vec<String>>,
@@ -79,7 +91,7 @@ impl Plan {
             .collect();
         let mut trees = HashMap::<String, (Manifest, Arc<Attributes>, OwnPaths)>::new();
         let no_versions = HashMap::new();
-        let (mut history, mut steps) = (History::new(prefix), Vec::new());
+        let mut steps = Vec::new();
         let mut pattern_files = PatternFiles::new(repository);
         for (line_commit, mut differences) in commits.into_iter().zip(inputs) {
             let LineCommit { commit, merge_time_s, is_complete } = line_commit;
@@ -113,6 +125,9 @@ impl Plan {
             let tags = names.map(|name| (name.clone(), manifest.clone())).collect();
             trees.insert(commit.id.clone(), (manifest, attributes.clone(), own_paths));
             let changes = split_into_changes(&history, start);
+            if changes.iter().any(|nodes| !nodes.is_empty()) {
+                history.warnings.extend(list_truncations(&commit));
+            }
             let is_branch_point = branch_point == Some(&commit.id);
             steps.push(Step { commit, merge_time_s, is_branch_point, attributes, changes, tags });
         }
@@ -120,8 +135,12 @@ impl Plan {
             history.report_stale_files(&trees[&tip.commit.id].0);
         }
         history.failures.append(&mut pattern_files.failures);
-        history.warnings = pattern_files.warnings;
+        history.warnings.append(&mut pattern_files.warnings);
         Ok(Self { history, steps, base_number: imported.number })
+    }
+
+    pub fn has_unsaved_versions(&self) -> bool {
+        self.steps.iter().flat_map(|step| &step.changes).any(|nodes| !nodes.is_empty())
     }
 
     /// Returns an imported commit that this line lacks, if the line has versions to add beside it.
@@ -131,7 +150,7 @@ impl Plan {
         repository: &Repository,
         imported: &'a Imported,
     ) -> Option<&'a String> {
-        self.steps.iter().flat_map(|step| &step.changes).flatten().next()?;
+        self.has_unsaved_versions().then_some(())?;
         let ids: HashSet<_> = self.steps.iter().map(|step| &step.commit.id).collect();
         let paths: HashSet<_> = self.history.nodes.iter().map(|n| n.path.get_folded()).collect();
         let mut others = imported.commits.iter().filter(|(id, _)| !ids.contains(id));
@@ -142,6 +161,12 @@ impl Plan {
         });
         let find_foreign = || paths.iter().find_map(|&path| imported.foreign_commits.get(path));
         diverged.map(|(id, _)| id).or_else(find_foreign)
+    }
+
+    /// Returns the ids of the commits with `merge_time_s`, from the first unsaved commit on.
+    pub fn list_merged_commits(&self) -> impl Iterator<Item = &str> {
+        let steps = self.steps.iter().skip_while(|step| step.changes.iter().all(Vec::is_empty));
+        steps.filter(|step| step.merge_time_s.is_some()).map(|step| &*step.commit.id)
     }
 
     /// Fails if a blob that is to be saved does not have its id, which a checkout does not notice.

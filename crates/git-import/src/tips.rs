@@ -1,8 +1,15 @@
 //! The sequence of the tips that runs have begun to import to a prefix. A run keeps the earlier tips
 //! on its main chain, so it saves the same changes as a run that is still importing one of them.
+//!
+//! A run that begins later cannot alter the order of an earlier one. So each run claims its tip and
+//! its merged commits, and the first claim of a commit decides which of the two it is.
 
 use deltastore_client::{Client, Result};
+use deltastore_workspace::CONCURRENT_REQUEST_COUNT;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::plan::Plan;
 
 /// The most runs that may overlap.
 const TIP_COUNT_MAX: u64 = 32;
@@ -27,4 +34,26 @@ pub(super) async fn register_tip(client: &Client, prefix: &str, tip: &str) -> Re
         tip_count += 1;
     }
     Ok(tips)
+}
+
+/// Claims `commit` for the run that imports `tip`, and returns the tip of the first claim.
+pub(super) async fn claim_commit(
+    client: &Client,
+    prefix: &str,
+    commit: &str,
+    tip: &str,
+) -> Result<String> {
+    let value = client.claim_value(prefix, &format!("import-commit-{commit}"), Some(tip)).await?;
+    Ok(value.unwrap_or_default())
+}
+
+/// Claims the merged commits of `plan`, and returns those that another run has claimed as its tip.
+pub(super) async fn claim_merged_commits(client: &Client, plan: &Plan) -> Result<Vec<String>> {
+    let Some(last) = plan.steps.last() else { return Ok(Vec::new()) };
+    let find_tip = async |commit: &str| -> Result<_> {
+        let tip = claim_commit(client, &plan.history.prefix, commit, &last.commit.id).await?;
+        Ok(Vec::from_iter((tip == commit).then_some(tip)))
+    };
+    let claims = stream::iter(plan.list_merged_commits()).map(find_tip);
+    claims.buffered(CONCURRENT_REQUEST_COUNT).try_concat().await
 }

@@ -22,7 +22,8 @@ use crate::checkout::{Checkout, GitFile};
 use crate::git::{EXECUTABLE_MODE, SYMBOLIC_LINK_MODE, describe_git_error};
 use crate::history::{History, Node, NodeIndex, StoredVersion};
 use crate::imported::{
-    BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, PREFIX_ATTRIBUTE, hash_prefix, list_changes,
+    BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, PREFIX_ATTRIBUTE, format_idempotency_key,
+    hash_prefix, list_changes,
 };
 use crate::manifest::Manifest;
 use crate::plan::{Plan, Step};
@@ -180,7 +181,7 @@ impl Writer<'_> {
             SaveEntry { path: node.path.clone(), parents, attributes, source }
         };
         let mut request = SaveRequest {
-            idempotency_key: format!("git-{}-{change_index}-{prefix_hash}", commit.id),
+            idempotency_key: format_idempotency_key(&commit.id, change_index, &history.prefix),
             message: truncate_text(&commit.message, MESSAGE_BYTES_MAX),
             author: Some(truncate_text(&commit.author, AUTHOR_BYTES_MAX)),
             time: Some(convert_time(commit.time_s)),

@@ -204,33 +204,82 @@ fn a_whole_import_before_any_request_of_another_stores_each_commit_once() {
     }
 }
 
-/// Imports `revisions[1]` just before the first save of an import of `revisions[0]`, which must exit
-/// with `expected_status`.
-fn check_overlapping_imports(revisions: [&'static str; 2], expected_status: i32) {
+/// Imports `revisions[1]`, which must exit with `expected_status`, just before the first request of an
+/// import of `revisions[0]` that `is_trigger` selects.
+fn check_overlapping_imports(
+    revisions: [&'static str; 2],
+    is_trigger: fn(&str) -> bool,
+    expected_status: i32,
+) {
     let cluster = DevCluster::start(2, 1);
     let git = create_pulled_history(&cluster);
     let [first, second] = revisions.map(|name| ["import", "git", ".", "game", "--revision", name]);
     let (user, second_run) = (git.files.clone(), std::sync::Once::new());
     let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
-        if is_save_request(line) {
-            second_run.call_once(|| drop(user.run_json(&second, 0)));
+        if is_trigger(line) {
+            second_run.call_once(|| drop(user.run_json(&second, expected_status)));
         }
         Verdict::Forward
     });
-    git.files.use_proxy(&proxy).run_text(&first, expected_status);
+    git.files.use_proxy(&proxy).run_text(&first, 0);
+    assert_eq!(git.files.run_json(&second, 0)["version_count"], 0);
     assert_eq!(count_changes(&git.files, "game"), 4, "a commit is stored twice");
     assert_equals_git(&cluster, &git, "game", "pulled");
 }
 
 #[test]
 fn an_import_keeps_the_order_of_a_running_import_of_its_second_parent() {
-    check_overlapping_imports(["main", "pulled"], 0);
+    check_overlapping_imports(["main", "pulled"], is_save_request, 0);
 }
 
 #[test]
-#[should_panic(expected = "a commit is stored twice")]
 fn an_import_keeps_the_order_of_a_running_import_of_a_later_merge() {
-    check_overlapping_imports(["pulled", "main"], 1);
+    check_overlapping_imports(["pulled", "main"], is_save_request, 1);
+}
+
+#[test]
+fn an_import_plans_again_if_one_of_its_second_parent_starts_during_its_checks() {
+    check_overlapping_imports(["pulled", "main"], |line| line.contains("/v1/locks"), 0);
+}
+
+#[test]
+fn an_import_omits_purged_contents_and_continues() {
+    let cluster = DevCluster::start(2, 1);
+    let (git, secret) = (Repository::create(&cluster), &"a line of a leaked key\n".repeat(20));
+    git.commit_files(&[("key", secret), ("main", "1")]);
+    git.files.run_json(&git.get_arguments(), 0);
+    git.files.run_json(&["purge", "game/key", "--yes"], 0);
+    git.run_git("branch release");
+    git.commit_files(&[("edited", &format!("{secret}edit\n")), ("key", "2")]);
+    git.commit_files(&[("key", secret)]);
+    git.run_git("mv key moved");
+    let (_, mut expected) = git.commit_files(&[("main", "2")]);
+    let arguments = [git.get_arguments(), vec!["--branch", "release"]].concat();
+    let report = git.files.run_json(&arguments, 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["key", "moved"]);
+    expected.remove("moved");
+    let reader = User::create_clone(&cluster, "a");
+    assert_eq!(reader.take_snapshot(), expected);
+    let branched = reader.run_json(&["ls", "game-release"], 0);
+    assert_eq!(list_fields(&branched["files"], "path"), ["game-release/main"]);
+    let (_, expected) = git.commit_files(&[("moved", "3")]);
+    assert_eq!(git.files.run_json(&arguments, 0)["version_count"], 1);
+    reader.run_json(&["sync"], 0);
+    assert_eq!(reader.take_snapshot(), expected);
+}
+
+#[test]
+fn a_truncated_message_or_author_is_reported() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    for excess_bytes in [0, 500] {
+        git.commit_files(&[("a", &excess_bytes.to_string())]);
+        let [message, author] = [16_000, 200].map(|size| "x".repeat(size + excess_bytes));
+        git.run_git(&format!("commit --amend -m {message} --author {author}\0<a@example.com>"));
+    }
+    let (report, tip) =
+        (git.files.run_json(&git.get_arguments(), 0), git.run_git("rev-parse HEAD"));
+    assert_eq!(list_fields(&report["warnings"], "path"), [&tip; 2]);
 }
 
 #[test]

@@ -1,0 +1,8 @@
+# A purge stopped an import for good
+
+- **Found by** a model tester.
+- **Symptom.** Every run failed at a commit that moved a purged file, or at a branch point that had one.
+- **Cause.** The plan did not know purged versions, and the store refuses their copies.
+- **Fix.** The plan treats a later file with such a blob as absent, and reports it. So the bytes are not uploaded again.
+- **Cost.** None.
+- **Test.** `an_import_omits_purged_contents_and_continues`.
