@@ -114,10 +114,7 @@ def test_unusable_proxy_is_named_without_its_password(proxy, list_files, scheme,
     assert "HTTPS_PROXY" in message and "secret" not in message
 
 
-def test_empty_lower_case_variable_disables_the_proxy(proxy, list_files, monkeypatch, request):
+def test_empty_lower_case_variable_disables_the_proxy(proxy, list_files, monkeypatch):
     monkeypatch.setenv("https_proxy", "")
     assert list_files() == ""
-    if list_files is list_with_command:
-        reason = "the command line takes an empty https_proxy for an unset one"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert not proxy.targets

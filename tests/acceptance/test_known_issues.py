@@ -57,26 +57,6 @@ async def get_number(client, **query):
     return (await client.send_request("GET", target)).get_json()["number"]
 
 
-@expect_failure("rm looks for lost versions only with its lock request, and needs every site")
-@pytest.mark.parametrize("cause", ["no_lock", "stopped_site"])
-async def test_rm_keeps_the_only_copy_of_a_version_that_a_restore_lost(tmp_path, cause):
-    workspace = tmp_path / "workspace"
-    async with open_setup(sites=3) as cluster:
-        admin = cluster.nodes[0].client
-        await admin.save_file("game/a.txt", b"first\n")
-        await run_cli(admin, "clone", "game", workspace)
-        await run_cli(admin, "backup", "create", tmp_path / "backup")
-        (workspace / "a.txt").write_text("saved after the backup\n")
-        await run_cli(admin, "save", "-m", "edit", cwd=workspace)
-        await restore_backup(cluster, tmp_path / "backup")
-        await cluster.wait_until_converged()
-        if cause == "stopped_site":
-            cluster.kill_nodes(cluster.sites[2])
-        options = ["--no-lock"] if cause == "no_lock" else []
-        result = await run_unchecked(admin, "rm", "a.txt", *options, cwd=workspace)
-    assert (workspace / "a.txt").exists(), result
-
-
 @expect_failure("the closed time of a depot without a change does not apply to imports")
 async def test_import_into_an_empty_depot_keeps_the_number_of_a_time():
     async with open_setup() as cluster:
@@ -216,21 +196,6 @@ async def run_until_killed(client, workspace, path, system_call, *arguments):
     assert result.returncode == -signal.SIGKILL, result
 
 
-@expect_failure("a partial sync reads the inherited ignore files at their heads")
-async def test_partial_sync_keeps_a_file_that_the_numbered_tree_ignores(tmp_path):
-    workspace = tmp_path / "workspace"
-    async with open_setup() as cluster:
-        client = cluster.nodes[0].client
-        patterns = await client.save_file("game/.deltastoreignore", b"*.old")
-        await client.save_file("game/code/engine/a", b"content")
-        assert await get_number(client) == 2
-        await client.save_file(patterns["path"], b"*.new", [patterns])
-        await run_cli(client, "clone", "game/code", workspace)
-        (workspace / "engine/output.old").write_text("output")
-        await run_cli(client, "sync", "--exact", "--change", "2", "engine", cwd=workspace)
-    assert (workspace / "engine/output.old").exists()
-
-
 @expect_failure("the merge base is empty if the edits of two common ancestors overlap")
 async def test_resolve_merges_separate_edits_after_two_equal_resolutions(tmp_path):
     workspace = tmp_path / "workspace"
@@ -282,17 +247,3 @@ async def test_repetition_of_a_killed_save_names_a_conflict_with_a_directory(tmp
         result = await run_unchecked(client, "save", "-m", "edit", cwd=workspace)
         assert result.returncode in (0, CONFLICT) and await client.get_heads("game/notes"), result
     assert result.returncode == CONFLICT, result
-
-
-@expect_failure("save does not sync working files, so a power cut can truncate a saved one")
-async def test_save_syncs_the_working_file_that_it_records(tmp_path):
-    workspace, trace = tmp_path / "workspace", tmp_path / "trace"
-    async with open_setup() as cluster:
-        client = cluster.nodes[0].client
-        await clone_files(client, workspace, {"a.txt": "first"})
-        (workspace / "a.txt").write_text("second")
-        wrapper = ["strace", "-fqqy", "-o", trace, "-e", "trace=fsync,fdatasync,syncfs"]
-        result = await run_unchecked(client, "save", "-m", "edit", cwd=workspace, wrapper=wrapper)
-        calls = trace.read_text()
-        assert result.returncode == 0 and "/.deltastore/" in calls, result
-    assert "/a.txt>" in calls or "syncfs(" in calls, calls

@@ -29,12 +29,12 @@ FIXED_BUGS = [
     "adding_several_nodes_uses_wan",
     "backup_lacks_acknowledged_lock_of_down_site",
     "large_inline_limit_refuses_saves",
+    "forced_exact_sync_fails_on_ignored_directory",
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
     "past_listing_gains_top_level_file",
     "lock_retry_after_503_names_former_holder",
-    "forced_exact_sync_fails_on_ignored_directory",
     "mapped_edit_on_overlayfs_is_lost",
     "raw_upload_misses_compressed_member",
     "paused_node_repeats_finished_command",

@@ -239,6 +239,11 @@ fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<Exit
         }
         InnerCommand::Rm { paths, force, locking } => {
             let paths = session.convert_paths(&paths)?;
+            if locking.no_lock && !force {
+                session.run_anywhere(false, async |workspace, depot| {
+                    commands::check_removal(workspace, depot, &paths).await
+                })?;
+            }
             session.run_anywhere(locking.no_lock, async |workspace, depot| {
                 commands::remove_paths(workspace, depot, &paths, force).await
             })

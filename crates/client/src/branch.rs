@@ -161,14 +161,14 @@ impl Branch<'_> {
         let (mut files, is_partial) = match *revision {
             Revision::Tag(ref name) => {
                 let tag = client.get_tag_under(name, source).await?;
-                let folded_source = fold_path(source);
-                if tag.tag.is_partial
-                    && !tag.includes.iter().any(|part| folded_source.starts_with(part))
-                {
+                let parts = match tag.tag.is_partial {
+                    true => tag.includes,
+                    false => vec![fold_path(&tag.tag.prefix)],
+                };
+                if !parts.iter().any(|part| fold_path(source).starts_with(part)) {
                     return Err(Error::NeedsDecision(format!(
-                        "tag={name:?} has only {:?}, not all of source={source:?}; branch such a \
-                         directory, or use --change",
-                        tag.includes
+                        "tag={name:?} has only {parts:?}, not all of source={source:?}; branch \
+                         such a directory, or use --change"
                     )));
                 }
                 (tag.entries, tag.hidden_count > 0)

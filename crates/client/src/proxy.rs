@@ -16,11 +16,10 @@ use crate::{Error, Result};
 
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Returns the variable `name` in lower case, or else in upper case, which is the order of curl.
+/// Returns the variable `name` in lower case, even if that is empty, or else in upper case, as Python does.
 fn get_variable(name: &str) -> String {
-    let values = [name.to_lowercase(), name.to_owned()].map(std::env::var);
-    let mut values = values.iter().flatten().map(|value| value.trim());
-    values.find(|value| !value.is_empty()).unwrap_or_default().to_owned()
+    let value = std::env::var(name.to_lowercase()).or_else(|_| std::env::var(name));
+    value.unwrap_or_default().trim().to_owned()
 }
 
 /// An `http` URL is a loopback one, and never uses a proxy, which would see the token.

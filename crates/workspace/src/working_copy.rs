@@ -168,6 +168,9 @@ pub trait WorkingCopy: Send + Sync {
     fn install_files(&self, installations: &[&Installation]) -> Vec<Result<Option<FileStat>>>;
     /// Makes the changes to the entries of the directories `locations` durable.
     fn sync_directories(&self, locations: Vec<String>) -> Result<()>;
+    /// Makes durable what other programs have done to the files `locations`: writes, renames and
+    /// removals. It skips those that fail.
+    fn flush_files(&self, locations: Vec<&str>);
 
     /// Forgets which files were installed, moved and removed.
     fn clear_write_log(&self);

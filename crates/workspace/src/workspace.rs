@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use deltastore_client::{Activity, Error, Result, create_idempotency_key, normalize_prefix};
-use deltastore_model::limits::PATH_BYTES_MAX;
 
 use crate::commands::executor::recovery::recover_writes;
-use crate::commands::held_locks::forget_copied_locks;
+use crate::commands::lock_holder::{forget_copied_locks, update_holder_root};
 use crate::commands::observe::find_unmatched_paths;
 use crate::content_cache::ContentCache;
 use crate::names::{LOST_AND_FOUND, STATE_DIRECTORY, check_name};
@@ -19,6 +18,7 @@ use crate::remote::Cluster;
 use crate::remote::client::{Connection, Remote};
 use crate::remote::depot::Depot;
 use crate::selection::Selection;
+use crate::state::locks::LockHolder;
 use crate::state::table::DiskStateFile;
 use crate::state::{State, StateFile, Update, setting};
 use crate::working_copy::WorkingCopy;
@@ -33,6 +33,7 @@ pub struct Workspace {
     pub(crate) state: State,
     pub(crate) files: Arc<dyn WorkingCopy>,
     pub(crate) cache: ContentCache,
+    pub(crate) holder: LockHolder,
     /// Whether this is a snapshot of a workspace that is read-only or has a running command. It
     /// changes nothing.
     pub(crate) is_snapshot: bool,
@@ -84,6 +85,10 @@ fn open_state_file(root: &Path, is_read_only: bool) -> Arc<dyn StateFile> {
 /// Returns the id of the workspace at `root`, without locking or changing it.
 pub(crate) fn read_workspace_id(root: &Path) -> Result<String> {
     State::open(open_state_file(root, true))?.get_or_default(setting::WORKSPACE_ID)
+}
+
+pub(crate) fn format_root(root: &Path) -> String {
+    dunce::simplified(root).display().to_string()
 }
 
 fn locate_root(directory: &Path) -> Result<PathBuf> {
@@ -144,9 +149,10 @@ impl Workspace {
              {prefix}` and `deltastore sync` in it"
             )));
         }
-        // A clone recovers no locks: those in its name may belong to a workspace that was moved.
+        // A clone recovers no locks: those under its root may belong to a workspace that was moved.
         let (mut workspace, mut update) = (Self::create(directory, prefix)?, Update::default());
         update.put_setting(setting::LOCKS, &Default::default());
+        workspace.set_holder(&mut update, LockHolder::create_unique(workspace.holder.root.clone()));
         workspace.state.commit_update(update).map(|()| workspace)
     }
 
@@ -174,6 +180,7 @@ impl Workspace {
         let mut workspace = Self { is_snapshot: lock.is_none(), _lock: lock, ..workspace };
         if !workspace.is_snapshot {
             forget_copied_locks(&mut workspace)?;
+            update_holder_root(&mut workspace)?;
         }
         recover_writes(&mut workspace).map(|()| workspace)
     }
@@ -200,7 +207,11 @@ impl Workspace {
     fn load(files: Arc<dyn WorkingCopy>, state: State) -> Result<Self> {
         let prefix = Prefix::parse(&state.get_or_default(setting::PREFIX)?)?;
         let cache = ContentCache::new(files.get_root().join(STATE_DIRECTORY).join("cache"));
-        Ok(Self { prefix, state, files, cache, is_snapshot: false, _lock: None })
+        let holder = state.get_setting(setting::LOCK_HOLDER)?.unwrap_or_else(|| LockHolder {
+            root: format_root(files.get_root()),
+            suffix: String::new(),
+        });
+        Ok(Self { prefix, state, files, cache, holder, is_snapshot: false, _lock: None })
     }
 
     /// Returns `remote` with the cache of this workspace.
@@ -266,12 +277,14 @@ impl Workspace {
         Ok(segments.join("/"))
     }
 
-    /// Returns the name under which this workspace holds locks. It survives a rebuilt state, and a
-    /// copy of the workspace has another.
+    /// Returns the name under which this workspace holds locks. It survives a move and a rebuilt
+    /// state, and a copy of the workspace has another.
     pub fn get_holder_name(&self) -> String {
-        let host = gethostname::gethostname();
-        let mut name = format!("{}:{}", host.display(), self.get_display_root().display());
-        name.truncate(name.floor_char_boundary(PATH_BYTES_MAX));
-        name
+        self.holder.get_name()
+    }
+
+    pub(crate) fn set_holder(&mut self, update: &mut Update, holder: LockHolder) {
+        update.put_setting(setting::LOCK_HOLDER, &holder);
+        self.holder = holder;
     }
 }

@@ -179,3 +179,13 @@ fn a_save_between_the_parts_of_another_is_incomplete_where_those_have_files() {
     let marks = changes.as_array().unwrap().iter().rev().map(|change| &change["is_incomplete"]);
     assert!(marks.eq(&[false, true, true, false, false]), "{changes}");
 }
+
+#[test]
+fn the_tag_of_a_subdirectory_gives_no_branch_of_the_whole_tree() {
+    let (_cluster, ann, _) = start_pair(&[("Levels/a", "1"), ("code/b", "1")]);
+    ann.run_json(&["tag", "create", "v1", "--prefix", "game/Levels"], 0);
+    let message = ann.run_text(&["branch", "create", "game", "release", "--tag", "v1"], 3);
+    assert!(message.contains(r#"has only ["game/levels/"]"#), "{message}");
+    let report = ann.run_json(&["branch", "create", "game/LEVELS", "release", "--tag", "v1"], 0);
+    assert_eq!(report["copied_count"], 1);
+}

@@ -99,9 +99,17 @@ fn a_clone_at_the_former_path_leaves_the_locks_to_the_moved_workspace() {
         &["clone", "game", &format!("../{}", ann.root.file_name().unwrap().display())],
         0,
     );
+    for command in ["edit", "lock", "unlock", "rm"] {
+        ann.run_text(&[command, "art/a.map"], 3);
+    }
+    fs::remove_file(ann.root.join("art/a.map")).unwrap();
+    ann.run_text(&["save", "-m", "delete"], 3);
     assert_eq!(ann.run_json(&["status"], 0)["locked"], json!([]));
     assert_eq!(moved.run_json(&["status"], 0)["locked"], json!(["art/a.map"]));
+    moved.run_json(&["edit", "art/a.map"], 0);
     moved.save_file("art/a.map", "2", 0);
+    moved.run_json(&["edit", "art/a.map"], 0);
+    assert!(ann.run_text(&["lock", "art/a.map"], 3).contains(".moved#"));
 }
 
 #[test]

@@ -299,28 +299,55 @@ fn save_unnumbered_change(cluster: &DevCluster) {
     assert!(reply.starts_with("HTTP/1.1 201"), "{reply}");
 }
 
-#[test]
-#[should_panic(expected = "the tree of the save lacks a synced change")]
-fn a_save_is_numbered_after_more_than_64_unnumbered_changes() {
-    let cluster = DevCluster::start(3, 1);
+/// Saves after a clone that takes 72 changes for unnumbered, of which an early one is.
+fn check_order_after_many_changes(can_read_numbers: bool) {
+    let mut cluster = DevCluster::start(3, 1);
     let ann = User::create_clone(&cluster, "a");
     ann.save_file("first", "1", 0);
     wait_for_numbers(&ann);
     cluster.kill_node("c1");
     save_unnumbered_change(&cluster);
-    save_many_changes(&ann);
+    let wait_for_number = |id: &str| {
+        let has_number = || ann.create_command(&["show", id]).output().unwrap().status.success();
+        crate::common::wait_until("the change has a number", has_number)
+    };
+    wait_for_number(&save_many_changes(&ann));
     // Without the second poll, the clone takes all changes for unnumbered.
     let bob = User::new(&cluster, "a");
     bob.use_failing_proxy(&start_poll_dropping_proxy(&cluster))
         .run_json(&["clone", "game", "."], 0);
     bob.write_file("dependent", "1");
-    let report = bob.run_json(&["save", "-m", "dependent"], 0);
+    let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+        match !can_read_numbers && line.contains("/v1/poll") {
+            true => Verdict::Refuse(r#"{"error": "invalid_request", "message": "injected"}"#),
+            false => Verdict::Forward,
+        }
+    });
+    let report = bob.use_proxy(&proxy).run_json(&["save", "-m", "dependent"], 0);
+    if can_read_numbers {
+        // By the time that a later save has its number, a save without the predecessor has one too.
+        ann.write_file("independent", "1");
+        let later = &ann.run_json(&["save", "-m", "independent"], 0)["changes"][0];
+        wait_for_number(later.as_str().unwrap());
+        cluster.restart_node("c1");
+    }
     let farm = User::new(&cluster, "a");
     let arguments = ["clone", "game", ".", "--change", report["changes"][0].as_str().unwrap()];
     crate::common::wait_until("the save has a number", || {
         farm.create_command(&arguments).output().unwrap().status.success()
     });
     assert!(farm.root.join("unnumbered").exists(), "the tree of the save lacks a synced change");
+}
+
+#[test]
+fn a_save_is_numbered_after_more_than_64_unnumbered_changes() {
+    check_order_after_many_changes(true);
+}
+
+#[test]
+#[should_panic(expected = "the tree of the save lacks a synced change")]
+fn a_save_is_numbered_after_more_than_64_unnumbered_changes_without_the_log() {
+    check_order_after_many_changes(false);
 }
 
 #[test]

@@ -167,6 +167,63 @@ fn an_exact_sync_keeps_an_ignored_file_at_a_saved_path_or_under_an_unsaved_patte
 }
 
 #[test]
+fn only_a_forced_sync_discards_ignored_files_that_collide_with_the_target() {
+    let files = [(".deltastoreignore", ""), ("build", "1"), ("cache/a", "1"), ("objects", "1")];
+    let (_cluster, ann, _) = start_pair(&files);
+    ann.save_file(".deltastoreignore", "build/\ncache\n*.o\n", 0);
+    ann.write_file("other.o", "output");
+    let expected = ann.take_snapshot();
+    ann.run_json(&["tag", "create", "release"], 0);
+    ann.run_json(&["rm", "build", "cache", "objects"], 0);
+    ann.run_json(&["save", "-m", "delete"], 0);
+    let outputs = ["build/x/output", "cache", "objects/a.o"];
+    // In the second round, the outputs replace tracked files.
+    for _ in 0..2 {
+        outputs.iter().for_each(|path| ann.write_file(path, "output"));
+        let report = ann.run_json(&["sync", "--exact", "--tag", "release"], 3);
+        assert_eq!(list_differences(&report), outputs.map(|path| format!("ignored {path}")));
+        assert_eq!(outputs.map(|path| ann.read_text(path)), ["output"; 3]);
+        ann.run_json(&["sync", "--exact", "--force", "--tag", "release"], 0);
+        assert_eq!(ann.take_snapshot(), expected);
+        fs::remove_dir_all(ann.root.join("cache")).unwrap();
+        ["build", "objects"].iter().for_each(|path| fs::remove_file(ann.root.join(path)).unwrap());
+    }
+    ann.write_file("build/.git/config", "repository");
+    ann.write_file("build/source", "repository");
+    ann.run_json(&["sync", "--exact", "--force", "--tag", "release"], 1);
+    assert_eq!(ann.read_text("build/source"), "repository");
+}
+
+#[test]
+fn an_exact_sync_of_a_part_or_to_a_tag_keeps_what_that_tree_ignores_above_it() {
+    let (cluster, ann, _) = start_pair(&[
+        (".deltastoreignore", "*.old"),
+        ("code/.deltastoreignore", "*.tmp"),
+        ("code/engine/.deltastoreignore", "!source.*"),
+    ]);
+    let first = ann.get_log(".deltastoreignore")[0]["change"].as_str().unwrap().to_owned();
+    ann.write_file(".deltastoreignore", "*.new");
+    ann.write_file("code/.deltastoreignore", "");
+    ann.write_file("readme", "1");
+    ann.run_json(&["save", "-m", "edit"], 0);
+    ann.run_json(&["sync"], 0);
+    ann.run_json(&["sync", "--change", &first, ".deltastoreignore", "code"], 0);
+    ann.run_json(&["tag", "create", "mixed"], 0);
+    for target in [&["--change", &first, "engine"][..], &["--tag", "mixed"]] {
+        let farm = User::new(&cluster, "a");
+        farm.run_json(&["clone", "game/code", "."], 0);
+        let outputs = ["engine/a.new", "engine/a.old", "engine/a.tmp", "other/a.new"];
+        outputs.iter().for_each(|path| farm.write_file(path, "output"));
+        farm.write_file("engine/source.old", "untracked");
+        farm.run_json(&[&["sync", "--exact"], target].concat(), 0);
+        assert_eq!(outputs.map(|path| farm.root.join(path).exists()), [true; 4], "{target:?}");
+        assert!(!farm.root.join("engine/source.old").exists() && farm.list_unsaved().is_empty());
+        farm.run_json(&["sync"], 0);
+        assert_eq!(farm.list_unsaved(), ["added engine/a.old", "added engine/a.tmp"]);
+    }
+}
+
+#[test]
 fn an_exact_sync_changes_nothing_outside_its_tag() {
     let (cluster, ann, bob) = start_pair(&[("art/a", "1"), ("code/b", "1")]);
     ann.run_json(&["tag", "create", "directory", "--prefix", "game/art"], 0);

@@ -1,7 +1,6 @@
 //! The locks of a workspace: taking them, releasing them, and learning that one was broken.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 
 use deltastore_client::{Error, Lock, Result, create_idempotency_key, describe_causes};
 use deltastore_model::api::{AcquireRequest, EndedLocksReply, LockReference, ReleaseRequest};
@@ -9,7 +8,6 @@ use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, RELEASE_COUNT_MAX};
 use deltastore_model::{ErrorCode, LockRequestId};
 
 use crate::commands::executor::permissions::update_permissions;
-use crate::names::STATE_DIRECTORY;
 use crate::plan::constraints::{LockChanges, PathsByKey};
 use crate::plan::history::collect_ancestors;
 use crate::remote::depot::Depot;
@@ -17,10 +15,10 @@ use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
 use crate::report::{LockNotices, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{Head, HeadsByKey, has_content, is_conflict};
-use crate::state::locks::{Grant, HeldLocks};
+use crate::state::locks::{Grant, HeldLocks, LockHolder};
 use crate::state::pending::PendingLock;
 use crate::state::{State, Update, setting};
-use crate::workspace::{Workspace, read_workspace_id};
+use crate::workspace::Workspace;
 
 pub fn describe_kept_lock(lock: &Lock) -> String {
     format!(
@@ -325,49 +323,32 @@ pub fn adopt_locks(workspace: &mut Workspace, locks: &[Lock]) -> Result<()> {
     })
 }
 
-/// Records the locks in the name of a workspace whose state is new, as after a rebuild. If they cannot
-/// be listed, a later command tries again.
+/// Records the locks of the latest holder at the root of a workspace whose state is new, as after a
+/// rebuild. If they cannot be listed, a later command tries again.
 pub async fn recover_locks(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
     if !workspace.state.has_setting(setting::LOCKS)
         && let Ok(mut listed) =
             limit_wait(depot.cluster.list_locks(depot.prefix.as_str(), false)).await
     {
-        let (name, mut update) = (workspace.get_holder_name(), Update::default());
-        listed.retain(|lock| *lock.workspace == name);
+        let (root, mut update) = (workspace.holder.root.clone(), Update::default());
+        let parse_holder = |lock: &Lock| LockHolder::parse_name(&lock.workspace, &root);
+        listed.retain(|lock| parse_holder(lock).is_some());
         if !listed.is_empty() {
             let user = depot.fetch_rights().await?.user;
             listed.retain(|lock| *lock.user == *user);
-            adopt_locks(workspace, &listed)?;
         }
-        update.put_setting(setting::LOCKS, &workspace.state.get_locks()?);
+        if let Some(holder) = listed.iter().max_by_key(|lock| lock.number).and_then(parse_holder) {
+            workspace.set_holder(&mut update, holder);
+        }
+        let (name, mut locks) = (workspace.get_holder_name(), HeldLocks::default());
+        for lock in listed.iter().filter(|lock| *lock.workspace == name) {
+            let grant = Grant { id: lock.grant, is_shared: lock.shared };
+            locks.add_grant(&workspace.prefix.get_key(&lock.path), grant);
+        }
+        update.put_setting(setting::LOCKS, &locks);
         workspace.state.commit_update(update)?;
     }
     Ok(())
-}
-
-/// Forgets the locks of a workspace that is a copy of another, which keeps them. A workspace that was
-/// moved keeps its own.
-pub fn forget_copied_locks(workspace: &mut Workspace) -> Result<()> {
-    let (root, mut update) = (workspace.get_root(), Update::default());
-    let recorded_root = workspace.state.get_or_default(setting::ROOT)?;
-    if recorded_root == root.to_string_lossy() {
-        return Ok(());
-    }
-    update.put_setting(setting::ROOT, &root.to_string_lossy().into());
-    update.put_setting(setting::WORKSPACE_ID, &create_idempotency_key());
-    let own_id = workspace.state.get_or_default(setting::WORKSPACE_ID)?;
-    let is_unrelated = || read_workspace_id(Path::new(&recorded_root)).is_ok_and(|id| id != own_id);
-    let [own, recorded] = [root, Path::new(&recorded_root)]
-        .map(|root| root.join(STATE_DIRECTORY).canonicalize().ok());
-    let mut held = BTreeMap::new();
-    if !recorded_root.is_empty() && recorded.is_some() && recorded != own && !is_unrelated() {
-        held = workspace.state.get_locks()?.held;
-        update.remove_setting(setting::LOCKS);
-        update.remove_setting(setting::PENDING_LOCK);
-        update.remove_setting(setting::PENDING_GRANTS);
-    }
-    workspace.state.commit_update(update)?;
-    update_permissions(workspace, held.keys().map(String::as_str))
 }
 
 /// Forgets the locks that the saved changes have released: those that they named, and that the user

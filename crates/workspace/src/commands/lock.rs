@@ -230,6 +230,7 @@ pub async fn unlock_paths(
     let (selection, user) =
         (expand_selection(workspace, &Selection::new(paths))?, depot.fetch_rights().await?.user);
     record_stored_save(workspace, Some(depot)).await?;
+    recover_locks(workspace, depot).await?;
     let pending = workspace.state.get_setting(setting::PENDING_LOCK)?;
     let requested = pending.map(|pending| pending.paths).unwrap_or_default();
     settle_pending_lock(workspace, depot).await?;

@@ -12,7 +12,8 @@ use crate::commands::sync::verify::forget_lost_versions;
 use crate::plan::history::names_base;
 use crate::remote::depot::Depot;
 use crate::remote::history::SHORT_LOOKUP_TIMEOUT;
-use crate::remote::limit_wait;
+use crate::remote::{limit_wait, map_concurrently};
+use crate::selection::Selection;
 use crate::state::sentinels::Sentinel;
 use crate::state::{State, setting};
 use crate::workspace::Workspace;
@@ -89,4 +90,27 @@ pub async fn find_lost_versions(
 pub async fn check_history(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
     let probe = probe_history(&workspace.state, depot)?.await;
     find_lost_versions(workspace, depot, &probe).await.map(drop)
+}
+
+/// Like `check_history`, before the selected files are removed. Fails if a node answers, but cannot
+/// confirm the version of one. If none answers, the removal counts as preceding any restore.
+pub async fn confirm_versions(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+) -> Result<()> {
+    let sentinels = workspace.state.get_or_default(setting::SENTINELS)?;
+    let probe = probe_history(&workspace.state, depot)?;
+    let (probe, rights) = futures::join!(probe, limit_wait(depot.fetch_rights()));
+    find_lost_versions(workspace, depot, &probe).await?;
+    let readable = match rights {
+        _ if !sentinels.is_empty() && probe.stored_sentinels == sentinels => return Ok(()),
+        Err(error) if error.is_transient() => return Ok(()),
+        rights => rights?.readable,
+    };
+    let files =
+        workspace.state.list_files(&selection.intersect(&readable), |file| file.is_tracked)?;
+    map_concurrently(files, async |(key, file)| depot.check_stored(&key, &file).await)
+        .await
+        .map(drop)
 }

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use deltastore_client::{Result, ignore_error};
-use deltastore_model::{ErrorCode, fold_path};
+use deltastore_client::{Result, Version, ignore_error};
+use deltastore_model::{ErrorCode, FilePath, fold_path};
 
 use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
 use crate::paths::{join_path, list_directories, spell_key, split_path};
 use crate::remote::depot::Depot;
+use crate::remote::map_concurrently;
 use crate::report::Conflict;
 use crate::selection::Selection;
+use crate::state::pins::Pin;
 use crate::state::setting::{InheritedFiles, PatternFile};
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
@@ -95,4 +97,47 @@ pub async fn refresh_unsynced_patterns(
         }
     }
     record_unsynced_patterns(workspace, depot, keys, Update::default()).await
+}
+
+/// Returns the heads of the server `path` in the tree of `pin`. If that is a tag without the file,
+/// they are those at the tag's number.
+async fn fetch_pinned_heads(depot: &Depot<'_>, pin: &Pin, path: &str) -> Result<Vec<Version>> {
+    let (cluster, path) = (depot.cluster, &FilePath::parse(path)?);
+    let tag = match pin {
+        Pin::Change(number) => return cluster.get_heads_at(path, *number).await,
+        Pin::Tag(name) => cluster.get_tag_under(name, path.as_str()).await?,
+    };
+    let entry = tag.entries.iter().find(|entry| entry.path.get_folded() == path.get_folded());
+    match (entry, tag.tag.number) {
+        (Some(entry), _) => Ok(vec![cluster.get_version(path, entry.id).await?]),
+        (None, Some(number)) => cluster.get_heads_at(path, number).await,
+        (None, None) => Ok(Vec::new()),
+    }
+}
+
+/// Adds to `update` the ignore files that the tree of `pin` has above `selection`.
+pub async fn record_pinned_ignore_files(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    (pin, selection): (&Pin, &Selection),
+    update: &mut Update,
+) -> Result<()> {
+    let mut paths = depot.list_inherited_paths(selection);
+    paths.retain(|path| split_path(path).1 == IGNORE_FILE);
+    let fetch_file = async |path: String| {
+        let heads = fetch_pinned_heads(depot, pin, &path).await;
+        let heads = [Some(ignore_error(heads, ErrorCode::Forbidden)?.unwrap_or_default())];
+        let prefix = format!("{}/", fold_path(split_path(&path).0));
+        let mut fetched = depot.fetch_pattern_files(&[path], &heads, &Default::default()).await?;
+        Ok(fetched.ignore_files.pop().unwrap_or(PatternFile { prefix, content: Vec::new() }))
+    };
+    let (mut files, pins) =
+        (map_concurrently(paths, fetch_file).await?, workspace.state.get_pins()?);
+    workspace.state.change_setting(update, setting::PINNED_IGNORE_FILES, |known| {
+        known.retain(|(other, _)| pins.has_pin(other));
+        files.extend(known.extract_if(.., |(other, _)| other == pin).flat_map(|(_, files)| files));
+        files.sort_by(|left, right| left.prefix.cmp(&right.prefix));
+        files.dedup_by(|second, first| first.prefix == second.prefix);
+        known.push((pin.clone(), files));
+    })
 }

@@ -6,6 +6,7 @@
 pub(crate) mod bases;
 pub(crate) mod moves;
 pub(crate) mod parents;
+mod predecessors;
 mod resumption;
 pub(crate) mod stale;
 pub(crate) mod submit;
@@ -26,7 +27,7 @@ use crate::commands::executor::aliases::record_aliases;
 use crate::commands::executor::permissions::update_permissions;
 use crate::commands::held_locks::{
     LockListing, acquire_locks, adopt_locks, check_unlocked, confirm_sent_releases, prefetch_locks,
-    settle_listed_locks,
+    recover_locks, settle_listed_locks,
 };
 use crate::commands::lost_versions::{HistoryProbe, find_lost_versions, probe_history};
 use crate::commands::observe::{
@@ -191,6 +192,7 @@ async fn save_selection(
     report: &mut SaveReport,
 ) -> Result<Option<LockListing>> {
     check_message(&options.message)?;
+    recover_locks(workspace, depot).await?;
     settle_pending_save(workspace, depot, selection, (&options.message, options.is_forced), report)
         .await?;
     let mut rights = None;

@@ -6,7 +6,7 @@ use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
 use rayon::prelude::*;
 
-use crate::commands::held_locks::{partition_locks, settle_locks};
+use crate::commands::held_locks::{partition_locks, recover_locks, settle_locks};
 use crate::commands::lost_versions::check_history;
 use crate::commands::observe::{expand_selection, find_unmatched_paths, refresh_file};
 use crate::commands::resolve::renames::report_renames;
@@ -137,6 +137,7 @@ pub async fn fetch_status(
     let (rights, listed) =
         futures::try_join!(depot.fetch_rights(), depot.list_selected_locks(selection))?;
     check_history(workspace, depot).await?;
+    recover_locks(workspace, depot).await?;
     let (_, others) = partition_locks(workspace, listed.into_values(), &rights.user)?;
     settle_locks(workspace, depot, &mut notices).await;
     notices.others = others.into_iter().map(|lock| workspace.prefix.describe_lock(lock)).collect();

@@ -2,6 +2,7 @@
 
 pub(crate) mod leftovers;
 mod moves;
+mod obstacles;
 pub(crate) mod target;
 pub(crate) mod verify;
 
@@ -12,7 +13,7 @@ use deltastore_client::{Error, Result};
 use crate::commands::executor::apply_plan;
 use crate::commands::held_locks::{prefetch_locks, recover_locks, settle_listed_locks};
 use crate::commands::observe::{find_unmatched_paths, find_unsaved_renames};
-use crate::commands::patterns::refresh_unsynced_patterns;
+use crate::commands::patterns::{record_pinned_ignore_files, refresh_unsynced_patterns};
 use crate::commands::resolve::conflicts::{find_moves, record_shown_files};
 use crate::commands::resolve::renames::{check_deletions, record_deletions, report_renames};
 use crate::commands::save::submit::record_stored_save;
@@ -112,6 +113,10 @@ pub async fn update_files(
     }
     let (is_restored, has_tag_scope) = (target.is_restored, target.tag_scope.is_some());
     let covered = &target.select_covered(selection);
+    if let Some(pin) = target.pin.as_ref().filter(|_| target.numbering.number.number.is_none()) {
+        let pinned = (pin, &covered.intersect(included));
+        record_pinned_ignore_files(workspace, depot, pinned, &mut update).await?;
+    }
     if options.is_exact && !options.is_forced {
         protect_ignored_files(workspace, covered)?;
     }

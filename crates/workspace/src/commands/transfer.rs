@@ -9,7 +9,7 @@ use deltastore_model::fold_path;
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::execute_edit;
 use crate::commands::held_locks::lock_for_edit;
-use crate::commands::lost_versions::check_history;
+use crate::commands::lost_versions::confirm_versions;
 use crate::commands::observe::{
     list_working_files, load_constraints, observe_files, observe_path, read_local_text,
 };
@@ -100,6 +100,21 @@ fn replace_guids(workspace: &Workspace, plan: &mut Plan) -> Result<()> {
     Ok(())
 }
 
+fn select_with_meta_files(workspace: &Workspace, paths: &[String]) -> Selection {
+    let metas = paths.iter().filter(|path| has_meta_file(workspace, path));
+    Selection::new(paths).add_keys(metas.map(|path| fold_path(path) + META_SUFFIX))
+}
+
+/// Runs the check for lost versions that `remove_paths` omits without a depot.
+pub async fn check_removal(
+    workspace: &mut Workspace,
+    depot: Option<&Depot<'_>>,
+    paths: &[String],
+) -> Result<()> {
+    let Some(depot) = depot else { return Ok(()) };
+    confirm_versions(workspace, depot, &select_with_meta_files(workspace, paths)).await
+}
+
 /// Deletes the working files at or below `paths`. Unless `is_forced`, it deletes none if one holds
 /// unsaved content.
 pub async fn remove_paths(
@@ -109,11 +124,10 @@ pub async fn remove_paths(
     is_forced: bool,
 ) -> Result<EditReport> {
     record_stored_save(workspace, depot).await?;
+    let selection = select_with_meta_files(workspace, paths);
     if let Some(depot) = depot.filter(|_| !is_forced) {
-        check_history(workspace, depot).await?;
+        confirm_versions(workspace, depot, &selection).await?;
     }
-    let metas = paths.iter().filter(|path| has_meta_file(workspace, path));
-    let selection = Selection::new(paths).add_keys(metas.map(|path| fold_path(path) + META_SUFFIX));
     let (mut plan, locks) = (Plan::default(), workspace.state.get_locks()?);
     for working in observe_files(workspace, list_working_files(workspace, &selection)?)? {
         if !is_forced && !working.local.as_ref().is_some_and(LocalFile::is_directory) {

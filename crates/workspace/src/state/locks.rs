@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use deltastore_model::limits::PATH_BYTES_MAX;
 use deltastore_model::{ChangeId, LockRequestId};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +10,37 @@ use serde::{Deserialize, Serialize};
 pub struct Grant {
     pub id: LockRequestId,
     pub is_shared: bool,
+}
+
+const SUFFIX_DIGIT_COUNT: usize = 8;
+
+/// With the host name, the name under which a workspace holds locks.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct LockHolder {
+    /// A moved workspace keeps its former root until it holds no lock.
+    pub root: String,
+    /// Distinguishes the workspaces that have had the same root.
+    pub suffix: String,
+}
+
+impl LockHolder {
+    pub fn create_unique(root: String) -> Self {
+        Self { root, suffix: format!("#{:0SUFFIX_DIGIT_COUNT$x}", rand::random::<u32>()) }
+    }
+
+    pub fn get_name(&self) -> String {
+        let mut name = format!("{}:{}", gethostname::gethostname().display(), self.root);
+        name.truncate(name.floor_char_boundary(PATH_BYTES_MAX - self.suffix.len()));
+        name + &self.suffix
+    }
+
+    /// Returns the holder that has `name`, if that is one of this host at `root`.
+    pub fn parse_name(name: &str, root: &str) -> Option<Self> {
+        let suffix = name.rfind('#').map(|index| &name[index..]);
+        let suffixes = suffix.filter(|suffix| suffix.len() == 1 + SUFFIX_DIGIT_COUNT);
+        let create_holder = |suffix: &str| Self { root: root.into(), suffix: suffix.into() };
+        suffixes.into_iter().chain([""]).map(create_holder).find(|holder| holder.get_name() == name)
+    }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

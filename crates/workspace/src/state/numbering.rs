@@ -37,8 +37,8 @@ pub struct Numbering {
     /// The last position that was seen, by which a restored cluster is noticed.
     pub position: Option<DepotPosition>,
     pub number: WorkspaceNumber,
-    /// The changes that were saved or synced and may have no number yet, the latest last. A full
-    /// list may be truncated.
+    /// The changes that were saved or synced and may have no number yet, the latest last. Releases
+    /// through 0.3.0 truncated it to `PREDECESSOR_COUNT_MAX`.
     pub unnumbered: Vec<ChangeId>,
 }
 
@@ -100,7 +100,10 @@ impl State {
         numbered_ids.iter().for_each(|&id| mark_obsolete(&mut priorities, id));
         let mut ids = Vec::from_iter(priorities.keys().copied());
         ids.sort_by_key(|id| (&priorities[id], *id));
-        known.unnumbered = ids.split_off(ids.len().saturating_sub(PREDECESSOR_COUNT_MAX));
+        let excess = &ids[..ids.len().saturating_sub(PREDECESSOR_COUNT_MAX)];
+        let obsolete_count =
+            excess.partition_point(|id| matches!(priorities[id], Priority::Obsolete(_)));
+        known.unnumbered = ids.split_off(obsolete_count);
         known.number.has_later_changes |= !known.unnumbered.is_empty();
         Ok(known)
     }
@@ -119,9 +122,6 @@ impl State {
         let (mut numbering, predecessors) =
             (self.get_numbering()?, self.get_or_default(setting::PENDING_PREDECESSORS)?);
         numbering.unnumbered.retain(|id| !predecessors.contains(id) && *id != change);
-        if numbering.unnumbered.len() == PREDECESSOR_COUNT_MAX {
-            numbering.unnumbered.remove(0);
-        }
         numbering.unnumbered.push(change);
         numbering.number.has_later_changes = true;
         update.put_setting(setting::NUMBERING, &numbering);

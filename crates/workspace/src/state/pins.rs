@@ -35,6 +35,10 @@ impl Pins {
         paths.rev().find_map(|path| self.0.get(path))?.as_ref()
     }
 
+    pub fn has_pin(&self, pin: &Pin) -> bool {
+        self.0.values().flatten().any(|other| other == pin)
+    }
+
     pub fn set_pin(&mut self, selection: &Selection, pin: Option<&Pin>) {
         self.0.retain(|path, _| !selection.contains(path));
         for path in selection.list_roots() {

@@ -10,14 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::selection::Selection;
 use crate::state::file::RenameOrigin;
-use crate::state::locks::HeldLocks;
+use crate::state::locks::{HeldLocks, LockHolder};
 use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::operations::Operations;
 use crate::state::pending::{
     ConcurrentDeletions, MarkedMerge, MergeSource, PendingLock, PendingRename, PendingSave,
     PendingTransfer, PendingWrite,
 };
-use crate::state::pins::Pins;
+use crate::state::pins::{Pin, Pins};
 use crate::state::sentinels::Sentinel;
 use crate::state::{State, Update};
 
@@ -38,6 +38,8 @@ pub const PREFIX: Setting<String> = Setting::new("\0prefix");
 pub const ROOT: Setting<String> = Setting::new("\0root");
 /// A random value that is replaced whenever `ROOT` is. Only a copy of the workspace shares it.
 pub const WORKSPACE_ID: Setting<String> = Setting::new("\0workspace_id");
+/// Without it, the workspace holds its locks under its current root, with an empty suffix.
+pub const LOCK_HOLDER: Setting<LockHolder> = Setting::new("\0lock_holder");
 /// By the key of the new path, until that is saved again.
 pub const RENAME_ORIGINS: Setting<BTreeMap<String, RenameOrigin>> =
     Setting::new("\0rename_origins");
@@ -63,6 +65,10 @@ pub const UNSYNCED_PATTERNS: Setting<InheritedFiles> = Setting::new("\0unsynced_
 /// The lockable patterns that the permissions of the working files follow.
 pub const APPLIED_PATTERNS: Setting<Vec<PatternFile>> = Setting::new("\0applied_patterns");
 pub const PINS: Setting<Pins> = Setting::new("\0pins");
+/// For each pin that is not that of the whole workspace to a number, its tree's ignore files above the
+/// pinned paths, sorted. A directory without one has an empty file.
+pub const PINNED_IGNORE_FILES: Setting<Vec<(Pin, Vec<PatternFile>)>> =
+    Setting::new("\0pinned_ignore_files");
 pub const NUMBERING: Setting<Numbering> = Setting::new("\0numbering");
 /// By key.
 pub const CONFLICT_MARKERS: Setting<BTreeMap<String, MarkedMerge>> =

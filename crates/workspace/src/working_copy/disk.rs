@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use self::platform::{Capabilities, Directory};
 use crate::names::{STATE_DIRECTORY, create_temporary_name, is_marker};
-use crate::paths::{join_path, split_path};
+use crate::paths::{join_path, list_ancestors, split_path};
 use crate::state::file::{FileMode, FileState};
 use crate::working_copy::disk::inspect::Clock;
 use crate::working_copy::disk::replace::StagedFile;
@@ -322,6 +322,19 @@ impl WorkingCopy for Disk {
                 .map_err(|error| self.describe_error(&location, error)),
         };
         durability::map_syncs(locations, sync_directory).into_iter().collect()
+    }
+
+    fn flush_files(&self, locations: Vec<&str>) {
+        let directories = list_ancestors(locations.iter().copied());
+        let flush_file = |location| {
+            // Windows flushes only a handle with write access.
+            let (path, mut options) = (self.get_path(location), File::options());
+            if path.symlink_metadata().is_ok_and(|metadata| metadata.is_file()) {
+                let _ = options.read(true).write(cfg!(windows)).open(path).map(|f| f.sync_all());
+            }
+        };
+        durability::map_syncs(locations, flush_file);
+        let _ = self.sync_directories(directories.into_iter().map(String::from).collect());
     }
 
     fn clear_write_log(&self) {

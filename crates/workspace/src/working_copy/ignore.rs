@@ -6,6 +6,8 @@ use deltastore_model::fold_path;
 use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::{Pattern, wildmatch};
 
+use crate::paths::list_directories;
+
 pub const PATTERN_FILE_BYTES_MAX: u64 = 1 << 20;
 
 /// The ignore file of one directory, linked to those above it.
@@ -69,6 +71,30 @@ pub fn is_ignored(rules: Option<&IgnoreRules>, key: &str, is_directory: bool) ->
     std::iter::successors(rules, |level| level.parent)
         .find_map(|level| level.match_path(key, is_directory))
         == Some(true)
+}
+
+/// Like `is_ignored`, where `outer` replaces the outermost levels of `rules`. It has the folded server
+/// path of each level's directory, and is sorted by that.
+pub fn is_ignored_under(
+    outer: &[(String, IgnoreRules)],
+    rules: Option<&IgnoreRules>,
+    key: &str,
+    is_directory: bool,
+) -> bool {
+    let find_level = |directory: &str| {
+        let prefix = &key[..=directory.len()];
+        Some(&outer[outer.binary_search_by_key(&prefix, |(prefix, _)| prefix).ok()?].1)
+    };
+    let levels = Vec::from_iter(list_directories(key).filter_map(find_level));
+    let outer_length = levels.last().map_or(0, |level| level.prefix_length);
+    let inner = std::iter::successors(rules, |level| level.parent)
+        .take_while(|level| level.prefix_length > outer_length);
+    let levels = inner.chain(levels.iter().rev().copied());
+    let mut paths = list_directories(key).map(|path| (path, true)).chain([(key, is_directory)]);
+    paths.any(|(path, is_directory)| {
+        let mut above = levels.clone().filter(|level| level.prefix_length < path.len());
+        above.find_map(|level| level.match_path(path, is_directory)) == Some(true)
+    })
 }
 
 #[cfg(test)]

@@ -20,9 +20,10 @@ use crate::plan::spelling::apply_local_spelling;
 use crate::report::Failure;
 use crate::selection::Selection;
 use crate::state::file::{FileState, FileSummary};
+use crate::state::pins::{Pin, Pins};
 use crate::state::setting;
 use crate::state::setting::{Aliases, ObsoleteDirectories, PatternFile};
-use crate::working_copy::ignore::{IgnoreRules, is_ignored};
+use crate::working_copy::ignore::{IgnoreRules, is_ignored, is_ignored_under};
 use crate::working_copy::locator::{Locator, create_collision_error};
 use crate::working_copy::{Entry, Kind};
 use crate::workspace::Workspace;
@@ -48,13 +49,16 @@ pub struct Scan {
     pub failures: Vec<Failure>,
 }
 
+/// The location of a directory, and a name in it.
+pub type EntryName = (String, OsString);
+
 /// The entries that no save stores.
 #[derive(Default)]
 pub struct Unversioned {
     /// The locations of the untracked files and of the outermost directories that are ignored.
     pub ignored: Vec<String>,
-    /// The directory and the name of each entry for `WorkingCopy::remove_entry`.
-    pub unsupported: Vec<(String, OsString)>,
+    /// The entries for `WorkingCopy::remove_entry`.
+    pub unsupported: Vec<EntryName>,
 }
 
 struct DirectoryScope<'a> {
@@ -73,6 +77,9 @@ struct Scanner<'a> {
     /// The workspace's folded prefix. Ignore rules match folded server paths.
     prefix: String,
     inherited_files: Vec<PatternFile>,
+    pins: Pins,
+    /// The parsed `setting::PINNED_IGNORE_FILES`.
+    pinned_rules: Vec<(Pin, Vec<(String, IgnoreRules<'a>)>)>,
     aliases: Aliases,
     obsolete_directories: ObsoleteDirectories,
     /// By state index: whether the walk found a working file.
@@ -121,10 +128,20 @@ impl Scanner<'_> {
         self.scan.lock().failures.push(Failure::new(location, error));
     }
 
+    /// Returns whether `key` is pinned to a tree that ignores it.
+    fn is_ignored_by_pin(&self, scope: &DirectoryScope, key: &str, is_directory: bool) -> bool {
+        self.pinned_rules.iter().any(|(pin, outer)| {
+            self.pins.find_pin(key) == Some(pin)
+                && is_ignored_under(outer, scope.rules, &[&self.prefix, key].concat(), is_directory)
+        })
+    }
+
     /// Returns whether the entry `name`, whose key is `key`, is ignored, and records it if so.
     fn skip_ignored(&self, scope: &DirectoryScope, name: &str, key: &str, kind: Kind) -> bool {
-        let is_ignored = scope.rules.is_some()
-            && is_ignored(scope.rules, &[&self.prefix, key].concat(), kind == Kind::Directory);
+        let is_directory = kind == Kind::Directory;
+        let is_ignored = (scope.rules.is_some()
+            && is_ignored(scope.rules, &[&self.prefix, key].concat(), is_directory))
+            || self.is_ignored_by_pin(scope, key, is_directory);
         if let Some(unversioned) = self.unversioned.filter(|_| is_ignored) {
             unversioned.lock().ignored.push(join_path(scope.location, name));
         }
@@ -324,11 +341,19 @@ fn run_scanner(
     let state = &workspace.state;
     let mut inherited_files = load_inherited_files(workspace)?.ignore_files;
     inherited_files.extend(state.get_or_default(setting::RETAINED_IGNORE_FILES)?);
+    let (pins, mut pinned_rules) = (state.get_pins()?, Vec::new());
+    let pinned_files = state.get_or_default(setting::PINNED_IGNORE_FILES)?;
+    for (pin, files) in pinned_files.into_iter().filter(|(pin, _)| pins.has_pin(pin)) {
+        let parse_file = |file| parse_inherited_file(&file, None).map(|rules| (file.prefix, rules));
+        pinned_rules.push((pin, files.into_iter().map(parse_file).collect::<Result<_>>()?));
+    }
     let scanner = Scanner {
         workspace,
         selection,
         prefix: fold_path(workspace.prefix.as_str()),
         inherited_files,
+        pins,
+        pinned_rules,
         aliases: state.get_or_default(setting::ALIASES)?,
         obsolete_directories: state.get_or_default(setting::OBSOLETE_DIRECTORIES)?,
         is_seen: (0..state.find_range("").end).map(|_| AtomicBool::new(false)).collect(),

@@ -349,6 +349,8 @@ impl WorkingCopy for MemoryFiles {
         self.injector.start_action()
     }
 
+    fn flush_files(&self, _locations: Vec<&str>) {}
+
     fn clear_write_log(&self) {
         if self.injector.start_action().is_ok() {
             self.tree.lock().written_locations.clear();

@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::held_locks::{create_lock_refusal, renew_ending_locks};
+use crate::commands::save::predecessors::{select_predecessors, split_predecessors};
 use crate::plan::save::{create_copy_source, list_saved_renames};
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
@@ -90,8 +91,9 @@ async fn send_change(
     let upload_bytes = uploads.filter_map(|(entry, _)| Some(entry.value?.content.size)).sum();
     let (state, prefix) = (&workspace.state, fold_path(workspace.prefix.as_str()));
     let releases = select_releases(workspace, save)?.into_iter();
+    let predecessors = state.get_or_default(setting::PENDING_PREDECESSORS)?;
     let options = CommitOptions {
-        predecessors: state.get_or_default(setting::PENDING_PREDECESSORS)?,
+        predecessors: split_predecessors(&predecessors).1.into(),
         releases: releases.map(|(key, grant)| ([&*prefix, &key].concat(), grant)).collect(),
         ..create_lock_options(workspace, is_forced)?
     };
@@ -112,13 +114,19 @@ pub async fn submit_change(
     is_forced: bool,
     report: &mut SaveReport,
 ) -> Result<()> {
+    // After a power loss, a file that lacks saved bytes would look like an edit. A failing disk must not
+    // prevent the save.
+    let entries = save.entries.iter();
+    let locations = entries.map(|entry| entry.local.as_ref().map_or(&entry.path, |l| &l.location));
+    workspace.files.flush_files(locations.map(String::as_str).collect());
     let mut update = Update::default();
     update.put_setting(setting::PENDING_SAVE, &save);
     let locks = workspace.state.get_locks()?;
     let keys = save.entries.iter().filter(|_| !locks.held.is_empty()).map(|e| fold_path(&e.path));
     let grants = keys.filter_map(|key| locks.get_last_grant(&key).map(|id| (key, id)));
     update.put_setting(setting::PENDING_GRANTS, &grants.collect());
-    update.put_setting(setting::PENDING_PREDECESSORS, &workspace.state.get_numbering()?.unnumbered);
+    let predecessors = select_predecessors(&workspace.state, depot, report).await?;
+    update.put_setting(setting::PENDING_PREDECESSORS, &predecessors);
     workspace.state.commit_update(update)?;
     let releases = select_releases(workspace, &save)?;
     match send_change(workspace, depot, &save, is_forced).await {

@@ -1,11 +1,14 @@
 //! The unsaved work that remains after a sync has written its target: naming it, or discarding it.
 
+use std::collections::HashSet;
+
 use deltastore_client::Result;
 use deltastore_model::fold_path;
 
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::find_unsaved_files;
 use crate::commands::status::collect_status;
+use crate::commands::sync::obstacles::list_colliding_files;
 use crate::names::{IGNORE_FILE, is_marker};
 use crate::paths::{join_path, split_path};
 use crate::plan::restore::create_reverted_state;
@@ -16,6 +19,7 @@ use crate::report::{
 };
 use crate::selection::Selection;
 use crate::state::{Update, setting};
+use crate::working_copy::locator::Locator;
 use crate::working_copy::scan::{Candidate, scan_all_entries};
 use crate::workspace::Workspace;
 
@@ -140,6 +144,20 @@ pub async fn discard_changes(
     });
     let plan = Plan { writes: writes.collect(), ..Plan::default() };
     let mut discarded = execute_plan(workspace, Some(depot), plan).await?;
+    let mut colliding_keys = HashSet::new();
+    if has_saved_rules && discarded.files.is_empty() {
+        let mut locator = Locator::new(&*workspace.files);
+        for failure in report.failures.iter().chain(&discarded.failures) {
+            let key = fold_path(&failure.path);
+            // After an error, `failure` stays in the report.
+            let entries =
+                list_colliding_files(workspace, &mut locator, selection, &key).unwrap_or_default();
+            colliding_keys.extend((!entries.is_empty()).then_some(key));
+            unversioned.unsupported.extend(entries);
+        }
+        unversioned.unsupported.sort();
+        unversioned.unsupported.dedup();
+    }
     for (directory, name) in unversioned.unsupported {
         let (path, kind) = (join_path(&directory, &name.to_string_lossy()), ChangeKind::Deleted);
         if protected.contains(&fold_path(&path)) {
@@ -150,6 +168,16 @@ pub async fn discard_changes(
             discarded.files.push(FileChange { path, kind, id: None, copied_from: None });
         }
     }
+    // A kept file is named in place of the files that it collides with.
+    kept_paths.sort();
+    kept_paths.dedup();
+    let kept = Selection::from_iter(kept_paths.iter().map(|path| fold_path(path)));
+    let collides = |Failure { path, .. }: &Failure| {
+        let key = fold_path(path);
+        colliding_keys.contains(&key) && kept.intersects(&key)
+    };
+    report.failures.retain(|failure| !collides(failure));
+    discarded.failures.retain(|failure| !collides(failure));
     let named = report.collect_named_paths();
     let is_new = |failure: &Failure| !named.contains(&failure.path);
     report.failures.extend(inspected.failures.into_iter().chain(discarded.failures).filter(is_new));

@@ -95,10 +95,10 @@ pub struct Target {
 }
 
 impl Target {
-    /// Returns whether the heads may have unnumbered changes that `numbering` has no room for. Only a
+    /// Returns whether the heads may have unnumbered changes that a truncated `numbering` lacks. Only a
     /// complete listing finds those again, so there must be no checkpoint.
     pub fn may_omit_changes(&self) -> bool {
-        self.pin.is_none() && self.numbering.unnumbered.len() == PREDECESSOR_COUNT_MAX
+        self.pin.is_none() && self.numbering.unnumbered.len() >= PREDECESSOR_COUNT_MAX
     }
 
     /// Returns the part of `selection` that this target describes.

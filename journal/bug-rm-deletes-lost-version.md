@@ -1,0 +1,8 @@
+# `rm` deleted the only copy of a lost version
+
+- **Found by** a model, from reading the code.
+- **Symptom.** After a restore, `rm` removed a file whose version no site had, with `--no-lock` or while a site was down.
+- **Cause.** `--no-lock` skipped every request, and a lookup without an answer counted as a stored version.
+- **Fix.** `rm` always asks. Unless all sentinels are confirmed, it looks up each file's version, and fails if a node answers but cannot confirm one. If no node answers, it goes on, since it must work offline; the result is that of an `rm` just before the restore.
+- **Cost.** `rm --no-lock` waits up to 5 seconds for a silent cluster. With a refused token, or for a version that only unreachable sites have, `rm` needs `--force`.
+- **Test.** `test_rm_keeps_the_only_copy_of_a_version_that_a_restore_lost`.
