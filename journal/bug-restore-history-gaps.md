@@ -11,4 +11,6 @@ A second tester found two more gaps. An intact copy counted as "restored already
 (`test_intact_copy_is_not_reported_as_restored_after_a_damaged_one`). The nodes without a record at a large lost site adopted the new history, which broke its backup, so
 one that has served keeps its history while its site is lost (the scenario `abandoned_site_cannot_be_backed_up`).
 
-**Open:** a content disk records no history, so it can keep the tombstone of an undone purge. A lost site with a higher epoch than the restored cluster never learns of the restore.
+A content disk recorded no history, so it kept the tombstone of an undone purge when its data directory was replaced. An empty file on it now names the history of its
+tombstones, and a node of another history refuses it (`rejoined_node_keeps_tombstone_of_undone_purge`). A disk that was last used by 0.3.0 has no such file.
+A lost site with a higher epoch than the restored cluster never learned of the restore. The cluster now reads that site's layout, and skips to a later epoch (`site_with_later_epoch_misses_restore`).

@@ -197,7 +197,7 @@ async def test_lost_site_that_forces_the_loss_of_the_survivor_gets_no_second_sit
         own_layout = layout_file.read_bytes()
         await run_cli(first.client, "site", "mark-lost", "b", "--force")
         added = await add_node(cluster, writer, "site", "c1")
-        await wait_until_settled(first.client)
+        layout = await wait_until_settled(first.client)
         cluster.kill_nodes([first, added])
         layout_file.write_bytes(own_layout)
         cluster.restart_nodes([second])
@@ -213,11 +213,13 @@ async def test_lost_site_that_forces_the_loss_of_the_survivor_gets_no_second_sit
         # Each of these takes an epoch, until site b has a later one than the cluster.
         for _ in range(4):
             await run_cli(second.client, "site", "rejoin", "b")
+        forked_epoch = (await second.client.get_status())["epoch"]
+        assert forked_epoch > layout["epoch"]
         cluster.restart_nodes([first, added])
-        layout = await wait_until_settled(first.client)
-        assert (await run_cli(second.client, "site", "rejoin", "b"))["epoch"] > layout["epoch"]
+        await wait_until(lambda: cluster.find_status_problem(cluster.nodes, epoch=forked_epoch + 2))
         await save_files(first.client, "assets")
-        assert await wait_until_settled(first.client) == layout
+        assert (await wait_until_settled(first.client))["sites"] == layout["sites"]
+        assert (await second.client.get_status())["state"] == "catching_up"
 
 
 async def test_node_that_cannot_write_its_layout_is_named_and_does_not_vote() -> None:

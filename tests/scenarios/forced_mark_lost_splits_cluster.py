@@ -8,6 +8,7 @@ know that it is one, and the manual says that `site add` then refuses it.
 2. One directory. Of three sites, c was marked lost earlier. a and b cannot reach each other, and each forces
    the other's loss. a lets c rejoin, and b adds a site.
 --copy: in case 1, `mark-lost` uses the copy too, so that nothing can refuse it.
+--heal: like --copy, but only the answers after the links return count, and the manual's remedy follows.
 --control: case 1 has one directory, and in case 2 site b runs no command.
 Needs root, unshare and nft.
 """
@@ -17,6 +18,8 @@ import sys
 
 from harness import wait_until
 from known_support import IS_CONTROL, Deployment, require_condition, require_reply, run_reproduction
+
+IS_HEALED = "--heal" in sys.argv
 
 
 def add_site(cluster, name, site, directory, cut_names):
@@ -70,6 +73,53 @@ def check_halves(cluster, label):
         cluster.run_logged(name, "cluster", "status")
 
 
+def check_healed_halves(cluster, directory):
+    """`directory` is that of the half with a1, which the operator keeps."""
+    for name in ("a1", "b1"):
+        require_condition(
+            wait_until(lambda: cluster.save_file(name, f"game/from-{name}", b"work")[0] == 201),
+            f"node={name} accepts no save",
+        )
+    cluster.require_convergence()
+    version = require_reply(cluster.save_file("b1", "game/second", b"second half"), 201)
+    cluster.restore_links()
+
+    def read_statuses(*names):
+        return {cluster.send_request(name, "GET", "/v1/files/game/hero.psd")[0] for name in names}
+
+    if not wait_until(lambda: read_statuses("a1", "b1", "c1", "d1") == {503}):
+        yield "a half still answers after the links returned"
+        return
+    for name, other in [("a1", "b"), ("b1", "a")]:
+        if f"site mark-lost {other}` here" not in cluster.run_cli(name, "cluster", "status").stdout:
+            yield f"the status at node={name} does not name the remedy"
+    if "second cluster" not in cluster.run_logged("a1", "site", "rejoin", "b").stderr:
+        yield "a site of the second cluster may rejoin"
+    cluster.run_setup("a1", "site", "mark-lost", "b")
+    for name in ("b1", "d1"):
+        cluster.stop_node(name)
+        cluster.start_node(name)
+    require_condition(
+        wait_until(lambda: cluster.get_status("b1").get("pending_replication") == 0),
+        "b1 did not catch up",
+    )
+    cluster.run_setup("b1", "backup", "create", "second")
+    arguments = ("second", "game/second", "--version", version["id"], "-o", "output")
+    cluster.run_setup("b1", "backup", "get", *arguments)
+    if not wait_until(lambda: read_statuses("a1", "c1") == {200}) or read_statuses("b1") != {503}:
+        yield "not exactly the chosen half answers"
+    for name in ("b1", "d1"):
+        cluster.stop_node(name)
+    cluster.directory = directory
+    shutil.rmtree(cluster.get_machine_path("b1"))
+    cluster.install_node("b1")
+    cluster.start_node("b1")
+    cluster.run_setup("a1", "site", "rejoin", "b")
+    cluster.run_setup("a1", "cluster", "status", "--wait", "90")
+    if cluster.get_last_number("b1", "game") != cluster.get_last_number("a1", "game"):
+        yield "the rejoined site has another last number"
+
+
 def save_first_file(cluster):
     require_reply(cluster.save_file("a1", "game/hero.psd", b"hero"), 201)
     cluster.get_last_number("a1", "game")
@@ -86,11 +136,16 @@ def check_copied_directory():
             force_loss(cluster, "a1", "b") and add_site(cluster, "a1", "c", original, ["b1"]),
             "site a did not recover",
         )
-        options = ["--dir", copy] if "--copy" in sys.argv else []
+        options = ["--dir", copy] if IS_HEALED or "--copy" in sys.argv else []
         if force_loss(cluster, "b1", "a", *options) and add_site(
             cluster, "b1", "d", copy, ["a1", "c1"]
         ):
-            yield from check_halves(cluster, "copied directory")
+            if IS_HEALED:
+                yield from check_healed_halves(cluster, original)
+            else:
+                yield from check_halves(cluster, "copied directory")
+        else:
+            require_condition(not IS_HEALED, "the cluster did not split")
 
 
 def check_rejoined_site():
@@ -114,4 +169,10 @@ def check_rejoined_site():
         yield from check_halves(cluster, "one directory")
 
 
-run_reproduction(lambda: [*check_copied_directory(), *check_rejoined_site()])
+def find_faults():
+    yield from check_copied_directory()
+    if not IS_HEALED:
+        yield from check_rejoined_site()
+
+
+run_reproduction(find_faults)

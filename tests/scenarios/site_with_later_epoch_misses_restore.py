@@ -45,7 +45,6 @@ def check_promise(is_control):
         print(
             f"is_abandoned={is_abandoned}; rejoin: status={result.returncode} {result.stdout}{result.stderr}"
         )
-        deployment.run_cli("a1", "cluster", "status", "--wait", "10")
         print(deployment.run_cli("a1", "cluster", "status").stdout)
         return is_abandoned and result.returncode != 0
 

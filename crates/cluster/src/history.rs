@@ -4,6 +4,7 @@
 //! purge takes over the layout's history. Any other keeps its own, which is then *abandoned*: it exchanges
 //! data only with nodes of that history, and serves only backups.
 
+use std::io;
 use std::sync::Arc;
 
 use deltastore_model::{Error, ErrorCode, HistoryId, Layout, Name, Partition, Restore, SiteState};
@@ -21,6 +22,8 @@ pub(crate) const RESTORE_METADATA_NAME: &str = "restore.1";
 const ID_FILE_PREFIX: &str = "history.";
 /// An empty file that says that the content stores may have tombstones of this node's history.
 const PURGE_FILE_NAME: &str = "has-purges";
+/// Followed by a `HistoryId`, an empty file on a content disk that may have tombstones of that history.
+const DISK_PURGE_FILE_PREFIX: &str = "has-purges.";
 /// An empty file that says that this node has read its history's records from a quorum.
 const SERVICE_FILE_NAME: &str = "has-served";
 
@@ -30,6 +33,7 @@ struct State {
     /// Whether a restore has begun at this node, and not ended there.
     has_restore_mark: bool,
     has_purges: bool,
+    has_disk_purges: bool,
     has_served: bool,
 }
 
@@ -68,7 +72,14 @@ impl History {
         let id = file_names.iter().find_map(parse_id).unwrap_or_default();
         let has_purges = file_names.iter().any(|name| name == PURGE_FILE_NAME);
         let has_served = file_names.iter().any(|name| name == SERVICE_FILE_NAME);
-        let state = State { id, layout, has_restore_mark: false, has_purges, has_served };
+        let state = State {
+            id,
+            layout,
+            has_restore_mark: false,
+            has_purges,
+            has_disk_purges: false,
+            has_served,
+        };
         let history = Self { catalog, disk, name, state: state.into() };
         // After an error, the recovery of the catalog tries again.
         let _ = history.catalog.check_result(history.restore_state());
@@ -84,6 +95,7 @@ impl History {
             && state.layout.find_node(&self.name).is_some_and(|(site, _)| !site.is_voter());
         if state.id != id
             && !state.has_purges
+            && !state.has_disk_purges
             && !has_missed_restore
             && is_catalog_empty(&self.catalog, partitions)?
         {
@@ -100,6 +112,29 @@ impl History {
     /// Keeps this node in its history even if its catalog is empty: another may undo the purges.
     pub fn record_purges(&self) -> Result<(), StoreError> {
         self.set_flag(PURGE_FILE_NAME, |state| &mut state.has_purges)
+    }
+
+    /// Like `record_purges` for a content disk, which can outlive the data directory.
+    pub fn record_disk_purges(&self, disk: &dyn Disk) -> io::Result<()> {
+        disk.open_file(&format!("{DISK_PURGE_FILE_PREFIX}{}", self.get_id()))?;
+        disk.sync_directory()
+    }
+
+    /// Fails if the content disk may have tombstones of another history, whose purges this one may
+    /// have undone. Tombstones of this history keep the node in it.
+    pub fn check_disk_purges(&self, disk: &dyn Disk) -> io::Result<()> {
+        for name in disk.list_files()? {
+            let Some(id) = name.strip_prefix(DISK_PURGE_FILE_PREFIX) else { continue };
+            let mut state = self.state.write();
+            if id != state.id.to_string() {
+                return Err(io::Error::other(
+                    "it has purges of another history, from before or after a restore; erase it, \
+                     unless the node only started with an old layout.json",
+                ));
+            }
+            state.has_disk_purges = true;
+        }
+        Ok(())
     }
 
     /// Tells this node from one that was emptied after its site was lost.
@@ -122,7 +157,8 @@ impl History {
     }
 
     pub fn has_purges(&self) -> bool {
-        self.state.read().has_purges
+        let state = self.state.read();
+        state.has_purges || state.has_disk_purges
     }
 
     pub fn get_id(&self) -> HistoryId {
@@ -174,6 +210,12 @@ impl History {
                 "this node holds data from before the cluster was restored from a backup; use \
                  another site, and see `deltastore cluster status` there",
             ));
+        }
+        if let Some(site) = self.state.read().layout.find_unresolved_split() {
+            return Err(ErrorCode::Unavailable.with_message(format!(
+                "site={site} runs as a second cluster, and an operator must choose one of the two; \
+                 see `deltastore cluster status`"
+            )));
         }
         self.check_complete()
     }

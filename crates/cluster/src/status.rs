@@ -69,8 +69,10 @@ impl StatusReporter {
             (state.view.clone(), state.get_unready_partitions().len() as u64)
         };
         let is_abandoned = self.rpc.history.is_abandoned();
-        let is_ready =
-            unready_count == 0 && !is_abandoned && view.get_site().state != SiteState::Lost;
+        let is_ready = unready_count == 0
+            && !is_abandoned
+            && view.layout.find_unresolved_split().is_none()
+            && view.get_site().state != SiteState::Lost;
         // A disk is reported as failed only together with the audit that follows.
         let disks = self.store.list_statuses();
         // Damage is read before the audit that its dismissal requests.

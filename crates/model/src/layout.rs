@@ -100,6 +100,14 @@ pub struct Restore {
     pub completion: Option<RestoreCompletion>,
 }
 
+/// Records that `site` was found to belong to a second cluster with the same origin.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    pub site: Name,
+    /// Whether the operator has chosen this cluster. Until then it serves only backups.
+    pub is_resolved: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub epoch: u64,
@@ -119,6 +127,12 @@ pub struct Layout {
     /// For each name of a removed node, the epoch in which it last left the layout.
     #[serde(default)]
     pub removal_epochs: BTreeMap<Name, u64>,
+    /// A digest of each epoch in which a single active site got a second one, oldest first. Only
+    /// then can a site that forced the loss of the other acknowledge anything again.
+    #[serde(default)]
+    pub recovery_ids: Vec<u32>,
+    #[serde(default)]
+    pub split: Option<Split>,
 }
 
 impl NodeEntry {
@@ -288,6 +302,8 @@ impl Layout {
             random_id: 0,
             unready_nodes: BTreeSet::new(),
             removal_epochs: BTreeMap::new(),
+            recovery_ids: Vec::new(),
+            split: None,
         };
         layout.validate()?;
         Ok(layout)
@@ -303,10 +319,19 @@ impl Layout {
         self.restores.last().map(|restore| restore.history_id).unwrap_or_default()
     }
 
-    /// Returns whether this layout has every restore of `earlier`, as each successor of that does.
-    pub fn includes_restores(&self, earlier: &Self) -> bool {
-        let id = earlier.get_history_id();
-        earlier.restores.is_empty() || self.restores.iter().any(|restore| restore.history_id == id)
+    /// Returns whether this layout has every site, restore and recovery of `earlier`, as each
+    /// successor of that does.
+    pub fn may_succeed(&self, earlier: &Self) -> bool {
+        let has_restore = |id| self.restores.iter().any(|restore| restore.history_id == id);
+        self.get_partition_count() == earlier.get_partition_count()
+            && self.find_missing_site(earlier).is_none()
+            && earlier.restores.last().is_none_or(|restore| has_restore(restore.history_id))
+            && self.recovery_ids.starts_with(&earlier.recovery_ids)
+    }
+
+    /// Returns a site of the second cluster, if this one has stopped serving users because of it.
+    pub fn find_unresolved_split(&self) -> Option<&Name> {
+        self.split.as_ref().filter(|split| !split.is_resolved).map(|split| &split.site)
     }
 
     /// Checks what the other methods assume.

@@ -33,7 +33,7 @@ pub use id::{
 };
 pub use layout::{
     Layout, Name, NodeEntry, NodeState, Overrides, Partition, Restore, RestoreCompletion, Site,
-    SiteState,
+    SiteState, Split,
 };
 pub use lock::{Lock, LockAction, LockBreak, LockOutcome, LockOwner, LockRequest};
 pub use message::{PageBudget, intern_message};

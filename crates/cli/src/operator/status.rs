@@ -106,7 +106,7 @@ fn list_status_problems(reply: &ClusterReply, status: &StatusReply) -> Vec<Strin
              their site is destroyed, since it may hold what this node has lost",
             status.blocked_on.join(", ")
         ));
-    } else if status.state != Readiness::Ready {
+    } else if status.state != Readiness::Ready && reply.layout.find_unresolved_split().is_none() {
         problems.push("is catching up".into());
     }
     if status.is_disk_full {
@@ -151,6 +151,14 @@ fn list_node_problems(reply: &ClusterReply, node: &NodeEntry) -> Vec<String> {
     problems.into_iter().map(|problem| format!("node {} {problem}", node.name)).collect()
 }
 
+fn describe_split(site: &Name) -> String {
+    format!(
+        "site {site} runs as a second cluster, so neither cluster answers users. To keep this one, \
+         run `deltastore site mark-lost {site}` here. At the other, run `deltastore backup create \
+         NEW_DIR` to keep its versions, stop its nodes, and install them again with empty disks"
+    )
+}
+
 fn describe_leaving_site(reply: &ClusterReply, name: &str) -> String {
     match list_unready_survivors(reply, name).join(", ").as_str() {
         "" => format!("site {name} is being marked lost"),
@@ -163,7 +171,7 @@ fn describe_leaving_site(reply: &ClusterReply, name: &str) -> String {
 
 /// Returns what is degraded or in progress. A site that is marked lost is neither.
 pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
-    let mut problems = Vec::new();
+    let mut problems = Vec::from_iter(reply.layout.find_unresolved_split().map(describe_split));
     for site in &reply.layout.sites {
         match site.state {
             SiteState::Lost => {
@@ -172,17 +180,6 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
                 };
                 let nodes = site.nodes.iter().filter(is_abandoned);
                 problems.extend(nodes.flat_map(|node| list_node_problems(reply, node)));
-                // A node that has entered this epoch knows of its loss, and is not ready.
-                let mut statuses =
-                    site.nodes.iter().filter_map(|node| reply.find_status(&node.name));
-                if statuses.any(|status| status.is_ready() && status.epoch >= reply.layout.epoch) {
-                    problems.push(format!(
-                        "site {} is marked lost, but runs as a second cluster after a forced \
-                         mark-lost. Keep one of the two. At the other, keep users away, run \
-                         `deltastore backup create NEW_DIR`, and install the nodes again",
-                        site.name
-                    ));
-                }
                 continue;
             }
             SiteState::Joining => problems.push(format!("site {} is joining", site.name)),

@@ -40,6 +40,8 @@ impl<S: Into<Site>> StoredLayout<S> {
             restores: Vec::new(),
             site_epochs: Default::default(),
             random_id: 0,
+            recovery_ids: Vec::new(),
+            split: None,
             unready_nodes: Default::default(),
             removal_epochs: Default::default(),
         })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use deltastore_model::{ContentHash, StorageKey};
-use deltastore_runtime::watch;
+use deltastore_runtime::{Disk, watch};
 use deltastore_store::ContentStore;
 use derive_new::new;
 
@@ -28,6 +28,9 @@ pub(crate) struct ContentDisk {
     is_closed: watch::Sender<bool>,
     #[new(default)]
     pub(super) watchdog: Arc<Watchdog>,
+    /// The content directory, or `None` for the store in the data directory.
+    #[new(default)]
+    pub directory: Option<Arc<dyn Disk>>,
 }
 
 impl ContentDisk {

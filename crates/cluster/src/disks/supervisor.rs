@@ -18,6 +18,7 @@ use super::label::{Label, remove_other_indexes};
 use super::registry::{ContentDisks, Phase};
 use super::watchdog::{Watchdog, create_timeout_error};
 use crate::executor::Executor;
+use crate::history::History;
 use crate::settings::Settings;
 use crate::storage::Storage;
 
@@ -76,6 +77,7 @@ type WorkerStarter = Box<dyn Fn(&Arc<ContentDisk>) + Send + Sync>;
 pub(crate) struct DiskSupervisor {
     executor: Arc<Executor>,
     disks: Arc<ContentDisks>,
+    history: Arc<History>,
     data_disk: Arc<dyn Disk>,
     settings: Settings,
     cluster_id: u64,
@@ -127,9 +129,11 @@ impl DiskSupervisor {
         };
         let (open_disk, data_disk) = (directory.open_disk.clone(), self.data_disk.clone());
         let timeout_s = self.executor.has_threads().then_some(self.settings.disk_timeout_s);
+        let history = self.history.clone();
         let identify = move || {
             let disk = open_disk()?;
             let previous = label.read_previous(&*disk, &*data_disk)?;
+            history.check_disk_purges(&*disk)?;
             label.disk_id = previous.as_ref().unwrap_or(&label).disk_id;
             Ok((Arc::new(Volume::new(disk, label, Watchdog::new(timeout_s).into())), previous))
         };
@@ -235,6 +239,7 @@ impl DiskSupervisor {
         });
         let (prefix, free_bytes_min) =
             (volume.label.get_index_prefix(), options.reserved_free_bytes);
+        let directory = log_disk.clone();
         let open = move || ContentStore::open_with_index(log_disk, index_disk, &prefix, options);
         let store = self.executor.run_blocking(open).await.map_err(io::Error::other)?;
         let store = Storage::new(self.executor.clone(), self.disks.node_name.clone(), store);
@@ -243,6 +248,7 @@ impl DiskSupervisor {
         let read_free_bytes = Box::new(move || free_bytes.load(Ordering::Relaxed));
         let mut disk = ContentDisk::new(id, Arc::new(store), read_free_bytes, free_bytes_min);
         disk.watchdog = volume.watchdog.clone();
+        disk.directory = Some(directory);
         Ok(Arc::new(disk))
     }
 

@@ -120,6 +120,10 @@ impl Watchdog {
 
     /// Delays a background read of `byte_count`, so that a request seldom finds the disk busy.
     pub fn yield_to_requests(&self, byte_count: usize) {
+        // Without helper threads no job is counted, and the real clock must not affect a simulation.
+        if self.timeout_s.is_none() {
+            return;
+        }
         yield_if_background(|| {
             let delay = Duration::from_millis((byte_count / YIELD_BYTES_PER_MS) as u64);
             let deadline = Instant::now() + 2 * delay;

@@ -10,10 +10,11 @@ use deltastore_model::{ErrorCode, Layout, Name, NodeState, Result, Site, SiteSta
 use deltastore_runtime::watch;
 use deltastore_store::Catalog;
 use derive_new::new;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
+use super::fork::{is_split, plan_fork_response};
 use super::plan::{
     check_seen_epoch, list_retiring_nodes, plan_completion, plan_epoch, plan_removal,
     plan_replica_moves,
@@ -32,6 +33,8 @@ use crate::storage::Storage;
 use crate::worker::{Worker, WorkerState};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
+/// How often the cluster as a whole reads the layout of each site that is lost or joining.
+const FORK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long each candidate leaves a step to the candidates before it.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(2);
@@ -228,12 +231,26 @@ impl Membership {
         }
     }
 
-    /// Fails if a node of the lost site `name` has an abandoned history, so that it could not join.
+    /// Fails if a node of the lost site `name` has an abandoned history or belongs to a second
+    /// cluster, so that it could not join.
     async fn check_history(&self, name: &Name) -> Result<()> {
         let view = &self.rpc.get_view();
         let site = view.layout.find_site(name).filter(|site| site.state == SiteState::Lost);
         let peers = site.into_iter().flat_map(|site| view.get_site_peers(site));
         let check_peer = |peer: Arc<Peer>| async move {
+            let fetch = timeout_at(Instant::now() + TAKEOVER_DELAY, self.rpc.fetch_layout(&peer));
+            let Ok(Some(other)) = fetch.await else { return Ok(()) };
+            if is_split(&view.layout, &other) {
+                return Err(ErrorCode::InvalidRequest.with_message(format!(
+                    "node={} belongs to a second cluster; back that up, and install the node again \
+                     with empty disks and this cluster's layout.json",
+                    peer.name
+                )));
+            }
+            if plan_fork_response(&view.layout, name, &other).is_some() {
+                let message = format!("site={name} has not heard that it is lost; retry");
+                return Err(ErrorCode::Unavailable.with_message(message));
+            }
             let call = self.rpc.call_peer(view, &peer, GetGeneration(None));
             match timeout_at(Instant::now() + TAKEOVER_DELAY, call).await {
                 Ok(Err(failure @ Failure::OtherHistory(_))) => Err(ErrorCode::InvalidRequest
@@ -259,6 +276,34 @@ impl Membership {
                 tracing::debug!(%failure, "an accepted epoch is not agreed");
             }
         }
+    }
+
+    /// Compares the layout with those of the lost and the joining sites, if this node is an acceptor.
+    async fn detect_forks(self: &Arc<Self>, view: &Arc<View>) {
+        let acceptors =
+            Vec::from_iter(view.get_active_sites().flat_map(|site| site.get_replicas(0)));
+        let interval = FORK_PROBE_INTERVAL * acceptors.len() as u32;
+        let watch_site = async |site: &Site| {
+            for peer in view.get_site_peers(site).iter().cycle() {
+                self.executor.sleep_with_jitter(interval).await;
+                if let Some(other) = self.rpc.fetch_layout(peer).await
+                    && let Some(next) = plan_fork_response(&view.layout, &site.name, &other)
+                    && let Err(failure) = self.consensus.agree_on_epoch(view, next).await
+                {
+                    tracing::warn!(site = %site.name, %failure, "a forked layout is not recorded");
+                }
+            }
+        };
+        let mut watches = Vec::new();
+        for site in &view.layout.sites {
+            if matches!(site.state, SiteState::Lost | SiteState::Joining)
+                && acceptors.iter().any(|node| node.name == view.name)
+            {
+                watches.push(watch_site(site));
+            }
+        }
+        join_all(watches).await;
+        std::future::pending().await
     }
 
     /// Works toward the epoch after that of `view`, if one is due and this node is a candidate.
@@ -388,6 +433,7 @@ impl Worker for MembershipWorker {
             _ = self.changes.changed() => {}
             () = self.membership.drive_epoch(&view) => {}
             () = self.membership.finish_agreement(&view) => {}
+            () = self.membership.detect_forks(&view) => {}
         }
         Ok(WorkerState::Busy)
     }

@@ -1,6 +1,7 @@
 //! Membership: agreeing on epochs, and moving between layouts in steps that keep quorums intersecting.
 
 mod driver;
+mod fork;
 mod plan;
 mod rebalance;
 

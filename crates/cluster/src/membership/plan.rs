@@ -4,8 +4,10 @@ use deltastore_model::api::MembershipChange;
 use deltastore_model::{
     Error, ErrorCode, Layout, Name, NodeEntry, NodeState, Result, Site, SiteState,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::rebalance::SiteLoad;
+use crate::rpc::encode_value;
 
 fn create_error(message: String) -> Error {
     ErrorCode::InvalidRequest.with_message(message)
@@ -33,6 +35,9 @@ pub(super) fn plan_epoch(
     load: &SiteLoad,
 ) -> Result<Option<Layout>> {
     let mut next = layout.clone();
+    if let MembershipChange::Rejoin { site } = change {
+        next.split.take_if(|split| split.site == *site);
+    }
     match change {
         MembershipChange::AddNode { site, node } => {
             let nodes = &mut find_site(&mut next, site)?.nodes;
@@ -69,10 +74,15 @@ pub(super) fn plan_epoch(
             }
         }
         MembershipChange::MarkLost { site, force, unready_nodes } => {
+            if let Some(split) = next.split.as_mut().filter(|split| split.site == *site) {
+                split.is_resolved = true;
+            }
+            if find_site(&mut next, site)?.state == SiteState::Lost {
+                return Ok((next != *layout).then(|| finish_epoch(layout, next)));
+            }
             let names = unready_nodes.iter().filter(|name| layout.find_node(name).is_some());
             next.unready_nodes.extend(names.cloned());
             match &mut find_site(&mut next, site)?.state {
-                SiteState::Lost => return Ok(None),
                 SiteState::Leaving => {
                     return Ok((next != *layout).then(|| finish_epoch(layout, next)));
                 }
@@ -141,7 +151,7 @@ fn step_replicas(site: &Site, current: &[u16], target: &[u16]) -> Vec<u16> {
 }
 
 /// Numbers `layout` as the next epoch, and starts or aborts the moves of replicas that it calls for.
-fn finish_epoch(previous: &Layout, mut layout: Layout) -> Layout {
+pub(super) fn finish_epoch(previous: &Layout, mut layout: Layout) -> Layout {
     layout.epoch += 1;
     for site in &mut layout.sites {
         let target = site.plan_replicas();
@@ -192,6 +202,12 @@ pub(super) fn plan_completion(layout: &Layout) -> Layout {
             SiteState::Joining => site.state = SiteState::Active,
             _ => site.replicas = site.next_replicas.take().unwrap_or_else(|| site.replicas.clone()),
         }
+    }
+    let count_active_sites = |layout: &Layout| {
+        layout.sites.iter().filter(|site| site.state == SiteState::Active).count()
+    };
+    if count_active_sites(layout) == 1 && count_active_sites(&next) > 1 {
+        next.recovery_ids.push(xxh3_64(&encode_value(layout)) as u32);
     }
     finish_epoch(layout, next)
 }

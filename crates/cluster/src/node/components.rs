@@ -153,7 +153,7 @@ define_components! {
         reporter: StatusReporter = [rpc, catalog, store, missing, replica, audit, replicator,
             depot_log, follower, handoff, damage, coordinator, purged, eraser, unnamed];
         workers: Workers = [executor];
-        disk_supervisor: DiskSupervisor = [executor, store, disk, settings],
+        disk_supervisor: DiskSupervisor = [executor, store, history, disk, settings],
             derive_cluster_id(options),
             create_disk_starter(&workers, &executor, &rpc, &catalog, settings);
     }

@@ -41,9 +41,15 @@ pub(crate) struct Eraser {
 
 async fn erase_disk(
     disk: &ContentDisk,
+    history: Arc<History>,
     contents: &BTreeMap<StorageKey, Vec<ContentHash>>,
 ) -> Outcome<()> {
     let mut outcome = Ok(());
+    if let Some(directory) = disk.directory.clone() {
+        // A failure does not stop the erasure, but makes it run again.
+        let record = move |_: &ContentStore| Ok(history.record_disk_purges(&*directory)?);
+        outcome = disk.store.run_job(false, record).await;
+    }
     for (&key, hashes) in contents {
         let hashes = hashes.clone();
         let purge = move |store: &ContentStore| store.purge_contents(key, &hashes);
@@ -85,7 +91,7 @@ impl Eraser {
             erasures.push(async {
                 tokio::select! {
                     biased;
-                    outcome = erase_disk(disk, &contents) => outcome,
+                    outcome = erase_disk(disk, self.history.clone(), &contents) => outcome,
                     () = disk.wait_until_closed() => Err(Failure::Restarted),
                 }
             });

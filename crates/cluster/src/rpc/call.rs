@@ -112,9 +112,7 @@ impl Rpc {
         }
         layout.validate().map_err(|error| Failure::Malformed(error.message))?;
         // A site that was marked lost may have forced epochs of its own since.
-        let is_same_cluster = layout.get_partition_count() == current.layout.get_partition_count()
-            && layout.find_missing_site(&current.layout).is_none()
-            && layout.includes_restores(&current.layout);
+        let is_same_cluster = layout.may_succeed(&current.layout);
         let next = View::new(layout, &self.name, &self.site_name, Some(&current))
             .filter(|_| is_same_cluster)
             .map(Arc::new)
@@ -228,6 +226,17 @@ impl Rpc {
             biased;
             outcome = self.call_peer(view, peer, request) => outcome,
             () = self.wait_until_silent(peer, SUSPICION_GRACE) => Err(create_silence_failure(peer)),
+        }
+    }
+
+    /// Returns the layout of `peer`, with which it refuses a request of epoch 0. Neither node adopts
+    /// the other's.
+    pub async fn fetch_layout(self: &Arc<Self>, peer: &Arc<Peer>) -> Option<Arc<Layout>> {
+        let message = encode_value(&(Header::new(Ping::KIND, 0, &self.name, None), Ping));
+        let call = pin!(self.send_message::<Ping>(peer, Priority::Interactive, message.into()));
+        match run_until_stalled(CALL_TIMEOUT, call).await? {
+            Err(Failure::NewerLayout(layout)) => layout.validate().is_ok().then_some(layout),
+            _ => None,
         }
     }
 

@@ -57,11 +57,17 @@ impl View {
     }
 
     /// Returns whether this node's replicas stay up to date from `previous` to this epoch. In an
-    /// epoch that it skipped, it may have left a partition or been marked lost.
+    /// epoch that it skipped, it may have left a partition or been marked lost. Or another site was,
+    /// from which this node, started with an old layout, has caught up since.
     pub fn is_continuous_with(&self, previous: &View) -> bool {
         let (site, epoch) = (self.get_site(), previous.get_epoch());
+        let was_lost = |earlier: &Site| {
+            let state = self.layout.find_site(&earlier.name).map(|site| site.state);
+            matches!(state, Some(SiteState::Lost | SiteState::Joining))
+        };
         (self.get_epoch() == epoch + 1 || self.layout.is_site_unchanged_since(&site.name, epoch))
             && site.state != SiteState::Lost
+            && !previous.get_active_sites().any(was_lost)
     }
 
     pub fn get_site(&self) -> &Site {
