@@ -67,7 +67,10 @@ impl CatalogReserve {
 
     pub fn set_reserved_bytes(&mut self, reserved_bytes: u64) {
         self.regular.reserved_bytes = reserved_bytes;
-        self.catch_up.reserved_bytes = (reserved_bytes / 2).min(CATCH_UP_RESERVED_BYTES_MAX);
+        // An earlier release or another program may have left less than the reserve.
+        let free_bytes = self.regular.disk.get_free_bytes().unwrap_or(reserved_bytes);
+        let available_bytes = free_bytes.clamp(reserved_bytes / CHECK_DIVISOR, reserved_bytes);
+        self.catch_up.reserved_bytes = (available_bytes / 2).min(CATCH_UP_RESERVED_BYTES_MAX);
     }
 
     pub fn begin_catch_up(&self) -> CatchUpGuard {

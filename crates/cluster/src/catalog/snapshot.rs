@@ -60,6 +60,8 @@ pub(crate) struct RepairFrom {
     repairs: Vec<DeferredRepair>,
     /// The replica only promises to pull `repairs` before it answers its next read.
     is_deferred: bool,
+    /// Whether the pulls may use the space that a catch-up, which needs the same changes, may use.
+    uses_reserve: bool,
 }
 
 impl Request for RepairFrom {
@@ -75,6 +77,7 @@ impl Request for RepairFrom {
         if self.is_deferred {
             self.repairs.into_iter().for_each(|repair| reader.add_deferred_repair(repair));
         } else {
+            let _reserve_guard = self.uses_reserve.then(|| reader.catalog.begin_catch_up());
             for repair in &self.repairs {
                 Box::pin(reader.pull_pinned_state(view, repair)).await?;
             }
@@ -146,6 +149,7 @@ impl CatalogReader {
                     pin: pin.clone(),
                 }],
                 is_deferred: true,
+                uses_reserve: false,
             };
             self.rpc.call_peer(view, &peer, request)
         };
@@ -199,7 +203,7 @@ impl CatalogReader {
     /// Pins a replica that includes one quorum and is included in another. Full replicas cannot be
     /// made equal, but if each stopped at another point of the same history, the middle one qualifies.
     /// Otherwise it pins one that includes a quorum, and the others defer their repairs. If none
-    /// does, a replica at another site takes that part.
+    /// does, one uses its reserve, or else a replica at another site takes that part.
     pub(super) async fn pin_unequal_replicas(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -207,7 +211,7 @@ impl CatalogReader {
         partition: Partition,
     ) -> Option<Pin> {
         let peers = view.get_replicas(site, partition);
-        let repair = async |peer: &Arc<Peer>, source: &Arc<Peer>| {
+        let repair = async |peer: &Arc<Peer>, source: &Arc<Peer>, uses_reserve: bool| {
             // A source stands for the states that it has yet to copy, too.
             let snapshot = self.rpc.call_peer(view, source, GetSnapshot(vec![partition])).await?;
             let request = RepairFrom {
@@ -215,16 +219,17 @@ impl CatalogReader {
                 partitions: vec![partition],
                 repairs: snapshot.deferred_repairs,
                 is_deferred: false,
+                uses_reserve,
             };
             self.rpc.call_peer(view, peer, request).await
         };
         let is_quorum = |candidate: &Peer, names: &[Name]| {
             site.has_quorum(partition, |name| *name == candidate.name || names.contains(name))
         };
-        let merge_quorum = async |candidate: &Arc<Peer>| {
+        let merge_quorum = async |candidate: &Arc<Peer>, uses_reserve: bool| {
             let mut sources = Vec::new();
             for peer in peers.iter().filter(|peer| peer.name != candidate.name) {
-                let Ok(position) = repair(candidate, peer).await else { continue };
+                let Ok(position) = repair(candidate, peer, uses_reserve).await else { continue };
                 sources.push(peer.name.clone());
                 if is_quorum(candidate, &sources) {
                     return Some(Pin::new(&candidate.name, position));
@@ -234,10 +239,11 @@ impl CatalogReader {
         };
         let mut leading_pin = None;
         for candidate in &peers {
-            let Some(pin) = merge_quorum(candidate).await else { continue };
+            let Some(pin) = merge_quorum(candidate, false).await else { continue };
             let mut holders = Vec::new();
             for peer in peers.iter().filter(|peer| peer.name != candidate.name) {
-                holders.extend(repair(peer, candidate).await.ok().map(|_| peer.name.clone()));
+                holders
+                    .extend(repair(peer, candidate, false).await.ok().map(|_| peer.name.clone()));
             }
             if is_quorum(candidate, &holders) {
                 return Some(pin);
@@ -248,8 +254,11 @@ impl CatalogReader {
             return self.defer_repairs(view, (site, partition), &pin).await.then_some(pin);
         }
         let other_sites = view.get_active_sites().filter(|other| other.name != site.name);
-        for candidate in other_sites.flat_map(|other| view.get_replicas(other, partition)) {
-            if let Some(pin) = merge_quorum(&candidate).await
+        let remote_peers = other_sites.flat_map(|other| view.get_replicas(other, partition));
+        let remote_peers = Vec::from_iter(remote_peers);
+        for candidate in peers.iter().chain(&remote_peers) {
+            if let Some(pin) =
+                merge_quorum(candidate, site.is_replica(partition, &candidate.name)).await
                 && self.defer_repairs(view, (site, partition), &pin).await
             {
                 return Some(pin);
@@ -329,6 +338,7 @@ impl CatalogReader {
                 partitions: partitions.clone(),
                 repairs: Vec::new(),
                 is_deferred: false,
+                uses_reserve: false,
             };
             let name = peer.name.clone();
             self.rpc.call_peer(view, peer, request).map_err(|failure| (name, failure))

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use deltastore_model::{ErrorCode, Lock, LockOutcome, Result};
+use deltastore_model::{ErrorCode, Lock, LockOutcome, Partition, Result};
 use deltastore_store::Catalog;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -14,21 +14,23 @@ use crate::replication::{ENTRY_WORK_BYTES, LearnLog, SHORT_ENTRY_COUNT};
 use crate::rpc::{Failure, Outcome, Request, View, run_until};
 
 /// Makes a ready replica apply `announcement`. Its vote has the indexes of the ended `locks`.
-/// A replica with a full disk votes if it has already applied the grants of `locks`.
+/// A full replica that lacks a grant of `locks` keeps `announcement` in `deferred_logs` instead.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ConfirmLocks {
     announcement: LearnLog,
     locks: Arc<Vec<Lock>>,
 }
 
-fn has_applied_grants(catalog: &Catalog, locks: &[Lock]) -> deltastore_store::Result<bool> {
-    for lock in locks {
+/// Returns the indexes of those of `locks` whose grants `catalog` has not applied.
+fn find_unknown_grants(catalog: &Catalog, locks: &[Lock]) -> deltastore_store::Result<Vec<usize>> {
+    let mut indexes = Vec::new();
+    for (index, lock) in locks.iter().enumerate() {
         let outcome = catalog.get_lock_outcome(lock.path.get_depot(), lock.grant)?;
         if !matches!(outcome, Some(LockOutcome::Granted { .. })) {
-            return Ok(false);
+            indexes.push(index);
         }
     }
-    Ok(true)
+    Ok(indexes)
 }
 
 impl Request for ConfirmLocks {
@@ -45,23 +47,38 @@ impl Request for ConfirmLocks {
         let partition = announcement.partition;
         let start_id = log.replica.check_ready(view, partition)?;
         let is_short = locks.len() <= SHORT_ENTRY_COUNT;
-        match announcement.serve(&log.replicator, view).await {
-            Err(failure @ Failure::Full(_)) if !locks.is_empty() => {
+        let mut unknown_indexes = Vec::new();
+        match announcement.clone().serve(&log.replicator, view).await {
+            Err(Failure::Full(_)) if !locks.is_empty() => {
                 let locks = locks.clone();
-                let check_grants = move |catalog: &Catalog| has_applied_grants(catalog, &locks);
-                if !log.catalog.run_job(is_short, check_grants).await? {
-                    return Err(failure);
+                let find = move |catalog: &Catalog| find_unknown_grants(catalog, &locks);
+                unknown_indexes = log.catalog.run_job(is_short, find).await?;
+                if !unknown_indexes.is_empty() {
+                    log.defer_log(announcement);
                 }
             }
             outcome => outcome?,
         }
-        let indexes =
-            log.catalog.run_job(is_short, move |catalog| catalog.find_ended_locks(&locks));
-        log.replicator.create_vote(view, (partition, start_id), None, indexes.await?)
+        let find = move |catalog: &Catalog| catalog.find_ended_locks(&locks);
+        let mut indexes = log.catalog.run_job(is_short, find).await?;
+        indexes.retain(|index| unknown_indexes.binary_search(index).is_err());
+        log.replicator.create_vote(view, (partition, start_id), None, indexes)
     }
 }
 
 impl DepotLog {
+    fn defer_log(&self, announcement: LearnLog) {
+        let mut logs = self.deferred_logs.lock();
+        let known = logs.get(&announcement.partition);
+        if known.is_none_or(|known| known.head.length <= announcement.head.length) {
+            logs.insert(announcement.partition, announcement);
+        }
+    }
+
+    pub(super) fn get_deferred_log(&self, partition: Partition) -> Option<LearnLog> {
+        self.deferred_logs.lock().get(&partition).cloned()
+    }
+
     /// Fails if two sites do not answer, since they may have acknowledged a save that releases `lock`.
     pub(super) async fn confirm_conflict(
         &self,

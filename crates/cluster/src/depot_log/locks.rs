@@ -31,6 +31,8 @@ pub(crate) struct ListLocks {
 pub(crate) struct ListedLocks {
     /// The length of the log of each partition that is ready.
     log_lengths: BTreeMap<Partition, u64>,
+    /// The lengths of `DepotLog::deferred_logs`.
+    deferred_lengths: BTreeMap<Partition, u64>,
     locks: Vec<Lock>,
     /// The logs after `locks` were read.
     heads: BTreeMap<Partition, LogHead>,
@@ -49,6 +51,8 @@ impl Request for ListLocks {
                 listed
                     .log_lengths
                     .insert(partition, log.replicator.get_log_head(partition)?.length);
+                let deferred = log.get_deferred_log(partition);
+                listed.deferred_lengths.extend(deferred.map(|log| (partition, log.head.length)));
             } else if query.is_some() {
                 return Err(Failure::NotReady);
             }
@@ -67,7 +71,7 @@ impl Request for ListLocks {
 }
 
 /// Returns the partitions to read at each replica: those of which it has the longest log among a
-/// ready quorum.
+/// ready quorum. That must be as long as each deferred log.
 fn select_replicas(
     view: &View,
     partitions: &[Partition],
@@ -82,7 +86,10 @@ fn select_replicas(
         if !view.get_site().has_quorum(partition, |name| lengths.contains_key(name)) {
             return None;
         }
-        let (name, _) = lengths.into_iter().max_by_key(|(_, length)| **length)?;
+        let (name, length) = lengths.into_iter().max_by_key(|(_, length)| **length)?;
+        if replies.iter().any(|(_, reply)| reply.deferred_lengths.get(&partition) > Some(length)) {
+            return None;
+        }
         groups.entry(name.clone()).or_default().push(partition);
     }
     Some(groups)

@@ -37,6 +37,8 @@ pub(crate) struct BlockingLocks {
     /// Whether an undecided entry that this replica got in its catch-up would block the save. This
     /// site may have granted that lock before a power loss or a disk fault.
     has_undecided_grant: bool,
+    /// See `DepotLog::deferred_logs`.
+    deferred_log: Option<LearnLog>,
 }
 
 impl Request for FindBlockingLocks {
@@ -54,6 +56,7 @@ impl Request for FindBlockingLocks {
         // An entry that leaves this list before the next step is in the log.
         let undecided_entries = log.replicator.list_recovered_entries(partition)?;
         let is_short = check.files.len() <= SHORT_ENTRY_COUNT && undecided_entries.is_empty();
+        let deferred_log = log.get_deferred_log(partition);
         let find = move |catalog: &Catalog| {
             let log_length = catalog.get_log_head(partition)?.length;
             let (locks, has_unknown_grant) = catalog.find_blocking_locks(&check)?;
@@ -62,7 +65,14 @@ impl Request for FindBlockingLocks {
                 matches!(operation, LogOperation::Lock { request, .. } if check.conflicts_with(request))
             });
             let head = catalog.get_log_head(partition)?;
-            Ok(BlockingLocks { log_length, head, locks, has_unknown_grant, has_undecided_grant })
+            Ok(BlockingLocks {
+                log_length,
+                head,
+                locks,
+                has_unknown_grant,
+                has_undecided_grant,
+                deferred_log,
+            })
         };
         let reply = log.catalog.run_job(is_short, find).await?;
         log.replica.check_start(start_id)?;
@@ -88,8 +98,17 @@ impl DepotLog {
         let target = (view.get_site(), request.partition);
         let replies = self.rpc.gather_quorum(view, target, FanOut::Minimal, find).await?;
         let has_undecided_grant = replies.iter().any(|(_, reply)| reply.has_undecided_grant);
+        let deferred_logs = replies.iter().filter_map(|(_, reply)| reply.deferred_log.clone());
+        let deferred_log = deferred_logs.max_by_key(|log| log.head.length);
         let longest = replies.into_iter().max_by_key(|(_, reply)| reply.log_length);
-        let (peer, reply) = longest.ok_or(Failure::NotReady)?;
+        let (mut peer, mut reply) = longest.ok_or(Failure::NotReady)?;
+        if let Some(log) = deferred_log.filter(|log| log.head.length > reply.log_length) {
+            peer = view.find_peer(&log.source).ok_or(Failure::Absent)?;
+            reply = Box::pin(find(peer.clone())).await?;
+            if reply.log_length < log.head.length {
+                return Err(Failure::NotReady);
+            }
+        }
         Ok((peer, BlockingLocks { has_undecided_grant, ..reply }))
     }
 

@@ -16,7 +16,7 @@ use crate::catalog::CatalogReader;
 use crate::consensus::Proposer;
 use crate::executor::Executor;
 use crate::replica::Replica;
-use crate::replication::Replicator;
+use crate::replication::{LearnLog, Replicator};
 use crate::rpc::{Failure, Peers, Rpc, View};
 use crate::storage::Storage;
 
@@ -69,6 +69,10 @@ pub(crate) struct DepotLog {
     /// be closed through in that start.
     #[new(default)]
     pub(super) known_closes: Mutex<BTreeMap<String, (u64, i64)>>,
+    /// The longest logs whose locks this replica has confirmed while it was too full to apply them.
+    /// No reader of locks accepts a shorter one. After a restart, the catch-up applies them.
+    #[new(default)]
+    pub(super) deferred_logs: Mutex<BTreeMap<Partition, LearnLog>>,
 }
 
 impl DepotLog {

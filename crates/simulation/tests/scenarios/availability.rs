@@ -157,6 +157,40 @@ fn three_full_replicas_that_each_lack_a_change_block_no_read() {
     });
 }
 
+/// Reads at a cut-off site whose three replicas each lack another change, and have `free_bytes`.
+fn check_cut_off_full_site(free_bytes: u64) {
+    check_scenario(&[1, 1, 3], async |world| {
+        world.update_settings(|settings| settings.inline_bytes_max = 4 << 20);
+        let machines = world.list_site_machines("c");
+        machines.iter().for_each(|machine| machine.disk.close_handles());
+        sleep_ms(1000).await;
+        world.wait_until_settled().await;
+        fill_unequal_replicas(world, &["c1", "c2", "c3"]).await;
+        let _partition = isolate_site(world, "c");
+        for machine in &machines {
+            machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + free_bytes));
+        }
+        let path = FilePath::parse(&format!("depot/{:01000}", 0)).unwrap();
+        for machine in machines.iter().chain(&machines) {
+            let heads = world.read_heads(machine, &path).await;
+            assert_eq!(heads.expect("no replica has the changes of a quorum").len(), 3);
+            world.list_files(machine, "depot/").await.unwrap();
+        }
+        machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+    });
+}
+
+#[test]
+fn cut_off_site_that_saves_have_filled_serves_reads() {
+    check_cut_off_full_site(15 << 20);
+}
+
+#[test]
+#[should_panic(expected = "no replica has the changes of a quorum")]
+fn cut_off_site_without_a_free_byte_serves_reads() {
+    check_cut_off_full_site(0);
+}
+
 #[test]
 fn head_that_full_replicas_lack_outlives_the_replica_that_showed_it() {
     check_scenario(&[1, 1, 3], async |world| {

@@ -328,16 +328,21 @@ fn full_disk_and_failed_sync_give_errors_and_then_recover() {
 /// Case 16. One content does not fit on C's disk, and later versions of the same file do.
 #[test]
 fn version_that_cannot_be_replicated_blocks_no_other() {
+    // Neither content is inline, only the small one is, or both are.
+    [64, 700, 4 << 20].into_iter().for_each(check_unreplicable_version);
+}
+
+fn check_unreplicable_version(inline_bytes_max: usize) {
     check_scenario(&[1, 1, 1], async |world| {
-        // The reserve follows from this setting, and must be less than the capacity below.
-        world.update_settings(|settings| settings.inline_bytes_max = 64);
+        world.update_settings(|settings| settings.inline_bytes_max = inline_bytes_max);
         world.get_machine("c1").disk.close_handles();
         world.wait_until_settled().await;
         let (partition, disk) = (isolate_site(world, "c"), world.get_machine("c1").disk.clone());
         let large = retry_save(world, "a1", &create_intent(world, None, draw_bytes(400_000))).await;
         let small =
             retry_save(world, "a1", &create_intent(world, Some(&large), draw_bytes(100))).await;
-        disk.set_capacity(Some(200_000));
+        let inline_reserve_bytes = 8 * inline_bytes_max as u64;
+        disk.set_capacity(Some(inline_reserve_bytes + 200_000));
         drop(partition);
         sleep_ms(20_000).await;
         assert_eq!(

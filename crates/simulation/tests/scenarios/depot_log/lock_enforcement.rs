@@ -173,3 +173,28 @@ fn full_replicas_confirm_a_lock_whose_grant_they_have_applied() {
         full_machines.iter().for_each(|machine| machine.disk.set_capacity(None));
     });
 }
+
+#[test]
+fn lock_that_full_replicas_cannot_apply_is_listed_and_enforced() {
+    check_scenario(&[3, 3, 3], async |world| {
+        let ([(_, leader), ..], (_, nodes)) = (&list_candidates(world), select_follower(world));
+        let machines = nodes.map(|node| world.get_machine(node));
+        machines[1..].iter().for_each(|machine| machine.disk.set_capacity(Some(0)));
+        sleep_ms(2000).await;
+        decide_request(world, leader, &create_acquire(1, "ann")).await;
+        sleep_ms(5000).await;
+        let isolation = isolate_node(world, nodes[2]);
+        assert_eq!(world.list_locks(&machines[0], "depot/", false).await.unwrap().len(), 1);
+        drop(isolation);
+        sleep_ms(5000).await;
+        for machine in machines.iter().cycle().take(9) {
+            assert_eq!(world.list_locks(machine, "depot/", false).await.unwrap().len(), 1);
+            check_refusal(world, &machine.name, ErrorCode::Locked).await;
+        }
+        machines[0].switch_off();
+        let listing = world.list_locks(&machines[2], "depot/", false).await;
+        assert_eq!(listing.unwrap_err().code, ErrorCode::Unavailable);
+        machines[0].switch_on();
+        machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+    });
+}

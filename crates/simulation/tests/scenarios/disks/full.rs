@@ -114,6 +114,50 @@ fn full_site_that_lacks_a_record_catches_up_after_a_restart_and_votes() {
     });
 }
 
+/// Starts a1 with `free_bytes` after it has missed a change, and returns whether it becomes ready.
+async fn restart_lagging_node(world: &World, free_bytes: u64) -> bool {
+    let machine = world.get_machine("a1");
+    // The start removes the padding of the logs.
+    machine.disk.set_capacity(Some(0));
+    machine.disk.close_handles();
+    sleep_ms(3000).await;
+    machine.switch_off();
+    retry_save(world, "c1", &world.create_intent(create_deletions(10))).await;
+    machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + free_bytes));
+    machine.switch_on();
+    sleep_ms(10_000).await;
+    machine.is_ready()
+}
+
+fn check_catch_up(free_bytes: u64) {
+    check_scenario(&[1, 1, 1], async |world| {
+        world.update_settings(|settings| settings.inline_bytes_max = 4 << 20);
+        assert!(restart_lagging_node(world, free_bytes).await, "the node stays catching_up");
+        world.get_machine("a1").disk.set_capacity(None);
+    });
+}
+
+#[test]
+fn node_with_less_than_half_of_its_reserve_catches_up() {
+    check_catch_up(1 << 20);
+}
+
+#[test]
+#[should_panic(expected = "the node stays catching_up")]
+fn node_without_a_free_byte_catches_up() {
+    check_catch_up(0);
+}
+
+#[test]
+fn added_node_relieves_a_node_that_is_too_full_to_catch_up() {
+    check_scenario(&[1, 1, 1], async |world| {
+        exhaust_site(world).await;
+        assert!(!restart_lagging_node(world, 0).await);
+        world.add_node("a").await;
+        wait_for_free_space(world, &world.get_machine("a1")).await;
+    });
+}
+
 #[test]
 fn full_node_does_not_fetch_what_it_cannot_store() {
     check_scenario(&[1, 1, 1], async |world| {
