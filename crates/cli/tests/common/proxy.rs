@@ -55,7 +55,13 @@ impl Proxy {
         Self { url, byte_count }
     }
 
-    /// Returns the bytes forwarded in both directions since the last call.
+    /// Returns the bytes of both directions since the last `take_byte_count`. Liveness probes are
+    /// not counted, because their number depends only on how long the node takes.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count.load(Ordering::SeqCst)
+    }
+
+    /// Like `get_byte_count`, and resets the count.
     pub fn take_byte_count(&self) -> u64 {
         self.byte_count.swap(0, Ordering::SeqCst)
     }
@@ -69,15 +75,17 @@ fn relay_connection(
     counter: &AtomicU64,
 ) -> io::Result<()> {
     let (node, drops_reply) = (&TcpStream::connect(address)?, AtomicBool::new(false));
+    let is_probe = AtomicBool::new(false);
     let relay_bytes = |mut input: &TcpStream,
                        mut output: &TcpStream,
                        is_allowed: &dyn Fn(&[u8]) -> bool| {
         let mut buffer = vec![0; 1 << 16];
         while let Ok(length @ 1..) = input.read(&mut buffer) {
-            let byte_count = counter.fetch_add(length as u64, Ordering::SeqCst);
             let chunk = &mut buffer[..length];
-            if !is_allowed(chunk) || !filter(byte_count, chunk) || output.write_all(chunk).is_err()
-            {
+            let is_allowed = is_allowed(chunk);
+            let counted_length = if is_probe.load(Ordering::SeqCst) { 0 } else { length as u64 };
+            let byte_count = counter.fetch_add(counted_length, Ordering::SeqCst);
+            if !is_allowed || !filter(byte_count, chunk) || output.write_all(chunk).is_err() {
                 break;
             }
         }
@@ -86,6 +94,9 @@ fn relay_connection(
     let is_request_allowed = |bytes: &[u8]| {
         let line = bytes.split(|byte| *byte == b'\r').next().map(String::from_utf8_lossy);
         let line = line.filter(|line| line.ends_with(" HTTP/1.1"));
+        if let Some(line) = &line {
+            is_probe.store(line.starts_with("GET /healthz "), Ordering::SeqCst);
+        }
         let verdict = line.map_or(Verdict::Forward, |line| hook(&line));
         drops_reply.fetch_or(verdict == Verdict::DropReply, Ordering::SeqCst);
         if let Verdict::Refuse(body) = verdict {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use crate::common::proxy::{Proxy, Verdict};
 use crate::common::{DevCluster, create_command};
+use crate::transfers::run_until_outage;
 use crate::{create_content, run_command};
 
 const FILE_BYTES: usize = 1_100_000;
@@ -43,12 +44,9 @@ impl<'a> Fixture<'a> {
 
     /// Runs a save at site a that fails because the network goes down after `file_count` files.
     fn save_until_outage(&self, file_count: u64) {
-        let filter = move |byte_count, _: &mut [u8]| byte_count < file_count * FILE_BYTES as u64;
-        let proxy =
-            Proxy::start_with_filter(&self.cluster.get_urls("a"), |_| Verdict::Forward, filter);
-        let mut command = self.create_command(&proxy.url);
-        command.env("DELTASTORE_RETRY_TIMEOUT_S", "0.5");
-        run_command(command, &SAVE_ARGUMENTS, 1);
+        let cut_bytes = file_count * FILE_BYTES as u64;
+        let status = run_until_outage(self.cluster, &self.directory, &SAVE_ARGUMENTS, cut_bytes);
+        assert_eq!(status, Some(1));
     }
 }
 

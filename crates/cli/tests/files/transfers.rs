@@ -35,13 +35,23 @@ fn start_cutting_proxy(cluster: &DevCluster, cut_bytes: u64) -> (Proxy, Arc<Atom
     (start_proxy(cluster, filter), has_cut)
 }
 
-/// Runs a command that fails because the network goes down after `cut_bytes`.
-fn run_until_outage(cluster: &DevCluster, arguments: &[&str], cut_bytes: usize) {
-    let proxy = start_proxy(cluster, move |byte_count, _| byte_count < cut_bytes as u64);
+/// Returns the exit status of a command that fails because the network goes down after `cut_bytes`.
+/// A stall of the machine can end it earlier through the short timeout, and it is then repeated.
+pub fn run_until_outage(
+    cluster: &DevCluster,
+    directory: &Path,
+    arguments: &[&str],
+    cut_bytes: u64,
+) -> Option<i32> {
+    let proxy = start_proxy(cluster, move |byte_count, _| byte_count < cut_bytes);
     let mut command = create_proxied_command(cluster, &proxy);
-    command.env("DELTASTORE_RETRY_TIMEOUT_S", "0.5");
-    let status = command.args(arguments).output().unwrap().status;
-    assert!(matches!(status.code(), Some(1 | 4)), "{arguments:?} gave {status}");
+    command.current_dir(directory).env("DELTASTORE_RETRY_TIMEOUT_S", "0.5").args(arguments);
+    let mut status = None;
+    wait_until("the command reaches cut_bytes", || {
+        status = command.output().unwrap().status.code();
+        status == Some(0) || proxy.get_byte_count() >= cut_bytes
+    });
+    status
 }
 
 /// Runs a command, and returns its output and the bytes between it and the node.
@@ -102,7 +112,9 @@ fn another_process_resumes_each_kind_of_transfer() {
     let cluster = &DevCluster::start(2, 1);
     let [input, output] = ["input", "output"].map(|name| cluster.get_directory().join(name));
     let check_resumption = |arguments: &[&str], transfer_bytes: usize| {
-        run_until_outage(cluster, arguments, transfer_bytes / 10 * 9);
+        let cut_bytes = transfer_bytes as u64 / 10 * 9;
+        let status = run_until_outage(cluster, cluster.get_directory(), arguments, cut_bytes);
+        assert!(matches!(status, Some(1 | 4)), "{arguments:?} gave status={status:?}");
         let (stdout, byte_count) = measure_traffic(cluster, arguments);
         assert!(byte_count < transfer_bytes / 2, "{arguments:?} sent byte_count={byte_count}");
         stdout
