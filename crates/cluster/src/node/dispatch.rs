@@ -33,7 +33,7 @@ use crate::restore::{RestoreContent, RunRestoreAction};
 use crate::rpc::{
     Failure, InstallLayout, Outcome, Ping, Request, RequestKind, View, decode_value, encode_value,
 };
-use crate::save::{AcknowledgeCopies, CommitAtSite, Replicate, StoreContent};
+use crate::save::{AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, StoreContent};
 use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
@@ -100,6 +100,7 @@ define_request_kinds! {
     39 => AcceptHandoff at handoff,
     40 => Replicate at participant,
     41 => CommitAtSite at participant,
+    42 => EnsureIdSecret at coordinator,
     43 => ReadChunk at content_reader,
     44 => AcknowledgeCopies at participant,
     45 => AnnounceTerm at terms,

@@ -11,5 +11,6 @@ mod rounds;
 
 pub(crate) use coordinator::SaveCoordinator;
 pub(crate) use copies::AcknowledgeCopies;
+pub(crate) use id_secret::EnsureIdSecret;
 pub use id_secret::ID_SECRET_RECORD_NAME;
 pub(crate) use participant::{CommitAtSite, Replicate, SaveParticipant, StoreContent};

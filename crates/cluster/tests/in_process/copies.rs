@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deltastore_cluster::{EntryRequest, EntrySource, Upload};
-use deltastore_model::{CopySource, FilePath, Version};
+use deltastore_model::{CopySource, FilePath, Name, Version};
 use deltastore_store::ContentInput;
 use tokio::time::sleep;
 
@@ -87,4 +87,35 @@ async fn edit_of_a_copy_succeeds_if_only_one_remote_site_lists_the_id_secret() {
     fixture.request_faults.lock().push(fault);
     let retry = save_content(&fixture.get_node("a1"), &path, &parents, b"edit".into()).await;
     assert_eq!(retry.unwrap().id, expected.id);
+}
+
+/// Saves the first edit of a copy at site a, where two replicas of the system depot are down.
+async fn check_first_edit_of_a_copy(site_names: &[&str]) {
+    let fixture = start_cluster(site_names).await;
+    let layout = fixture.get_node("a1").get_layout();
+    let (site, system_path) = (&layout.sites[0], FilePath::create_system_path("name").unwrap());
+    let replicas = site.get_replicas(layout.get_partition(system_path.get_depot()));
+    let is_running = |name: &Name| replicas[1..].iter().all(|replica| replica.name != *name);
+    let mut depots = (0..).map(|index| format!("depot{index}"));
+    let depot = depots.find(|depot| site.has_quorum(layout.get_partition(depot), is_running));
+    let create_path = |name| FilePath::parse(&format!("{}/{name}", depot.as_ref().unwrap()));
+    let [source_path, path] = ["old", "new"].map(|name| create_path(name).unwrap());
+    let node = fixture.get_node(&replicas[0].name);
+    let original = save_content(&node, &source_path, &[], b"content".into()).await.unwrap();
+    let source = EntrySource::Copy(CopySource { path: source_path, id: original.id });
+    let parents = [save_source(&node, &path, &[], source).await.unwrap()];
+    // The generations that the saves above have cached expire.
+    sleep(Duration::from_secs(10)).await;
+    let save = save_content(&node, &path, &parents, b"edit".into());
+    let save = fixture.run_without_node(&replicas[1].name, save);
+    let edit = fixture.run_without_node(&replicas[2].name, save).await;
+    let expected = edit.expect("the secret of change ids was not stored");
+    let retry = save_content(&fixture.get_node("b1"), &path, &parents, b"edit".into()).await;
+    assert_eq!(retry.unwrap().id, expected.id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_edit_of_a_copy_needs_no_local_quorum_of_the_system_depot() {
+    check_first_edit_of_a_copy(&["a", "b", "c"]).await;
+    check_first_edit_of_a_copy(&["a", "b"]).await;
 }
