@@ -19,6 +19,7 @@ TIMEOUT_S = 600
 OPEN_BUG_RUN_COUNT = 5
 
 FIXED_BUGS = [
+    "raw_upload_misses_compressed_member",
     "dead_node_removal_saves_truncated_upload",
     "purge_ends_unrelated_stored_upload",
     "abandoned_site_cannot_be_backed_up",
@@ -40,7 +41,6 @@ OPEN_BUGS = [
     "past_listing_gains_top_level_file",
     "lock_retry_after_503_names_former_holder",
     "mapped_edit_on_overlayfs_is_lost",
-    "raw_upload_misses_compressed_member",
     "paused_node_repeats_finished_command",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",

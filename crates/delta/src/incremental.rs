@@ -50,8 +50,8 @@ impl<W: Write> IncrementalEncoder<W> {
     }
 
     /// Encodes the next `parts` in parallel. Each has `PART_BYTES`, except the target's last. An
-    /// empty target has one empty part.
-    pub fn encode_parts(&mut self, parts: &[impl AsRef<[u8]> + Sync]) -> Result<()> {
+    /// empty target has one empty part. Returns the length of each part's encoding.
+    pub fn encode_parts(&mut self, parts: &[impl AsRef<[u8]> + Sync]) -> Result<Vec<usize>> {
         let (header, options, first_index) = (self.header, &self.options, self.part_count);
         let matcher = self.matcher.as_ref().map(OwnedMatcher::borrow_matcher).transpose()?;
         let encode_part = |position: usize| {
@@ -70,6 +70,7 @@ impl<W: Write> IncrementalEncoder<W> {
             let part_hash = ContentHasher::hash_part(size, index, bytes);
             Ok((contents.serialize(header, index, options), part_hash))
         };
+        let mut lengths = Vec::with_capacity(parts.len());
         map_in_order(
             parts.len(),
             |_| parts.len(),
@@ -77,9 +78,11 @@ impl<W: Write> IncrementalEncoder<W> {
             |(window, part_hash)| {
                 self.hasher.push(part_hash);
                 self.part_count += 1;
+                lengths.push(window.prefix.len() + window.body.len());
                 self.writer.write_window(&window)
             },
-        )
+        )?;
+        Ok(lengths)
     }
 
     /// Writes the window table, and returns the output and the BLAKE3 hash of the target.

@@ -29,7 +29,9 @@ fn output_equals_that_of_the_whole_target_for_any_batch_size() {
                 let mut encoder =
                     IncrementalEncoder::new(base.clone(), size as u64, &options, Vec::new())
                         .unwrap();
-                parts.chunks(batch_size).for_each(|batch| encoder.encode_parts(batch).unwrap());
+                parts
+                    .chunks(batch_size)
+                    .for_each(|batch| drop(encoder.encode_parts(batch).unwrap()));
                 let (actual, hash) = encoder.finish().unwrap();
                 assert!(actual == expected, "size={size} batch_size={batch_size}");
                 assert_eq!(hash, blake3::hash(&target));

@@ -302,6 +302,7 @@ impl PushReceiver {
             let append = move |receiver: &Self| {
                 receiver.store.access_insert_target(key, base, |store| {
                     let prefix = encoding.append_chunks(store, &bytes)?;
+                    forwarded.take_if(|_| encoding.expects_token_delta());
                     forwarded.iter().for_each(|push| push.extend_to(prefix.clone()));
                     Ok((encoding, forwarded, prefix))
                 })

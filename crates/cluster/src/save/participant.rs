@@ -471,7 +471,7 @@ impl SaveParticipant {
                 pushed.set((is_usable && is_pushed(content.hash)).then(finish_push).flatten());
             }
         };
-        let origin = if is_final { Origin::Node } else { Origin::Client };
+        let origin = if is_final { Origin::IncrementalEncoder } else { Origin::Client };
         let request = InsertRequest { key, parent, expected_hash: hash, input };
         let inserted = self.store.insert_content(request, |store, request| {
             store.insert_and_announce(request, origin, &announce)

@@ -3,12 +3,16 @@
 //! A raw content is encoded part by part. `incoming_rebuild` verifies the result meanwhile.
 
 use bytes::Bytes;
-use deltastore_delta::{IncrementalEncoder, PART_BYTES};
+use deltastore_delta::{IncrementalEncoder, PART_BYTES, has_compressed_streams};
 use deltastore_model::{ContentHash, StorageKey};
 
 use super::ContentStore;
 use super::spool::Spool;
 use crate::{Blob, Result, StoreError};
+
+/// A changed part is tested for compressed streams when the delta has this length, and after each
+/// doubling of its length.
+const FIRST_PROBE_BYTES: usize = 32 << 10;
 
 /// Encodes the parts of a raw content.
 struct PartEncoder {
@@ -17,6 +21,10 @@ struct PartEncoder {
     pending: Vec<u8>,
     /// Includes `pending`.
     unencoded_bytes: u64,
+    encoded_bytes: usize,
+    /// The value of `encoded_bytes` at the next test for compressed streams.
+    next_probe_bytes: Option<usize>,
+    has_changed_stream: bool,
 }
 
 impl PartEncoder {
@@ -27,7 +35,14 @@ impl PartEncoder {
         let end =
             if length >= self.unencoded_bytes { length } else { length - length % PART_BYTES };
         let parts = Vec::from_iter(self.pending[..end as usize].chunks(PART_BYTES as usize));
-        self.encoder.encode_parts(&parts)?;
+        for (part, length) in parts.iter().zip(self.encoder.encode_parts(&parts)?) {
+            self.encoded_bytes += length;
+            if self.next_probe_bytes.is_some_and(|bytes| self.encoded_bytes >= bytes) {
+                self.has_changed_stream = has_compressed_streams(part)?;
+                self.next_probe_bytes =
+                    (!self.has_changed_stream).then_some(2 * self.encoded_bytes);
+            }
+        }
         self.pending.drain(..end as usize);
         self.unencoded_bytes -= end;
         Ok(std::mem::take(self.encoder.get_output_mut()))
@@ -47,6 +62,11 @@ impl IncomingEncoding {
             None => chunks.iter().try_for_each(|chunk| self.spool.append_bytes(store, chunk))?,
         }
         self.spool.get_prefix()
+    }
+
+    /// Returns whether the insert will probably replace this plain delta with a token delta.
+    pub fn expects_token_delta(&self) -> bool {
+        self.encoder.as_ref().is_some_and(|encoder| encoder.has_changed_stream)
     }
 
     /// Returns the encoding, and the hash of the chunks if they were raw.
@@ -78,7 +98,15 @@ impl ContentStore {
         let create_encoder = |size| -> Result<_> {
             let (source, options) = (base.map(open_base).transpose()?, self.get_encode_options());
             let encoder = IncrementalEncoder::new(source, size, &options, Vec::new())?;
-            Ok(PartEncoder { encoder, pending: Vec::new(), unencoded_bytes: size })
+            let is_probed = base.is_some() && self.options.makes_token_deltas;
+            Ok(PartEncoder {
+                encoder,
+                pending: Vec::new(),
+                unencoded_bytes: size,
+                encoded_bytes: 0,
+                next_probe_bytes: is_probed.then_some(FIRST_PROBE_BYTES),
+                has_changed_stream: false,
+            })
         };
         Ok(IncomingEncoding {
             spool: Spool::new(if uses_memory { self.options.inline_bytes_max } else { 0 }),

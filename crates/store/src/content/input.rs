@@ -29,6 +29,8 @@ const SAMPLE_BYTES: usize = 16 << 10;
 pub enum Origin {
     Client,
     Node,
+    /// This node, while the raw content arrived.
+    IncrementalEncoder,
 }
 
 /// The input of an insert, with its header checked.
@@ -78,6 +80,7 @@ pub struct ReceivedEncoding<'a> {
     pub staged: StagedEncoding<'a>,
     /// False for a client's delta, whose block-level matches leave unchanged bytes around each edit.
     pub is_final: bool,
+    pub origin: Origin,
 }
 
 fn check_size(size: u64) -> Result<()> {
@@ -171,7 +174,7 @@ impl ContentStore {
         let (blob, is_verified) = (received.blob.clone(), assumed_hash.is_none());
         let staged = StagedEncoding { base, blob, encoding, is_verified };
         let is_final = origin != Origin::Client || base.is_none() || is_token_delta;
-        Ok((target, is_kept.then_some(ReceivedEncoding { staged, is_final })))
+        Ok((target, is_kept.then_some(ReceivedEncoding { staged, is_final, origin })))
     }
 
     /// A small content is cheap to encode again, and nothing obliges a client to compress.

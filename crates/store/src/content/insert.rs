@@ -126,11 +126,16 @@ impl ContentStore {
         announce: &dyn Fn(Announcement),
     ) -> Result<StagedEncoding<'a>> {
         let is_final = received.as_ref().is_some_and(|input| input.is_final);
+        let origin = received.as_ref().map(|input| input.origin);
         let mut received = received.map(|input| input.staged);
         let Some(chain) = parent else { return self.take_snapshot(target, received, None) };
         let (base, options) = (Base { chain, link_index: 0 }, self.get_encode_options());
         let mut summary = EncodeSummary::default();
         let delta = match received.take_if(|staged| staged.base.is_some()) {
+            Some(delta) if origin == Some(Origin::IncrementalEncoder) => {
+                let hint = delta.encoding.clone();
+                return self.choose_delta(target, base, &hint, &options, |_| Ok(delta));
+            }
             Some(delta) if is_final => return Ok(delta),
             Some(delta) => {
                 self.choose_delta(target, base, &delta.encoding, &options, |is_chosen| {
