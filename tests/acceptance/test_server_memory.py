@@ -2,10 +2,9 @@
 
 import asyncio
 import json
+from contextlib import suppress
 from random import Random
 from urllib.parse import urlsplit
-
-import pytest
 
 from cluster import build_target, gather_results, get_ids
 from operations import MIB, get_reference, open_dev, read_metric, send_json, start_request
@@ -123,7 +122,6 @@ async def test_concurrent_verifications_run_a_few_at_a_time():
         assert len(list((node.process.directory / "task").iterdir())) - initial_count < 32
 
 
-@pytest.mark.xfail(strict=True, reason="admission does not count the buffers of request heads")
 async def test_incomplete_request_heads_are_within_the_memory_limit():
     async with open_dev(f"--set=limits.request_memory_bytes={64 * MIB}") as cluster:
         node, writers = cluster.nodes[0], []
@@ -131,7 +129,8 @@ async def test_incomplete_request_heads_are_within_the_memory_limit():
         for _ in range(500):
             writers.append((await asyncio.open_connection(address.hostname, address.port))[1])
             writers[-1].write(b"GET /healthz HTTP/1.1\r\nPadding: " + b"a" * 400_000)
-            await writers[-1].drain()
+            with suppress(ConnectionError):
+                await writers[-1].drain()
             await node.client.get_status()
         for writer in writers:
             writer.close()

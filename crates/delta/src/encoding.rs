@@ -282,6 +282,11 @@ impl Encoding {
         self.token_link.as_ref().map_or(self, |link| &link.delta)
     }
 
+    /// Returns the size that a token delta states for its base.
+    pub fn get_base_size(&self) -> Option<u64> {
+        self.token_link.as_ref().map(|link| link.base_layout.size)
+    }
+
     /// Returns the length of the two layouts of a token delta, which an open chain keeps in memory.
     pub fn get_layout_bytes(&self) -> usize {
         let count =

@@ -8,6 +8,7 @@
 
 mod backlog;
 mod budget;
+mod head_meter;
 mod pending;
 
 use std::collections::HashMap;
@@ -24,6 +25,7 @@ use crate::config::Limits;
 use backlog::{Backlog, ProbeHistory};
 use budget::Budget;
 pub use budget::create_overload_error;
+pub use head_meter::{HeadLength, HeadMeter};
 use pending::PendingCeiling;
 
 /// A request that reserves more than this may not use the last quarter of the memory, so large
@@ -44,6 +46,7 @@ enum Resource {
     Requests,
     Saves,
     Memory,
+    HeadMemory,
     Connections,
     Handshakes,
 }
@@ -70,6 +73,7 @@ impl Admission {
             ("request_count_max", limits.request_count_max),
             ("save_count_max", limits.save_count_max),
             ("request_memory_bytes/2", limits.get_memory_share_bytes()),
+            ("request_memory_bytes/16", limits.request_memory_bytes / 16),
             ("connection_count_max", limits.connection_count_max),
             ("handshake_count", limits.connection_count_max),
         ];

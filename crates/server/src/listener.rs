@@ -4,6 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper::Request;
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -14,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
-use crate::admission::Permit;
+use crate::admission::{HeadLength, HeadMeter, Permit};
 use crate::certificates::Certificates;
 use crate::service::Service;
 
@@ -32,12 +34,23 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    permit: Permit,
     service: Arc<Service>,
     watcher: Watcher,
 ) -> anyhow::Result<()> {
-    let handle_request = service_fn(move |request| {
-        let service = service.clone();
-        async move { Ok::<_, Infallible>(service.dispatch_request(request).await) }
+    let head_length = HeadLength::default();
+    let stream = HeadMeter::new(stream, permit, head_length.clone());
+    let handle_request = service_fn(move |request: Request<Incoming>| {
+        let (service, head_length) = (service.clone(), head_length.clone());
+        let body_bytes = request.body().size_hint().exact();
+        head_length.expect_body(body_bytes.unwrap_or(u64::MAX));
+        async move {
+            let response = service.dispatch_request(request).await;
+            if body_bytes.is_none() {
+                head_length.expect_body(0);
+            }
+            Ok::<_, Infallible>(response)
+        }
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -60,11 +73,11 @@ async fn serve_connection(
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
     let stream = Box::pin(stream);
     let Some(acceptor) = acceptor else {
-        return serve_requests(stream, service, watcher).await;
+        return serve_requests(stream, permit, service, watcher).await;
     };
     let handshake = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream));
     let stream = permit.run_handshake(HANDSHAKE_PERMIT_DURATION, handshake).await??;
-    serve_requests(stream, service, watcher).await
+    serve_requests(stream, permit, service, watcher).await
 }
 
 async fn accept_forever(

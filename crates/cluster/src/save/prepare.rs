@@ -383,7 +383,8 @@ impl SaveCoordinator {
     ) -> Result<(ContentName, StoredContent)> {
         let Lineage { partition, key, base } = lineage;
         let parent = base.filter(|base| !self.purged.contains((key, base.hash)));
-        let size = self.store.check_result(upload.input.get_size())?;
+        let size =
+            self.store.check_result(upload.input.get_checked_size(base.map(|base| base.size)))?;
         if size > CONTENT_BYTES_MAX {
             let message = format!("size={size} exceeds the limit of {CONTENT_BYTES_MAX} bytes");
             return Err(ErrorCode::TooLarge.with_message(message));

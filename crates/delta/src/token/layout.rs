@@ -17,6 +17,9 @@ pub(super) const LAYOUT_BYTES_MAX: usize = 4 << 20;
 /// So its memory follows the content's size, by which jobs are admitted. A scan finds at most half.
 const PIECE_COUNT_ALLOWANCE: u64 = 64;
 const BYTES_PER_PIECE_MIN: u64 = 32;
+/// A layout has at most this length, plus `LAYOUT_SIZE_FACTOR` times the size of its content.
+const LAYOUT_ALLOWANCE_BYTES: u64 = 256 << 10;
+const LAYOUT_SIZE_FACTOR: u64 = 16;
 /// In place of the leading bits of a deflate piece, which are never 0.
 const ZSTANDARD_MARKER: u8 = 0;
 
@@ -122,7 +125,7 @@ impl Layout {
     pub fn new(bytes: Vec<u8>) -> Result<Self> {
         let size = Parser::new(&bytes).read_varint("layout size")?;
         ensure_valid!(
-            size <= CONTENT_BYTES_MAX && bytes.len() <= LAYOUT_BYTES_MAX,
+            size <= CONTENT_BYTES_MAX && bytes.len() <= compute_layout_bytes_max(size),
             "layout size {size} or the length of the layout exceeds its limit"
         );
         Ok(Self { bytes, size, table: OnceLock::new() })
@@ -211,6 +214,10 @@ fn compute_piece_count_max(size: u64) -> usize {
     (PIECE_COUNT_ALLOWANCE + size / BYTES_PER_PIECE_MIN) as usize
 }
 
+fn compute_layout_bytes_max(size: u64) -> usize {
+    (LAYOUT_ALLOWANCE_BYTES + LAYOUT_SIZE_FACTOR * size).min(LAYOUT_BYTES_MAX as u64) as usize
+}
+
 fn get_trailing_bits(piece: &Piece) -> Option<EdgeBits> {
     match &piece.coding {
         Coding::Deflate(coding) => Some(coding.trailing_bits),
@@ -278,13 +285,20 @@ pub(crate) struct LayoutWriter {
     end: u64,
     trailing_bits: Option<EdgeBits>,
     free_piece_count: usize,
+    length_max: usize,
 }
 
 impl LayoutWriter {
     pub fn new(size: u64) -> Self {
         let mut bytes = Vec::new();
         write_varint(&mut bytes, size);
-        Self { bytes, end: 0, trailing_bits: None, free_piece_count: compute_piece_count_max(size) }
+        Self {
+            bytes,
+            end: 0,
+            trailing_bits: None,
+            free_piece_count: compute_piece_count_max(size),
+            length_max: compute_layout_bytes_max(size),
+        }
     }
 
     /// Returns false, and leaves `piece` out, if it overlaps the last one or the layout is full.
@@ -298,7 +312,7 @@ impl LayoutWriter {
             write_varint(&mut self.bytes, value);
         }
         write_coding(&mut self.bytes, &piece.coding);
-        if self.bytes.len() > LAYOUT_BYTES_MAX {
+        if self.bytes.len() > self.length_max {
             self.bytes.truncate(start);
             return false;
         }
@@ -334,9 +348,8 @@ fn write_coding(output: &mut Vec<u8>, coding: &Coding) {
 mod tests {
     use super::*;
 
-    /// A known issue: a job's memory is estimated from the size of its content.
+    /// A job's memory is estimated from the size of its content.
     #[test]
-    #[should_panic(expected = "a layout of LAYOUT_BYTES_MAX is accepted for size=1")]
     fn length_of_a_layout_is_limited_by_the_size() {
         let layout = Layout::new(vec![1; LAYOUT_BYTES_MAX]);
         assert!(layout.is_err(), "a layout of LAYOUT_BYTES_MAX is accepted for size=1");

@@ -37,6 +37,9 @@ const WHOLE_BYTES_MAX: u64 = 16 << 20;
 /// That share is also set aside for the buffers of replaced heads.
 const HEAD_CAPACITY_DIVISOR: u64 = 8;
 
+/// The contents that a node rebuilds while they arrive. Each has a chain with a cache of its own.
+const INCOMING_REBUILD_COUNT_MAX: u32 = 8;
+
 /// Which value of a content an item is. Each variant is always used with one type of value.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum CacheItem {
@@ -89,9 +92,19 @@ impl CachedValue for AnyValue {
 pub struct ContentCache {
     items: Arc<MemoryCache<(u32, CacheKey), AnyValue>>,
     buffers: Arc<BufferPool>,
+    rebuild_count: Arc<AtomicU32>,
     scope_count: Arc<AtomicU32>,
     scope: u32,
     capacity_bytes: u64,
+}
+
+/// Counts an `IncomingRebuild` until it is dropped.
+pub(super) struct RebuildPermit(Arc<AtomicU32>);
+
+impl Drop for RebuildPermit {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 impl ContentCache {
@@ -102,6 +115,7 @@ impl ContentCache {
         Self {
             items: Arc::new(create_cache(capacity_bytes - pool_bytes, shard_bytes_min as usize)),
             buffers: BufferPool::new(pool_bytes),
+            rebuild_count: Arc::default(),
             scope_count: Arc::default(),
             scope: 0,
             capacity_bytes: capacity_bytes as u64,
@@ -111,6 +125,12 @@ impl ContentCache {
     /// Returns a cache that shares this one's capacity, but none of its items.
     pub fn create_scope(&self) -> Self {
         Self { scope: self.scope_count.fetch_add(1, Ordering::Relaxed) + 1, ..self.clone() }
+    }
+
+    pub(super) fn acquire_rebuild_permit(&self) -> Option<RebuildPermit> {
+        let previous_count = self.rebuild_count.fetch_add(1, Ordering::Relaxed);
+        let permit = RebuildPermit(self.rebuild_count.clone());
+        (previous_count < INCOMING_REBUILD_COUNT_MAX).then_some(permit)
     }
 
     pub fn is_enabled(&self) -> bool {

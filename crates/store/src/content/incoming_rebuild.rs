@@ -10,6 +10,7 @@ use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{ContentHash, StorageKey};
 
 use super::ContentStore;
+use super::cache::RebuildPermit;
 use super::chain::{StoredChain, compute_work_limit};
 use super::head::{ContentLoader, LoadedContent};
 use super::record::Entry;
@@ -41,6 +42,7 @@ struct Progress {
     loader: ContentLoader,
     base_entries: Vec<Entry>,
     epoch: u64,
+    _permit: RebuildPermit,
 }
 
 pub struct IncomingRebuild {
@@ -83,8 +85,14 @@ impl IncomingRebuild {
             None => prefix.get_length() > store.options.inline_bytes_max as u64,
         };
         let is_in_memory = prefix.is_in_memory();
-        let opened = is_ready.then(|| Encoding::open_prefix(Arc::new(prefix), None));
-        let Some(Ok((windows, end))) = opened else { return Ok(None) };
+        if !is_ready {
+            return Ok(None);
+        }
+        // These jobs wait in no queue. Without a permit, the queued insert rebuilds the content.
+        let _permit = store.caches.items.acquire_rebuild_permit().ok_or(StoreError::NotFound)?;
+        let Ok((windows, end)) = Encoding::open_prefix(Arc::new(prefix), None) else {
+            return Ok(None);
+        };
         let (size, windows, epoch) =
             (windows.get_target_size(), Arc::new(windows), store.storage.get_epoch());
         if !(PART_BYTES + 1..=CONTENT_BYTES_MAX).contains(&size) {
@@ -101,13 +109,12 @@ impl IncomingRebuild {
         };
         let (view, mut loader) =
             (view.with_work_limit(compute_work_limit(size)), store.caches.create_loader(size));
-        // These jobs wait in no queue, so only the reserved buffers bound how many apply a delta.
         if chain.is_some() && !loader.keeps_bytes() {
             return Err(StoreError::NotFound);
         }
         store.check_links_during(chain.as_ref(), || loader.load_parts(&view, end))?;
         let base_entries = chain.map(|chain| chain.entries).unwrap_or_default();
-        Ok(Some(Progress { windows, is_in_memory, view, loader, base_entries, epoch }))
+        Ok(Some(Progress { windows, is_in_memory, view, loader, base_entries, epoch, _permit }))
     }
 
     /// Returns `blob`, the complete encoding, with the result for its insert if a rebuild was started.

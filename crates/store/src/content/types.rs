@@ -95,6 +95,20 @@ impl ContentInput {
                 .map_err(convert_input_error),
         }
     }
+
+    /// Like `get_size`, but refuses a token delta whose base does not have `base_size`. The two sizes
+    /// then bound the memory of its layouts.
+    pub fn get_checked_size(&self, base_size: Option<u64>) -> Result<u64> {
+        let Self::Encoded(encoded) = self else { return self.get_size() };
+        let encoding =
+            Encoding::open(Arc::new(encoded.blob.clone())).map_err(convert_input_error)?;
+        match encoding.get_base_size().zip(base_size) {
+            Some((actual, expected)) if actual != expected => Err(crate::StoreError::InvalidInput(
+                format!("the token delta states base_size={actual}, expected {expected}"),
+            )),
+            _ => Ok(encoding.get_target_size()),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -124,3 +124,21 @@ fn a_rebuild_does_not_count_after_its_base_was_stored_again() {
     let result = store.insert_replicated(create_encoded_request(KEY, encoded, &versions[1]));
     assert!(matches!(result, Err(StoreError::MissingBase)), "{result:?}");
 }
+
+#[test]
+fn at_most_eight_contents_are_rebuilt_while_they_arrive() {
+    let (store, content) = (create_head_store(), create_history(1, 2 * MIB, 1).remove(0));
+    let encoded = encode_content(None, &content);
+    let start_rebuild = || {
+        let mut rebuild = IncomingRebuild::new(KEY, None);
+        (rebuild.rebuild_windows(&store, encoded.blob.clone()) > 0, rebuild)
+    };
+    let (are_started, mut rebuilds): (Vec<_>, Vec<_>) = (0..9).map(|_| start_rebuild()).unzip();
+    assert_eq!(are_started, [[true; 8].as_slice(), &[false]].concat());
+    let blob = rebuilds.pop().unwrap().finish(encoded.blob.clone());
+    let request = create_encoded_request(KEY, Encoded { base: None, blob }, &content);
+    store.insert_replicated(request).unwrap();
+    store.read_content(KEY, &content).unwrap();
+    rebuilds.pop();
+    assert!(start_rebuild().0);
+}

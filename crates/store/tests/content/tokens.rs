@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use deltastore_delta::{EncodeOptions, Encoding, TokenForm, encode_token_delta};
-use deltastore_store::{ContentOptions, ContentStore, DeltaKinds, Encoded, StoreError};
+use deltastore_store::{
+    ContentInput, ContentOptions, ContentStore, DeltaKinds, Encoded, StoreError,
+};
 use fastrand::Rng;
 
 use crate::support::*;
@@ -248,4 +250,15 @@ fn edits_that_were_verified_with_cached_tokens_are_readable_without_them() {
     store.sync().unwrap();
     store.crash_and_reopen();
     store.assert_readable(KEY, &versions);
+}
+
+#[test]
+fn a_token_delta_for_a_base_of_another_size_is_refused_before_its_job() {
+    let (store, versions) = (Fixture::new(), create_compressed_history(200_000, 2));
+    store.insert_raw(None, &versions[0]);
+    let delta = store.insert_raw(Some(&versions[0]), &versions[1]).transfer;
+    assert!(is_token_delta(&delta));
+    let (input, base_size) = (ContentInput::Encoded(delta), versions[0].len() as u64);
+    assert_eq!(input.get_checked_size(Some(base_size)).unwrap(), versions[1].len() as u64);
+    assert!(matches!(input.get_checked_size(Some(1)), Err(StoreError::InvalidInput(_))));
 }
