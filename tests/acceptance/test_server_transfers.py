@@ -10,8 +10,8 @@ from random import Random
 
 import pytest
 
-from cluster import Cluster, compute_hash, gather_results
-from operations import MIB, create_user, get_reference, open_dev, stage_contents
+from cluster import Cluster, compute_hash, gather_results, wait_until
+from operations import MIB, create_user, get_reference, open_dev, stage_contents, start_request
 
 
 @pytest.mark.parametrize("size", [1000, 9 * MIB])
@@ -45,6 +45,27 @@ async def test_each_request_of_an_upload_may_go_to_another_node(size: int) -> No
         (await other_user.send_once("GET", "/v1/uploads/u")).check_error(404, "not_found")
         assert (await other.send_once("DELETE", "/v1/uploads/u")).status == 204
         (await next(clients).send_once("GET", "/v1/uploads/u")).check_error(404, "not_found")
+
+
+async def test_stalled_append_does_not_reach_a_later_upload_with_its_id() -> None:
+    async with open_dev(nodes=3) as cluster:
+        client, relay = (node.client for node in cluster.sites[0][:2])
+
+        async def find_offset_problem() -> str | None:
+            offset = (await client.send_once("GET", "/v1/uploads/u")).get_json()["offset"]
+            return None if offset == MIB else f"offset={offset}"
+
+        (await client.send_once("PUT", "/v1/uploads/u?path=a/b")).get_json()
+        async with start_request(relay, "PATCH", "/v1/uploads/u?offset=0", MIB + 3) as stalled:
+            await stalled.send_bytes(bytes(MIB))
+            await wait_until(find_offset_problem)
+            assert (await client.send_once("DELETE", "/v1/uploads/u")).status == 204
+            (await client.send_once("PUT", "/v1/uploads/u?path=a/b")).get_json()
+            (await client.send_once("PATCH", "/v1/uploads/u?offset=0", b"n" * MIB)).get_json()
+            await stalled.send_bytes(b"old")
+            assert b" 404 " in await stalled.reader.readline()
+        version = (await client.send_save("PUT", "a/b", upload="u")).get_json(201)
+        assert version["hash"] == compute_hash(b"n" * MIB)
 
 
 async def create_duplicate_upload(cluster: Cluster, content: bytes) -> None:

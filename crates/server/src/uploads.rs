@@ -43,6 +43,7 @@ pub struct Upload {
     state: tokio::sync::Mutex<State>,
     /// Changes when a request wants `state`, which interrupts the append that holds it.
     lock_requests: watch::Sender<()>,
+    instance: u64,
     stream: Option<UploadStream>,
     offset: AtomicU64,
     is_sealed: AtomicBool,
@@ -78,6 +79,7 @@ async fn run_to_completion<T: Send + 'static>(
 impl Upload {
     fn new(writer: BlobWriter, stream: Option<UploadStream>, stated_size: Option<u64>) -> Self {
         Self {
+            instance: rand::random(),
             stream,
             state: State::Open(writer).into(),
             lock_requests: watch::Sender::new(()),
@@ -96,7 +98,11 @@ impl Upload {
     }
 
     fn get_status(&self) -> UploadStatus {
-        UploadStatus { state: Some(self.describe()), age: self.start_time.lock().elapsed() }
+        UploadStatus {
+            state: Some(self.describe()),
+            age: self.start_time.lock().elapsed(),
+            instance: Some(self.instance),
+        }
     }
 
     fn is_finished(&self) -> bool {
@@ -263,15 +269,17 @@ impl Uploads {
     fn get_status(&self, key: &UploadKey) -> UploadStatus {
         match self.entries.lock().get(key) {
             Some(upload) if upload.is_lost.load(Relaxed) => {
-                UploadStatus { state: None, age: Duration::ZERO }
+                UploadStatus { state: None, instance: None, age: Duration::ZERO }
             }
             Some(upload) => {
                 upload.record_use();
                 upload.get_status()
             }
-            None => {
-                UploadStatus { state: None, age: self.loss_log.lock().get_loss_time(key).elapsed() }
-            }
+            None => UploadStatus {
+                state: None,
+                instance: None,
+                age: self.loss_log.lock().get_loss_time(key).elapsed(),
+            },
         }
     }
 

@@ -43,6 +43,8 @@ pub struct UploadStatus {
     /// The time since the upload was created or, if that is later, reached its stated size. Without
     /// an upload, the time since the node may last have lost one with this id.
     pub age: Duration,
+    /// A random number that tells the upload from earlier and later ones with its id.
+    pub instance: Option<u64>,
 }
 
 /// The state of an upload after an operation, and after `Seal` its bytes.
@@ -50,15 +52,17 @@ pub type UploadResult = Result<(UploadStatus, Option<SealedUpload>)>;
 
 /// The owner of a node's uploads.
 pub trait UploadHandler: Send + Sync {
+    /// Every operation but `Describe` fails unless the upload has `instance`.
     fn apply_operation(
         &self,
         key: UploadKey,
+        instance: Option<u64>,
         operation: UploadOperation,
     ) -> BoxFuture<'_, UploadResult>;
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RelayUpload(UploadKey, UploadOperation);
+pub(crate) struct RelayUpload(UploadKey, Option<u64>, UploadOperation);
 
 impl Request for RelayUpload {
     type Handler = UploadRelay;
@@ -66,7 +70,7 @@ impl Request for RelayUpload {
     type Reply = (UploadStatus, Option<(Payload, Option<Payload>)>);
 
     fn get_priority(&self) -> Priority {
-        match self.1 {
+        match self.2 {
             UploadOperation::Append { .. } | UploadOperation::Seal => Priority::Bulk,
             _ => Priority::Interactive,
         }
@@ -74,7 +78,7 @@ impl Request for RelayUpload {
 
     async fn serve(self, relay: &Arc<UploadRelay>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let handler = relay.handler.get().and_then(Weak::upgrade).ok_or(Failure::Absent)?;
-        let (reply, sealed) = handler.apply_operation(self.0, self.1).await?;
+        let (reply, sealed) = handler.apply_operation(self.0, self.1, self.2).await?;
         let Some(SealedUpload { blob, stream }) = sealed else { return Ok((reply, None)) };
         let payload = relay.payloads.publish_blob(blob.clone())?;
         let (pushed, lease) = stream.and_then(|stream| stream.finish_upload(&blob)).unzip();
@@ -110,7 +114,7 @@ impl UploadRelay {
                 continue;
             }
             let (view, request) =
-                (view.clone(), RelayUpload(key.clone(), UploadOperation::Describe));
+                (view.clone(), RelayUpload(key.clone(), None, UploadOperation::Describe));
             replies.push(async move {
                 let reply = if awaits_suspects {
                     self.rpc.call_peer(&view, &peer, request).await.ok()
@@ -130,12 +134,14 @@ impl UploadRelay {
         &self,
         node: &Name,
         key: UploadKey,
+        instance: Option<u64>,
         operation: UploadOperation,
     ) -> UploadResult {
         let view = self.rpc.get_view();
         let peer = view.find_peer(node);
         let peer = peer.ok_or_else(|| ErrorCode::NotFound.with_message(MISSING_UPLOAD_MESSAGE))?;
-        let (reply, sealed) = self.rpc.call_peer(&view, &peer, RelayUpload(key, operation)).await?;
+        let (reply, sealed) =
+            self.rpc.call_peer(&view, &peer, RelayUpload(key, instance, operation)).await?;
         let Some((payload, pushed)) = sealed else { return Ok((reply, None)) };
         let stream = pushed.map(|pushed| {
             let lease = self.payloads.lease_payload(&pushed);

@@ -17,6 +17,7 @@ pub(super) struct FoundUpload {
     /// `None` for this node.
     pub node: Option<Name>,
     pub state: UploadReply,
+    pub instance: Option<u64>,
     /// A lower bound of the time that `UploadStatus::age` counts from.
     start_time: Option<Instant>,
 }
@@ -34,7 +35,7 @@ impl UploadSearch {
     /// Asks every node of the site, but a suspected one only with `awaits_suspects`.
     pub async fn query_site(service: &Service, key: &UploadKey, awaits_suspects: bool) -> Self {
         let (mut search, request_time) = (Self::default(), Instant::now());
-        let local = service.apply_operation(key.clone(), UploadOperation::Describe).await;
+        let local = service.apply_operation(key.clone(), None, UploadOperation::Describe).await;
         search.add_status(None, local.expect("`Describe` does not fail").0, request_time);
         let mut replies = service.node.get_upload_relay().describe_at_peers(key, awaits_suspects);
         while let Some((node, status)) = replies.next().await {
@@ -51,7 +52,7 @@ impl UploadSearch {
     fn add_status(&mut self, node: Option<Name>, status: UploadStatus, request_time: Instant) {
         if let Some(state) = status.state {
             let start_time = request_time.checked_sub(status.age);
-            self.uploads.push(FoundUpload { node, state, start_time });
+            self.uploads.push(FoundUpload { node, state, instance: status.instance, start_time });
         } else {
             self.loss_time = self.loss_time.max(Instant::now().checked_sub(status.age));
         }

@@ -22,6 +22,7 @@ impl UploadHandler for Service {
     fn apply_operation(
         &self,
         key: UploadKey,
+        instance: Option<u64>,
         operation: UploadOperation,
     ) -> BoxFuture<'_, UploadResult> {
         Box::pin(async move {
@@ -29,6 +30,10 @@ impl UploadHandler for Service {
                 return Ok((self.uploads.get_status(&key), None));
             }
             let (upload, mut sealed) = (self.uploads.get_upload(&key)?, None);
+            // A delayed operation may be for a deleted upload with the same id.
+            if instance != Some(upload.instance) {
+                return Err(create_missing_error());
+            }
             match operation {
                 UploadOperation::Describe => {}
                 UploadOperation::Append { offset, bytes } => {
@@ -52,6 +57,7 @@ enum Location {
 pub struct SiteUpload {
     service: Arc<Service>,
     key: UploadKey,
+    instance: Option<u64>,
     location: Location,
     /// When it was found.
     pub state: UploadReply,
@@ -66,7 +72,7 @@ impl SiteUpload {
             None => Location::Local(service.uploads.get_upload(&key)?),
             Some(node) => Location::Remote(node.clone()),
         };
-        Ok(Self { service, key, location, state, is_transient: false })
+        Ok(Self { service, key, instance: found.instance, location, state, is_transient: false })
     }
 
     /// Returns the upload `id` of the request's user, and creates it at this node if no reachable
@@ -77,8 +83,9 @@ impl SiteUpload {
             return Self::from_found(call, &key, found);
         }
         let upload = service.uploads.open_upload(key.clone(), begin_upload(call, plan).await)?;
+        let instance = Some(upload.instance);
         let (state, location) = (upload.describe(), Location::Local(upload));
-        Ok(Self { service, key, location, state, is_transient: false })
+        Ok(Self { service, key, instance, location, state, is_transient: false })
     }
 
     pub async fn get(call: &Call, id: &str) -> Result<Self> {
@@ -121,8 +128,10 @@ impl SiteUpload {
     async fn apply_operation(&self, operation: UploadOperation) -> UploadResult {
         let (key, relay) = (self.key.clone(), self.service.node.get_upload_relay());
         match &self.location {
-            Location::Local(_) => self.service.apply_operation(key, operation).await,
-            Location::Remote(node) => Box::pin(relay.relay_operation(node, key, operation)).await,
+            Location::Local(_) => self.service.apply_operation(key, self.instance, operation).await,
+            Location::Remote(node) => {
+                Box::pin(relay.relay_operation(node, key, self.instance, operation)).await
+            }
         }
     }
 
