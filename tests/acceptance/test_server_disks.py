@@ -139,11 +139,37 @@ async def test_swapped_disks_are_used_and_copied_or_foreign_ones_are_refused(tmp
         await gather_results(map(node.client.check_version, versions))
 
 
-async def restart_with_hung_disk_library(cluster, node, tmp_path):
-    library, source = tmp_path / "hung_disk.so", Path(__file__).with_name("hung_disk.c")
+async def compile_library(name, output_directory):
+    library, source = output_directory / f"{name}.so", Path(__file__).with_name(f"{name}.c")
     await asyncio.to_thread(
         subprocess.check_call, ["cc", "-shared", "-fPIC", "-o", library, source]
     )
+    return library
+
+
+async def test_node_starts_and_repairs_a_bad_sector_that_fails_its_whole_folio(tmp_path):
+    library = await compile_library("bad_sector", tmp_path)
+    async with open_dev(sites=2) as cluster:
+        node, other = cluster.nodes
+        versions = [
+            await node.client.save_file(f"game/{index}", Random(index).randbytes(100_000))
+            for index in range(30)
+        ]
+        await cluster.wait_until_converged()
+        cluster.kill_nodes([node])
+        (log_file,) = node.data_directory.glob("content-*.log")
+        # Without its index, the start reads the whole log.
+        (node.data_directory / "content.manifest").unlink()
+        node.command[:0] = ["env", f"LD_PRELOAD={library}", f"BAD_FILE={log_file}"]
+        cluster.restart_nodes([node])
+        await cluster.wait_until_converged()
+        assert (await node.client.get_status())["fetched_count"] == 1
+        cluster.kill_nodes([other])
+        await gather_results(map(node.client.check_version, versions))
+
+
+async def restart_with_hung_disk_library(cluster, node, tmp_path):
+    library = await compile_library("hung_disk", tmp_path)
     cluster.kill_nodes([node])
     node.command[:0] = ["env", f"LD_PRELOAD={library}", f"HUNG_DIRECTORY={node.data_directory}"]
     cluster.restart_nodes([node])

@@ -2,6 +2,8 @@
 //!
 //! Timers use `tokio::time`, which the simulation runs on a virtual clock.
 
+#[cfg(target_os = "linux")]
+mod direct_reads;
 mod disk;
 mod host;
 #[cfg(feature = "simulation")]

@@ -42,6 +42,7 @@ struct DiskState {
     last_temporary_file: Weak<Mutex<FileState>>,
     capacity_bytes: Option<u64>,
     failing_sync_count: u32,
+    fails_writes: bool,
     abandons_unreadable_tail: bool,
     /// Set while syncs are suspended, and notified when they resume.
     sync_resumption: Option<Arc<Condvar>>,
@@ -128,6 +129,7 @@ impl MemoryDisk {
             last_temporary_file: Weak::new(),
             capacity_bytes: None,
             failing_sync_count: 0,
+            fails_writes: false,
             abandons_unreadable_tail: false,
             sync_resumption: None,
             write_resumption: None,
@@ -248,6 +250,11 @@ impl MemoryDisk {
     /// Limits the total length of the named files; `None` removes the limit.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.state.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Makes every write fail with `EIO`, or ends that.
+    pub fn set_write_failure(&self, fails_writes: bool) {
+        self.state.lock().fails_writes = fails_writes;
     }
 
     /// Returns the number of read calls on all files so far.
@@ -421,6 +428,9 @@ impl DiskFile for MemoryFile {
             resumption.wait(&mut state);
         }
         state.begin_operation()?;
+        if state.fails_writes {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let free_bytes = state.capacity_bytes.map(|_| state.get_free_bytes());
         let mut file = self.inode.lock();
         let end_max = free_bytes.map_or(u64::MAX, |free| file.cached.len() as u64 + free);

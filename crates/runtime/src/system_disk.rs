@@ -197,6 +197,13 @@ impl DiskFile for SystemFile {
             loader.load_range(&self.0, offset..offset + buffer.len() as u64);
         }
         let result = deltastore_system::read_exact_at(&self.0, buffer, offset);
+        #[cfg(target_os = "linux")]
+        let result = result.or_else(|error| match error.raw_os_error() {
+            Some(crate::EIO) => {
+                crate::direct_reads::read_exact_at(&self.0, buffer, offset).or(Err(error))
+            }
+            _ => Err(error),
+        });
         read_count.fetch_sub(1, Ordering::Relaxed);
         result
     }

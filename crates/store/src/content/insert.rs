@@ -10,6 +10,7 @@ use super::policy::{Candidate, Selection};
 use super::staging::{Base, Precondition, StagedEncoding, Target};
 use super::unfolded::exceeds_work_limit;
 use super::{Announcement, ContentStore, InsertRequest, Inserted};
+use crate::error::is_medium_error;
 use crate::{Result, StoreError};
 
 /// A delta is useful if it copies more than the content's size divided by this.
@@ -71,6 +72,10 @@ impl ContentStore {
                 Err(error) if is_damage(&error) && assumed_hash.is_some() => {}
                 Err(error) if is_damage(&error) => match (&parent, &input) {
                     (Some(parent), _) if self.diagnose_base_chain(parent)? => {}
+                    // A failed disk, also in a write, says nothing about the input.
+                    _ if matches!(&error, StoreError::Io(cause) if is_medium_error(cause)) => {
+                        return Err(error);
+                    }
                     (_, Input::Received(_)) => {
                         return Err(StoreError::InvalidInput(get_message(error)));
                     }

@@ -164,3 +164,19 @@ fn damage_to_a_moved_record_is_noticed_although_the_disk_was_full() {
     // The range includes the least space in which the record fits.
     assert!((1..200).contains(&compaction_count), "compaction_count={compaction_count}");
 }
+
+#[test]
+fn a_failed_write_is_no_fault_of_the_input() {
+    let store = Fixture::new();
+    for size in [100, 200_000] {
+        let content = create_history(1, size, 1).remove(0);
+        let encoded_request = create_encoded_request(KEY, encode_content(None, &content), &content);
+        store.disk.set_write_failure(true);
+        for request in [create_raw_request(KEY, None, &content), encoded_request] {
+            let error = store.insert(request).unwrap_err();
+            assert!(matches!(error, StoreError::Io(_)), "size={size}: {error}");
+        }
+        store.disk.set_write_failure(false);
+        store.insert_raw(None, &content);
+    }
+}
