@@ -16,7 +16,7 @@ REMOTE_KINDS = {
     *("purge", "locked_save", "branch", "query"),
     *(
         f"workspace_{name}"
-        for name in ("clone", "sync", "save", "resolve", "tag", "lock", "unlock")
+        for name in ("clone", "sync", "save", "resolve", "tag", "lock", "unlock", "mv", "rm")
     ),
 }
 # Documented reasons to repeat a request, and the client's own disconnection.

@@ -48,7 +48,7 @@ def edit_text_file(workspace: Workspace) -> None:
     if workspace.state.get("is_resolving"):
         workspace.update_state(is_resolving=not workspace.store_files("resolve", FILE_NAME))
     elif workspace.state["bases"]:
-        workspace.store_files("save", "--trust-parents")
+        workspace.store_files("save", *workspace.state.get("save_options", []))
     elif (event := workspace.run_command("sync"))["report"].get("conflicts"):
         workspace.update_state(is_resolving=True)
     elif event["exit_status"] == 0:
@@ -58,9 +58,13 @@ def edit_text_file(workspace: Workspace) -> None:
             values[zlib.crc32(workspace.state["name"].encode()) % COUNTER_COUNT] += 1
         if file.exists() and random.random() < 0.7:
             index = COUNTER_COUNT + int(SETTING_COUNT * random.random() ** 2)
-            values[index] = random.choice(list(SETTING_VALUES - {values[index]}))
-            # A deliberate revert looks like a stale editor buffer.
-            options = ["--trust-parents"]
+            if random.random() < 0.5:
+                values[index] = random.randrange(len(SETTING_VALUES), 2**60)
+            else:
+                values[index] = random.choice(list(SETTING_VALUES - {values[index]}))
+                # The return to an earlier value has the same bytes as a stale editor buffer.
+                options = ["--trust-parents"]
+        workspace.update_state(save_options=options)
         workspace.write_file(file, format_values(values))
         workspace.store_files("save", *options)
 

@@ -35,11 +35,11 @@ FIXED_BUGS = [
     "backup_lacks_acknowledged_lock_of_down_site",
     "large_inline_limit_refuses_saves",
     "forced_exact_sync_fails_on_ignored_directory",
+    "past_listing_gains_top_level_file",
+    "lock_retry_after_503_names_former_holder",
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
-    "past_listing_gains_top_level_file",
-    "lock_retry_after_503_names_former_holder",
     "mapped_edit_on_overlayfs_is_lost",
     "paused_node_repeats_finished_command",
     "old_layout_file_splits_cluster --copy",

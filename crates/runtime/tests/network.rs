@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,7 +12,8 @@ use deltastore_runtime::{
     RequestHandler, TcpNetwork, TlsIdentity, TransportOptions,
 };
 use futures::future::{BoxFuture, join_all};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -156,6 +158,58 @@ async fn slow_request_and_reply_report_progress_and_end_when_abandoned() {
     let initial_bytes = count_bytes();
     fixture.send_request(true, Priority::Background, vec![0; 1 << 18].into()).await.unwrap();
     assert!(count_bytes() - initial_bytes < (2 << 18) + 10_000);
+}
+
+/// Copies `source` to `target`, at no more than 100 bytes a second while `is_slow` is set.
+async fn forward_bytes(
+    mut source: OwnedReadHalf,
+    mut target: OwnedWriteHalf,
+    is_slow: Arc<AtomicBool>,
+) {
+    let mut buffer = [0; 10];
+    while let Ok(length @ 1..) = source.read(&mut buffer).await
+        && target.write_all(&buffer[..length]).await.is_ok()
+    {
+        if is_slow.load(Ordering::SeqCst) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+/// The sender has written the whole message, and not even its first TLS record arrives in time.
+#[tokio::test]
+async fn slowly_arriving_frame_is_progress_of_its_call_and_of_those_behind_it() {
+    for slow_direction in 0..2 {
+        let options = TransportOptions { warmup_bytes: 0, ..Default::default() };
+        let mut fixture = Fixture::start(options).await;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy_address = listener.local_addr().unwrap().to_string();
+        let callee_address = std::mem::replace(&mut fixture.address, proxy_address);
+        let slow_flags = <[Arc<AtomicBool>; 2]>::default();
+        let is_slow = slow_flags[slow_direction].clone();
+        tokio::spawn(async move {
+            let caller = listener.accept().await.unwrap().0.into_split();
+            let callee = TcpStream::connect(callee_address).await.unwrap().into_split();
+            tokio::join!(
+                forward_bytes(caller.0, callee.1, slow_flags[0].clone()),
+                forward_bytes(callee.0, caller.1, slow_flags[1].clone())
+            );
+        });
+        fixture.send_text("handshake").await.unwrap();
+        is_slow.store(true, Ordering::SeqCst);
+        let signals = [Notify::new(), Notify::new()];
+        let call = async |length, signal: &Notify| {
+            let request = Bytes::from(vec![0; length]);
+            let call = pin!(fixture.send_request(false, Priority::Interactive, request.clone()));
+            assert_eq!(observe_progress(call, || signal.notify_one()).await.unwrap(), request);
+        };
+        let wait_for_progress = async {
+            let progress = join_all(signals.iter().map(Notify::notified));
+            tokio::time::timeout(Duration::from_secs(60), progress).await.unwrap();
+            is_slow.store(false, Ordering::SeqCst);
+        };
+        tokio::join!(biased; call(16_000, &signals[0]), call(8000, &signals[1]), wait_for_progress);
+    }
 }
 
 #[tokio::test]

@@ -210,7 +210,7 @@ impl World {
         intent: &Intent,
         staging: Staging,
     ) -> Result<Vec<Version>> {
-        let _attempt = AttemptGuard(intent);
+        let _attempt = AttemptGuard { intent, start_time_us: crate::get_true_time_us() };
         let (moment, wan_reply_count) = {
             let mut history = self.history.lock();
             history.record_attempt(intent);

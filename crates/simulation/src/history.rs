@@ -1,8 +1,8 @@
 //! What clients asked and were told, and the checks of each answer against that record.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
 
 use bytes::Bytes;
 use deltastore_cluster::ID_SECRET_RECORD_NAME;
@@ -10,6 +10,7 @@ use deltastore_model::{
     ChangeId, ContentHash, CopySource, FilePath, LockOwner, LockRequestId, Name, StorageKey,
     Version, VersionId,
 };
+use parking_lot::Mutex;
 
 use crate::depot_log::LogHistory;
 use crate::purges::PurgeHistory;
@@ -65,9 +66,8 @@ pub struct Intent {
     pub entries: Vec<IntentEntry>,
     pub options: IntentOptions,
     moment: Moment,
-    start_time_us: i64,
-    /// The true time at which the latest attempt ended.
-    end_time_us: AtomicI64,
+    /// The true times of each attempt that has ended.
+    attempt_times_us: Mutex<Vec<RangeInclusive<i64>>>,
 }
 
 impl Intent {
@@ -81,12 +81,15 @@ impl Intent {
     }
 }
 
-/// Records the end of an attempt when it is dropped, so also that of an abandoned one.
-pub(crate) struct AttemptGuard<'a>(pub &'a Intent);
+/// Records the times of an attempt when it is dropped, so also those of an abandoned one.
+pub(crate) struct AttemptGuard<'a> {
+    pub intent: &'a Intent,
+    pub start_time_us: i64,
+}
 
 impl Drop for AttemptGuard<'_> {
     fn drop(&mut self) {
-        self.0.end_time_us.store(crate::get_true_time_us(), Ordering::Relaxed);
+        self.intent.attempt_times_us.lock().push(self.start_time_us..=crate::get_true_time_us());
     }
 }
 
@@ -136,8 +139,7 @@ impl History {
             entries,
             options,
             moment: self.get_moment(),
-            start_time_us: crate::get_true_time_us(),
-            end_time_us: AtomicI64::new(0),
+            attempt_times_us: Mutex::default(),
         });
         let state = IntentState { intent: intent.clone(), live_attempt_count: 0, change_id: None };
         self.intents.push(state);
@@ -222,7 +224,7 @@ impl History {
         let index = self.add_intent(vec![entry], IntentOptions::default()).index;
         let state = &mut self.intents[index];
         state.live_attempt_count = 2;
-        Arc::get_mut(&mut state.intent).expect("no client has this intent").start_time_us = 0;
+        state.intent.attempt_times_us.lock().push(0..=i64::MAX);
         *self.id_secret_intent_index.insert(index)
     }
 
@@ -331,11 +333,10 @@ impl History {
         self.intents[self.versions[&id.get_version_id(0)].0].live_attempt_count > 1
     }
 
-    /// Returns the true times before the first and after the last attempt to save the observed
-    /// change `id`.
-    pub fn get_attempt_times_us(&self, id: ChangeId) -> (i64, i64) {
+    /// Returns whether an attempt to save the observed change `id` was in progress at `time_us`.
+    pub fn has_attempt_at(&self, id: ChangeId, time_us: i64) -> bool {
         let intent = &self.intents[self.versions[&id.get_version_id(0)].0].intent;
-        (intent.start_time_us, intent.end_time_us.load(Ordering::Relaxed))
+        intent.attempt_times_us.lock().iter().any(|times_us| times_us.contains(&time_us))
     }
 
     pub fn list_paths(&self) -> Vec<FilePath> {

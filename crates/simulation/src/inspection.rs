@@ -63,11 +63,10 @@ impl DurableStores {
         })
     }
 
-    /// A node writes a damaged tombstone again at the start or recovery that notices its loss.
     fn has_erased(&self, (key, hash): ContentId) -> bool {
         self.contents.iter().all(|store| {
             store.has_record(key, hash).is_ok_and(|has_record| !has_record)
-                && (store.has_tombstone(key, hash).unwrap_or(false) || store.get_loss_count() > 0)
+                && store.has_tombstone(key, hash).unwrap_or(false)
         })
     }
 

@@ -78,7 +78,7 @@ impl World {
             content: None,
             copied_from: None,
         }]);
-        let _attempt = AttemptGuard(&intent);
+        let _attempt = AttemptGuard { intent: &intent, start_time_us: crate::get_true_time_us() };
         {
             let mut history = self.history.lock();
             history.record_attempt(&intent);

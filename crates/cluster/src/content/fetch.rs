@@ -2,6 +2,7 @@
 //! node that has them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 
 use deltastore_model::{Name, StorageKey};
@@ -238,7 +239,11 @@ impl Fetcher {
             for (peer, indexes) in groups.into_values() {
                 let (view, group) = (&view, indexes.iter().map(|&index| names[index]).collect());
                 fetches.push(async move {
-                    (indexes, self.fetch_from(view, peer, group, options.is_background).await)
+                    let fetch = pin!(self.fetch_from(view, peer, group, options.is_background));
+                    match options.is_background {
+                        true => (indexes, peer.run_background_transfer(fetch).await),
+                        false => (indexes, fetch.await),
+                    }
                 });
             }
             for (indexes, group_outcomes) in futures::future::join_all(fetches).await {

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use deltastore_model::api::convert_time;
 use deltastore_model::{
-    ChangeId, ClosedTimes, ErrorCode, LockAction, LockOutcome, LockRequest, LogHead, LogOperation,
-    Name, NumberQuery, Partition, Site, SiteState, VersionId,
+    ChangeId, ClosedTimes, ErrorCode, FilePath, LockAction, LockOutcome, LockRequest, LogHead,
+    LogOperation, Name, NumberQuery, Partition, Site, SiteState, VersionId,
 };
 use deltastore_runtime::progress::run_until_stalled;
 use deltastore_store::Catalog;
@@ -20,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::state::{DepotLog, Leadership, Submission, list_candidates};
 use crate::consensus::{Vote, VotingRule};
-use crate::replication::{LearnLog, SHORT_ENTRY_COUNT};
+use crate::replication::LearnLog;
 use crate::rpc::{
     Failure, FanOut, Health, Outcome, Peer, Request, View, compute_encoded_size,
     compute_transfer_timeout,
@@ -68,6 +69,10 @@ pub(crate) struct SubmitCommand {
 pub(crate) struct Decision {
     pub(super) announcement: LearnLog,
     pub(super) lock_outcome: Option<LockOutcome>,
+    /// Replaces `lock_outcome`; see `decide_acquisition`.
+    pub(super) unconfirmed_path: Option<FilePath>,
+    /// Whether another node may have received the command, and may still carry it out.
+    pub(super) has_other_receiver: bool,
 }
 
 impl Request for SubmitCommand {
@@ -91,7 +96,10 @@ impl Request for SubmitCommand {
             true => self.decide_command(log, view).boxed(),
             false => self.forward_command(log, view, peer).boxed(),
         };
-        log.rpc.try_in_order(peers, submit).await
+        let is_forwarded = peers.len() > 1;
+        let mut decision = log.rpc.try_in_order(peers, submit).await?;
+        decision.iter_mut().for_each(|decision| decision.has_other_receiver |= is_forwarded);
+        Ok(decision)
     }
 }
 
@@ -121,19 +129,24 @@ impl SubmitCommand {
         if let Some(Leadership::Lagging(failure)) = log.leaderships.lock().get(&partition) {
             return Err(failure.clone());
         }
-        let required_ids = Box::pin(self.collect_required_changes(log, view)).await?;
-        let operation = match self.command.clone() {
-            Command::Lock(request) => {
-                let time_us = log.proposer.estimate_time_us(view);
-                let time_us = time_us.unwrap_or(log.executor.get_time_us() as i64);
-                Some(LogOperation::Lock { request, time_us })
-            }
-            _ => None,
-        };
+        let (required_ids, mut unconfirmed_path) =
+            (Box::pin(self.collect_required_changes(log, view)).await?, None);
         let decide = async {
             let (target, open) = ((partition, start_id), ClosedTimes::default());
-            let Command::NumberDepot { depot, close_time_us: Some(time_us) } = &self.command else {
-                return log.propose_operation(target, required_ids, operation, open).await;
+            let (depot, time_us) = match &self.command {
+                Command::NumberDepot { depot, close_time_us: Some(time_us) } => (depot, time_us),
+                Command::Lock(request @ LockRequest { action: LockAction::Acquire(_), .. }) => {
+                    let (site, _) = view.layout.find_node(&self.sender).ok_or(Failure::Absent)?;
+                    let (head, path) =
+                        Box::pin(log.decide_acquisition(view, target, request, site)).await?;
+                    unconfirmed_path = path;
+                    return Ok(head);
+                }
+                Command::Lock(request) => {
+                    let operation = Some((log.create_lock_operation(view, request), u64::MAX));
+                    return log.propose_operation(target, required_ids, operation, open).await;
+                }
+                _ => return log.propose_operation(target, required_ids, None, open).await,
             };
             // A close can outlast the entries of a failed round, so these are chosen before it.
             if !required_ids.is_empty() {
@@ -158,12 +171,15 @@ impl SubmitCommand {
         };
         let mut lock_outcome = None;
         if let Command::Lock(request) = &self.command {
-            let depot = request.validate()?;
-            lock_outcome =
-                log.catalog.access_store(|catalog| catalog.get_lock_outcome(depot, request.id))?;
+            lock_outcome = log.get_lock_outcome(request)?;
         }
         let announcement = LearnLog { partition, head, source: view.name.clone() };
-        Ok(Some(Decision { announcement, lock_outcome }))
+        Ok(Some(Decision {
+            announcement,
+            lock_outcome,
+            unconfirmed_path,
+            has_other_receiver: false,
+        }))
     }
 
     /// Returns the changes that must have numbers before the command takes effect, and stores them.
@@ -203,26 +219,6 @@ impl SubmitCommand {
             // The next owner must get the saves that the owner had not released yet.
             Command::Lock(request @ LockRequest { action: LockAction::Break(_), .. }) => {
                 log.collect_unnumbered(view, request.validate()?, site).await
-            }
-            // A save that releases one of these locks may be acknowledged and have no number yet.
-            Command::Lock(request @ LockRequest { action: LockAction::Acquire(paths), .. }) => {
-                let find_locks = || {
-                    let paths = paths.clone();
-                    let is_short = paths.len() <= SHORT_ENTRY_COUNT;
-                    log.catalog.run_job(is_short, move |catalog| catalog.find_locks(&paths))
-                };
-                let mut locks = find_locks().await?;
-                let may_conflict =
-                    locks.iter().any(|(lock, id)| id.is_none() && lock.owner != request.owner);
-                if locks.iter().any(|(lock, id)| id.is_none() && lock.grant != request.id) {
-                    match log.collect_unnumbered(view, request.validate()?, site).await {
-                        Ok(_) => locks = find_locks().await?,
-                        // A refusal is safe without those saves, but a renewal is not.
-                        Err(_) if may_conflict => {}
-                        Err(failure) => return Err(failure),
-                    }
-                }
-                Ok(locks.into_iter().filter_map(|(_, id)| id).collect())
             }
             Command::Lock(_) => Ok(Vec::new()),
         }
@@ -264,18 +260,24 @@ impl DepotLog {
         partition: Partition,
         command: Command,
     ) -> Outcome<Decision> {
-        let candidates = list_candidates(view, partition);
+        let (candidates, sent_count) = (list_candidates(view, partition), &AtomicU32::new(0));
         let submit = |peer: Arc<Peer>| {
             let earlier = candidates.iter().take_while(|other| other.name != peer.name);
             let silent = earlier.filter(|other| other.get_health() != Health::Healthy);
             let silent_names = silent.map(|other| other.name.clone()).collect();
             let (sender, command) = (view.name.clone(), command.clone());
             let request = SubmitCommand { partition, sender, command, silent_names };
-            self.rpc.call_peer(view, &peer, request)
+            sent_count.fetch_add(1, Ordering::Relaxed);
+            self.rpc.call_peer(view, &peer, request).inspect(|outcome| {
+                if matches!(outcome, Err(Failure::NotSent(_))) {
+                    sent_count.fetch_sub(1, Ordering::Relaxed);
+                }
+            })
         };
         for _ in 0..SUBMISSION_COUNT_MAX {
             let outcome = self.rpc.try_with_grace(candidates.clone(), LEADER_GRACE, submit).await;
-            if let Some(decision) = outcome.map_err(Failure::into_read_failure)? {
+            if let Some(mut decision) = outcome.map_err(Failure::into_read_failure)? {
+                decision.has_other_receiver |= sent_count.load(Ordering::Relaxed) > 1;
                 return Ok(decision);
             }
         }
@@ -294,12 +296,23 @@ impl DepotLog {
         self.rpc.gather_quorum(view, target, FanOut::Complete, announce).await.map(drop)
     }
 
-    /// Returns the head of a round of this node that has `operation` after `required_ids`.
-    async fn propose_operation(
+    pub(super) fn create_lock_operation(&self, view: &View, request: &LockRequest) -> LogOperation {
+        let time_us = self.proposer.estimate_time_us(view);
+        let time_us = time_us.unwrap_or(self.executor.get_time_us() as i64);
+        LogOperation::Lock { request: request.clone(), time_us }
+    }
+
+    pub(super) fn get_lock_outcome(&self, request: &LockRequest) -> Outcome<Option<LockOutcome>> {
+        let depot = request.validate()?;
+        self.catalog.access_store(|catalog| catalog.get_lock_outcome(depot, request.id))
+    }
+
+    /// Returns the head of a round of this node for a `Submission` with these fields.
+    pub(super) async fn propose_operation(
         self: &Arc<Self>,
         (partition, start_id): (Partition, u64),
         required_ids: Vec<ChangeId>,
-        operation: Option<LogOperation>,
+        operation: Option<(LogOperation, u64)>,
         closed_times: ClosedTimes,
     ) -> Outcome<LogHead> {
         let timeout =
@@ -328,7 +341,7 @@ impl DepotLog {
     }
 
     /// Stores and returns the unnumbered changes of `depot` that the voters and `site` hold.
-    async fn collect_unnumbered(
+    pub(super) async fn collect_unnumbered(
         self: &Arc<Self>,
         view: &Arc<View>,
         depot: &str,
@@ -339,8 +352,18 @@ impl DepotLog {
         if site.state == SiteState::Active {
             rules.push(VotingRule::create_site_quorum(site, partition));
         }
-        let mut polls = Vec::new();
-        for rule in &rules {
+        self.collect_from_voters(view, depot, &rules).await
+    }
+
+    /// Stores and returns the unnumbered changes of `depot` that the voters of each rule hold.
+    pub(super) async fn collect_from_voters(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        depot: &str,
+        rules: &[VotingRule<'_>],
+    ) -> Outcome<Vec<ChangeId>> {
+        let (partition, mut polls) = (view.layout.get_partition(depot), Vec::new());
+        for rule in rules {
             polls.push(self.proposer.collect_votes(view, rule, ListUnnumbered(depot.into())));
         }
         let mut all_ids = BTreeSet::new();

@@ -185,6 +185,8 @@ struct Leader {
     context: LeaderContext,
     /// The proposed entries that are not known to be chosen.
     suffix: LogSuffix,
+    /// The length of the log that this leader has taken over.
+    inherited_length: u64,
     /// Those of the promises, and of this leader's rounds.
     closed_times: ClosedTimes,
     /// Those that are in no round yet.
@@ -202,8 +204,10 @@ impl Leader {
         context: LeaderContext,
         queue: &mut mpsc::UnboundedReceiver<Option<Submission>>,
     ) -> Outcome<std::convert::Infallible> {
+        let suffix = context.prepare_ballot().await?;
         let mut leader = Self {
-            suffix: context.prepare_ballot().await?,
+            inherited_length: suffix.base.length + suffix.entries.len() as u64,
+            suffix,
             closed_times: context.log.catalog.get_closed_times(context.partition),
             context,
             submissions: Vec::new(),
@@ -267,7 +271,11 @@ impl Leader {
         let mut closed_times = ClosedTimes::default();
         for submission in self.take_ready_submissions()? {
             closed_times.merge_times(&submission.closed_times);
-            operations.extend(submission.operation);
+            if let Some((operation, checked_length)) = submission.operation
+                && checked_length >= self.inherited_length
+            {
+                operations.push(operation);
+            }
             replies.push(submission.reply);
         }
         let operations = self.remove_repeated_requests(operations)?;

@@ -3,15 +3,14 @@
 
 use std::sync::Arc;
 
-use deltastore_model::{ErrorCode, Lock, LockOutcome, Partition, Result};
+use deltastore_model::{Lock, LockOutcome, Partition};
 use deltastore_store::Catalog;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::state::DepotLog;
 use crate::consensus::{Vote, VotingRule};
 use crate::replication::{ENTRY_WORK_BYTES, LearnLog, SHORT_ENTRY_COUNT};
-use crate::rpc::{Failure, Outcome, Request, View, run_until};
+use crate::rpc::{Failure, Outcome, Request, View};
 
 /// Makes a ready replica apply `announcement`. Its vote has the indexes of the ended `locks`.
 /// A full replica that lacks a grant of `locks` keeps `announcement` in `deferred_logs` instead.
@@ -77,28 +76,6 @@ impl DepotLog {
 
     pub(super) fn get_deferred_log(&self, partition: Partition) -> Option<LearnLog> {
         self.deferred_logs.lock().get(&partition).cloned()
-    }
-
-    /// Fails if two sites do not answer, since they may have acknowledged a save that releases `lock`.
-    pub(super) async fn confirm_conflict(
-        &self,
-        announcement: LearnLog,
-        lock: &Lock,
-        deadline: Instant,
-    ) -> Result<()> {
-        let view = self.rpc.get_view();
-        let Some(rule) = VotingRule::create_save_cover(&view, announcement.partition) else {
-            return Ok(());
-        };
-        let request = ConfirmLocks { announcement, locks: Arc::default() };
-        let votes = run_until(deadline, self.proposer.collect_votes(&view, &rule, request)).await;
-        votes.map(drop).map_err(|_| {
-            ErrorCode::Unavailable.with_message(format!(
-                "nothing was locked: path={:?} has a lock, unless two sites that do not answer have \
-                 a save that releases it; retry when they answer",
-                lock.path
-            ))
-        })
     }
 
     /// Makes a quorum of this site apply the log of `announcement`, which has granted `locks`.

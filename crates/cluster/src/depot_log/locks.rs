@@ -113,10 +113,14 @@ impl DepotLog {
             let message = format!("node={} reaches no quorum of its site", view.name);
             return Err(Failure::NoReply(message).into());
         }
-        let submit = |_| async {
+        let request = &request;
+        let submit = |attempt_index| async move {
             let (view, command) = (self.rpc.get_view(), Command::Lock(request.clone()));
             let mut decision = self.submit_command(&view, partition, command).await?;
-            Ok((decision.lock_outcome.take().ok_or(Failure::Restarted)?, decision))
+            decision.has_other_receiver |= attempt_index > 0;
+            let outcome =
+                decision.lock_outcome.take().map(Ok).or(decision.unconfirmed_path.take().map(Err));
+            Ok((outcome.ok_or(Failure::Restarted)?, decision))
         };
         let submission = pin!(retry_until(deadline, submit));
         let extend_deadline = || deadline = Instant::now() + REQUEST_TIMEOUT;
@@ -127,6 +131,18 @@ impl DepotLog {
                  repeat it with the same id"
                 ))
             })?;
+        let outcome = outcome.map_err(|path| {
+            let cause = format!(
+                "path={path:?} has a lock, unless two sites that do not answer have a save that \
+                 releases it"
+            );
+            match decision.has_other_receiver {
+                true => ErrorCode::OutcomeUnknown
+                    .with_message(format!("{cause}; repeat the request with the same id")),
+                false => ErrorCode::Unavailable
+                    .with_message(format!("nothing was locked: {cause}; retry when they answer")),
+            }
+        })?;
         let confirm = |_| async {
             let (view, announcement) = (self.rpc.get_view(), decision.announcement.clone());
             self.confirm_locks(&view, announcement, Vec::new()).await
@@ -138,11 +154,6 @@ impl DepotLog {
                 self.rpc.site_name
             ))
         })?;
-        if let LockOutcome::Refused { conflicts } = &outcome
-            && let Some(lock) = conflicts.first()
-        {
-            self.confirm_conflict(decision.announcement, lock, deadline).await?;
-        }
         Ok(outcome)
     }
 

@@ -1,6 +1,7 @@
 //! The depot log: numbers for changes, and locks. `docs/contributor/depot-log.md` explains the
 //! protocol.
 
+mod acquisition;
 mod commands;
 mod leader;
 mod lock_confirmation;

@@ -25,7 +25,9 @@ pub(super) struct Submission {
     pub start_id: u64,
     /// Changes that this replica holds, as long as `start_id` is current.
     pub required_ids: Vec<ChangeId>,
-    pub operation: Option<LogOperation>,
+    /// With the length of the log from which `required_ids` were derived. A leader that has taken
+    /// over a longer log leaves the operation out.
+    pub operation: Option<(LogOperation, u64)>,
     /// The round closes these times, as of the entries that it proposes.
     pub closed_times: ClosedTimes,
     /// Receives the head that the round chose. It is dropped if the leader stops.

@@ -209,7 +209,10 @@ impl Rpc {
             tokio::select! {
                 biased;
                 outcome = progress.publish_progress(exchange) => outcome,
-                _ = watch_peer => Err(create_silence_failure(&peer)),
+                _ = watch_peer => {
+                    peer.record_timeout();
+                    Err(create_silence_failure(&peer))
+                }
             }
         })
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltastore_model::{Name, NodeEntry};
-use deltastore_runtime::progress::PROGRESS_INTERVAL;
+use deltastore_runtime::progress::{PROGRESS_INTERVAL, ProgressLock};
 use deltastore_runtime::watch;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -26,6 +26,8 @@ const DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// How long the reply to a ping counts, although later pings have been sent.
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a link counts as congested after the last slow transfer that followed a timeout.
+const CONGESTION_DURATION: Duration = Duration::from_secs(30);
 const INITIAL_WAN_ROUND_TRIP_US: u64 = 200_000;
 const INITIAL_LAN_ROUND_TRIP_US: u64 = 20_000;
 
@@ -51,6 +53,10 @@ pub(crate) struct Peer {
     raised_margin: Mutex<Option<(Duration, Instant)>>,
     /// The time of the last progress of a call.
     progress_time: Mutex<Option<Instant>>,
+    /// The last time at which the link was found to be congested.
+    congestion_time: Mutex<Option<Instant>>,
+    /// See `run_background_transfer`.
+    background_lock: ProgressLock,
     is_probing: AtomicBool,
     probe_trigger: Notify,
 }
@@ -70,6 +76,8 @@ impl Peer {
             round_trip_us: AtomicU64::new(round_trip_us),
             raised_margin: Mutex::new(None),
             progress_time: Mutex::new(None),
+            congestion_time: Mutex::new(None),
+            background_lock: Default::default(),
             is_probing: AtomicBool::new(false),
             probe_trigger: Notify::new(),
         })
@@ -102,6 +110,28 @@ impl Peer {
     pub(super) fn record_progress(&self) {
         self.mark_healthy();
         *self.progress_time.lock() = Some(Instant::now());
+        if self.is_congested() {
+            *self.congestion_time.lock() = Some(Instant::now());
+        }
+    }
+
+    /// A timeout soon after slow transfers suggests that too many share the link.
+    pub(super) fn record_timeout(&self) {
+        if self.is_remote && self.has_progress_within(CONGESTION_DURATION) {
+            *self.congestion_time.lock() = Some(Instant::now());
+        }
+    }
+
+    fn is_congested(&self) -> bool {
+        self.congestion_time.lock().is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
+    }
+
+    /// Runs `transfer`. While the link is congested, only one runs at a time.
+    pub async fn run_background_transfer<F: Future + Unpin>(&self, transfer: F) -> F::Output {
+        match self.is_congested() {
+            true => self.background_lock.run_locked(transfer).await,
+            false => transfer.await,
+        }
     }
 
     pub fn has_progress_within(&self, duration: Duration) -> bool {

@@ -89,7 +89,7 @@ async fn lock_check_adds_no_round_trip_to_an_allowed_save_and_refuses_an_unknown
     for node in ["a1", "a2", "a3", "a4", "a5"] {
         assert_eq!(save(node, "other", None).await, (false, 1));
         assert_eq!(save(node, "other", Some(0)).await, (false, 1));
-        assert!(!save(node, "other", Some(1)).await.0);
+        assert_eq!(save(node, "other", Some(1)).await, (false, 3));
         assert_eq!(save(node, "artist@laptop", None).await, (false, 1));
         assert_eq!(save(node, "artist@laptop", Some(0)).await, (true, 1));
         assert_eq!(save(node, "artist@workspace", None).await, (true, 1));

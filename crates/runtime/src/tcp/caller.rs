@@ -14,7 +14,9 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connection::{Connection, Route, buffer_socket};
-use super::frame::{FRAME_BYTES, FrameDecoder, Incoming, Message, Outgoing, Signal};
+use super::frame::{
+    FRAME_BYTES, FrameDecoder, Incoming, Message, Outgoing, PADDING_CALL_ID, Signal,
+};
 use super::{ByteLimit, Context, HANDSHAKE_TIMEOUT, socket};
 use crate::progress::ProgressRelay;
 use crate::tls::PEER_SERVER_NAME;
@@ -205,7 +207,11 @@ impl CallerTask {
     /// An abandoned call is cancelled only here, so one whose transfer is short costs no frame.
     fn forward_progress(&self, call_id: u64) {
         self.calls.progress.send_progress();
-        match self.calls.table.lock().waiters.get(&call_id) {
+        let waiters = &self.calls.table.lock().waiters;
+        match waiters.get(&call_id) {
+            None if call_id == PADDING_CALL_ID => {
+                waiters.values().for_each(|waiter| waiter.progress.send_progress());
+            }
             Some(waiter) => waiter.progress.send_progress(),
             None => self.send_outgoing(Outgoing::Signal(call_id, Signal::Cancel)),
         }

@@ -14,7 +14,9 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::frame::{FRAME_BYTES, FrameDecoder, FrameEncoder, Incoming, Outgoing};
+use super::frame::{
+    FRAME_BYTES, FrameDecoder, FrameEncoder, Incoming, Outgoing, PADDING_CALL_ID, Signal,
+};
 use super::pacing::{LinkSample, RateController};
 use super::{Context, socket};
 use crate::progress::PROGRESS_INTERVAL;
@@ -150,7 +152,9 @@ impl Connection {
         .await
     }
 
-    /// Waits until `messages` has at least one message or signal, with its `call_id`.
+    /// Waits until `messages` has at least one message or signal, with its `call_id`. While
+    /// one frame arrives slowly, it adds `Signal::Progress` for `PADDING_CALL_ID`, because the
+    /// sender's signals are queued behind that frame.
     pub async fn receive_messages(
         &self,
         decoder: &mut FrameDecoder,
@@ -159,6 +163,17 @@ impl Connection {
         poll_fn(|context| {
             let mut stream = self.stream.lock();
             while messages.is_empty() {
+                let (socket, session) = stream.get_mut();
+                // A part of a TLS record counts, although it yields no plaintext.
+                if session.wants_read()
+                    && !ready!(Pin::new(socket).poll_fill_buf(context))?.is_empty()
+                    && decoder.arrival_time.get_or_insert_with(Instant::now).elapsed()
+                        >= PROGRESS_INTERVAL
+                {
+                    decoder.arrival_time = Some(Instant::now());
+                    messages.push((PADDING_CALL_ID, Incoming::Signal(Signal::Progress)));
+                    break;
+                }
                 let plaintext = ready!(Pin::new(&mut *stream).poll_fill_buf(context))?;
                 let length = plaintext.len();
                 if length == 0 {

@@ -11,6 +11,7 @@ use std::io;
 
 use bytes::{Buf, Bytes};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 
 use crate::MESSAGE_BYTES_MAX;
 
@@ -25,7 +26,8 @@ const PARTIAL_MESSAGE_COUNT_MAX: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(u32)]
 pub enum Signal {
-    /// The call's message is queued on a connection that moves, or its handler progresses.
+    /// The call's message is queued on a connection that moves, or its handler progresses. With
+    /// `PADDING_CALL_ID`, a frame arrives slowly, and any call may be queued behind it.
     Progress = u32::MAX - 1,
     /// The sender sends no further frame of the call's large message, and needs none.
     Cancel = u32::MAX,
@@ -138,6 +140,8 @@ pub struct FrameDecoder {
     /// The message whose frame is being read, and the payload bytes that the frame still has.
     current: Option<(PartialMessage, usize)>,
     suspended: Vec<PartialMessage>,
+    /// Since when bytes have arrived without a slow transfer being reported; see `receive_messages`.
+    pub arrival_time: Option<Instant>,
 }
 
 fn create_protocol_error(message: String) -> io::Error {
@@ -156,7 +160,10 @@ impl FrameDecoder {
                 Some(current) => current,
                 None if self.fill_header(&mut input) => match self.begin_frame(output)? {
                     Some(current) => current,
-                    None => continue,
+                    None => {
+                        self.arrival_time = None;
+                        continue;
+                    }
                 },
                 None => return Ok(()),
             };
@@ -167,7 +174,9 @@ impl FrameDecoder {
             if payload.len() < frame_bytes {
                 self.current = Some((message, frame_bytes - payload.len()));
                 return Ok(());
-            } else if message.remaining_bytes > 0 {
+            }
+            self.arrival_time = None;
+            if message.remaining_bytes > 0 {
                 self.suspended.push(message);
             } else if message.call_id != PADDING_CALL_ID {
                 output.push((message.call_id, Incoming::Message(message.bytes.into())));

@@ -44,7 +44,10 @@ pub async fn find_depot_numbers(
         find_listed_number(node, &depot, time).await.map(|number| (depot, number))
     };
     let find_numbers = async {
-        let numbers = stream::iter(node.list_depots(prefix).await?).map(find_number);
+        let mut depots = node.list_depots(prefix).await?;
+        // The depot of top-level files can have changes, and yet no file with `prefix`.
+        depots.insert(prefix.get_depot().unwrap_or_default().into());
+        let numbers = stream::iter(depots).map(find_number);
         let numbers = numbers.buffer_unordered(DEPOT_CONCURRENCY).try_collect().await?;
         if prefix.get_depot().is_none() {
             node.close_new_depots(time.as_microsecond()).await?;

@@ -75,18 +75,19 @@ impl FinalLog<'_> {
     fn has_true_time(&self, history: &History, change: &NumberedChange, previous_us: i64) -> bool {
         let version = self.versions[&change.id][0];
         let depot = &history.log.depots[version.entry.path.get_depot()];
-        let (start_time_us, end_time_us) = history.get_attempt_times_us(change.id);
-        let is_retried = history.has_several_stamps(change.id);
         let closing_sites = depot.requested_times_us.get(&(change.time_us - 1));
+        let is_retried =
+            version.authored_time_us.is_none() && history.has_several_stamps(change.id);
+        if is_retried && history.has_attempt_at(change.id, change.time_us) {
+            return true;
+        }
         let is_timely = |(_, site, time_us): &(ChangeId, Name, i64)| {
-            let latest_us = if is_retried { end_time_us.max(*time_us) } else { *time_us };
-            change.time_us <= previous_us.max(latest_us + 1)
+            change.time_us <= previous_us.max(time_us + 1)
                 || closing_sites.is_some_and(|sites| sites.iter().any(|other| other != site))
         };
         let earliest_us = match version.authored_time_us {
             // An import may be dated in the future.
-            Some(time_us) if time_us > start_time_us => i64::MIN,
-            None if is_retried => start_time_us,
+            Some(time_us) if time_us > version.stamp.time_us as i64 => i64::MIN,
             _ => version.get_time_us(),
         };
         change.time_us >= earliest_us

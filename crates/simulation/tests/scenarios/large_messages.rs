@@ -163,6 +163,21 @@ fn large_lock_request_is_decided_over_a_congested_link() {
     });
 }
 
+/// The repair workers of five nodes together queue more frames at a1 than it sends in a timeout.
+#[test]
+fn large_site_repairs_its_contents_over_a_congested_link() {
+    check_with_large_caches(&[1, 5], async |world| {
+        for index in 0..120 {
+            let path = FilePath::parse(&format!("depot/{index}")).unwrap();
+            let content = Some(draw_bytes(50_000).into());
+            let entry = IntentEntry { path, parents: Vec::new(), content, copied_from: None };
+            retry_save(world, "a1", &world.create_intent(vec![entry])).await;
+        }
+        world.set_wan_bytes_per_s(Some(60_000));
+        erase_site(world, "b").await;
+    });
+}
+
 /// Each change releases 500 KB of paths, and the log has no majority while they are saved.
 #[test]
 fn backlog_of_releases_above_the_message_limit_is_numbered() {

@@ -1,38 +1,40 @@
-//! The times through which this replica has voted to close depots.
+//! The times through which this replica has voted to close depots, and those that it has answered.
 //!
-//! Reads cause these votes, so they replace a file instead of growing the log.
+//! Reads cause both, so they replace a file instead of growing the log.
 //!
 //! ```text
 //! catalog.closed = postcard(map of partition to ClosedTimes) checksum
+//! catalog.answered = postcard(map of depot to (time_us, NumberedChange)) checksum
 //! ```
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use deltastore_model::{ClosedTimes, Partition};
+use deltastore_model::{ClosedTimes, NumberQuery, NumberedChange, Partition};
 use deltastore_runtime::Disk;
 use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::Catalog;
 use crate::Result;
 use crate::encoding::{push_checksum, strip_checksum};
 use crate::error::is_unreadable;
 
-const FILE_NAME: &str = "catalog.closed";
-const TEMPORARY_NAME: &str = "catalog.closed.new";
-
-pub(super) struct ClosedTimeFile {
+/// A value in a file that each update replaces atomically.
+struct ValueFile<T> {
+    name: &'static str,
     /// Locked while the file is replaced.
     disk: Mutex<Arc<dyn Disk>>,
-    durable_times: Mutex<BTreeMap<Partition, ClosedTimes>>,
+    durable_value: Mutex<T>,
 }
 
-impl ClosedTimeFile {
-    /// Skips a damaged file. Its votes return with the catch-up that follows every start.
-    pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+impl<T: Clone + Default + Serialize + DeserializeOwned> ValueFile<T> {
+    /// An absent or damaged file has the default value.
+    fn open(disk: Arc<dyn Disk>, name: &'static str) -> Result<Self> {
         let read_file = || {
-            let file = disk.open_existing_file(FILE_NAME)?;
+            let file = disk.open_existing_file(name)?;
             let mut bytes = vec![0; file.get_length()? as usize];
             file.read_exact_at(&mut bytes, 0).map(|()| bytes)
         };
@@ -43,33 +45,82 @@ impl ClosedTimeFile {
             result => result?,
         };
         let body = strip_checksum(&bytes, 0);
-        let durable_times =
-            body.and_then(|body| postcard::from_bytes(body).ok()).unwrap_or_default();
-        Ok(Self { disk: Mutex::new(disk), durable_times: Mutex::new(durable_times) })
+        let value = body.and_then(|body| postcard::from_bytes(body).ok()).unwrap_or_default();
+        Ok(Self { name, disk: Mutex::new(disk), durable_value: Mutex::new(value) })
+    }
+
+    /// Stores the value durably if `update` returns that it has changed it.
+    fn update_value(&self, update: impl FnOnce(&mut T) -> bool) -> Result<()> {
+        let disk = self.disk.lock();
+        let mut value = self.durable_value.lock().clone();
+        if !update(&mut value) {
+            return Ok(());
+        }
+        let mut bytes = postcard::to_stdvec(&value).expect("times are serializable");
+        push_checksum(&mut bytes, 0, 0);
+        let temporary_name = format!("{}.new", self.name);
+        let file = disk.open_file(&temporary_name)?;
+        file.set_length(0)?;
+        file.write_all_at(&bytes, 0)?;
+        file.sync()?;
+        disk.rename_file(&temporary_name, self.name)?;
+        disk.sync_directory()?;
+        *self.durable_value.lock() = value;
+        Ok(())
+    }
+}
+
+pub(super) struct ClosedTimeFile {
+    /// Lost votes return with the catch-up that follows every start.
+    votes: ValueFile<BTreeMap<Partition, ClosedTimes>>,
+    /// By depot: the latest time that is known to be closed, and the number that it selects. A vote
+    /// does not show that, because its round may have failed.
+    answers: ValueFile<BTreeMap<String, (i64, NumberedChange)>>,
+}
+
+impl ClosedTimeFile {
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        Ok(Self {
+            votes: ValueFile::open(disk.clone(), "catalog.closed")?,
+            answers: ValueFile::open(disk, "catalog.answered")?,
+        })
     }
 }
 
 impl Catalog {
     pub fn get_closed_times(&self, partition: Partition) -> ClosedTimes {
-        self.closed_times.durable_times.lock().get(&partition).cloned().unwrap_or_default()
+        self.closed_times.votes.durable_value.lock().get(&partition).cloned().unwrap_or_default()
     }
 
     /// Raises the closed times of `partition` to `other`, durably.
     pub fn merge_closed_times(&self, partition: Partition, other: &ClosedTimes) -> Result<()> {
-        let disk = self.closed_times.disk.lock();
-        let mut times = self.closed_times.durable_times.lock().clone();
-        if !times.entry(partition).or_default().merge_times(other) {
-            return Ok(());
-        }
-        let mut bytes = postcard::to_stdvec(&times).expect("closed times are serializable");
-        push_checksum(&mut bytes, 0, 0);
-        let file = disk.open_file(TEMPORARY_NAME)?;
-        file.set_length(0)?;
-        file.write_all_at(&bytes, 0)?;
-        file.sync()?;
-        disk.rename_file(TEMPORARY_NAME, FILE_NAME)?;
-        disk.sync_directory()?;
-        *self.closed_times.durable_times.lock() = times;
-        Ok(())
+        self.closed_times
+            .votes
+            .update_value(|times| times.entry(partition).or_default().merge_times(other))
+    }
+
+    /// Records durably that `depot` is closed through `time_us`, which selects `change`.
+    pub fn store_time_answer(
+        &self,
+        depot: &str,
+        time_us: i64,
+        change: NumberedChange,
+    ) -> Result<()> {
+        self.closed_times.answers.update_value(|answers| {
+            let is_later = answers.get(depot).is_none_or(|(known_us, _)| *known_us < time_us);
+            if is_later {
+                answers.insert(depot.into(), (time_us, change));
+            }
+            is_later
+        })
+    }
+
+    /// Returns whether a stored answer shows that no number up to `time_us` is missing here.
+    pub fn has_time_answer(&self, depot: &str, time_us: i64) -> Result<bool> {
+        let answer = self.closed_times.answers.durable_value.lock().get(depot).copied();
+        let Some((_, change)) = answer.filter(|(closed_us, _)| *closed_us >= time_us) else {
+            return Ok(false);
+        };
+        Ok(self.find_numbered_change(depot, NumberQuery::Number(change.number))? == Some(change))
     }
 }

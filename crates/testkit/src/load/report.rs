@@ -146,6 +146,9 @@ pub struct LoadReport {
     pub errors: BTreeMap<String, Errors>,
     pub timeline: BTreeMap<u64, Second>,
     pub lag_us: Histogram,
+    /// Whether a fault that can lose staged contents was injected during the load.
+    #[serde(default)]
+    pub has_fault: bool,
 }
 
 impl LoadReport {
@@ -221,9 +224,10 @@ impl LoadReport {
         let mut errors = self.errors.iter();
         let (name, errors) = errors.find(|(name, _)| {
             let code = name.split_once(' ').map_or("", |(_, code)| code);
+            let is_capacity = [Failure::BACKLOG, "insufficient_storage"].contains(&code);
             // A replayed change does not stage again when its holder fails.
-            let explained_codes = [Failure::BACKLOG, "insufficient_storage", "receipt_expired"];
-            !explained_codes.contains(&code) && !Failure::new(code, "").is_transient()
+            let is_lost_receipt = self.has_fault && code == "receipt_expired";
+            !is_capacity && !is_lost_receipt && !Failure::new(code, "").is_transient()
         })?;
         Some(format!("{name}: {}", errors.first_message))
     }

@@ -1,5 +1,7 @@
 //! Leaders that lack changes or entries.
 
+use deltastore_simulation::request_kind::GET_ROOTS;
+
 use super::*;
 
 #[test]
@@ -11,6 +13,29 @@ fn renewed_grant_includes_the_save_that_released_the_lock() {
         let _lag = block_deliveries(world, leading_site);
         save_as_owner(world, second, &grant, true).await.unwrap();
         let outcome = decide_request(world, second, &create_acquire(2, "ann")).await;
+        assert_eq!(outcome, LockOutcome::Granted { number: 1 });
+    });
+}
+
+#[test]
+fn leader_that_missed_a_grant_collects_the_save_that_released_it() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let [(leading_site, first), (_, second), _] = &list_candidates(world);
+        let (partition, grant) = (isolate_site(world, leading_site), create_acquire(1, "ann"));
+        decide_request(world, second, &grant).await;
+        // No round numbers the save, and nothing but a request makes the first candidate fetch it.
+        let name = first.clone();
+        let _lag = world.block_messages(move |message| match message.request_kind {
+            _ if message.is_reply => false,
+            CAST_LOG_VOTE => message.sender.name != name,
+            REPLICATE => message.receiver.name == name,
+            kind => [GET_ROOTS, LEARN_LOG, SUBMIT_COMMAND].contains(&kind),
+        });
+        save_as_owner(world, second, &grant, true).await.unwrap();
+        sleep_ms(6000).await;
+        drop(partition);
+        sleep_ms(3000).await;
+        let outcome = decide_request(world, first, &create_acquire(2, "bob")).await;
         assert_eq!(outcome, LockOutcome::Granted { number: 1 });
     });
 }

@@ -151,8 +151,13 @@ fn majority_of_five_sites_names_no_holder_whose_save_has_released_the_lock() {
         assert_eq!(error_codes.last(), Some(&ErrorCode::Unavailable));
         drop(partition);
         sleep_ms(10_000).await;
-        let outcome = decide_request(world, "c1", &create_acquire(5, "bob")).await;
-        assert_eq!(outcome, LockOutcome::Granted { number: 1 });
+        // The first request repeats one that has failed.
+        for id in [4, 5] {
+            let request = create_acquire(id, "bob");
+            let outcome = decide_request(world, "c1", &request).await;
+            assert_eq!(outcome, LockOutcome::Granted { number: 1 });
+            decide_request(world, "c1", &create_release(10 + id, &request, None)).await;
+        }
     });
 }
 

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep_until};
 use super::workload_run::wait_until_unix_time;
 use super::{Bench, REPLICATION_TIMEOUT};
 use crate::cluster::{Cluster, LibraryClient, ReplayClient, SaveRequest, Target, wait_until};
+use crate::load::LoadReport;
 use context::{Context, Recorder};
 use farm::Farm;
 use lineage::Histories;
@@ -45,6 +46,9 @@ pub struct Arguments {
     /// Report each period of this length apart, to compare those with and without a fault
     #[arg(long)]
     phase_s: Option<NonZeroUsize>,
+    /// The periods, from 0, in which you inject a fault; in the others `receipt_expired` is a wrong answer
+    #[arg(long, value_delimiter = ',')]
+    fault_phases: Vec<u32>,
     /// The files whose saves are replayed
     #[arg(long, default_value_t = 200)]
     files: usize,
@@ -146,17 +150,18 @@ async fn run_site(
     Ok(farm)
 }
 
-fn add_results(bench: &mut Bench, recorder: &Recorder, duration_s: f64) -> Result<()> {
+fn add_results(bench: &mut Bench, recorder: &Recorder, arguments: &Arguments) -> Result<()> {
     let versions = recorder.saved_versions.lock();
     let (count, total_bytes) = (versions.len() as f64, versions.iter().map(|v| v.0).sum::<u64>());
     let new_file_count = versions.iter().filter(|version| version.1).count();
-    bench.results.add_figure("saved versions /s", count / duration_s);
+    bench.results.add_figure("saved versions /s", count / arguments.duration_s);
     bench.results.add_figure("mean size of a saved version MB", total_bytes as f64 / count / 1e6);
     bench.results.add_figure("saved versions / new files", count / new_file_count as f64);
     let reports = recorder.reports.lock();
-    let add_report = |((actor, phase_index), report): (&(context::Actor, u32), _)| {
+    let add_report = |((actor, phase_index), report): (&(context::Actor, u32), &LoadReport)| {
         let name = format!("{actor:?}, phase {phase_index}").to_lowercase();
-        bench.results.add_load(&name, report)
+        let has_fault = arguments.fault_phases.contains(phase_index);
+        bench.results.add_load(&name, &LoadReport { has_fault, ..report.clone() })
     };
     // Every report is printed, also after one with a wrong answer.
     Vec::from_iter(reports.iter().map(add_report)).into_iter().collect()
@@ -204,7 +209,7 @@ pub async fn run_day(bench: &mut Bench, arguments: Arguments) -> Result<()> {
     if let Some((path, rows)) = arguments.samples.as_ref().zip(recorder.sample_rows.as_ref()) {
         std::fs::write(path, &*rows.lock())?;
     }
-    add_results(bench, &recorder, duration_s)?;
+    add_results(bench, &recorder, &arguments)?;
     for farm in farms {
         let delta_count = block_in_place(|| farm?.check_deltas())?;
         bench.results.add_figure("distinct deltas that the farm checked", delta_count as f64);
