@@ -6,3 +6,7 @@
 - **Fix.** A restricted token gets depth 0, no base, and the size as `stored_bytes`. Still open: the encodings that `/v1/read` and `/v1/delta` send depend on the stored form. Hiding that would take a new encoding for each download of a restricted token, whose timing would still differ, or a storage format without shared contents.
 - **Cost.** `inspect` and `verify` show stored sizes only to a token that may read everything.
 - **Test.** `test_stored_form_does_not_confirm_a_hidden_content`; `test_chunk_does_not_confirm_a_hidden_content` is expected to fail.
+
+Equal encodings would not end the disclosure. A right guess adds nothing to the holder's `content_bytes`, which any token may read, and the same counters show which node
+holds the source of a Save As. Both follow from storing related files under one key, which is what makes a copy free and a Save As a delta, so no fix keeps those promises.
+The second read after `may_disclose` needs no check: it allows one encoding, which has no ancestors.

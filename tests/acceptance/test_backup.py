@@ -409,3 +409,15 @@ async def test_backup_without_two_sites_is_incomplete_until_one_returns(tmp_path
         source.kill_nodes(others[1:])
         for action in ("create", "verify"):
             assert (await run_cli(first.client, "backup", action, backup))["missing_sites"] == []
+
+
+async def test_restore_ends_although_its_concurrent_transfers_share_a_slow_link(tmp_path):
+    async with open_dev() as source, open_dev("--wan-mbit-s", "4") as target:
+        admin, rng = source.nodes[0].client, Random(1)
+        # Together they take 19 s, and each alone has a timeout of 9 s.
+        files = {f"game/{index}": rng.randbytes(300_000) for index in range(32)}
+        versions = await gather_results(admin.save_file(*file) for file in files.items())
+        await run_cli(admin, "backup", "create", tmp_path)
+        await run_cli(target.nodes[0].client, "backup", "restore", tmp_path)
+        await target.wait_until_converged()
+        await gather_results(map(target.nodes[1].client.check_version, versions))

@@ -215,3 +215,18 @@ async def test_node_refuses_a_new_file_under_a_full_storage_key(tmp_path):
         copy, edit = [(await admin.get_heads(f"game/{n}.bin"))[0] for n in ("copy", "shot_v2")]
         assert copy["storage_key"] == first["storage_key"] != edit["storage_key"]
         await admin.check_version(edit)
+
+
+async def test_repeated_purge_of_a_path_keeps_a_version_that_was_saved_since():
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
+        leaked = await admin.save_file("game/config", SECRET)
+        purge = (await run_cli(admin, *arguments))["purge"]
+        assert (await run_cli(admin, *arguments))["kept"] == []
+        clean = await admin.save_file("game/config", b"clean", [leaked])
+        repetition = await run_cli(admin, *arguments, expected_status=3)
+        assert repetition["purge"]["id"] == purge["id"]
+        assert [version["id"] for version in repetition["kept"]] == [clean["id"]]
+        await admin.check_version(clean)
+        await run_cli(admin, *arguments, "--version", clean["id"])
+        (await admin.read_file(clean["path"], clean["id"])).check_error(410, "purged")

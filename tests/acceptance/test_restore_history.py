@@ -1,12 +1,14 @@
 """A restore begins another history, and is unfinished at every node until it has ended."""
 
 import asyncio
+import os
 import shutil
+import signal
 import subprocess
 from datetime import UTC, datetime
 
-from cluster import build_target, wait_until
-from operations import create_user, open_dev, run_cli
+from cluster import build_target, find_binary, wait_until
+from operations import create_user, open_dev, run_cli, save_change
 from test_backup import open_proxy, restore_in_place, start_cli
 
 
@@ -77,6 +79,42 @@ async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(t
         await cluster.wait_until_converged()
         for node in cluster.nodes:
             await node.client.check_version(version)
+
+
+async def test_backup_of_an_abandoned_site_lists_absent_contents_and_keeps_the_rest(tmp_path):
+    backup, rescue = tmp_path / "backup", tmp_path / "rescue"
+    async with open_dev(sites=3, nodes=3) as cluster:
+        admin, (*returning, absent) = cluster.nodes[0].client, cluster.sites[2]
+        await run_cli(admin, "backup", "create", backup)
+        versions = await save_change(admin, {f"game/{index}": b"%d" % index for index in range(20)})
+        await run_cli(admin, "cluster", "status", "--wait", "60")
+        await run_cli(admin, "verify")
+        cluster.kill_nodes(cluster.sites[2])
+        await run_cli(admin, "site", "mark-lost", "c", "--yes")
+        await run_cli(admin, "cluster", "status", "--wait", "60")
+        await erase_nodes(cluster, [*cluster.sites[0], *cluster.sites[1]])
+        await run_cli(admin, "backup", "restore", backup)
+
+        cluster.restart_nodes(returning)
+        await wait_until(lambda: cluster.find_status_problem(returning, is_abandoned=True))
+        report = await run_cli(returning[0].client, "backup", "create", rescue, expected_status=1)
+        uncopied_ids = {version["id"] for version in report["uncopied_versions"]}
+        assert 0 < len(uncopied_ids) < len(versions)
+        report = await run_cli(None, "backup", "verify", rescue, expected_status=1)
+        assert {version["id"] for version in report["damaged_versions"]} == uncopied_ids
+        assert report["version_count"] == len(versions)
+
+        cluster.restart_nodes([absent])
+
+        async def find_unreachable_node():
+            for node in cluster.sites[2]:
+                reports = (await node.client.send_request("GET", "/v1/cluster")).get_json()["nodes"]
+                if not all(report["status"] for report in reports):
+                    return f"node={node.name} does not reach every node"
+
+        await wait_until(find_unreachable_node)
+        report = await run_cli(returning[0].client, "backup", "create", rescue)
+        assert report["new_content_count"] == len(uncopied_ids)
 
 
 async def test_directory_with_an_undone_purge_without_a_number_is_refused(tmp_path):
@@ -187,3 +225,32 @@ async def test_damage_to_the_first_records_leaves_a_node_in_its_history(tmp_path
         cluster.restart_nodes([node])
         await cluster.wait_until_converged()
         await node.client.check_version(version)
+
+
+async def test_follower_fails_when_a_restore_has_removed_or_reused_its_number(tmp_path):
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("changes", "game", "--follow", "--after")
+        await admin.save_file("game/1", b"content")
+        await run_cli(admin, "backup", "create", tmp_path)
+        await admin.save_file("game/lost", b"content")
+        variables = {"DELTASTORE_URL": admin.url, "DELTASTORE_TOKEN": admin.token}
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        follower = await asyncio.create_subprocess_exec(
+            find_binary(), *arguments, "0", "-n", "3", env=os.environ | variables, **pipes
+        )
+        try:
+            for number in (b"1 ", b"2 "):
+                assert (await follower.stdout.readline()).startswith(number)
+            follower.send_signal(signal.SIGSTOP)
+            await erase_nodes(cluster, cluster.nodes)
+            await run_cli(admin, "backup", "restore", tmp_path)
+            refusal = await asyncio.wait_for(run_cli(admin, *arguments, "2", expected_status=1), 90)
+            assert "number=2 is unknown" in refusal["message"]
+            for path in ("game/2", "game/3"):
+                await admin.save_file(path, b"content")
+            follower.send_signal(signal.SIGCONT)
+            stdout, stderr = await follower.communicate()
+        finally:
+            if follower.returncode is None:
+                follower.kill()
+        assert (follower.returncode, stdout) == (1, b"") and b"number=2" in stderr

@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from cluster import Client, build_target, wait_until
-from faults import pause_until_down, restart_with_clock_offset
+from faults import create_clock_variables, pause_until_down, restart_with_clock_offset
 from operations import create_user, open_dev, run_cli, send_json
 
 REPRESENTATION = {"Prefer": "return=representation"}
@@ -241,7 +241,50 @@ async def test_node_with_an_empty_disk_shows_its_status_to_no_revoked_token():
         assert (await user.send_once("GET", "/v1/status")).status != 200
 
 
-@pytest.mark.xfail(strict=True, reason="a token of --dir has no record, only its issue time")
+async def create_token_with_fast_clock(cluster):
+    arguments = ("token", "create", "--dir", cluster.directory / "cluster", "--user", "ada")
+    token = await run_cli(None, *arguments, **create_clock_variables(600))
+    return Client(cluster.session, cluster.nodes[0].client.url, token["token"])
+
+
+async def test_revocation_covers_an_unrecorded_token_of_the_same_fast_clock():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        users = [await create_user(admin), await create_token_with_fast_clock(cluster)]
+        await run_cli(admin, "token", "revoke", "--user", "ada", **create_clock_variables(600))
+        users.append(await create_user(admin))
+        assert [await get_statuses(cluster, user) for user in users] == [{401}, {401}, {200}]
+
+
+@pytest.mark.xfail(strict=True, reason="it equals a token that a correct clock signs later")
+async def test_revocation_covers_an_unrecorded_token_that_is_ahead_of_every_other_clock():
+    async with open_dev() as cluster:
+        user = await create_token_with_fast_clock(cluster)
+        await cluster.nodes[0].client.send_request("DELETE", "/v1/user-tokens/ada")
+        assert await get_statuses(cluster, user) == {401}
+
+
+async def test_late_attempt_of_the_revoke_command_covers_no_newer_token():
+    async with open_dev() as cluster:
+        admin, targets = cluster.nodes[0].client, []
+
+        async def forward_request(request):
+            targets.extend([request.path_qs] * (request.method == "DELETE"))
+            reply = await admin.send_request(request.method, request.path_qs, None, REPRESENTATION)
+            return web.json_response(body=reply.body, status=reply.status)
+
+        old = await create_user(admin)
+        async with RawTestServer(forward_request) as server:
+            proxy = Client(cluster.session, f"http://127.0.0.1:{server.port}", admin.token)
+            arguments = ("token", "revoke", "--user", "ada")
+            await run_cli(proxy, *arguments, DELTASTORE_DISCOVER_NODES="false")
+        new = await create_user(admin)
+        assert (await admin.send_request("DELETE", targets[0])).status == 204
+        assert [await get_statuses(cluster, user) for user in (old, new)] == [{401}, {200}]
+        reply = await admin.send_request("DELETE", "/v1/user-tokens/ada?until=9000-01-01T00:00:00Z")
+        reply.check_error(400, "invalid_request")
+
+
 async def test_revocation_at_a_node_with_a_slow_clock_covers_an_unrecorded_token():
     async with open_dev() as cluster:
         slow, directory = cluster.nodes[0], cluster.directory / "cluster"
@@ -268,3 +311,23 @@ async def test_user_revocation_is_confirmed_after_a_slow_transfer_of_the_token_r
 
         await wait_until(find_unconfirmed_nodes)
         assert await get_statuses(cluster, user) == {401}
+
+
+@pytest.mark.parametrize("random_id", [0, 7])
+async def test_node_that_was_rebuilt_in_a_later_epoch_starts_with_a_new_secret(random_id):
+    """A cluster that an earlier release created has random_id=0."""
+    async with open_dev() as cluster:
+        await run_cli(cluster.nodes[0].client, "site", "rejoin", "b")
+        layout = (await run_cli(cluster.nodes[0].client, "cluster", "status", "--wait", "90"))[
+            "layout"
+        ]
+        cluster.kill_nodes(cluster.nodes)
+        cluster.wipe_nodes(cluster.nodes)
+        for path in cluster.directory.glob("cluster/*/layout.json"):
+            path.write_text(json.dumps(layout | {"random_id": random_id}))
+        cluster.restart_nodes(cluster.nodes)
+        version = await cluster.nodes[0].client.save_file("game/a", b"content")
+        await replace_secret(cluster)
+        for node in cluster.nodes:
+            assert (await node.client.get_status())["epoch"] > 1
+            await node.client.check_version(version)

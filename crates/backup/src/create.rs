@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
 use deltastore_model::api::{
-    ChangeExportRequest, ContentExportRequest, LogExport, create_purge_prefix,
+    ChangeExportRequest, ContentExportRequest, LogExport, VersionReference, create_purge_prefix,
 };
 use deltastore_model::{
     ChangeId, ChangeRecord, ContentHash, ErrorCode, Layout, Name, Partition, StorageKey, Version,
@@ -49,6 +49,8 @@ pub struct CreateReport {
     /// The contents that the cluster has purged and the backup still holds.
     pub unerased_count: usize,
     pub unreachable_sites: BTreeSet<Name>,
+    /// The versions whose contents an abandoned site lacks. The next run asks for them again.
+    pub uncopied_versions: Vec<VersionReference>,
 }
 
 enum Copied {
@@ -56,6 +58,7 @@ enum Copied {
     Fetched,
     /// The cluster purged it after its records were copied.
     Purged(ContentId),
+    Absent(VersionReference),
 }
 
 fn get_system_partition() -> Partition {
@@ -201,6 +204,10 @@ impl Run<'_> {
                 Err(error) if error.get_code() == Some(ErrorCode::Purged) => {
                     return Ok(Copied::Purged((key, hash)));
                 }
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                    let path = version.entry.path.to_string();
+                    return Ok(Copied::Absent(VersionReference { path, id: version.id }));
+                }
                 result => result?,
             };
             let (backup, input) =
@@ -226,14 +233,17 @@ impl Run<'_> {
         Ok(results)
     }
 
-    /// Returns the number of contents that it fetched.
-    async fn copy_contents(&self, report: ReportProgress<'_>) -> Result<u64> {
+    /// Returns the number of contents that it fetched, and the versions whose contents are absent.
+    async fn copy_contents(
+        &self,
+        report: ReportProgress<'_>,
+    ) -> Result<(u64, Vec<VersionReference>)> {
         let Backup { catalog, contents, .. } = &**self.backup;
         let (end, stored) = (catalog.get_position(), contents.get_metadata(POSITION_NAME)?);
         let stored = stored.filter(|_| !self.repairs).map(|bytes| postcard::from_bytes(&bytes));
         let start = stored.transpose()?.map_or(0, |position| catalog.resolve_position(position));
         let purged_ids = self.backup.list_purged_ids(|_| true)?;
-        let (mut sequences, mut fetched_count) = (start..end.sequence, 0);
+        let (mut sequences, mut fetched_count, mut absent) = (start..end.sequence, 0, Vec::new());
         while let Some(versions) = self.backup.take_versions(&mut sequences)? {
             let mut lineages = BTreeMap::<StorageKey, Vec<_>>::new();
             for version in versions {
@@ -252,6 +262,7 @@ impl Run<'_> {
                         Copied::Present => {}
                         Copied::Fetched => fetched_count += 1,
                         Copied::Purged(id) => _ = newly_purged_ids.insert(id),
+                        Copied::Absent(version) => absent.push(version),
                     }
                 }
                 report(format!("copied {fetched_count} contents"));
@@ -259,12 +270,14 @@ impl Run<'_> {
             if !newly_purged_ids.is_empty() {
                 self.copy_purges(&newly_purged_ids).await?;
             }
-            let position = LogPosition { sequence: sequences.start, ..end };
-            contents.put_metadata(POSITION_NAME, &postcard::to_stdvec(&position)?)?;
+            if absent.is_empty() {
+                let position = LogPosition { sequence: sequences.start, ..end };
+                contents.put_metadata(POSITION_NAME, &postcard::to_stdvec(&position)?)?;
+            }
             contents.sync()?;
             self.backup.maintain_stores()?;
         }
-        Ok(fetched_count)
+        Ok((fetched_count, absent))
     }
 }
 
@@ -314,7 +327,7 @@ impl Backup {
                 closed_times.entry(partition).or_default().merge_times(&page.closed_times);
             }
         }
-        let new_content_count = run.copy_contents(report).await?;
+        let (new_content_count, uncopied_versions) = run.copy_contents(report).await?;
         // A session that began on a full disk is logged only with its first record.
         self.catalog.put_metadata(RUN_NAME, &[])?;
         self.catalog.sync()?;
@@ -341,6 +354,7 @@ impl Backup {
             logical_bytes: statistics.logical_bytes,
             unerased_count: self.list_unerased_purges()?.iter().map(|p| p.hashes.len()).sum(),
             unreachable_sites,
+            uncopied_versions,
         })
     }
 }

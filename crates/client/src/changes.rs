@@ -123,15 +123,21 @@ impl Client {
     /// Waits for selected changes after `query.after`, returns them oldest first, and advances
     /// `query.after` past them. Repeated calls skip only incomplete changes, even after an error.
     pub async fn wait_for_changes(&self, query: &mut ChangesQuery) -> Result<Vec<ChangeDocument>> {
-        (query.oldest_first, query.wait_ms) = (true, Some(WAIT_MS_MAX));
         loop {
-            let mut page = self.get_changes_page(query).await?;
-            page.changes.retain(|change| !change.is_incomplete);
-            query.after = query.after.max(page.next.or(Some(page.last_number)));
-            if !page.changes.is_empty() {
-                return Ok(page.changes);
+            let changes = self.poll_changes(query).await?;
+            if !changes.is_empty() {
+                return Ok(changes);
             }
         }
+    }
+
+    /// Like `wait_for_changes`, with one request, so the result may be empty.
+    pub async fn poll_changes(&self, query: &mut ChangesQuery) -> Result<Vec<ChangeDocument>> {
+        (query.oldest_first, query.wait_ms) = (true, Some(WAIT_MS_MAX));
+        let mut page = self.get_changes_page(query).await?;
+        page.changes.retain(|change| !change.is_incomplete);
+        query.after = query.after.max(page.next.or(Some(page.last_number)));
+        Ok(page.changes)
     }
 
     /// Returns `change` with its readable versions under `prefix`; `not_found` if it has none

@@ -2,9 +2,10 @@
 
 use deltastore_model::api::{
     PurgeListReply, PurgePreviewRequest, PurgeRequest, REPRESENTATION_PREFERENCE, RevocationReply,
-    UnconfirmedNodes, header,
+    RevocationTimeReply, UnconfirmedNodes, header,
 };
 use hyper::Method;
+use jiff::Timestamp;
 
 use crate::catalog::restart_on_expiry;
 use crate::failover::Policy;
@@ -51,12 +52,19 @@ impl Client {
     /// Revokes the token with the id `name` if `resource` is `tokens`, or those of the user `name`
     /// if it is `user-tokens`. Returns the nodes that may still accept them.
     pub async fn revoke_tokens(&self, resource: &str, name: &str) -> Result<UnconfirmedNodes> {
-        let target = format!("/v1/{resource}/{}", crate::encode_url_text(name));
+        let mut target = format!("/v1/{resource}/{}", crate::encode_url_text(name));
+        let mut unconfirmed_nodes = UnconfirmedNodes::new();
+        if resource == "user-tokens" {
+            // A fixed time makes a late attempt harmless. This clock may have signed a token too.
+            let reply: RevocationTimeReply = self.get_json(&target).await?;
+            target += &format!("?until={}", reply.until.max(Timestamp::now()));
+            unconfirmed_nodes = reply.unconfirmed_nodes;
+        }
         let request = Request::new(Method::DELETE, &target)
-            .with_header(header::IDEMPOTENCY_KEY, crate::create_idempotency_key())
             .with_header(header::PREFER, REPRESENTATION_PREFERENCE);
         let reply: RevocationReply = self.request_json(Route::Any, request).await?;
-        Ok(reply.unconfirmed_nodes)
+        unconfirmed_nodes.extend(reply.unconfirmed_nodes);
+        Ok(unconfirmed_nodes)
     }
 
     /// Returns every purge with its author and reason, oldest first.

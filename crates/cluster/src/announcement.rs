@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::catalog::CatalogReader;
+use crate::executor::Executor;
 use crate::purged_contents::PurgedContents;
 use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, Rpc, View};
 
@@ -32,14 +33,16 @@ pub(crate) struct AnnounceRecords(Vec<FilePath>);
 
 impl Request for AnnounceRecords {
     type Handler = Announcer;
-    type Reply = ();
+    /// The node's clock, in microseconds.
+    type Reply = u64;
 
-    async fn serve(self, announcer: &Arc<Announcer>, _: &Arc<View>) -> Outcome<()> {
+    async fn serve(self, announcer: &Arc<Announcer>, _: &Arc<View>) -> Outcome<u64> {
+        let time_us = announcer.executor.get_time_us();
         announcer.purged.add_durable(self.0.iter().filter_map(parse_purge_path));
         if let Some(observer) = announcer.observer.get() {
             self.0.iter().filter(|path| parse_purge_path(path).is_none()).for_each(observer);
         }
-        let Some(path) = self.0.last() else { return Ok(()) };
+        let Some(path) = self.0.last() else { return Ok(time_us) };
         let find_record = async {
             let reader = &announcer.catalog_reader;
             while !reader.get_head_ids(path).await.is_ok_and(|ids| !ids.is_empty()) {
@@ -47,12 +50,13 @@ impl Request for AnnounceRecords {
             }
         };
         timeout(RECORD_TIMEOUT, find_record).await.map_err(|_| Failure::Absent)?;
-        announcer.catalog_reader.catalog.sync_store().await
+        announcer.catalog_reader.catalog.sync_store().await.map(|()| time_us)
     }
 }
 
 #[derive(new)]
 pub(crate) struct Announcer {
+    executor: Arc<Executor>,
     rpc: Arc<Rpc>,
     purged: Arc<PurgedContents>,
     catalog_reader: Arc<CatalogReader>,
@@ -61,6 +65,16 @@ pub(crate) struct Announcer {
 }
 
 impl Announcer {
+    /// Returns the latest clock of the nodes that answer, in microseconds.
+    pub async fn read_latest_time_us(&self) -> u64 {
+        let (view, mut calls) = (&self.rpc.get_view(), Vec::new());
+        for peer in view.get_source_sites().flat_map(|site| view.get_site_peers(site)) {
+            let call = self.rpc.call_peer(view, &peer, AnnounceRecords(Vec::new()));
+            calls.push(timeout(RECORD_TIMEOUT, call));
+        }
+        join_all(calls).await.into_iter().flatten().flatten().max().unwrap_or(0)
+    }
+
     /// Announces `paths` for a request that began at `start_time`. The result omits dead nodes and
     /// the sites that are marked lost.
     pub async fn announce_records(
@@ -73,9 +87,8 @@ impl Announcer {
         let (view, request, mut calls) = (self.rpc.get_view(), AnnounceRecords(paths), Vec::new());
         for peer in view.get_all_peers() {
             let call = timeout_at(deadline, self.rpc.call_peer(&view, &peer, request.clone()));
-            calls.push(
-                async move { (!matches!(call.await, Ok(Ok(())))).then(|| peer.name.clone()) },
-            );
+            calls
+                .push(async move { (!matches!(call.await, Ok(Ok(_)))).then(|| peer.name.clone()) });
         }
         let names = Vec::from_iter(join_all(calls).await.into_iter().flatten());
         let mut unconfirmed = UnconfirmedNodes::new();

@@ -353,7 +353,11 @@ fn list_administration_routes() -> Vec<Route> {
             .with_summary("List the tokens that nodes have created")
             .with_reply(describe_json::<TokenListReply>()),
         route!(DELETE "/v1/user-tokens/{user}", Admin, tokens::revoke_user_tokens)
-            .with_summary("Revoke every token that a user has now"),
+            .with_summary("Revoke every token that a user has now, or had at a time")
+            .with_query::<UserRevocationQuery>(),
+        route!(GET "/v1/user-tokens/{user}", Admin, tokens::get_revocation_time)
+            .with_summary("Get a time that covers every token that a user has now")
+            .with_reply(describe_json::<RevocationTimeReply>()),
         route!(POST "/v1/membership", Recovery, administration::change_membership)
             .with_summary("Add or remove a node, or add, mark lost or rejoin a site")
             .with_query::<MembershipQuery>()

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use deltastore_client::{ChangeDocument, ChangeSelector, ChangesQuery, Client, Error};
+use deltastore_model::ErrorCode;
 use deltastore_model::api::{PAGE_ENTRY_COUNT_DEFAULT, TreeVersion};
 use jiff::Timestamp;
 use serde_json::json;
@@ -116,6 +117,28 @@ async fn retry_request<T>(
     }
 }
 
+/// Returns the log's digest at `number`, unless that is `None` or 0. Fails if the log lacks `number` or
+/// has another digest than `expected_digest`, because a follower would then skip changes.
+async fn fetch_digest(
+    client: &Client,
+    prefix: &str,
+    number: Option<u64>,
+    expected_digest: Option<&str>,
+) -> anyhow::Result<Option<String>> {
+    let Some(number @ 1..) = number else { return Ok(None) };
+    let digest = retry_request(true, async || match client.get_position(prefix, number).await {
+        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
+        result => Ok(Some(result?.digest)),
+    })
+    .await?;
+    anyhow::ensure!(
+        digest.is_some() && (expected_digest.is_none() || expected_digest == digest.as_deref()),
+        "number={number} is unknown or now names another change, as after a restore from a backup; \
+         choose a number from `deltastore changes` for --after"
+    );
+    Ok(digest)
+}
+
 async fn follow_changes(
     context: &Context,
     client: &Client,
@@ -125,9 +148,15 @@ async fn follow_changes(
         query.after = Some(client.get_last_number(&query.prefix).await?);
     }
     let mut remaining_count = query.limit.take().unwrap_or(usize::MAX);
+    let mut digest = fetch_digest(client, &query.prefix, query.after, None).await?;
     loop {
+        let previous_number = query.after;
         let changes =
-            retry_request(true, async || Ok(client.wait_for_changes(&mut query).await?)).await?;
+            retry_request(true, async || Ok(client.poll_changes(&mut query).await?)).await?;
+        fetch_digest(client, &query.prefix, previous_number, digest.as_deref()).await?;
+        if query.after != previous_number {
+            digest = fetch_digest(client, &query.prefix, query.after, None).await?;
+        }
         for change in changes {
             remaining_count -= 1;
             if !print_changes(context, &[change])? || remaining_count == 0 {

@@ -88,10 +88,18 @@ fn create_reporter() -> impl Fn(String) + Sync {
     }
 }
 
+fn write_uncopied(versions: &[VersionReference], text: &mut String) {
+    for VersionReference { path, id } in versions {
+        write_line(text, &format!("NOT BACKED UP {path} {id}"));
+    }
+}
+
 fn describe_backup(report: &CreateReport, text: &mut String) {
+    write_uncopied(&report.uncopied_versions, text);
+    let is_complete = report.missing_sites.is_empty() && report.uncopied_versions.is_empty();
     *text += &format!(
         "The backup is {} as of {:.0}: {} new, {} in all, {} stored for {} of full copies.\n",
-        if report.missing_sites.is_empty() { "complete" } else { "INCOMPLETE" },
+        if is_complete { "complete" } else { "INCOMPLETE" },
         report.time,
         format_count(report.new_content_count as usize, "content"),
         report.content_count,
@@ -124,7 +132,7 @@ async fn create_backup(
     let (client, backup) = (context.create_client()?, Backup::open_or_create(directory, repairs)?);
     let report = backup.copy_cluster(&client, repairs, &create_reporter()).await?;
     context.print(&report, |text| describe_backup(&report, text))?;
-    Ok(report_completeness(true, &report.missing_sites))
+    Ok(report_completeness(report.uncopied_versions.is_empty(), &report.missing_sites))
 }
 
 fn write_damage(versions: &[VersionReference], text: &mut String) {
@@ -185,9 +193,7 @@ async fn restore_backup(
         && !report.has_lost_records;
     context.print(&report, |text| {
         write_damage(&report.damaged_versions, text);
-        for VersionReference { path, id } in &report.uncopied_versions {
-            write_line(text, &format!("NOT BACKED UP {path} {id}"));
-        }
+        write_uncopied(&report.uncopied_versions, text);
         *text += &match report.was_finished {
             true => format!("The backup of {:.0} is restored already.\n", report.time),
             false => format!("Restored the backup of {:.0}.\n", report.time),

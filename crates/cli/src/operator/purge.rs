@@ -1,5 +1,7 @@
 //! `deltastore purge`.
 
+use std::collections::HashSet;
+
 use deltastore_client::{Client, Purge, PurgePreview, Version};
 use deltastore_model::api::{PurgeRequest, UnconfirmedNodes};
 use deltastore_model::{ContentHash, ErrorCode, FilePath, VersionId};
@@ -15,7 +17,7 @@ pub struct PurgeArguments {
     /// The full path of the file, also inside a workspace
     #[arg(required_unless_present = "list")]
     path: Option<String>,
-    /// A version to purge; by default, every version of PATH
+    /// A version to purge; by default, every version of PATH, or after a purge of PATH the same ones
     #[arg(long = "version", value_name = "ID")]
     versions: Vec<String>,
     /// In place of versions, the BLAKE3 hash of a content that is stored for PATH, such as that of a
@@ -103,10 +105,34 @@ async fn select_versions(
         anyhow::ensure!(is_own, ErrorCode::InvalidRequest.with_message(message));
         ids.push(id);
     }
-    if id_prefixes.is_empty() {
-        ids.extend(client.get_log(path, None).await?.iter().map(|version| version.id));
-    }
     Ok(ids)
+}
+
+/// Returns the versions that a purge of all of `path` names, and those with a content that it keeps.
+/// After an earlier purge of `path` it may be a repetition, which must not erase a later save.
+async fn select_log(
+    client: &Client,
+    path: &FilePath,
+) -> anyhow::Result<(Vec<VersionId>, Vec<Version>)> {
+    let (log, mut purges) = (client.get_log(path, None).await?, client.list_purges().await?);
+    let recorded_path = format!("{path:.250}").to_lowercase();
+    purges.retain(|purge| purge.path.to_lowercase() == recorded_path);
+    let hashes = HashSet::<_>::from_iter(purges.into_iter().flat_map(|purge| purge.hashes));
+    let was_purged = |version: &Version| version.hash.is_some_and(|hash| hashes.contains(&hash));
+    let is_first = !log.iter().any(was_purged);
+    let (selected, mut kept): (Vec<_>, Vec<_>) =
+        log.into_iter().partition(|version| is_first || was_purged(version));
+    kept.retain(|version| version.size > 0 && !version.purged);
+    Ok((selected.iter().map(|version| version.id).collect(), kept))
+}
+
+fn describe_kept_versions(versions: &[Version], text: &mut String) {
+    if !versions.is_empty() {
+        *text += "The file had a purge before, which this command only repeats. It keeps:\n";
+        write_versions(versions, text);
+        let options = String::from_iter(versions.iter().map(|v| format!(" --version {}", v.id)));
+        *text += &format!("To purge those, add{options}\n");
+    }
 }
 
 async fn purge_path(
@@ -115,9 +141,9 @@ async fn purge_path(
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
     let (client, path) = (context.create_client()?, parse_path(path)?);
-    let versions = match arguments.hashes.is_empty() {
-        true => select_versions(&client, &path, &arguments.versions).await?,
-        false => Vec::new(),
+    let (versions, kept) = match arguments.hashes.is_empty() && arguments.versions.is_empty() {
+        true => select_log(&client, &path).await?,
+        false => (select_versions(&client, &path, &arguments.versions).await?, Vec::new()),
     };
     let (hashes, reason) = (arguments.hashes.clone(), arguments.reason.clone());
     let request = PurgeRequest { path: path.to_string(), versions, hashes, reason };
@@ -127,10 +153,17 @@ async fn purge_path(
         false => None,
     };
     let PurgePreview { versions, other_copies, .. } = &preview;
-    let document = json!({"versions": versions, "other_copies": other_copies, "purge": purge});
-    context.print(&document, |text| describe_outcome(&preview, purge.as_ref(), text))?;
+    let document =
+        json!({"versions": versions, "other_copies": other_copies, "kept": kept, "purge": purge});
+    context.print(&document, |text| {
+        describe_outcome(&preview, purge.as_ref(), text);
+        describe_kept_versions(&kept, text);
+    })?;
     let nodes = purge.map(|purge| purge.unconfirmed_nodes).unwrap_or_default();
-    Ok(report_unconfirmed(&nodes, "serve the contents"))
+    Ok(match report_unconfirmed(&nodes, "serve the contents") {
+        ExitStatus::Done if arguments.yes && !kept.is_empty() => ExitStatus::UnmergedHeads,
+        status => status,
+    })
 }
 
 pub fn run_purge(arguments: PurgeArguments, context: &Context) -> anyhow::Result<ExitStatus> {

@@ -108,6 +108,18 @@ impl Consensus {
         self.catalog.put_reserved_metadata(METADATA_NAME, &encode_value(state))
     }
 
+    /// Stores an agreed epoch that only the layout file had at this start, because that identifies
+    /// the data directory after a replacement of the keys.
+    pub fn store_initial_epoch(&self) {
+        let state = self.state.lock();
+        let stored =
+            StoredMembership::load(&self.catalog, Layout { epoch: 1, ..(*state.layout).clone() });
+        if stored.layout.epoch < state.layout.epoch {
+            // A node on a full disk must still start.
+            let _ = self.write_membership(&state);
+        }
+    }
+
     /// Returns the votes that a peer takes over in its catch-up. The caller has ended the
     /// generation, so no vote that this omits can count.
     pub fn get_acceptor(&self, view: &View) -> Outcome<Acceptor> {

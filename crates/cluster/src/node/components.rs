@@ -143,7 +143,7 @@ define_components! {
             settings.get_inline_bytes_max(), blake3::derive_key("deltastore change id 1", &options.secret);
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];
-        announcer: Announcer = [rpc, purged, catalog_reader];
+        announcer: Announcer = [executor, rpc, purged, catalog_reader];
         purges: Purges = [executor, history, purged, catalog_reader, depot_log, coordinator, announcer];
         eraser: Eraser = [executor, store, purged, holder, history],
             ExpiryWorker::new(executor.clone(), payloads.clone(), push_receiver.clone());

@@ -33,6 +33,7 @@ impl Node {
     ) -> Result<Arc<Self>> {
         let node = Self::new(&options, host, disk, network)?;
         node.restorer.load_mark();
+        node.consensus.store_initial_epoch();
         node.register_handlers();
         node.register_observers();
         node.set_content_directories(options.content_directories.clone());

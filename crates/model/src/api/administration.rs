@@ -257,6 +257,23 @@ pub struct RevocationReply {
     pub unconfirmed_nodes: UnconfirmedNodes,
 }
 
+/// The reply of `GET /v1/user-tokens/{user}`, which needs the admin right and changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct RevocationTimeReply {
+    /// The latest of the nodes' clocks and of the issue times of the user's listed tokens.
+    pub until: Timestamp,
+    /// The nodes that did not answer, and may know a later token.
+    pub unconfirmed_nodes: UnconfirmedNodes,
+}
+
+/// The query of `DELETE /v1/user-tokens/{user}`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UserRevocationQuery {
+    /// The last issue time to revoke; by default, that of `GET /v1/user-tokens/{user}`.
+    pub until: Option<Timestamp>,
+}
+
 /// The reply of `GET /v1/tokens`: the tokens that a node created, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TokenListReply {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_cluster::{EntryRequest, EntrySource, Node, RecordCoverage, Upload};
-use deltastore_model::api::{Identity, UnconfirmedNodes};
+use deltastore_model::api::{Identity, RevocationTimeReply, convert_time};
 use deltastore_model::{ChangeHeader, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result};
 use deltastore_store::ContentInput;
 use jiff::Timestamp;
@@ -65,18 +65,20 @@ pub async fn list_issued_tokens(node: &Arc<Node>) -> Result<Vec<(TokenRecord, St
     Ok(parse_tokens(&files))
 }
 
-/// Returns the latest issue time of the tokens of `user` at any site, and the silent nodes that may
-/// know a later one.
-pub async fn find_latest_issue_time(
-    node: &Node,
-    user: &str,
-) -> Result<(Option<Timestamp>, UnconfirmedNodes)> {
-    let prefix = PathPrefix::create_system_prefix(ISSUED_DIRECTORY)?;
-    let merged = node.merge_records(&prefix, RecordCoverage::Acknowledged).await;
+/// Returns a time that covers the tokens of `user` at any site. A token of `--dir` has no record, and
+/// its clock may be ahead of this node's, so the clocks of the other nodes count too.
+pub async fn find_revocation_time(node: &Node, user: &str) -> RevocationTimeReply {
+    let prefix = PathPrefix::create_system_prefix(ISSUED_DIRECTORY).expect("the prefix is valid");
+    let (merged, time_us) = tokio::join!(
+        node.merge_records(&prefix, RecordCoverage::Acknowledged),
+        node.read_latest_time_us()
+    );
     let tokens = parse_tokens(&merged.files).into_iter().map(|(record, _)| record.identity);
-    let time =
-        tokens.filter(|token| token.grant.user == user).filter_map(|token| token.issued).max();
-    Ok((time, merged.missing_nodes.unwrap_or_default()))
+    let times = tokens.filter(|token| token.grant.user == user).filter_map(|token| token.issued);
+    RevocationTimeReply {
+        until: times.fold(convert_time(time_us as i64), Timestamp::max).max(Timestamp::now()),
+        unconfirmed_nodes: merged.missing_nodes.unwrap_or_default(),
+    }
 }
 
 fn parse_tokens(files: &[FileHeads]) -> Vec<(TokenRecord, String)> {

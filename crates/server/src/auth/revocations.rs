@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use deltastore_cluster::{Node, RecordCoverage};
 use deltastore_model::api::{
-    Identity, PAGE_ENTRY_COUNT_DEFAULT, UnconfirmedNodes, create_purge_prefix,
+    Identity, PAGE_ENTRY_COUNT_DEFAULT, RevocationTimeReply, UnconfirmedNodes, create_purge_prefix,
 };
 use deltastore_model::{
     Change, ChangeHeader, ChangeRecord, Entry, Error, ErrorCode, FileHeads, FilePath, HistoryId,
@@ -26,7 +26,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex, Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::records::{find_latest_issue_time, list_issued_tokens, save_record};
+use super::records::{find_revocation_time, list_issued_tokens, save_record};
 use super::rights::parse_token_id;
 use super::secret::read_identity;
 use super::{ClusterSecret, Principal, TokenId};
@@ -38,6 +38,8 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 const REPLICA_READ_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
+/// The validity of the authority's certificate, within which all clocks must be.
+const CLOCK_OFFSET_MAX: SignedDuration = SignedDuration::from_hours(3653 * 24);
 /// The paths in one announcement.
 const ANNOUNCED_PATH_COUNT_MAX: usize = 4096;
 
@@ -94,6 +96,10 @@ fn create_load_error() -> Error {
         "this node has not read the revoked tokens since it started; retry, or see \
          `deltastore cluster status` at another node",
     )
+}
+
+fn format_user_revocation(user: &str, until: Timestamp) -> String {
+    format!("{}/{}", blake3::hash(user.as_bytes()), until.as_nanosecond())
 }
 
 fn parse_time(time_ns: &str) -> Option<Timestamp> {
@@ -240,27 +246,46 @@ impl Revocations {
         node: &Arc<Node>,
         author: &str,
         user: &str,
-        request_id: &str,
+        request_id: Option<&str>,
     ) -> Result<UnconfirmedNodes> {
         let (start_time, user_hash) = (Instant::now(), blake3::hash(user.as_bytes()));
         let prefix = PathPrefix::create_system_prefix(&format!("{DIRECTORY}{user_hash}/"))?;
-        let (earlier, latest_issue) = tokio::join!(
+        let (earlier, RevocationTimeReply { until, unconfirmed_nodes: mut unconfirmed }) = tokio::join!(
             node.merge_records(&prefix, RecordCoverage::Acknowledged),
-            find_latest_issue_time(node, user)
+            find_revocation_time(node, user)
         );
-        // The clock of the node that issued a token may be ahead of this one.
-        let (issue_time, mut unconfirmed) = latest_issue?;
-        let time = Timestamp::now().max(issue_time.unwrap_or_default());
-        let new_name = format!("{user_hash}/{}", time.as_nanosecond());
+        let new_name = format_user_revocation(user, until);
         let mut records = earlier.files.iter().flat_map(|file| &file.0);
-        let name = (records.find(|record| *record.message == *request_id))
-            .and_then(|record| record.entry.path.get_system_name()?.strip_prefix(DIRECTORY))
-            .unwrap_or(&new_name);
+        let name = (records.find(|record| Some(&*record.message) == request_id))
+            .and_then(|record| record.entry.path.get_system_name()?.strip_prefix(DIRECTORY));
+        if name.is_none() && request_id.is_some() && earlier.missing_nodes.is_some() {
+            return Err(ErrorCode::Unavailable.with_message(
+                "too few sites answer to tell whether this Idempotency-Key was used; retry, or \
+                 give the parameter until",
+            ));
+        }
         // A repetition must not reuse a time that may precede a token.
-        let request_id = if unconfirmed.is_empty() { request_id } else { "" };
-        unconfirmed
-            .extend(self.save_revocation(node, author, (name, request_id), start_time).await?);
+        let request_id = request_id.filter(|_| unconfirmed.is_empty()).unwrap_or_default();
+        let record = (name.unwrap_or(&new_name), request_id);
+        unconfirmed.extend(self.save_revocation(node, author, record, start_time).await?);
         Ok(unconfirmed)
+    }
+
+    /// Like `revoke_token`, for the tokens of `user` with issue times through `until`. No repetition
+    /// covers more, however late.
+    pub async fn revoke_user_until(
+        &self,
+        node: &Arc<Node>,
+        author: &str,
+        user: &str,
+        until: Timestamp,
+    ) -> Result<UnconfirmedNodes> {
+        if until.duration_since(Timestamp::now()) > CLOCK_OFFSET_MAX {
+            let message = format!("until={until} is over ten years ahead of this node's clock");
+            return Err(ErrorCode::InvalidRequest.with_message(message));
+        }
+        let name = format_user_revocation(user, until);
+        self.save_revocation(node, author, (&name, ""), Instant::now()).await
     }
 
     /// Returns a change that revokes every present token but that of `principal`. A backup lacks the

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use deltastore_model::api::{
     ContentExportRequest, JSON_BODY_BYTES_MAX, RestoreRequest, RestoreStep, RestoredContent,
 };
-use deltastore_model::{Content, Result};
+use deltastore_model::{Content, ErrorCode, Result};
 use deltastore_store::DeltaKinds;
 use hyper::StatusCode;
 use serde::Serialize;
@@ -49,7 +49,15 @@ pub async fn export_content(call: &mut Call) -> HandlerResult {
         base.entry.content = Some(Content { hash, size: 0 });
         base
     });
-    send_encoding(call, &version, base.as_ref(), DeltaKinds::PlainOrToken).await
+    let mut result = send_encoding(call, &version, base.as_ref(), DeltaKinds::PlainOrToken).await;
+    // An abandoned site cannot fetch what it lacks, so its backup must go on without that.
+    if let Err(error) = &mut result
+        && error.error == ErrorCode::Unavailable
+        && call.service.node.get_status().is_abandoned
+    {
+        error.error = ErrorCode::NotFound;
+    }
+    result
 }
 
 pub async fn run_restore_step(call: &mut Call) -> HandlerResult {

@@ -3,13 +3,13 @@
 use deltastore_model::Result;
 use deltastore_model::api::{
     Grant, Identity, REPRESENTATION_PREFERENCE, RevocationReply, TokenDocument, TokenListReply,
-    UnconfirmedNodes, header,
+    UnconfirmedNodes, UserRevocationQuery, header,
 };
 use hyper::StatusCode;
 
 use super::administration::ADMINISTRATION_BODY_BYTES_MAX;
 use super::tag_creation::compute_request_id;
-use crate::auth::{Principal, TokenRecord, list_issued_tokens, record_token};
+use crate::auth::{Principal, TokenRecord, find_revocation_time, list_issued_tokens, record_token};
 use crate::http::*;
 use crate::service::Call;
 
@@ -61,11 +61,23 @@ pub async fn revoke_token(call: &mut Call) -> HandlerResult {
     reply_revocation(call, nodes)
 }
 
+pub async fn get_revocation_time(call: &mut Call) -> HandlerResult {
+    reply_json(&find_revocation_time(&call.service.node, &call.get_parameter()?).await)
+}
+
 pub async fn revoke_user_tokens(call: &mut Call) -> HandlerResult {
+    let UserRevocationQuery { until } = call.parse_query()?;
     let (node, user, owner) =
         (&call.service.node, call.principal.get_user(), call.get_parameter()?);
     let request_id = compute_request_id(call, &owner).to_hex();
-    let nodes = call.service.revocations.revoke_user(node, user, &owner, &request_id).await?;
+    let revocations = &call.service.revocations;
+    let nodes = match until {
+        Some(until) => revocations.revoke_user_until(node, user, &owner, until).await?,
+        None => {
+            let has_key = call.parts.headers.contains_key(header::IDEMPOTENCY_KEY);
+            revocations.revoke_user(node, user, &owner, has_key.then_some(&request_id)).await?
+        }
+    };
     tracing::info!(?user, ?owner, "revoked a user's tokens");
     reply_revocation(call, nodes)
 }

@@ -25,11 +25,12 @@ pub(super) fn claim_directory(
         None => disk.open_file(&own_name).map(drop),
         Some(found) if *found == own_name => return Ok(()),
         Some(found) => {
-            // New keys change the cluster's id, but neither the node's name nor its layout.
+            // New keys change the cluster's id, but neither the node's name nor its layout. Only the
+            // epoch can tell apart two clusters without a `random_id`.
             let stored =
                 StoredMembership::load(catalog, Layout { epoch: 1, ..initial_layout.clone() });
             if found.rsplitn(3, '.').nth(2) != Some(&node_id)
-                || stored.layout.epoch < initial_layout.epoch
+                || (initial_layout.random_id == 0 && stored.layout.epoch < initial_layout.epoch)
             {
                 return Err(ErrorCode::InvalidRequest.with_message(format!(
                     "the data_directory of node={name} belongs to another node or cluster; mount \

@@ -1,0 +1,8 @@
+# Repeating a purge erased the versions that were saved since
+
+- **Found by** a model tester.
+- **Symptom.** `purge PATH --yes` exited with 4, a user saved a clean file, and the prescribed repetition erased that too.
+- **Cause.** Each run selected the file's whole log.
+- **Fix.** If the site lists an earlier purge of that path, the command selects only its contents. It lists the other versions with the options that purge them, and exits with 3, because it cannot know whether they leak too. A first run that left no record at the site is not recognized.
+- **Cost.** A second purge of a file must name its versions.
+- **Test.** `test_repeated_purge_of_a_path_keeps_a_version_that_was_saved_since`
