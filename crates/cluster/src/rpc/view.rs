@@ -172,7 +172,7 @@ impl View {
     }
 
     /// Returns the nodes that may hold content of `key`, the likeliest and nearest first. With
-    /// `is_exhaustive`, every other node follows.
+    /// `is_exhaustive`, every other node follows, and then those of lost sites that are not down.
     pub fn get_content_sources(&self, key: StorageKey, is_exhaustive: bool) -> Peers {
         let mut ranked = Vec::new();
         for site in self.get_source_sites() {
@@ -189,7 +189,11 @@ impl View {
             }
         }
         ranked.sort_by_key(|(order, _)| *order);
-        ranked.into_iter().map(|(_, peer)| peer).collect()
+        let lost_sites =
+            self.get_other_sites().filter(|site| is_exhaustive && site.state == SiteState::Lost);
+        let lost_peers = lost_sites.flat_map(|site| self.get_site_peers(site));
+        let lost_peers = lost_peers.filter(|peer| peer.get_health() != Health::Down);
+        ranked.into_iter().map(|(_, peer)| peer).chain(lost_peers).collect()
     }
 
     pub fn is_owner(&self, key: StorageKey) -> bool {

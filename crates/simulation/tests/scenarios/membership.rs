@@ -294,6 +294,29 @@ fn repeated_mark_lost_accepts_a_survivor_that_restarted_while_the_site_was_leavi
     });
 }
 
+/// An unconfirmed `MarkLost` can complete when its site has returned, and an erased survivor is ready.
+#[test]
+fn survivors_fetch_the_only_copy_of_a_content_from_a_running_lost_site() {
+    const EXPORT_KINDS: [u8; 2] = [33, 34];
+    check_scenario(&[1, 1, 1], async |world| {
+        let partition = isolate_site(world, "a");
+        let version = save_history(world, "b1", 1).await.0.remove(0);
+        let export_block =
+            world.block_messages(|message| EXPORT_KINDS.contains(&message.request_kind));
+        world.mark_disk_fault();
+        world.get_machine("b1").replace_disk();
+        sleep_ms(6000).await;
+        drop(partition);
+        wait_until_ready(world, &["b1"]).await;
+        world.mark_site_lost("c").await;
+        sleep_ms(10_000).await;
+        drop(export_block);
+        world.wait_until_repaired("b").await;
+        switch_site_off(world, "c");
+        world.read_version(&world.get_machine("b1"), version.id).await.unwrap();
+    });
+}
+
 async fn wait_until_ready(world: &World, nodes: &[&str]) {
     let find_unready = || nodes.iter().find(|node| !world.get_machine(node).is_ready());
     world.wait_until_clear(|| find_unready().map(|node| format!("node={node} is not ready"))).await;
