@@ -29,6 +29,7 @@ FIXED_BUGS = [
     "forced_mark_lost_splits_cluster --heal",
     "old_layout_file_splits_cluster",
     "old_layout_file_splits_cluster --heal",
+    "paused_node_repeats_finished_command",
     "site_with_later_epoch_misses_restore",
     "rejoined_node_keeps_tombstone_of_undone_purge",
     "adding_several_nodes_uses_wan",
@@ -41,7 +42,6 @@ FIXED_BUGS = [
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
     "mapped_edit_on_overlayfs_is_lost",
-    "paused_node_repeats_finished_command",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",
     "cut_off_site_misses_purge_or_revocation",
