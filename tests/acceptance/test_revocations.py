@@ -2,13 +2,15 @@
 
 import asyncio
 import json
+import os
+import subprocess
 from random import Random
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from cluster import Client, build_target, wait_until
+from cluster import Client, build_target, find_binary, wait_until
 from faults import create_clock_variables, pause_until_down, restart_with_clock_offset
 from operations import create_user, open_dev, run_cli, send_json
 
@@ -331,3 +333,24 @@ async def test_node_that_was_rebuilt_in_a_later_epoch_starts_with_a_new_secret(r
         for node in cluster.nodes:
             assert (await node.client.get_status())["epoch"] > 1
             await node.client.check_version(version)
+
+
+async def test_commands_name_a_silent_site_also_for_an_unlisted_token_and_when_it_is_lost():
+    async with open_dev(sites=3) as cluster:
+        admin = cluster.nodes[0].client
+        user = await create_user(admin)
+        await admin.save_file("game/key", b"secret")
+        await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.sites[2])
+        for argument in ("--user=unlisted", "0" * 32):
+            report = await run_cli(admin, "token", "revoke", argument, expected_status=4)
+            assert report["unconfirmed_nodes"]["c"] == ["c1"]
+        await run_cli(admin, "site", "mark-lost", "c", "--yes")
+        await run_cli(admin, "cluster", "status", "--wait", "90")
+        environment = os.environ | {"DELTASTORE_URL": admin.url, "DELTASTORE_TOKEN": admin.token}
+        for arguments in [("token", "revoke", user.token), ("purge", "game/key", "--yes")]:
+            command = [find_binary(), *arguments]
+            result = await asyncio.to_thread(
+                subprocess.run, command, env=environment, capture_output=True, check=True
+            )
+            assert b"site c is marked lost" in result.stderr

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use deltastore_client::{Client, Purge, PurgePreview, Version};
 use deltastore_model::api::{PurgeRequest, UnconfirmedNodes};
-use deltastore_model::{ContentHash, ErrorCode, FilePath, VersionId};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, SiteState, VersionId};
 use serde_json::json;
 
 use crate::context::Context;
@@ -45,8 +45,15 @@ pub fn write_purges(purges: &[Purge], text: &mut String) {
     }
 }
 
-/// Reports the `nodes` that may still do `action`, and returns the exit status of the command.
-pub fn report_unconfirmed(nodes: &UnconfirmedNodes, action: &str) -> ExitStatus {
+/// Reports the `nodes` that may still do `action`, and the lost sites of `layout`, for which nothing
+/// waits. Returns the exit status of the command.
+pub fn report_unconfirmed(nodes: &UnconfirmedNodes, layout: &Layout, action: &str) -> ExitStatus {
+    for site in layout.sites.iter().filter(|site| site.state == SiteState::Lost) {
+        print_warning(&format!(
+            "site {} is marked lost; if it runs while it is cut off, it may {action}",
+            site.name
+        ));
+    }
     for (site, names) in nodes {
         print_warning(&format!(
             "not complete: site {site} ({}) has not confirmed it, and may {action} until it is \
@@ -147,7 +154,8 @@ async fn purge_path(
     };
     let (hashes, reason) = (arguments.hashes.clone(), arguments.reason.clone());
     let request = PurgeRequest { path: path.to_string(), versions, hashes, reason };
-    let preview = client.preview_purge(&request).await?;
+    let (preview, layout) =
+        (client.preview_purge(&request).await?, client.get_layout().await?.layout);
     let purge = match arguments.yes {
         true => Some(client.purge_contents(&request).await?),
         false => None,
@@ -159,9 +167,9 @@ async fn purge_path(
         describe_outcome(&preview, purge.as_ref(), text);
         describe_kept_versions(&kept, text);
     })?;
-    let nodes = purge.map(|purge| purge.unconfirmed_nodes).unwrap_or_default();
-    Ok(match report_unconfirmed(&nodes, "serve the contents") {
-        ExitStatus::Done if arguments.yes && !kept.is_empty() => ExitStatus::UnmergedHeads,
+    let Some(purge) = purge else { return Ok(ExitStatus::Done) };
+    Ok(match report_unconfirmed(&purge.unconfirmed_nodes, &layout, "serve the contents") {
+        ExitStatus::Done if !kept.is_empty() => ExitStatus::UnmergedHeads,
         status => status,
     })
 }

@@ -124,39 +124,56 @@ fn list_tokens(user: Option<&str>, context: &Context) -> anyhow::Result<()> {
     context.print(&reply, |text| text.extend(reply.tokens.iter().map(describe_token)))
 }
 
+/// Revokes like `Client::revoke_tokens`, and names the sites that have not confirmed it.
+fn send_revocation(
+    resource: &str,
+    name: &str,
+    context: &Context,
+) -> anyhow::Result<(UnconfirmedNodes, ExitStatus)> {
+    let client = context.create_client()?;
+    let layout = context.block_on(client.get_layout())?.layout;
+    let nodes = context.block_on(client.revoke_tokens(resource, name))?;
+    let status = report_unconfirmed(&nodes, &layout, "accept a revoked token");
+    Ok((nodes, status))
+}
+
 /// Prints the revocation of `subject`, which `document` describes.
 fn report_revocation(
     mut document: Value,
     subject: &str,
     nodes: &UnconfirmedNodes,
     context: &Context,
-) -> anyhow::Result<ExitStatus> {
+) -> anyhow::Result<()> {
     if !nodes.is_empty() {
         document["unconfirmed_nodes"] = json!(nodes);
     }
     let verb = if nodes.is_empty() { "revoked" } else { "began to revoke" };
-    context.print(&document, |text| write_line(text, &format!("{verb} {subject}")))?;
-    Ok(report_unconfirmed(nodes, "accept a revoked token"))
+    context.print(&document, |text| write_line(text, &format!("{verb} {subject}")))
 }
 
 fn revoke_user(user: &str, context: &Context) -> anyhow::Result<ExitStatus> {
-    let nodes = context.block_on(context.create_client()?.revoke_tokens("user-tokens", user))?;
+    let (nodes, status) = send_revocation("user-tokens", user, context)?;
     let ids: Vec<_> =
         fetch_tokens(Some(user), context)?.into_iter().map(|t| t.identity.id).collect();
-    ensure!(!ids.is_empty(), "user={user:?} has no known token; {UNKNOWN_TOKEN_REMEDY}");
+    ensure!(
+        !ids.is_empty() || !nodes.is_empty(),
+        "user={user:?} has no known token; {UNKNOWN_TOKEN_REMEDY}"
+    );
     let subject = format!("every token of {user}; {} were known", ids.len());
-    report_revocation(json!({"user": user, "revoked": ids}), &subject, &nodes, context)
+    report_revocation(json!({"user": user, "revoked": ids}), &subject, &nodes, context)?;
+    Ok(status)
 }
 
 fn revoke_token(token_or_id: &str, context: &Context) -> anyhow::Result<ExitStatus> {
     let id = read_token_id(token_or_id.trim()).ok_or_else(|| {
         UsageError("the argument is neither a token nor a token id of 32 hex digits".into())
     })?;
-    let nodes = context.block_on(context.create_client()?.revoke_tokens("tokens", &id))?;
+    let (nodes, status) = send_revocation("tokens", &id, context)?;
     let is_known = !id.eq_ignore_ascii_case(token_or_id.trim())
         || fetch_tokens(None, context)?.iter().any(|token| token.identity.id == id);
-    ensure!(is_known, "token id={id} is unknown; {UNKNOWN_TOKEN_REMEDY}");
-    report_revocation(json!({"revoked": id}), &format!("token id {id}"), &nodes, context)
+    ensure!(is_known || !nodes.is_empty(), "token id={id} is unknown; {UNKNOWN_TOKEN_REMEDY}");
+    report_revocation(json!({"revoked": id}), &format!("token id {id}"), &nodes, context)?;
+    Ok(status)
 }
 
 pub fn run_command(command: TokenCommand, context: &Context) -> anyhow::Result<ExitStatus> {
