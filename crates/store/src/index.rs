@@ -133,6 +133,9 @@ impl Index {
         let index =
             Self { options, state: RwLock::default(), maintenance: Mutex::new(maintenance) };
         index.recover()?;
+        if let Err(error) = index.release_parity_if_full() {
+            tracing::warn!(prefix, %error, "the parity of an index was not released");
+        }
         Ok(index)
     }
 

@@ -219,3 +219,27 @@ fn run_with_many_groups_returns_every_key_with_any_cache_size() {
         }
     }
 }
+
+#[test]
+fn start_on_a_full_disk_releases_the_parity_until_there_is_space() {
+    let disk = MemoryDisk::new(0);
+    let (log, index) = open_store(&disk, 0);
+    // Only the index of a log of 16 MiB has parity.
+    let (log_end, mut batch) =
+        (log.append(&[&vec![1; 16 << 20]]).unwrap().end, IndexBatch::default());
+    batch.put(b"key", b"value");
+    index.write(batch, log_end);
+    index.freeze();
+    flush_index(&log, &index).unwrap();
+    let used_bytes = disk.get_used_bytes();
+    disk.set_capacity(Some(used_bytes));
+    disk.close_handles();
+
+    let (log, index) = open_store(&disk, 0);
+    assert_eq!(index.scrub(0, u64::MAX).unwrap(), None);
+    log.append(&[&[1; 10_000]]).and_then(|_| log.sync()).unwrap();
+    assert_eq!(index.get(b"key").unwrap().as_deref(), Some(&b"value"[..]));
+    disk.set_capacity(None);
+    index.scrub(0, u64::MAX).unwrap();
+    assert!(disk.get_used_bytes() >= used_bytes + 10_000);
+}

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use deltastore_runtime::Disk;
+
 use super::files::IndexFiles;
 use super::manifest::Manifest;
 use super::merge::{MergeCursor, Source};
@@ -20,6 +22,8 @@ const MERGE_STEP_BYTES: usize = 8 << 20;
 const GROUP_INDEX_BITS: u32 = 24;
 /// A shorter log is replayed so quickly that its runs need no parity.
 const PARITY_LOG_BYTES_MIN: u64 = 16 << 20;
+/// With less free space, a start removes the parity. New parity leaves twice as much.
+const PARITY_FREE_BYTES_MIN: u64 = 4 << 20;
 
 pub(super) struct Merge {
     input_ids: Vec<u64>,
@@ -59,6 +63,20 @@ fn copy_entries(
 }
 
 impl Index {
+    /// Gives a full disk the space that votes, drops and a catch-up need.
+    pub(super) fn release_parity_if_full(&self) -> Result<()> {
+        let (maintenance, mut runs) = (self.maintenance.lock(), Vec::new());
+        for run in &self.get_tables().runs {
+            if maintenance.checkpoint >= PARITY_LOG_BYTES_MIN && run.get_parity().is_present()? {
+                runs.push(run.clone());
+            }
+        }
+        if !runs.is_empty() && maintenance.files.disk.get_free_bytes()? < PARITY_FREE_BYTES_MIN {
+            runs.iter().try_for_each(|run| run.get_parity().remove_stripes())?;
+        }
+        Ok(())
+    }
+
     /// Writes one frozen memtable, or else advances one merge. Returns whether it did either.
     pub fn maintain(&self, log: &Log) -> Result<bool> {
         let maintenance = &mut *self.maintenance.lock();
@@ -175,7 +193,7 @@ impl Index {
         let start = runs.iter().position(|run| input_ids.contains(&run.info.id)).unwrap_or(0);
         let prepared = writer.finish_run(level).and_then(|(info, file)| {
             let run = Arc::new(Run::open(info, file, files.context.clone())?);
-            update_parity(&run, log_end);
+            update_parity(&*files.disk, &run, log_end);
             runs.splice(start..start + input_ids.len(), [run]);
             files.prepare_manifest(&Manifest {
                 log_end,
@@ -205,7 +223,8 @@ impl Index {
                     return Ok(Some(run_start + group_index));
                 }
             }
-            update_parity(&run, self.get_log_end());
+            let disk = self.maintenance.lock().files.disk.clone();
+            update_parity(&*disk, &run, self.get_log_end());
         }
         let maintenance = self.maintenance.lock();
         if maintenance.checkpoint > 0 && maintenance.files.read_manifest()?.is_none() {
@@ -217,8 +236,11 @@ impl Index {
 }
 
 /// A run is usable without parity, so a failure is no error. The next scrub tries again.
-fn update_parity(run: &Run, log_end: u64) {
+fn update_parity(disk: &dyn Disk, run: &Run, log_end: u64) {
+    // The parity has a 32nd of the run's length.
+    let required_bytes = 2 * PARITY_FREE_BYTES_MIN + run.info.get_file_bytes() / 32;
     if log_end >= PARITY_LOG_BYTES_MIN
+        && disk.get_free_bytes().is_ok_and(|free_bytes| free_bytes >= required_bytes)
         && let Err(error) = run.get_parity().update_stripes()
     {
         tracing::warn!(run_id = run.info.id, %error, "the parity of an index run was not written");

@@ -62,6 +62,15 @@ impl Parity<'_> {
         self.file.sync()
     }
 
+    pub fn is_present(&self) -> io::Result<bool> {
+        Ok(self.file.get_length()? > self.run_bytes)
+    }
+
+    pub fn remove_stripes(&self) -> io::Result<()> {
+        self.file.set_length(self.run_bytes)?;
+        self.file.sync()
+    }
+
     /// Computes the page at `offset` from the other pages of its stripe.
     fn reconstruct_page(&self, offset: u64) -> io::Result<Vec<u8>> {
         let mut page = self.read_or_zero(self.get_parity_offset(offset), PAGE_BYTES)?;

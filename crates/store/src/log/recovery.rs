@@ -72,11 +72,14 @@ pub(super) fn find_tail(
         Tail { watermark: start, end: start, attachments: Vec::new(), is_abandoned: false };
     // The start of each invalid range above the watermark, and the batch boundary before it.
     let mut tears: Vec<(u64, u64)> = Vec::new();
-    let mut frames_end = start;
+    let (mut frames_end, mut damage_starts) = (start, Vec::new());
     let mut scan = LogScan::new(segments, start..file_end, file_end).with_long_reads();
     while let Some(item) = scan.read_frame()? {
         match item {
-            FrameItem::Damage(range) => tears.push((range.start, tail.end)),
+            FrameItem::Damage(range) => {
+                tears.push((range.start, tail.end));
+                damage_starts.push(range.start);
+            }
             FrameItem::Gap(range) => {
                 // A segment is removed only after a sync, whose watermark frame a crash may lose.
                 (tail.watermark, tail.end) = (tail.watermark.max(range.end), range.end);
@@ -125,6 +128,11 @@ pub(super) fn find_tail(
     }
     tears.retain(|&(start, _)| start >= tail.watermark);
     tail.end = tears.first().map_or(tail.end, |&(_, boundary)| boundary).max(tail.watermark);
+    let is_discarded =
+        |address: &&u64| **address >= tail.end && !has_zeros::<1>(segments, **address);
+    if let Some(address) = damage_starts.iter().find(is_discarded) {
+        tracing::warn!(address, "cutting off a log's last batch, which is torn or damaged");
+    }
     tail.attachments.retain(|&(id, _)| id < tail.end);
     Ok(tail)
 }

@@ -188,7 +188,7 @@ fn replica_notices_that_another_program_has_filled_its_disk() {
     });
 }
 
-/// A vote needs space in the catalog. Until it does not, the remedy is a larger volume or a disk.
+/// A vote needs space in the catalog, and these small indexes have no parity to release.
 #[test]
 #[should_panic(expected = "no site can store a vote")]
 fn sites_without_a_free_byte_agree_on_a_node() {
