@@ -13,7 +13,4 @@ must be in a head or a working file, and no head may have conflict markers. At t
 | A copy of conflict markers was saved after the merge had ended | Only an open merge turned the check on | Files of up to 1 MiB are checked from the first merge on |
 
 - **Cost.** In a workspace that has ever merged, `save` reads each changed file of up to 1 MiB once more.
-- **Open.** Renaming an unsaved merge makes the merged lines the user's own, so a concurrent undo of them is lost: `an_undo_survives_the_rename_of_an_unsaved_merge`.
-  The same holds for `resolve --into`. A new file at a path that `mv` has just freed is stored as an edit, which `resolve --into` can carry over the moved file:
-  `an_edit_survives_a_new_file_at_the_old_path_of_a_concurrent_rename`. Of 10,000 fresh seeds, 6 failed; not all are traced to these causes.
 - **Test.** `other_programs_and_reused_paths_lose_no_edit`.

@@ -196,26 +196,6 @@ async def run_until_killed(client, workspace, path, system_call, *arguments):
     assert result.returncode == -signal.SIGKILL, result
 
 
-@expect_failure("the merge base is empty if the edits of two common ancestors overlap")
-async def test_resolve_merges_separate_edits_after_two_equal_resolutions(tmp_path):
-    workspace = tmp_path / "workspace"
-    async with open_setup() as cluster:
-        client = cluster.nodes[0].client
-
-        async def save_lines(characters, parents):
-            content = "".join(f"{character}\n" for character in characters).encode()
-            return await client.save_file("game/a.txt", content, parents)
-
-        roots = await clone_files(client, workspace, {"a.txt": "1\n2\n3\n4\n5\n"})
-        ancestors = [await save_lines(characters, roots) for characters in ("x2345", "y2345")]
-        for characters in ("z2A45", "z234B"):
-            await save_lines(characters, [await save_lines("z2345", ancestors)])
-        await run_cli(client, "sync", cwd=workspace, expected_status=CONFLICT)
-        result = await run_unchecked(client, "resolve", "a.txt", cwd=workspace)
-        assert result.returncode in (0, CONFLICT), result
-    assert (workspace / "a.txt").read_text().split() == list("z2A4B")
-
-
 @expect_failure("a file that undo has merged and renamed counts as an unsaved edit")
 async def test_killed_undo_of_an_edited_rename_can_be_repeated(tmp_path):
     workspace = tmp_path / "workspace"

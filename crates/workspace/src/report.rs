@@ -60,7 +60,8 @@ pub struct Conflict {
     /// The paths that the file has now, if its heads renamed it to several.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub new_paths: Vec<String>,
-    /// Whether one change made all of `new_paths`, so that any of them may be the rename.
+    /// Whether one change made all of `new_paths`, so that any of them may be the rename, or another
+    /// file may have reused `path`.
     #[serde(skip)]
     pub is_ambiguous_move: bool,
     /// Whether the file is pinned, so that it cannot be saved or resolved here.

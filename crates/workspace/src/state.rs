@@ -64,6 +64,17 @@ impl Update {
         summaries.filter(|summary| summary.is_tracked).map(|summary| summary.path)
     }
 
+    /// Returns the states that this update gives the files whose keys `is_selected` accepts.
+    pub fn list_files(
+        &self,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> impl Iterator<Item = (&str, FileState)> {
+        self.0.list_records().filter_map(move |(key, value)| {
+            let key = str::from_utf8(key).ok().filter(|key| is_selected(key))?;
+            Some((key, postcard::from_bytes::<(bool, bool, FileState)>(value).ok()?.2))
+        })
+    }
+
     pub fn put_setting<T: Serialize>(&mut self, setting: Setting<T>, value: &T) {
         self.0.put_value(setting.key, &encode_value(value));
     }

@@ -154,6 +154,11 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
                 "It was moved. Run `deltastore resolve {argument} --into {}` to save the edit there.",
                 quote_path(&self.format_path(new_path))
             ),
+            ([], None) if file.is_ambiguous_move && file.new_paths.len() == 1 => format!(
+                "It was moved, and another file may have its path now. Run `deltastore resolve {argument}` \
+                 to keep that, or add `--into {}` if it is an edit of the moved file.",
+                quote_path(&self.format_path(&file.new_paths[0]))
+            ),
             ([], None) if file.is_ambiguous_move => format!(
                 "Run `deltastore resolve {argument} --into NEW_PATH` with one of them to save the edit there."
             ),
@@ -162,7 +167,7 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
             }
             ([], None) => remedy.replace("PATH", &argument),
         };
-        if !file.new_paths.is_empty() {
+        if file.new_paths.len() > 1 {
             let paths = Vec::from_iter(file.new_paths.iter().map(|path| self.format_path(path)));
             write_line(text, &format!("  It was renamed to several files: {}", paths.join(", ")));
         }

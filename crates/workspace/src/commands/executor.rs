@@ -27,6 +27,7 @@ use crate::commands::held_locks::{lock_for_edit, release_keys};
 use crate::commands::observe::load_constraints;
 use crate::plan::constraints::LockChanges;
 use crate::plan::renames::{pair_renames, record_renames, record_restored_edits};
+use crate::plan::resolve::check_not_carried;
 use crate::plan::{Plan, Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
@@ -81,14 +82,27 @@ fn list_marked_merges(state: &State, plan: &Plan) -> Result<HashMap<String, Mark
                 let value = write.value.filter(|_| !text.has_edits);
                 (text.heads.clone(), value.map(|value| value.content.hash))
             }
-            (WriteSource::Move, Some(old)) => {
-                (Vec::new(), marked.get(&plan.writes[old].key)?.replaceable_hash)
+            (WriteSource::Move | WriteSource::Copy(_), Some(old)) => {
+                let merge = marked.get(&plan.writes[old].key)?;
+                let heads = if merge.is_written { merge.heads.clone() } else { Vec::new() };
+                (heads, merge.replaceable_hash)
             }
             _ => return None,
         };
         Some((write.key.clone(), MarkedMerge { is_written: false, heads, replaceable_hash }))
     };
     Ok(plan.writes.iter().filter_map(describe_write).collect())
+}
+
+/// Returns the keys of the unsaved merges that end because `update` gives them an equal head as parent.
+fn list_adopted_merges(state: &State, update: &Update) -> Result<HashSet<String>> {
+    let (marked, mut keys) = (state.get_or_default(setting::CONFLICT_MARKERS)?, HashSet::new());
+    for (key, file) in update.list_files(|key| marked.contains_key(key)) {
+        if file.get_base_value().is_some() && file.base != state.find_file(key, key)?.base {
+            keys.insert(key.into());
+        }
+    }
+    Ok(keys)
 }
 
 /// Makes the next sync read the heads of the files that may end up with another spelling than their
@@ -123,6 +137,15 @@ fn commit_intentions(
         &mut update,
         &Vec::from_iter(written.map(|write| &*write.target.path)),
     )?;
+    let adopted_keys = list_adopted_merges(&workspace.state, &update)?;
+    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
+        // The recovery must not take one of these writes for an earlier merge that failed.
+        marked.retain(|key, merge| {
+            !adopted_keys.contains(key)
+                && (merge.is_written || plan.writes.iter().all(|write| write.key != *key))
+        });
+        marked.extend(merges.clone());
+    })?;
     if !plan.writes.is_empty() {
         retain_ignore_files(workspace, &mut update, plan)?;
         let writes = plan.writes.iter().map(|w| (w.key.clone(), w.target.clone(), w.value));
@@ -132,12 +155,12 @@ fn commit_intentions(
             Some(PendingRename { old_key: old.key.clone(), old_value, new_key: new.key.clone() })
         });
         update.put_setting(setting::PENDING_RENAMES, &renames.collect());
-        workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
-            // The recovery must not take one of these writes for an earlier merge that failed.
-            marked.retain(|key, merge| {
-                merge.is_written || plan.writes.iter().all(|write| write.key != *key)
-            });
-            marked.extend(merges.clone());
+        workspace.state.change_setting(&mut update, setting::MERGE_SOURCES, |sources| {
+            for (old, new) in plan.list_renames().filter(|(_, new)| merges.contains_key(&new.key)) {
+                sources.remove(&new.key);
+                sources
+                    .extend(sources.get(&old.key).map(|source| (new.key.clone(), source.clone())));
+            }
         })?;
         // A file that a command writes or moves is not the one that was shown.
         workspace.state.change_setting(&mut update, setting::SHOWN_FILES, |files| {
@@ -222,6 +245,9 @@ pub async fn execute_edit(
     mut plan: Plan,
 ) -> Result<EditReport> {
     pair_renames(&mut plan, false);
+    for (old, _) in plan.list_renames() {
+        check_not_carried(&workspace.prefix, &workspace.state, &old.file)?;
+    }
     record_renames(&workspace.prefix, &mut plan)?;
     record_restored_edits(&workspace.prefix, &mut plan);
     let changes = load_constraints(workspace)?.admit_plan(&plan)?;

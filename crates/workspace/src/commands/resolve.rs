@@ -21,7 +21,7 @@ use crate::commands::resolve::checks::{
     check_absent_files, check_savable, check_working_files, find_displaced_keys,
 };
 use crate::commands::resolve::conflicts::show_conflicts;
-use crate::commands::resolve::merge::merge_files;
+use crate::commands::resolve::merge::{find_unsaved_merge, merge_files};
 use crate::commands::resolve::renames::plan_kept_renames;
 use crate::commands::save::finish_save;
 use crate::commands::save::submit::{settle_pending_save, submit_change};
@@ -148,12 +148,18 @@ async fn resolve_path(
     if report.is_refused() {
         return Ok(());
     }
-    if let Some(working) = carried {
-        entries.push(plan_entry(&workspace.prefix, working)?);
-    } else if let Some(destination) = &options.destination {
-        entries.push(move_edit(workspace, depot, key, destination, options.is_forced).await?);
+    let mut merged = Vec::new();
+    if let Some(destination) = &options.destination {
+        let old = observe_keys(workspace, [key])?.remove(0);
+        merged = list_merged_versions(workspace, depot, &old, carried.as_ref()).await?;
+        entries.push(match carried {
+            Some(working) => plan_entry(&workspace.prefix, working)?,
+            None => {
+                move_edit(workspace, depot, old, &merged, destination, options.is_forced).await?
+            }
+        });
     }
-    entries.extend(plan_resolved_files(workspace, &keys, &colliding, options)?);
+    entries.extend(plan_resolved_files(workspace, &keys, &colliding, &merged, options)?);
     if entries.is_empty() {
         if options.take.is_some() || is_resolved(workspace, depot, key, options).await? {
             return Ok(());
@@ -164,6 +170,22 @@ async fn resolve_path(
     }
     let save = PendingSave::new(&options.message, false, entries);
     submit_change(workspace, depot, save, options.is_forced, report).await
+}
+
+/// Returns the heads that are merged into `old` or into `carried`, its moved working file, and the parent
+/// of that merge.
+async fn list_merged_versions(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    old: &WorkingFile,
+    carried: Option<&WorkingFile>,
+) -> Result<Vec<Head>> {
+    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    let merge =
+        find_unsaved_merge(workspace, depot, &marked, [old, carried.unwrap_or(old)]).await?;
+    let Some(merge) = merge.filter(|merge| merge.is_complete) else { return Ok(Vec::new()) };
+    let parent = old.file.base.map(|base| Head { base, ..Head::default() });
+    Ok(merge.heads.into_iter().chain(parent).collect())
 }
 
 /// Returns the working file `destination`, if an interrupted `resolve --into` has moved `key` there.
@@ -198,6 +220,7 @@ fn plan_resolved_files(
     workspace: &mut Workspace,
     keys: &BTreeSet<String>,
     colliding: &BTreeSet<String>,
+    moved_heads: &[Head],
     options: &ResolveOptions,
 ) -> Result<Vec<PendingEntry>> {
     let mut files = observe_keys(workspace, keys.union(colliding).map(String::as_str))?;
@@ -210,6 +233,11 @@ fn plan_resolved_files(
             // Only one edit went to the new path, so any other stays a head.
             let own = file.get_base_value();
             file.shown_heads.retain(|head| head.base.value.is_none() || head.base.value == own);
+            for head in moved_heads {
+                if file.shown_heads.iter().all(|shown| shown.base != head.base) {
+                    file.shown_heads.push(head.clone());
+                }
+            }
         }
     }
     plan_merges(&workspace.prefix, files, colliding)
@@ -381,17 +409,18 @@ async fn take_head(
     Ok(execute_plan(workspace, Some(depot), plan).await?.failures)
 }
 
-/// Moves the working file `key` to `destination`. There its parent is the latest version all of
+/// Moves `old`, which has the edits of `merged`, to `destination`.
+/// There its parent is the latest version all of
 /// whose edits the file has, so any other edit of `destination` stays a head.
 async fn move_edit(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
-    key: &str,
+    old: WorkingFile,
+    merged: &[Head],
     destination: &str,
     is_forced: bool,
 ) -> Result<PendingEntry> {
-    let (old, new) =
-        (observe_keys(workspace, [key])?.remove(0), observe_path(workspace, destination)?);
+    let (key, new) = (&*old.key.clone(), observe_path(workspace, destination)?);
     let refuse = |cause: String| Err(Error::Workspace(cause));
     let Some(local) = old.local.clone() else {
         return refuse(format!("path={key:?} has no working file; choose one with --take ID"));
@@ -413,7 +442,7 @@ async fn move_edit(
         }
         depot.check_stored(&new.key, &new.file).await?;
     }
-    let contained = Ancestry::new(history).collect_contained_versions(&old.file);
+    let contained = Ancestry::new(history).collect_contained_versions(&old.file, merged);
     let parent = new_log.iter().find(|version| !version.deleted && contained.contains(&version.id));
     let path = if new.file.is_tracked() { &new.file.path } else { &heads[0].path };
     // A rename from `destination` to `key` is undone, or each of them would send the edit to the other.

@@ -24,6 +24,7 @@ use crate::commands::sync::moves::{find_unrecorded_moves, may_be_moved};
 use crate::commands::sync::target::{Scope, SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::verify::verify_target;
 use crate::plan::collision::{Collisions, find_collisions, report_collisions};
+use crate::plan::resolve::list_merged_keys;
 use crate::plan::sync::{ConflictPolicy, SyncPlanner};
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
@@ -207,7 +208,7 @@ fn plan_files(
         is_exact: options.is_exact,
         protected: options.get_protected_paths(state)?,
         renamed_keys: Default::default(),
-        merged_keys: state.get_or_default(setting::CONFLICT_MARKERS)?.into_keys().collect(),
+        merged_keys: list_merged_keys(state.get_or_default(setting::CONFLICT_MARKERS)?),
         plan: Plan { update, writes: Vec::new() },
         report,
     };

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use deltastore_client::{Version, list_predecessors};
 use deltastore_model::{VersionId, fold_path};
 
-use crate::state::file::{FileState, FileValue};
+use crate::state::file::{FileState, FileValue, Head};
 
 pub struct Ancestry {
     /// The versions with content, in any order.
@@ -13,34 +13,43 @@ pub struct Ancestry {
     predecessors: HashMap<VersionId, Vec<VersionId>>,
 }
 
+/// Returns the copy source of `version`, if that has another path.
+fn find_other_source(version: &Version) -> Option<VersionId> {
+    let source = version.copied_from.as_ref()?;
+    (fold_path(&source.path) != version.path.get_folded()).then_some(source.id)
+}
+
 impl Ancestry {
     pub fn new(mut history: Vec<Version>) -> Self {
+        // By change and parent, all parents of each version that ends a file at its path.
+        let mut ended = HashMap::new();
+        for version in history.iter().filter(|v| v.deleted || find_other_source(v).is_some()) {
+            let Version { change, parents, .. } = version;
+            ended.extend(parents.iter().map(|id| ((*change, *id), parents.clone())));
+        }
         history.retain(|version| !version.deleted);
         let predecessors = history.iter().map(|version| (version.id, list_predecessors(version)));
         let mut ancestry = Self { predecessors: predecessors.collect(), history };
-        let hashes: HashMap<_, _> =
-            ancestry.history.iter().map(|version| (version.id, version.hash)).collect();
         let find_copy =
             |version: &Version| Some((version.change, version.copied_from.as_ref()?.id));
         let copies: HashSet<_> = ancestry.history.iter().filter_map(find_copy).collect();
-        // A copy of another file replaces the content of its parent. An exact copy of an ancestor is
-        // an undo across a rename, and so an edit of that parent, unless its change moves that away.
-        let find_replacement = |version: &Version| {
-            let (source, &[parent]) = (version.copied_from.as_ref()?, &version.parents[..]) else {
-                return None;
+        // A copy replaces its parent if its source is an unrelated file, or if its change moves that
+        // parent away. Any other is also an edit of it: an undo, a cherry-pick or `resolve --into`.
+        let list_origins = |version: &Version| {
+            let source_id = find_other_source(version)?;
+            let is_replaced = |parent: &VersionId| {
+                [&source_id, parent].iter().all(|id| ancestry.predecessors.contains_key(id))
+                    && (copies.contains(&(version.change, *parent))
+                        || !ancestry.are_related(*parent, source_id))
             };
-            let is_undo = || {
-                hashes[&source.id] == version.hash
-                    && !copies.contains(&(version.change, parent))
-                    && ancestry.collect_ancestors(&[parent]).contains(&source.id)
-            };
-            let is_replacement = fold_path(&source.path) != version.path.get_folded()
-                && [source.id, parent].iter().all(|id| hashes.contains_key(id))
-                && !is_undo();
-            is_replacement.then(|| (version.id, vec![source.id]))
+            let is_replacement = version.parents.first().is_some_and(is_replaced);
+            let mut ids = if is_replacement { vec![source_id] } else { list_predecessors(version) };
+            // A rename has one source, so the end of its old path has the heads that it merges.
+            ids.extend(ended.get(&(version.change, source_id)).into_iter().flatten());
+            Some((version.id, ids))
         };
-        let replacements = Vec::from_iter(ancestry.history.iter().filter_map(find_replacement));
-        ancestry.predecessors.extend(replacements);
+        let origins = Vec::from_iter(ancestry.history.iter().filter_map(list_origins));
+        ancestry.predecessors.extend(origins);
         ancestry
     }
 
@@ -69,15 +78,20 @@ impl Ancestry {
         versions.filter(|version| !earlier.contains(&version.id)).collect()
     }
 
-    /// Returns the versions that have no edit which the parents of `file` lack: their ancestors,
+    /// Returns the versions that have no edit which `merged` and the parents of `file` lack: their ancestors,
     /// those with their value, and those that only renamed or repeated such a version.
-    pub fn collect_contained_versions(&self, file: &FileState) -> HashSet<VersionId> {
+    pub fn collect_contained_versions(
+        &self,
+        file: &FileState,
+        merged: &[Head],
+    ) -> HashSet<VersionId> {
         let values: HashMap<_, _> = self
             .history
             .iter()
             .map(|version| (version.id, FileValue::from_version(version)))
             .collect();
-        let mut contained = self.collect_ancestors(&file.get_parents());
+        let ids = merged.iter().map(|head| head.base.id).chain(file.get_parents());
+        let mut contained = self.collect_ancestors(&Vec::from_iter(ids));
         let ancestor_values = Vec::from_iter(contained.iter().filter_map(|id| values.get(id)));
         loop {
             let previous_count = contained.len();
@@ -89,7 +103,9 @@ impl Ancestry {
                     [] => ancestor_values.contains(&value),
                     ids => ids.iter().all(|id| contained.contains(id) && values[id] == *value),
                 };
-                contained.extend((is_contained || *value == file.get_base_value()).then_some(id));
+                // A version with the value of the parent may undo one of `merged`.
+                let is_equal = merged.is_empty() && *value == file.get_base_value();
+                contained.extend((is_contained || is_equal).then_some(id));
             }
             if contained.len() == previous_count {
                 return contained;

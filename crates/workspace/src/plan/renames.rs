@@ -102,7 +102,9 @@ pub fn create_renamed_state(
         && find_source_key(prefix, &fold_path(&old.path), old).is_none();
     let old = &FileState { source: old.source.clone().filter(|_| !is_restored), ..old.clone() };
     let source = find_copy_source(prefix, old, new, &new.path)?;
-    Ok(FileState { source, is_open: old.is_open, is_removed: false, ..new.clone() })
+    // A new file does not bring back the one that was removed or renamed.
+    let is_removed = new.is_removed && !old.is_tracked();
+    Ok(FileState { source, is_open: old.is_open, is_removed, ..new.clone() })
 }
 
 /// Makes the next save store each rename of `plan` whose new path has no saved content as a rename.
@@ -150,7 +152,7 @@ fn list_renames(
 }
 
 /// Returns the key of the source of `file`, unless that is `key`.
-fn find_source_key(prefix: &Prefix, key: &str, file: &FileState) -> Option<String> {
+pub fn find_source_key(prefix: &Prefix, key: &str, file: &FileState) -> Option<String> {
     prefix.find_key(&file.source.as_ref()?.path).filter(|source_key| source_key != key)
 }
 

@@ -1,14 +1,16 @@
 //! The decisions of `resolve`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use deltastore_client::{Error, Result, VersionReference};
 use deltastore_model::{VersionId, fold_path};
 
+use crate::plan::renames::find_source_key;
 use crate::plan::save::plan_entry;
 use crate::plan::text::MergedText;
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
+use crate::state::State;
 use crate::state::file::{Base, FileMode, FileState, FileValue, Head, HeadsByKey, is_conflict};
 use crate::state::pending::{MarkedMerge, PendingEntry};
 use crate::working_copy::LocalFile;
@@ -141,10 +143,44 @@ pub fn find_decided_heads<'a>(
     marked: &'a BTreeMap<String, MarkedMerge>,
     key: &str,
 ) -> Option<&'a [Head]> {
-    marked
-        .get(key)
-        .filter(|merge| merge.is_written && !merge.heads.is_empty())
-        .map(|merge| &merge.heads[..])
+    find_moved_heads(marked, key, key)
+}
+
+/// Returns the heads of `old_key` that were merged into the working file that is now at `key`.
+pub fn find_moved_heads<'a>(
+    marked: &'a BTreeMap<String, MarkedMerge>,
+    old_key: &str,
+    key: &str,
+) -> Option<&'a [Head]> {
+    let merge = marked.get(key).filter(|merge| merge.is_written)?;
+    (fold_path(&merge.heads.first()?.path) == old_key).then_some(&merge.heads)
+}
+
+/// Returns the keys of the unsaved merges, and the old keys of those that were moved.
+pub fn list_merged_keys(marked: BTreeMap<String, MarkedMerge>) -> HashSet<String> {
+    let heads = marked.values().flat_map(|merge| &merge.heads);
+    heads.map(|head| fold_path(&head.path)).chain(marked.keys().cloned()).collect()
+}
+
+/// Refuses the rename of an edit that an interrupted `resolve --into` has moved. That derives from a
+/// version at each of two paths, and a rename can name only one.
+pub fn check_not_carried(prefix: &Prefix, state: &State, file: &FileState) -> Result<()> {
+    let (Some(source), Some(base)) = (&file.source, file.base) else { return Ok(()) };
+    let Some(old_key) = find_source_key(prefix, &fold_path(&file.path), file) else {
+        return Ok(());
+    };
+    let old = state.find_file(&old_key, &old_key)?;
+    let is_carried = base.value.is_some()
+        && base.storage_key.get_suffix() == source.storage_key.get_suffix()
+        && old.is_removed
+        && old.shown_heads.iter().any(|head| head.base.value.is_none());
+    match is_carried {
+        false => Ok(()),
+        true => Err(Error::Workspace(format!(
+            "path={:?} has an unsaved edit from {:?}; save that first",
+            file.path, old.path
+        ))),
+    }
 }
 
 /// Returns an entry for each of `files` that is not just outdated, and a deletion for each of

@@ -5,6 +5,7 @@ use crate::state::file::{FileMode, Head};
 const FIRST_MARKER: &[u8] = b"<<<<<<< ours";
 const LAST_MARKER: &[u8] = b">>>>>>> theirs";
 const MARKERS: [&[u8]; 4] = [FIRST_MARKER, b"||||||| original", b"=======", LAST_MARKER];
+const OVERLAP_LINE: &[u8] = b"------- overlap of common ancestors\n";
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct MergedText {
@@ -42,6 +43,14 @@ pub fn merge_texts(base: &[u8], ours: &[u8], theirs: &[u8]) -> MergedText {
         }
     }
     MergedText { bytes, has_conflicts: true, ..MergedText::default() }
+}
+
+/// Returns `text` with `OVERLAP_LINE` for each conflict marker, so that it can be the base of a merge.
+pub fn replace_markers(text: MergedText) -> Vec<u8> {
+    let is_marker = |line: &[u8]| text.has_conflicts && MARKERS.contains(&line.trim_ascii_end());
+    let lines =
+        split_lines(&text.bytes).map(|line| if is_marker(line) { OVERLAP_LINE } else { line });
+    Vec::from_iter(lines).concat()
 }
 
 /// Returns the base, ours and theirs of `marked`, each with all lines outside the conflict markers.

@@ -39,7 +39,11 @@ impl NewPaths {
 
 impl Depot<'_> {
     /// Returns the versions of `change` that are copies of one of `parents`.
-    async fn list_successors(&self, change: ChangeId, parents: &[VersionId]) -> Result<Successors> {
+    pub(crate) async fn list_successors(
+        &self,
+        change: ChangeId,
+        parents: &[VersionId],
+    ) -> Result<Successors> {
         let cached = self.copies_by_change.borrow().get(&change).cloned();
         let copies = match cached {
             Some(copies) => copies,

@@ -340,7 +340,7 @@ impl Model {
                     .filter(|line| contents.values().all(|text| !text.contains(*line))),
             );
             assert!(lost_lines.is_empty(), "lost_lines={lost_lines:?}");
-            for line in self.undone_lines.difference(&self.moved_lines) {
+            for line in &self.undone_lines {
                 let is_forked = |text: &String| {
                     let identity = text.lines().next();
                     contents.values().filter(|other| other.lines().next() == identity).count() > 1

@@ -6,6 +6,7 @@
 //! no file gets a second name without a conflict.
 //! `DELTASTORE_MODEL_SEEDS=100..200` runs other seeds, and prints the steps of one that fails.
 
+mod ancestry;
 mod checks;
 mod cluster;
 mod faults;
@@ -13,6 +14,7 @@ mod files;
 mod other_programs;
 mod scenarios;
 mod steps;
+mod trace;
 mod user;
 
 use std::cell::RefCell;
@@ -47,8 +49,6 @@ struct Model {
     reuses_paths: bool,
     /// The lines that a user has undone and no user has decided to keep.
     undone_lines: BTreeSet<String>,
-    /// The lines of unsaved merges that were moved, which makes them edits of the user who did that.
-    moved_lines: BTreeSet<String>,
     /// The files for which a conflict was shown that involves a rename.
     shown_renames: BTreeSet<&'static str>,
     /// The lines that the users of the main line have written.
@@ -78,7 +78,6 @@ fn create_model(seed: u64) -> Model {
         uses_other_programs: false,
         reuses_paths: false,
         undone_lines: BTreeSet::new(),
-        moved_lines: BTreeSet::new(),
         written_lines: BTreeSet::new(),
         replaced_texts: BTreeMap::new(),
         steps: Vec::new(),
@@ -100,7 +99,7 @@ fn run_seed(seed: u64, mut model: Model) -> Option<BTreeMap<String, usize>> {
     };
     let result = catch_unwind(AssertUnwindSafe(|| runtime.block_on(run)));
     result.inspect_err(|_| println!("seed={seed}\n{}", model.steps.join("\n"))).ok()?;
-    Some(model.success_counts)
+    Some(std::mem::take(&mut model.success_counts))
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! them discards work, so each line that is not undone must be in the final tree.
 
 use deltastore_workspace::commands::{self, MergeInputs, ResolveOptions};
-use deltastore_workspace::{Depot, PickPolicy, Selection, StatusReport, Workspace};
+use deltastore_workspace::{Depot, PickPolicy, Selection, Workspace};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -12,10 +12,11 @@ use crate::steps::MARKER_STARTS;
 use crate::user::User;
 
 pub fn create_model(seed: u64) -> Model {
-    let (random, reuses_paths) = (StdRng::seed_from_u64(seed), seed % 2 == 1);
-    let lossless = crate::create_model(2);
-    lossless.store.borrow_mut().lists_unrecorded_saves = true;
-    Model { random, uses_other_programs: true, reuses_paths, ..lossless }
+    let mut model = crate::create_model(2);
+    model.store.borrow_mut().lists_unrecorded_saves = true;
+    model.random = StdRng::seed_from_u64(seed);
+    (model.uses_other_programs, model.reuses_paths) = (true, seed % 2 == 1);
+    model
 }
 
 impl Model {
@@ -29,12 +30,9 @@ impl Model {
         if user.files.read_folded_contents().contains_key(&name) {
             return;
         }
-        let StatusReport { files: unsaved, conflicts, outdated, .. } = user.get_status();
+        let unsaved = user.get_status().files;
         let [has_edit, is_vacated] = [path, &name]
             .map(|path| unsaved.iter().any(|file| file.path.eq_ignore_ascii_case(path)));
-        if has_edit && conflicts.iter().chain(&outdated).any(|file| file.path == path) {
-            self.moved_lines.extend(user.files.read_contents()[path].lines().map(String::from));
-        }
         // To put a file where another has just been is to overwrite that one, unless `mv` does it.
         match self.random.random_range(if is_vacated { 2 } else { 0 }..4) {
             0 if self.reuses_paths || !has_edit => user.files.rename_externally(path, &name),

@@ -8,11 +8,11 @@ use crate::faults::Fault;
 use crate::user::User;
 use crate::{Model, PREFIXES, create_model};
 
-const PATH: &str = "a.txt";
+pub const PATH: &str = "a.txt";
 
 /// Saves each of `texts` concurrently, `None` as a deletion. Returns a user who was shown these heads
 /// and still has their parent.
-async fn create_conflict(texts: [Option<&str>; 2]) -> (Model, User) {
+pub async fn create_conflict(texts: [Option<&str>; 2]) -> (Model, User) {
     let mut model = create_model(3);
     model.create_project().await;
     model.has_faults = false;
@@ -33,7 +33,7 @@ async fn create_conflict(texts: [Option<&str>; 2]) -> (Model, User) {
     (model, observer)
 }
 
-async fn resolve_file(user: &User, take: Option<String>) -> SaveReport {
+pub async fn resolve_file(user: &User, take: Option<String>) -> SaveReport {
     let options = ResolveOptions { take, ..Default::default() };
     let result = user.run_command(Fault::None, async |workspace, depot| {
         commands::resolve_file(workspace, depot, PATH, &options).await
@@ -41,7 +41,7 @@ async fn resolve_file(user: &User, take: Option<String>) -> SaveReport {
     result.await.unwrap().unwrap()
 }
 
-fn read_head_texts(model: &Model) -> Vec<String> {
+pub fn read_head_texts(model: &Model) -> Vec<String> {
     let store = model.store.borrow();
     let tree = store.read_tree(PREFIXES[0], store.get_last_number());
     let heads = tree[&format!("{}{PATH}", PREFIXES[0])].iter();
@@ -178,7 +178,7 @@ async fn resolve_merges_an_edit_that_was_under_another_name_when_the_head_was_sh
     assert_eq!(read_head_texts(&model), ["a.txt\none\n2\n3\n4\n5\nsix\n"]);
 }
 
-async fn move_file(user: &User, source: &str, destination: &str) {
+pub async fn move_file(user: &User, source: &str, destination: &str) {
     let rename = user.run_command(Fault::None, async |workspace, depot| {
         commands::move_path(workspace, Some(depot), source, destination).await
     });
@@ -246,7 +246,7 @@ async fn resolve_at_a_lagging_site_merges_the_shown_heads_and_shows_no_older_one
 }
 
 /// Returns a user with an unsaved merge of the line `undone`, which its author has undone since.
-async fn merge_undone_edit() -> (Model, User) {
+pub async fn merge_undone_edit() -> (Model, User) {
     let mut model = create_model(3);
     model.create_project().await;
     model.has_faults = false;
@@ -262,9 +262,7 @@ async fn merge_undone_edit() -> (Model, User) {
     (model, bob)
 }
 
-/// A rename has one source, so the merged lines become edits of the user who moved them.
 #[tokio::test]
-#[should_panic(expected = "the undone line is back")]
 async fn an_undo_survives_the_rename_of_an_unsaved_merge() {
     let (mut model, bob) = merge_undone_edit().await;
     move_file(&bob, PATH, "xa.txt").await;
@@ -343,9 +341,7 @@ async fn resolve_merges_a_long_sequence_of_concurrent_merges() {
     }
 }
 
-/// The new file is stored as an edit of the moved one, so the hint carries it to the new path.
 #[tokio::test]
-#[should_panic(expected = "the edit is lost")]
 async fn an_edit_survives_a_new_file_at_the_old_path_of_a_concurrent_rename() {
     let mut model = create_model(3);
     model.create_project().await;

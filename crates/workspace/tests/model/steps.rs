@@ -51,11 +51,13 @@ impl Model {
             user.name,
             before.contents.keys()
         ));
+        let start_number = self.store.borrow().get_last_number();
         let result = user.run_command(fault, command).await;
         self.steps.push(format!("    {:.300}", format!("{result:?}")));
         // The recovery may be killed too.
         user.run_command(Fault::KillAfter(self.random.random_range(0..8)), async |_, _| Ok(()))
             .await;
+        self.trace_effects(user, &before.contents, start_number);
         self.check_effect(user, &before, effect, fault);
         let status = user.get_status();
         self.record_conflicts(&[status.conflicts, status.outdated].concat());

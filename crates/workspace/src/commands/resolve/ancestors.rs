@@ -6,7 +6,7 @@ use deltastore_client::{Result, TEXT_BYTES_MAX, Version, ignore_error};
 use deltastore_model::{ContentHash, ErrorCode, VersionId, fold_path};
 
 use crate::plan::ancestry::Ancestry;
-use crate::plan::text::merge_texts;
+use crate::plan::text::{merge_texts, replace_markers};
 use crate::remote::depot::Depot;
 use crate::state::file::{Base, FileMode, Head};
 
@@ -39,8 +39,8 @@ impl<'a> Ancestors<'a> {
     }
 
     /// Returns the base for merging `theirs` into the merge of `ours`, if they have common ancestors.
-    /// Several are merged with each other first. If they overlap, or one is purged or not text, the
-    /// base is empty, so that every difference is an overlap.
+    /// Several are merged with each other first. Where they overlap, the base has a line that no side has, so
+    /// only equal decisions merge. If one is purged or not text, the base is empty.
     pub async fn read_base(&self, ours: &[VersionId], theirs: VersionId) -> Result<Option<Text>> {
         let ancestors = self.ancestry.list_merge_bases(ours, theirs);
         let Some(first) = ancestors.last() else {
@@ -81,11 +81,7 @@ impl<'a> Ancestors<'a> {
                 return Ok(None);
             };
             if let Some(base) = base {
-                let text = merge_texts(base, ours, &bytes);
-                if text.has_conflicts {
-                    return Ok(None);
-                }
-                bytes = text.bytes;
+                bytes = replace_markers(merge_texts(base, ours, &bytes));
             }
             total_bytes += bytes.len() as u64;
             if total_bytes > ANCESTOR_BYTES_MAX {

@@ -1,6 +1,6 @@
 //! What `resolve` refuses before it changes a working file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::Result;
 
@@ -65,6 +65,16 @@ pub async fn check_working_files(
             );
         }
     }
+    if unsaved.iter().any(|working| !working.file.is_tracked()) {
+        // Until a save links a moved file to its ancestors, a merge takes all its lines for new ones.
+        let moved = find_moved_keys(workspace, depot).await?;
+        for working in unsaved.iter().filter(|working| moved.contains_key(&working.key)) {
+            report.add_refusal(
+                &working.file.path,
+                "Another program has moved it here. Run `deltastore save -m TEXT` first.",
+            );
+        }
+    }
     for edit in find_stale_edits(workspace, depot, &unsaved).await? {
         report.add_refusal(
             &unsaved[edit.index].file.path,
@@ -79,16 +89,20 @@ pub async fn check_working_files(
     Ok(())
 }
 
-/// Returns the keys of the files that `save` would find at other paths.
-async fn find_moved_keys(workspace: &Workspace, depot: &Depot<'_>) -> Result<BTreeSet<String>> {
+/// Returns the old key of each file that `save` would find at another path, by its new key.
+async fn find_moved_keys(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+) -> Result<BTreeMap<String, String>> {
     let candidates = scan_files(workspace, &Selection::select_all())?.candidates;
     let (update, report) = (&mut Update::default(), &mut SaveReport::default());
     let mut unsaved = find_unsaved_files(workspace, candidates, None, update, report);
     unsaved.retain(|working| working.file.source.is_none());
     detect_renames(&workspace.prefix, &mut unsaved)?;
     detect_edited_renames(workspace, depot, &mut unsaved, Some(|_| true)).await?;
-    let sources = unsaved.into_iter().filter_map(|working| working.file.source);
-    Ok(sources.filter_map(|source| workspace.prefix.find_key(&source.path)).collect())
+    let find_move =
+        |WorkingFile { key, file, .. }| Some((key, workspace.prefix.find_key(&file.source?.path)?));
+    Ok(unsaved.into_iter().filter_map(find_move).collect())
 }
 
 /// Adds to `report` each of `files` whose absence is no decision against the edits among its heads.
@@ -119,7 +133,9 @@ pub async fn check_absent_files(
         } else if !selection.names_path(key) {
             report.add_refusal(&file.path, "The working file is missing. If it was moved, run `deltastore save -m TEXT` first. \
                  `deltastore resolve PATH` deletes it, and with --take ID keeps that head.");
-        } else if !working.is_new() && find_moved_keys(workspace, depot).await?.contains(key) {
+        } else if !working.is_new()
+            && find_moved_keys(workspace, depot).await?.values().any(|old| old == key)
+        {
             report.add_refusal(&file.path, "Another program has moved it. Run `deltastore save -m TEXT` first, or move it back.");
         }
     }

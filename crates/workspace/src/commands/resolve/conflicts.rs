@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltastore_client::Result;
+use deltastore_client::{Result, Version};
 use deltastore_model::ErrorCode;
 
 use crate::commands::executor::commit_files;
 use crate::plan::collision::{find_collisions, report_collisions};
-use crate::plan::history::names_base;
+use crate::plan::history::{collect_ancestors, names_base};
 use crate::plan::resolve::collect_head_ids;
 use crate::remote::depot::Depot;
 use crate::remote::{limit_wait, map_concurrently};
@@ -80,11 +80,25 @@ pub fn record_shown_files<'a>(
     workspace.state.commit_update(update)
 }
 
+/// Returns whether a version of `key` that no deletion follows was saved with a copy of its parent. That
+/// is how a rename and a new file at its old path are stored.
+async fn may_be_reused(depot: &Depot<'_>, key: &str) -> Result<bool> {
+    let log = depot.fetch_log(key, None).await?;
+    let deleted = collect_ancestors(&log, log.iter().filter(|v| v.deleted).map(|v| v.id));
+    let has_copy = async |version: &Version| {
+        Ok(!depot.list_successors(version.change, &version.parents).await?.is_empty())
+    };
+    let edits = log.iter().filter(|version| !deleted.contains(&version.id));
+    Ok(map_concurrently(edits, has_copy).await?.contains(&true))
+}
+
 /// Sets `moved_to` or `new_paths` of each of `conflicts` that has a deletion which was part of a rename.
 /// That is only a hint, so a failure leaves it out.
 pub async fn find_moves(depot: &Depot<'_>, conflicts: impl Iterator<Item = &mut Conflict>) {
     let find_move = async |conflict: &mut Conflict| {
-        let found = depot.find_new_paths(&conflict.get_key(), None).await?;
+        let key = conflict.get_key();
+        let mut found = depot.find_new_paths(&key, None).await?;
+        found.is_ambiguous |= !found.paths.is_empty() && may_be_reused(depot, &key).await?;
         conflict.moved_to = found.get_only_path();
         if found.is_ambiguous && !found.paths.is_empty() {
             (conflict.new_paths, conflict.is_ambiguous_move) = (found.paths, true);

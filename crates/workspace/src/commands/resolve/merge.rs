@@ -1,5 +1,7 @@
 //! Merging the heads of a text file.
 
+use std::collections::BTreeMap;
+
 use deltastore_client::{Result, ignore_error};
 use deltastore_model::{ContentHash, ErrorCode};
 
@@ -7,11 +9,10 @@ use crate::commands::executor::execute_plan;
 use crate::commands::observe::{list_undecided_paths, load_constraints, read_local_text};
 use crate::commands::resolve::ResolveOptions;
 use crate::commands::resolve::ancestors::{Ancestors, Text, read_text};
-pub use crate::plan::merge_outcome::MergeOutcome;
-use crate::plan::merge_outcome::classify_text;
+use crate::plan::merge_outcome::{MergeOutcome, classify_text};
 use crate::plan::resolve::{
-    create_merge_write, find_decided_heads, find_origin, has_changed_value, is_replaceable_merge,
-    list_mergeable_heads,
+    create_merge_write, find_decided_heads, find_moved_heads, find_origin, has_changed_value,
+    is_replaceable_merge, list_mergeable_heads,
 };
 use crate::plan::text::{
     MergedText, has_conflict_markers, merge_modes, merge_texts, split_marked_text,
@@ -20,7 +21,7 @@ use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::report::SaveReport;
 use crate::state::file::{FileMode, FileValue, Head};
-use crate::state::pending::MergeSource;
+use crate::state::pending::{MarkedMerge, MergeSource};
 use crate::state::setting;
 use crate::workspace::Workspace;
 
@@ -150,8 +151,36 @@ async fn merge_into_edit(
     Ok((!others.is_empty()).then(|| merge_all(ours, others)))
 }
 
+/// A merge of heads that `resolve` has written and no command has saved.
+pub struct UnsavedMerge {
+    pub heads: Vec<Head>,
+    pub source: Option<MergeSource>,
+    /// Whether the working file still has the edits of `heads`.
+    pub is_complete: bool,
+}
+
+/// Returns the unsaved merge of the heads of `old`. `current` is its working file, which has another key
+/// if it was moved.
+pub async fn find_unsaved_merge(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    marked: &BTreeMap<String, MarkedMerge>,
+    [old, current]: [&WorkingFile; 2],
+) -> Result<Option<UnsavedMerge>> {
+    // A command moves the record with the file, and another program does not.
+    let find_record = |key| find_moved_heads(marked, &old.key, key).map(|heads| (key, heads));
+    let Some((key, heads)) = find_record(&current.key).or_else(|| find_record(&old.key)) else {
+        return Ok(None);
+    };
+    let source = workspace.state.get_or_default(setting::MERGE_SOURCES)?.remove(key);
+    let working = WorkingFile { local: current.local.clone(), ..old.clone() };
+    let outcome = classify_merge(workspace, depot, &working, heads, source.as_ref()).await?;
+    let is_complete = outcome == MergeOutcome::Complete;
+    Ok(Some(UnsavedMerge { heads: heads.into(), source, is_complete }))
+}
+
 /// Classifies `working`, into which `heads` were merged as `source` records.
-pub async fn classify_merge(
+async fn classify_merge(
     workspace: &Workspace,
     depot: &Depot<'_>,
     working: &WorkingFile,

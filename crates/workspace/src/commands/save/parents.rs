@@ -1,19 +1,18 @@
 //! Choosing the parents of the files of a save.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use deltastore_client::{Result, ignore_error};
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::commit_files;
-use crate::commands::resolve::merge::{MergeOutcome, classify_merge};
+use crate::commands::resolve::merge::{UnsavedMerge, find_unsaved_merge};
 use crate::commands::save::StalePolicy;
-use crate::commands::save::stale::{StaleEdit, find_stale_edits};
+use crate::commands::save::stale::{StaleEdit, find_stale_edits, is_copy_source};
 use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
 use crate::paths::list_directories;
 use crate::plan::WorkingFile;
 use crate::plan::history::collect_ancestors;
-use crate::plan::resolve::find_decided_heads;
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
 use crate::report::{Conflict, SaveReport};
@@ -89,27 +88,9 @@ pub async fn choose_parents(
     let saved =
         unsaved.extract_if(.., |working| !working.has_unsaved_work()).map(|working| working.file);
     report.outdated.extend(saved.filter(|file| !file.shown_heads.is_empty()).map(|file| file.path));
-    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
-    let sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
-    for working in unsaved.iter_mut() {
-        let Some(heads) = find_decided_heads(&marked, &working.key) else { continue };
-        let (source, base_id) = (sources.get(&working.key), working.file.get_base_id());
-        // Saving the decision on a merge completes that merge.
-        if classify_merge(workspace, depot, working, heads, source).await? == MergeOutcome::Complete
-        {
-            let others = heads.iter().map(|head| head.base.id).filter(|id| Some(*id) != base_id);
-            working.file.equal_heads = others.collect();
-        } else if let Some(MergeSource { origin, .. }) = source
-            && origin.as_ref().map(|origin| origin.base.id) != base_id
-        {
-            // Only the merge gave the file its parent.
-            let origin = origin.clone().unwrap_or_default();
-            working.file.source =
-                workspace.prefix.create_reference(&origin.path, Some(origin.base))?;
-            working.file.base = None;
-            changed.push((working.key.clone(), working.file.clone()));
-        }
-    }
+    changed.extend(complete_merges(workspace, depot, unsaved).await?);
+    // A deleted file may have had its parent only from a merge.
+    unsaved.retain(WorkingFile::has_unsaved_work);
     let compared = if policy == StalePolicy::Trust { &[] } else { &unsaved[..] };
     let (stale, locks) =
         (find_stale_edits(workspace, depot, compared).await?, workspace.state.get_locks()?);
@@ -145,6 +126,50 @@ pub async fn choose_parents(
         changed.extend(files.map(|working| (working.key.clone(), working.file.clone())));
     }
     commit_files(workspace, changed)
+}
+
+/// Makes parents of the heads that were merged into `unsaved`. For a moved file, they are parents of the
+/// version that ends its old path. Returns the states that an incomplete merge has changed.
+async fn complete_merges(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    unsaved: &mut [WorkingFile],
+) -> Result<Vec<(String, FileState)>> {
+    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    let (mut copies, mut changed) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+    for (index, working) in unsaved.iter().enumerate().filter(|(_, w)| w.local.is_some()) {
+        if let Some(source) = &working.file.source {
+            copies.entry(source.id).or_default().push(index);
+        }
+    }
+    for old_index in 0..unsaved.len() {
+        let (old, base_id) = (&unsaved[old_index], unsaved[old_index].file.get_base_id());
+        let index = match base_id.and_then(|id| copies.get(&id)).filter(|_| !is_copy_source(old)) {
+            Some(indexes) if indexes.len() > 1 => continue,
+            Some(indexes) => indexes[0],
+            None => old_index,
+        };
+        match find_unsaved_merge(workspace, depot, &marked, [old, &unsaved[index]]).await? {
+            Some(UnsavedMerge { heads, is_complete: true, .. }) => {
+                let others =
+                    heads.iter().map(|head| head.base.id).filter(|id| Some(*id) != base_id);
+                unsaved[old_index].file.equal_heads = others.collect();
+            }
+            // Only the merge gave the file its parent.
+            Some(UnsavedMerge { source: Some(MergeSource { origin, .. }), .. })
+                if origin.as_ref().map(|origin| origin.base.id) != base_id =>
+            {
+                let origin = origin.unwrap_or_default();
+                unsaved[index].file.source =
+                    workspace.prefix.create_reference(&origin.path, Some(origin.base))?;
+                unsaved[old_index].file.base = None;
+                let files = [old_index, index].map(|index| &unsaved[index]);
+                changed.extend(files.map(|working| (working.key.clone(), working.file.clone())));
+            }
+            _ => {}
+        }
+    }
+    Ok(changed)
 }
 
 /// Returns whether `heads` are or succeed the parents of `file`. Those of a lagging site may not.

@@ -66,7 +66,7 @@ fn find_old_path(rename: Option<&RenameOrigin>, base: Base) -> Option<&str> {
 }
 
 /// Returns whether the file is still at its path, so that a file with it as the source is a copy.
-fn is_copy_source(WorkingFile { file, local, .. }: &WorkingFile) -> bool {
+pub fn is_copy_source(WorkingFile { file, local, .. }: &WorkingFile) -> bool {
     let is_own_version = |source: &VersionReference| Some(source.id) == file.get_base_id();
     local.is_some() && !file.is_removed && file.source.as_ref().is_none_or(is_own_version)
 }
