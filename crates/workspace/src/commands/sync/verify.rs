@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 
 use deltastore_client::{Error, Result, ignore_error};
-use deltastore_model::ErrorCode;
+use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::commit_files;
 use crate::commands::sync::target::{Scope, Target};
@@ -18,6 +18,7 @@ use crate::remote::history::{LOOKUP_TIMEOUT, SHORT_LOOKUP_TIMEOUT};
 use crate::remote::map_concurrently;
 use crate::report::{DifferenceKind, SyncReport};
 use crate::state::file::{FileState, Head, HeadsByKey};
+use crate::state::{Update, setting};
 use crate::working_copy::{LocalFile, inspect_files};
 use crate::workspace::Workspace;
 
@@ -29,8 +30,8 @@ struct Verdicts {
     pub lost_paths: Vec<String>,
 }
 
-/// Makes unsaved work of those `files` whose parents or copy sources no site has. Returns
-/// whether there were any.
+/// Makes unsaved work of those `files` whose parents or copy sources no site has, and forgets the
+/// merges of such versions. Returns whether there were any.
 pub async fn forget_lost_versions(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -52,8 +53,37 @@ pub async fn forget_lost_versions(
         Ok((file != entry.1).then_some((key, file)))
     };
     let changed = Vec::from_iter(map_concurrently(files, check_file).await?.into_iter().flatten());
-    let has_changed = !changed.is_empty();
+    let has_changed = forget_lost_merges(workspace, depot).await? || !changed.is_empty();
     commit_files(workspace, changed).map(|()| has_changed)
+}
+
+/// Makes a plain edit of each unsaved merge that includes a version which no site has. Its conflict
+/// markers still stop a save. Returns whether there were any.
+async fn forget_lost_merges(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<bool> {
+    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    let sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
+    let merges = marked.iter().filter(|(_, merge)| !merge.heads.is_empty());
+    let versions = merges.flat_map(|(key, merge)| {
+        let origin = sources.get(key).and_then(|source| source.origin.as_ref());
+        merge.heads.iter().chain(origin).map(move |head| (key, head))
+    });
+    let find_lost_key = async |(key, head): (&String, &Head)| {
+        let head_key = fold_path(&head.path);
+        let is_stored = depot.look_up_version(&head_key, head.base.id, SHORT_LOOKUP_TIMEOUT).await;
+        Ok(matches!(is_stored, Ok(false)).then(|| key.clone()))
+    };
+    let lost_keys =
+        Vec::from_iter(map_concurrently(versions, find_lost_key).await?.into_iter().flatten());
+    if lost_keys.is_empty() {
+        return Ok(false);
+    }
+    let mut update = Update::default();
+    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
+        for (_, merge) in marked.iter_mut().filter(|(key, _)| lost_keys.contains(key)) {
+            (merge.heads, merge.replaceable_hash) = (Vec::new(), None);
+        }
+    })?;
+    workspace.state.commit_update(update).map(|()| true)
 }
 
 /// Checks the parent of each file in `heads` before the file is replaced. `needs_check` tells
@@ -145,6 +175,9 @@ pub async fn verify_target(
     identify_untracked_files(workspace, depot, &target.heads).await?;
     // The server accepted the checkpoint, so it has the versions that the checkpoint covers.
     let accepted = workspace.state.get_checkpoint()?.filter(|_| target.checkpoint.is_some());
+    if accepted.is_none() {
+        forget_lost_merges(workspace, depot).await?;
+    }
     let needs_check = |key: &str| {
         accepted.as_ref().is_none_or(|checkpoint| {
             !checkpoint.scope.contains(key) || checkpoint.moved_keys.contains(key)
