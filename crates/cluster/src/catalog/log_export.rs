@@ -1,14 +1,16 @@
 //! Reads the depot log and the changes of a partition, for a backup.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use deltastore_model::api::{ChangeExportRequest, LogExport, LogExportRequest};
 use deltastore_model::{ChangeRecord, ErrorCode, Partition, Result, Site, SiteState};
 use deltastore_runtime::Priority;
+use deltastore_runtime::progress::run_until_stalled;
 use deltastore_store::{Catalog, LogPosition};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::state::CatalogReader;
 use crate::replication::{FetchChanges, LogState};
@@ -21,13 +23,13 @@ const UNNUMBERED_COUNT_MAX: usize = 1 << 20;
 pub(crate) struct ExportLog {
     request: LogExportRequest,
     /// A state of the receiver that includes every save that its site has acknowledged. Without
-    /// one, the reply has only the receiver's votes.
+    /// one, the reply has the receiver's votes instead. Both together can exceed a message.
     position: Option<LogPosition>,
 }
 
 impl Request for ExportLog {
     type Handler = CatalogReader;
-    type Reply = (LogExport, LogState);
+    type Reply = (LogExport, Option<LogState>);
 
     fn get_priority(&self) -> Priority {
         Priority::Bulk
@@ -40,8 +42,9 @@ impl Request for ExportLog {
     async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let LogExportRequest { partition, start_index } = self.request;
         let history_id = reader.rpc.history.get_id();
-        let state = reader.replicator.get_log_state(partition)?;
-        let Some(position) = self.position else { return Ok((LogExport::default(), state)) };
+        let Some(position) = self.position else {
+            return Ok((LogExport::default(), Some(reader.replicator.get_log_state(partition)?)));
+        };
         let read = move |catalog: &Catalog| {
             // In this order, a change that gets its number meanwhile is in the entries.
             let unnumbered_ids =
@@ -59,7 +62,7 @@ impl Request for ExportLog {
             );
             return Err(ErrorCode::Unavailable.with_message(message).into());
         }
-        Ok((export, state))
+        Ok((export, None))
     }
 }
 
@@ -80,7 +83,11 @@ impl CatalogReader {
         request: LogExportRequest,
     ) -> Outcome<(LogExport, Vec<LogState>)> {
         let read_votes = |peer: Arc<Peer>| async move {
-            Ok(self.rpc.call_peer(view, &peer, ExportLog { request, position: None }).await?.1)
+            self.rpc
+                .call_peer(view, &peer, ExportLog { request, position: None })
+                .await?
+                .1
+                .ok_or(Failure::Absent)
         };
         let has_quorum = |replies: &Replies<LogState>| {
             site.has_quorum(request.partition, |name| {
@@ -119,11 +126,13 @@ impl CatalogReader {
         for site in view.get_other_sites().filter(has_saves) {
             let read =
                 self.export_site_log(&view, site, LogExportRequest { start_index, ..request });
-            reads.push(async move { (site, timeout(REQUEST_TIMEOUT / 2, read).await) });
+            reads.push(
+                async move { (site, run_until_stalled(REQUEST_TIMEOUT / 2, pin!(read)).await) },
+            );
         }
         let mut later_entries = Vec::new();
         for (site, outcome) in join_all(reads).await {
-            let Ok(Ok((remote, remote_states))) = outcome else {
+            let Some(Ok((remote, remote_states))) = outcome else {
                 export.unreachable_sites.push(site.name.clone());
                 continue;
             };

@@ -19,6 +19,9 @@ pub(crate) const GENERATION_AGE_MAX: Duration = Duration::from_secs(2);
 /// The work that one entry adds to a commit, in the unit of `Request::get_work_bytes`.
 pub(crate) const ENTRY_WORK_BYTES: u64 = 256;
 
+/// The other heads in one vote, which fill half a message.
+const OTHER_HEAD_COUNT_MAX: usize = 2_000_000;
+
 /// The generations of this site's replicas of one partition, read before any commit is sent.
 pub(crate) struct Generations(Vec<(Name, u64)>);
 
@@ -79,6 +82,14 @@ impl Request for Commit {
     }
 }
 
+/// Gives each file an equal share of `OTHER_HEAD_COUNT_MAX`, if they have more heads together.
+fn truncate_other_heads(other_heads: &mut [(usize, Vec<VersionId>)]) {
+    if other_heads.iter().map(|(_, ids)| ids.len()).sum::<usize>() > OTHER_HEAD_COUNT_MAX {
+        let count_max = OTHER_HEAD_COUNT_MAX / other_heads.len();
+        other_heads.iter_mut().for_each(|(_, ids)| ids.truncate(count_max));
+    }
+}
+
 impl Replicator {
     fn find_number(&self, record: &ChangeRecord) -> Outcome<Option<ChangeNumber>> {
         let (depot, query) =
@@ -97,6 +108,7 @@ impl Replicator {
                 other_heads.push((index, ids));
             }
         }
+        truncate_other_heads(&mut other_heads);
         Ok(other_heads)
     }
 
@@ -171,5 +183,25 @@ impl Replicator {
 
     pub fn record_generation(&self, peer: &Arc<Peer>, generation: u64) {
         *self.generations.get_entry(peer).lock() = Some((generation, Instant::now()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
+    use deltastore_runtime::MESSAGE_BYTES_MAX;
+
+    use super::*;
+    use crate::rpc::compute_encoded_size;
+
+    #[test]
+    fn other_heads_of_the_largest_change_fit_into_a_message() {
+        for (head_count, expected_count) in [(3, 3), (45, 20)] {
+            let create_entry = |index| (index, vec![VersionId([0; 16]); head_count]);
+            let mut other_heads = Vec::from_iter((0..CHANGE_ENTRY_COUNT_MAX).map(create_entry));
+            truncate_other_heads(&mut other_heads);
+            assert!(compute_encoded_size(&other_heads) < MESSAGE_BYTES_MAX);
+            assert!(other_heads.iter().all(|(_, ids)| ids.len() == expected_count));
+        }
     }
 }

@@ -33,13 +33,15 @@ pub(crate) struct LogReplicas {
     /// The partitions that may have new unnumbered changes or undecided entries.
     changed_partitions: Mutex<BTreeSet<Partition>>,
     trigger: Notify,
+    /// Held while closed times are written.
+    pub(super) closed_times_lock: tokio::sync::Mutex<()>,
 }
 
 impl LogReplicas {
     pub fn new(partition_count: usize) -> Self {
         let replicas = std::iter::repeat_with(LogReplica::default).take(partition_count).collect();
-        let (changed_partitions, trigger) = Default::default();
-        Self { replicas, changed_partitions, trigger }
+        let (changed_partitions, trigger, closed_times_lock) = Default::default();
+        Self { replicas, changed_partitions, trigger, closed_times_lock }
     }
 
     pub(super) fn get_replica(&self, partition: Partition) -> Outcome<&LogReplica> {

@@ -230,7 +230,13 @@ impl Replicator {
         partition: Partition,
         times: ClosedTimes,
     ) -> Outcome<()> {
-        if times.is_empty() {
+        if times.is_empty() || self.catalog.has_closed_times(partition, &times) {
+            return Ok(());
+        }
+        // The votes that wait for one write share the next.
+        self.catalog.stage_closed_times(partition, &times);
+        let _guard = self.logs.closed_times_lock.lock().await;
+        if self.catalog.has_closed_times(partition, &times) {
             return Ok(());
         }
         self.catalog

@@ -132,7 +132,7 @@ pub struct SaveQuery {
 pub struct SavedDocument {
     #[serde(flatten)]
     pub version: VersionDocument,
-    /// The file's other heads known at this site.
+    /// The file's other heads known at this site; only some if a change has over 2,000,000.
     pub other_heads: Vec<VersionId>,
     /// The number of the change, if this site already has it. No save waits for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use deltastore_model::{ErrorCode, LockAction, LockOwner, LockRequest, LockRequestId, Version};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
-    FIND_BLOCKING_LOCKS, FIND_VERSIONS, GET_GENERATION, GET_SNAPSHOT, LIST_CHANGES, SCAN_CONTENTS,
-    STORE_CONTENT,
+    COMMIT, FIND_BLOCKING_LOCKS, FIND_VERSIONS, GET_GENERATION, GET_SNAPSHOT, LIST_CHANGES,
+    PUSH_CHUNK, SCAN_CONTENTS, STORE_CONTENT,
 };
 use deltastore_simulation::{Envelope, Intent, IntentEntry, IntentOptions, Saver, World};
 
@@ -114,4 +114,25 @@ fn stalled_upload_with_a_large_body_or_parent_fails_in_time() {
             assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
         });
     }
+}
+
+/// Seed 22110: the chunks of a small push arrive late, and then the commit stalls.
+#[test]
+fn late_chunks_of_a_push_do_not_extend_the_deadline_of_its_save() {
+    check_scenario(&[3, 3], async |world| {
+        let _commits = world.delay_messages(|message| message.request_kind == COMMIT);
+        let is_remote_chunk = |message: &Envelope| {
+            message.request_kind == PUSH_CHUNK && message.sender.site != message.receiver.site
+        };
+        let stall = async {
+            let is_upload = |message: &Envelope| message.request_kind == STORE_CONTENT;
+            let _chunks = world.delay_messages(is_remote_chunk);
+            intercept_messages(world, is_upload, sleep_ms(2500)).await;
+            sleep_ms(800).await;
+        };
+        let origin = list_holders(world, "a").pop().unwrap();
+        let intent = create_intent(world, None, draw_bytes(16_000));
+        let ((), result) = tokio::join!(biased; stall, attempt_save(world, &origin.name, &intent));
+        assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+    });
 }

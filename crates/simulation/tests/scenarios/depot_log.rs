@@ -1,5 +1,6 @@
 //! Scripted failures of the depot log.
 
+mod blocked_changes;
 mod lagging_leaders;
 mod lock_enforcement;
 

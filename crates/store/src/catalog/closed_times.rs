@@ -22,12 +22,14 @@ use crate::Result;
 use crate::encoding::{push_checksum, strip_checksum};
 use crate::error::is_unreadable;
 
-/// A value in a file that each update replaces atomically.
+/// A value in a file that each flush replaces atomically.
 struct ValueFile<T> {
     name: &'static str,
     /// Locked while the file is replaced.
     disk: Mutex<Arc<dyn Disk>>,
     durable_value: Mutex<T>,
+    /// Includes `durable_value`, and the updates for the next `flush_value`.
+    staged_value: Mutex<T>,
 }
 
 impl<T: Clone + Default + Serialize + DeserializeOwned> ValueFile<T> {
@@ -45,17 +47,18 @@ impl<T: Clone + Default + Serialize + DeserializeOwned> ValueFile<T> {
             result => result?,
         };
         let body = strip_checksum(&bytes, 0);
-        let value = body.and_then(|body| postcard::from_bytes(body).ok()).unwrap_or_default();
-        Ok(Self { name, disk: Mutex::new(disk), durable_value: Mutex::new(value) })
+        let value: T = body.and_then(|body| postcard::from_bytes(body).ok()).unwrap_or_default();
+        Ok(Self {
+            name,
+            disk: Mutex::new(disk),
+            staged_value: Mutex::new(value.clone()),
+            durable_value: Mutex::new(value),
+        })
     }
 
-    /// Stores the value durably if `update` returns that it has changed it.
-    fn update_value(&self, update: impl FnOnce(&mut T) -> bool) -> Result<()> {
+    fn flush_value(&self) -> Result<()> {
         let disk = self.disk.lock();
-        let mut value = self.durable_value.lock().clone();
-        if !update(&mut value) {
-            return Ok(());
-        }
+        let value = self.staged_value.lock().clone();
         let mut bytes = postcard::to_stdvec(&value).expect("times are serializable");
         push_checksum(&mut bytes, 0, 0);
         let temporary_name = format!("{}.new", self.name);
@@ -92,27 +95,42 @@ impl Catalog {
         self.closed_times.votes.durable_value.lock().get(&partition).cloned().unwrap_or_default()
     }
 
-    /// Raises the closed times of `partition` to `other`, durably.
-    pub fn merge_closed_times(&self, partition: Partition, other: &ClosedTimes) -> Result<()> {
-        self.closed_times
-            .votes
-            .update_value(|times| times.entry(partition).or_default().merge_times(other))
+    /// Returns whether the durable closed times of `partition` include `other`.
+    pub fn has_closed_times(&self, partition: Partition, other: &ClosedTimes) -> bool {
+        !self.get_closed_times(partition).merge_times(other)
     }
 
-    /// Records durably that `depot` is closed through `time_us`, which selects `change`.
-    pub fn store_time_answer(
-        &self,
-        depot: &str,
-        time_us: i64,
-        change: NumberedChange,
-    ) -> Result<()> {
-        self.closed_times.answers.update_value(|answers| {
-            let is_later = answers.get(depot).is_none_or(|(known_us, _)| *known_us < time_us);
-            if is_later {
-                answers.insert(depot.into(), (time_us, change));
-            }
-            is_later
-        })
+    /// Raises the closed times of `partition` to `other` with the next write of their file.
+    pub fn stage_closed_times(&self, partition: Partition, other: &ClosedTimes) {
+        self.closed_times
+            .votes
+            .staged_value
+            .lock()
+            .entry(partition)
+            .or_default()
+            .merge_times(other);
+    }
+
+    /// Raises the closed times of `partition` to `other`, durably.
+    pub fn merge_closed_times(&self, partition: Partition, other: &ClosedTimes) -> Result<()> {
+        if self.has_closed_times(partition, other) {
+            return Ok(());
+        }
+        self.stage_closed_times(partition, other);
+        self.closed_times.votes.flush_value()
+    }
+
+    /// Records, with the next `flush_time_answers`, that `depot` is closed through `time_us`, which
+    /// selects `change`.
+    pub fn stage_time_answer(&self, depot: &str, time_us: i64, change: NumberedChange) {
+        let mut answers = self.closed_times.answers.staged_value.lock();
+        if answers.get(depot).is_none_or(|(known_us, _)| *known_us < time_us) {
+            answers.insert(depot.into(), (time_us, change));
+        }
+    }
+
+    pub fn flush_time_answers(&self) -> Result<()> {
+        self.closed_times.answers.flush_value()
     }
 
     /// Returns whether a stored answer shows that no number up to `time_us` is missing here.

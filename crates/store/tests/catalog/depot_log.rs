@@ -263,3 +263,20 @@ fn broken_lock_is_listed_until_its_owner_releases_it() {
     assert_eq!(list_locks(&catalog, true).len(), 199);
     assert_eq!(list_locks(&catalog, false), [format!("{} bob", paths[0])]);
 }
+
+#[test]
+fn one_write_stores_the_staged_closed_times_of_all_partitions() {
+    let (disk, times) =
+        (MemoryDisk::new(0), deltastore_model::ClosedTimes::for_depot("game", true, 7));
+    let (catalog, partitions) = (Catalog::open(disk.mount(), OPTIONS, 1).unwrap(), [0, 1, 2]);
+    partitions.iter().for_each(|&partition| catalog.stage_closed_times(partition, &times));
+    assert!(!catalog.has_closed_times(0, &times));
+    for partition in partitions {
+        catalog.merge_closed_times(partition, &times).unwrap();
+        disk.set_write_failure(true);
+    }
+    disk.crash();
+    disk.set_write_failure(false);
+    let catalog = Catalog::open(disk.mount(), OPTIONS, 2).unwrap();
+    assert!(partitions.iter().all(|&partition| catalog.get_closed_times(partition) == times));
+}
