@@ -299,3 +299,17 @@ async def test_lost_version_that_is_saved_again_keeps_its_undo(tmp_path):
         await run_cli(admin, "resolve", "a.txt", cwd=workspace)
         if (text := (await admin.read_file("game/a.txt")).body) != lost_text:
             pytest.fail(f"the head has text={text}")
+
+
+async def test_restore_does_not_wait_for_a_running_node_of_a_lost_site(tmp_path):
+    async with open_dev(sites=3) as cluster:
+        admin = cluster.nodes[0].client
+        await run_cli(admin, "backup", "create", tmp_path)
+        await run_cli(admin, "site", "mark-lost", "c", "--yes")
+        await run_cli(admin, "cluster", "status", "--wait", "60")
+        environment = os.environ | {"DELTASTORE_URL": admin.url, "DELTASTORE_TOKEN": admin.token}
+        command = [find_binary(), "backup", "restore", tmp_path]
+        result = await asyncio.to_thread(
+            subprocess.run, command, env=environment, capture_output=True, check=True
+        )
+        assert b"still catching up" not in result.stderr

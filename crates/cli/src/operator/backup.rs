@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use deltastore_backup::{Backup, CreateReport, RestoreOptions};
 use deltastore_client::Client;
-use deltastore_model::api::{ClusterReply, NodeReport, VersionDocument, VersionReference};
+use deltastore_model::api::{ClusterReply, VersionDocument, VersionReference};
 use deltastore_model::{ChangeId, Name};
 use serde_json::json;
 
@@ -156,13 +156,17 @@ async fn verify_backup(directory: &Path, context: &Context) -> anyhow::Result<Ex
     Ok(report_completeness(damaged_count == 0, &report.missing_sites))
 }
 
-/// The nodes catch up once at the end of a restore, as after a restart.
+/// The nodes catch up once at the end of a restore, as after a restart. Those of a lost site never do.
 async fn wait_until_ready(client: &Client) {
-    let is_ready = |node: &NodeReport| node.status.as_ref().is_none_or(|status| status.is_ready());
+    let is_ready = |reply: ClusterReply| {
+        let sites = reply.layout.sites.iter().filter(|site| site.is_voter());
+        let nodes = sites.flat_map(|site| &site.nodes);
+        nodes.filter_map(|node| reply.find_status(&node.name)).all(|status| status.is_ready())
+    };
     let start_time = Instant::now();
     while start_time.elapsed() < READY_TIMEOUT {
         let reply = client.get_json::<ClusterReply>("/v1/cluster").await;
-        if reply.is_ok_and(|reply| reply.nodes.iter().all(is_ready)) {
+        if reply.is_ok_and(is_ready) {
             return;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
