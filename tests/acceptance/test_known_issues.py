@@ -3,17 +3,13 @@
 Only the assertion after `open_setup` may fail. When a bug is fixed, move its test to its area.
 """
 
-import asyncio
-import os
-import signal
-import subprocess
 from contextlib import asynccontextmanager, suppress
 from datetime import UTC, datetime
 from random import Random
 
 import pytest
 
-from cluster import Client, build_target, find_binary
+from cluster import Client, build_target
 from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json
 
 # An exit status of the CLI.
@@ -32,16 +28,6 @@ async def open_setup(*options, **topology):
             yield cluster
     except AssertionError as error:
         raise RuntimeError(f"the set-up failed: {error}") from error
-
-
-async def run_unchecked(client, *arguments, cwd=None, wrapper=()):
-    """Run a command against the node of client, and return its CompletedProcess."""
-    environment = os.environ | {"DELTASTORE_URL": client.url, "DELTASTORE_TOKEN": client.token}
-    options = {"cwd": cwd, "env": environment, "stdin": subprocess.DEVNULL, "text": True}
-    command = [*wrapper, find_binary(), *arguments]
-    return await asyncio.to_thread(
-        subprocess.run, command, check=False, capture_output=True, **options
-    )
 
 
 async def restore_backup(cluster, backup_directory):
@@ -179,51 +165,3 @@ async def test_chain_of_reordering_deltas_is_within_the_read_work_limit():
         assert await count_snapshots("game/one-edit", [orders[0], orders[-1]]) == 2
         snapshot_count = await count_snapshots("game/three-edits", orders)
     assert snapshot_count > 1
-
-
-async def clone_files(client, workspace, texts):
-    """Save each of texts under game/ as a change, clone that to workspace, and return the versions."""
-    versions = [await client.save_file(f"game/{path}", texts[path].encode()) for path in texts]
-    assert await get_number(client) == len(texts)
-    await run_cli(client, "clone", "game", workspace)
-    return versions
-
-
-async def run_until_killed(client, workspace, path, system_call, *arguments):
-    """Run a command in workspace, and kill it at its first system_call on path."""
-    wrapper = ["strace", "-f", "-P", workspace / path, "-e", f"inject={system_call}:signal=KILL"]
-    result = await run_unchecked(client, *arguments, cwd=workspace, wrapper=wrapper)
-    assert result.returncode == -signal.SIGKILL, result
-
-
-@expect_failure("a file that undo has merged and renamed counts as an unsaved edit")
-async def test_killed_undo_of_an_edited_rename_can_be_repeated(tmp_path):
-    workspace = tmp_path / "workspace"
-    async with open_setup() as cluster:
-        client = cluster.nodes[0].client
-        await clone_files(client, workspace, {"a": "1\n2\n3\n", "sub/b": "1\n2\n3\n"})
-        await run_cli(client, "mv", "a", "moved", cwd=workspace)
-        for text in ("one\n2\n3\n", "one\n2\nthree\n"):
-            for path in ("moved", "sub/b"):
-                (workspace / path).write_text(text)
-            await run_cli(client, "save", "-m", "edit", cwd=workspace)
-        assert await get_number(client) == 4
-        await run_until_killed(client, workspace, "sub", "renameat2", "undo", "3")
-        assert (workspace / "a").read_text() == "1\n2\nthree\n"
-        result = await run_unchecked(client, "undo", "3", cwd=workspace)
-    assert result.returncode == 0, result
-
-
-@expect_failure("the repetition of a save looks only for files with several heads")
-async def test_repetition_of_a_killed_save_names_a_conflict_with_a_directory(tmp_path):
-    workspace = tmp_path / "workspace"
-    async with open_setup() as cluster:
-        client = cluster.nodes[0].client
-        await clone_files(client, workspace, {".deltastorelockable": "*.blend"})
-        await client.save_file("game/notes/a", b"content")
-        for path in ("new.blend", "notes"):
-            (workspace / path).write_text(path)
-        await run_until_killed(client, workspace, "new.blend", "/chmod", "save", "-m", "edit")
-        result = await run_unchecked(client, "save", "-m", "edit", cwd=workspace)
-        assert result.returncode in (0, CONFLICT) and await client.get_heads("game/notes"), result
-    assert result.returncode == CONFLICT, result

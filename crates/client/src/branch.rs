@@ -90,6 +90,15 @@ impl Branch<'_> {
         format!("Branch {} from {} at {revision}", self.destination, self.source)
     }
 
+    fn compute_operation_id(&self, revision: &Revision) -> String {
+        let message = fold_path(&self.format_message(revision));
+        format!("{:.32}", ContentHash::compute(message.as_bytes()).to_string())
+    }
+
+    fn convert_source_path(&self, path: &FilePath) -> Result<FilePath> {
+        Ok(FilePath::parse(&[&self.destination, strip_directory(path, &self.source)].concat())?)
+    }
+
     fn format_origin(&self, revision: &Revision) -> String {
         serde_json::json!([self.source, revision]).to_string()
     }
@@ -205,9 +214,7 @@ impl Branch<'_> {
         let plan_entry = |TagEntry { path, id, mut attributes, .. }| {
             attributes.retain(|name, _| name != ORIGIN_ATTRIBUTE && !is_operation_attribute(name));
             Ok(SaveEntry {
-                path: FilePath::parse(
-                    &[&self.destination, strip_directory(&path, &self.source)].concat(),
-                )?,
+                path: self.convert_source_path(&path)?,
                 parents: Vec::new(),
                 attributes,
                 source: SaveSource::Copy(CopySource { path, id }),
@@ -232,8 +239,7 @@ impl Branch<'_> {
     ) -> Result<usize> {
         let (message, entry_count) = (self.format_message(revision), entries.len());
         let idempotency_key = ContentHash::compute(message.as_bytes()).to_string();
-        let id =
-            format!("{:.32}", ContentHash::compute(fold_path(&message).as_bytes()).to_string());
+        let id = self.compute_operation_id(revision);
         let is_first = entries[0].attributes.contains_key(ORIGIN_ATTRIBUTE);
         let mut request =
             SaveRequest { idempotency_key, message, author: None, time: None, entries };
@@ -246,12 +252,42 @@ impl Branch<'_> {
         Ok(entry_count)
     }
 
-    /// Returns the changes of `entries` without the files that the destination has.
-    async fn list_missing_changes(&self, entries: &[SaveEntry]) -> Result<Vec<Vec<SaveEntry>>> {
-        let number = self.client.get_current_position(&self.destination).await?.number;
-        let files = self.client.get_tree(&self.destination, number, true).await?;
-        let heads: HashMap<_, _> =
+    /// Returns whether the file of `entry`, which has `heads`, has that copy in its history.
+    async fn has_copy(&self, entry: &SaveEntry, heads: &[Version]) -> Result<bool> {
+        let is_copy = |version: &Version| {
+            let id = version.copied_from.as_ref().map(|source| source.id);
+            matches!(&entry.source, SaveSource::Copy(source) if Some(source.id) == id)
+        };
+        Ok(heads.iter().any(is_copy)
+            || self.client.get_log(&entry.path, None).await?.iter().any(is_copy))
+    }
+
+    /// Returns the changes of `plan` without the files that were copied. In an unfinished branch, a file
+    /// that someone else has saved gets its copy as another head, and is added to `forked_paths`.
+    async fn list_missing_changes(
+        &self,
+        revision: &Revision,
+        (entries, purged_paths): &Plan,
+        forked_paths: &mut Vec<FilePath>,
+    ) -> Result<Vec<Vec<SaveEntry>>> {
+        let (client, id) = (self.client, self.compute_operation_id(revision));
+        let number = client.get_current_position(&self.destination).await?.number;
+        let (files, incomplete) = futures::try_join!(
+            client.get_tree(&self.destination, number, true),
+            client.find_incomplete_change(&self.destination, number)
+        )?;
+        let mut operations = incomplete.into_iter().flat_map(|tree| tree.operations);
+        let operation = operations.find(|operation| operation.id == id);
+        let mut heads: HashMap<_, _> =
             files.iter().map(|file| (file.path.get_folded(), &file.heads)).collect();
+        for entry in entries.iter().filter(|_| operation.is_some()) {
+            if let Some(file_heads) = heads.get(entry.path.get_folded())
+                && !self.has_copy(entry, file_heads).await?
+            {
+                heads.remove(entry.path.get_folded());
+                forked_paths.push(entry.path.clone());
+            }
+        }
         let (first, others) = entries.split_at(FIRST_CHANGE_ENTRY_COUNT.min(entries.len()));
         let is_missing = |entry: &&SaveEntry| !heads.contains_key(entry.path.get_folded());
         let changes: Vec<Vec<_>> = std::iter::once(first)
@@ -259,6 +295,19 @@ impl Branch<'_> {
             .map(|entries| entries.iter().filter(is_missing).cloned().collect::<Vec<_>>())
             .filter(|entries| !entries.is_empty())
             .collect();
+        if let Some(operation) = operation.filter(|_| changes.is_empty()) {
+            // The remaining files were purged since the last run, and the last change needs an entry.
+            let mut paths = purged_paths.iter().flat_map(|path| self.convert_source_path(path));
+            let path = paths.find(|path| !heads.contains_key(path.get_folded()));
+            let path = path.ok_or_else(|| Error::NeedsDecision(operation.to_string()))?;
+            let (parents, attributes) = Default::default();
+            return Ok(vec![vec![SaveEntry {
+                path,
+                parents,
+                attributes,
+                source: SaveSource::Deletion,
+            }]]);
+        }
         let is_edited = files.len() > entries.len()
             || heads.values().copied().flatten().any(|head| !head.parents.is_empty());
         if changes.is_empty() && is_edited { self.refuse_destination() } else { Ok(changes) }
@@ -311,12 +360,14 @@ impl Client {
             Some(revision) => revision.clone(),
             None => Revision::Number(self.get_current_position(&branch.source).await?.number),
         };
-        let (first_count, (entries, purged_paths)) = match origin {
+        let (first_count, plan) = match origin {
             None => branch.begin_branch(&mut revision, options.revision.is_some()).await?,
             Some(origin) if origin == revision => (0, branch.plan_entries(&revision).await?),
             Some(_) => return branch.refuse_destination(),
         };
-        let mut changes = branch.list_missing_changes(&entries).await?;
+        let mut forked_paths = Vec::new();
+        let mut changes = branch.list_missing_changes(&revision, &plan, &mut forked_paths).await?;
+        let (entries, purged_paths) = plan;
         let last_change = changes.pop();
         let mut counts: Vec<usize> = stream::iter(changes)
             .map(|entries| branch.save_entries(&revision, entries, false))
@@ -327,6 +378,13 @@ impl Client {
             // This numbers the other changes, so the last one gets the highest number.
             self.get_current_position(&branch.destination).await?;
             counts.push(branch.save_entries(&revision, entries, true).await?);
+        }
+        if let Some(path) = forked_paths.first() {
+            return Err(Error::NeedsDecision(format!(
+                "the branch is complete, but someone had saved {} of its paths, such as \
+                 path={path:?}; those have two heads now, so run `deltastore sync` and resolve them",
+                forked_paths.len()
+            )));
         }
         let (file_count, copied_count) =
             (entries.len(), first_count + counts.iter().sum::<usize>());

@@ -32,7 +32,7 @@ use self::history::History;
 use self::imported::{Imported, list_changes};
 use self::ownership::identify_unmarked_commits;
 use self::plan::Plan;
-use self::tips::{claim_commit, claim_merged_commits, register_tip};
+use self::tips::{claim_branch_point, claim_commit, claim_merged_commits, register_tip};
 use self::writer::{Writer, list_copy_sources};
 
 #[derive(Clone, Debug)]
@@ -73,6 +73,8 @@ struct Planner<'a> {
     report: ImportReport,
     /// By prefix, the results of `claim_merged_commits`.
     claimed_tips: HashMap<String, BTreeSet<String>>,
+    /// The branches whose branch point another run claimed while they were planned.
+    replanned_prefixes: HashSet<String>,
 }
 
 impl Planner<'_> {
@@ -88,7 +90,12 @@ impl Planner<'_> {
     /// moves the point that git finds, but not the imported one.
     fn select_branch_point(&self, tip: &str, imported: &Imported) -> io::Result<Option<String>> {
         let first = imported.commits.iter().min_by_key(|(_, commit)| commit.number);
-        let Some((first_id, _)) = first else { return self.find_branch_point(tip) };
+        let Some((first_id, _)) = first else {
+            return imported
+                .branch_point
+                .clone()
+                .map_or_else(|| self.find_branch_point(tip), |id| Ok(Some(id)));
+        };
         // No version marks a branch point whose tree is empty.
         match (&imported.branch_point, self.repository.resolve_commit(&format!("{first_id}^"))) {
             (None, Ok(parent)) => self.find_branch_point(&parent),
@@ -160,6 +167,13 @@ impl Planner<'_> {
         let changes = list_changes(self.client, prefix, 0).await?;
         let mut imported =
             Imported { tips, ..Imported::fetch(self.client, prefix, &changes).await? };
+        let mut claimed_point = None;
+        if imported.commits.is_empty()
+            || (imported.branch_point.is_none() && !self.plans.is_empty())
+        {
+            claimed_point = claim_branch_point(self.client, prefix, None).await?;
+            imported.branch_point = claimed_point.clone();
+        }
         let plan = self
             .create_plan(revision, tip, prefix, tagged, &imported)
             .map_err(describe_git_error)?;
@@ -172,6 +186,16 @@ impl Planner<'_> {
                     "an import of commit={claiming_tip}, which merges revision={revision:?}, has \
                      begun at prefix={prefix:?}, so nothing was imported; wait for it, or import \
                      that commit or a later one"
+                )));
+            }
+            if let Some(point) = claimed_point.filter(|point| {
+                let main_step = self.plans.first().and_then(|main| main.find_step(point));
+                main_step.is_none() || plan.get_branch_point() != Some(point)
+            }) {
+                return Err(Error::Workspace(format!(
+                    "an import has begun prefix={prefix:?} as a branch at commit={point}, which \
+                     revision={revision:?} or its main line lacks, so nothing was imported; import \
+                     later revisions, or use another prefix"
                 )));
             }
             identify_unmarked_commits(self.client, &plan, &mut imported).await?;
@@ -209,7 +233,7 @@ impl Planner<'_> {
         Ok(())
     }
 
-    /// Plans and checks every line. Returns false if that must be repeated with another run's tip.
+    /// Plans and checks every line. Returns false if that must be repeated with another run's claims.
     async fn create_plans(
         &mut self,
         remote: &Remote<'_>,
@@ -228,14 +252,20 @@ impl Planner<'_> {
                 .await?;
         }
         self.check_contents(remote)?;
-        let mut has_new_tip = false;
+        let mut has_lost_claim = false;
         for plan in &self.plans {
+            if plan.get_branch_point().is_some() && plan.has_unsaved_versions() {
+                let point =
+                    claim_branch_point(self.client, &plan.history.prefix, Some(plan)).await?;
+                has_lost_claim |= point.as_deref() != plan.get_branch_point()
+                    && self.replanned_prefixes.insert(plan.history.prefix.clone());
+            }
             let known_tips = self.claimed_tips.entry(plan.history.prefix.clone()).or_default();
             for tip in claim_merged_commits(self.client, plan).await? {
-                has_new_tip |= known_tips.insert(tip);
+                has_lost_claim |= known_tips.insert(tip);
             }
         }
-        Ok(!has_new_tip)
+        Ok(!has_lost_claim)
     }
 }
 
@@ -256,8 +286,9 @@ pub async fn import_git(
     options: &ImportOptions,
 ) -> Result<ImportReport> {
     let (client, repository) = (remote.client, Repository::open(path).map_err(describe_git_error)?);
-    let (plans, report, claimed_tips) = Default::default();
-    let mut planner = Planner { client, repository, plans, report, claimed_tips };
+    let (plans, report, claimed_tips, replanned_prefixes) = Default::default();
+    let mut planner =
+        Planner { client, repository, plans, report, claimed_tips, replanned_prefixes };
     while !planner.create_plans(&remote, prefix, options).await? {}
     let Planner { repository, plans, mut report, .. } = planner;
     let tips: Vec<_> =
@@ -265,12 +296,17 @@ pub async fn import_git(
     report.other_branches = repository.list_unmerged_branches(&tips).map_err(describe_git_error)?;
     let progress = (remote.start_progress)(report.commit_count as u64);
     let mut writer = Writer { client, progress, report, copy_sources: HashMap::new() };
-    for (index, plan) in plans.into_iter().enumerate() {
+    let find_node_count =
+        |plan: &Plan| Some(plans[0].find_step(plan.get_branch_point()?)?.node_count);
+    let (node_counts, mut main_history) =
+        (Vec::from_iter(plans.iter().map(find_node_count)), None::<History>);
+    for (plan, node_count) in plans.into_iter().zip(node_counts) {
+        if let Some(main) = &main_history {
+            writer.copy_sources = list_copy_sources(main, node_count.unwrap_or(main.nodes.len()));
+        }
         let history = writer.write_plan(plan).await?;
         writer.report.conflicts.extend(list_conflicts(client, &history.prefix).await?);
-        if index == 0 && !options.branches.is_empty() {
-            writer.copy_sources = list_copy_sources(&history);
-        }
+        main_history.get_or_insert(history);
     }
     Ok(writer.report)
 }

@@ -29,6 +29,8 @@ pub(super) struct Step {
     /// The unsaved versions of each change. Only a commit that exceeds the limits needs several.
     pub changes: Vec<Vec<NodeIndex>>,
     pub tags: Vec<(String, Manifest)>,
+    /// The length of `History::nodes` after this commit.
+    pub node_count: usize,
 }
 
 pub(super) struct Plan {
@@ -129,7 +131,16 @@ impl Plan {
                 history.warnings.extend(list_truncations(&commit));
             }
             let is_branch_point = branch_point == Some(&commit.id);
-            steps.push(Step { commit, merge_time_s, is_branch_point, attributes, changes, tags });
+            let node_count = history.nodes.len();
+            steps.push(Step {
+                commit,
+                merge_time_s,
+                is_branch_point,
+                attributes,
+                changes,
+                tags,
+                node_count,
+            });
         }
         if let Some(tip) = steps.last() {
             history.report_stale_files(&trees[&tip.commit.id].0);
@@ -137,6 +148,14 @@ impl Plan {
         history.failures.append(&mut pattern_files.failures);
         history.warnings.append(&mut pattern_files.warnings);
         Ok(Self { history, steps, base_number: imported.number })
+    }
+
+    pub fn find_step(&self, commit: &str) -> Option<&Step> {
+        self.steps.iter().find(|step| step.commit.id == commit)
+    }
+
+    pub fn get_branch_point(&self) -> Option<&str> {
+        self.steps.iter().find(|step| step.is_branch_point).map(|step| &*step.commit.id)
     }
 
     pub fn has_unsaved_versions(&self) -> bool {

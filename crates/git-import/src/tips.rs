@@ -57,3 +57,12 @@ pub(super) async fn claim_merged_commits(client: &Client, plan: &Plan) -> Result
     let claims = stream::iter(plan.list_merged_commits()).map(find_tip);
     claims.buffered(CONCURRENT_REQUEST_COUNT).try_concat().await
 }
+
+/// Proposes the branch point of `plan`, and returns the first one that a run has proposed for `prefix`.
+pub(super) async fn claim_branch_point(
+    client: &Client,
+    prefix: &str,
+    plan: Option<&Plan>,
+) -> Result<Option<String>> {
+    client.claim_value(prefix, "import-branch-point", plan.and_then(Plan::get_branch_point)).await
+}

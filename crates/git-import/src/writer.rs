@@ -34,12 +34,17 @@ const CHECKOUT_COUNT_MAX: usize = 4;
 /// The main line's versions. A branch starts with copies of them.
 pub(super) type CopySources = HashMap<GitFile, VersionReference>;
 
-pub(super) fn list_copy_sources(history: &History) -> CopySources {
+/// `node_count` is that of the branch point, so that later commits do not alter the result.
+pub(super) fn list_copy_sources(history: &History, node_count: usize) -> CopySources {
     let index_node = |node: &Node| {
         let key = (history.get_git_path(node).into(), node.blob.clone()?);
         Some((key, node.stored.clone()?.reference?))
     };
-    history.nodes.iter().filter(|node| !node.is_stale()).filter_map(index_node).collect()
+    history.nodes[..node_count]
+        .iter()
+        .filter(|node| !node.is_stale())
+        .filter_map(index_node)
+        .collect()
 }
 
 fn truncate_text(text: &str, byte_count: usize) -> String {

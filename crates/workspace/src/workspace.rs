@@ -82,9 +82,9 @@ fn open_state_file(root: &Path, is_read_only: bool) -> Arc<dyn StateFile> {
     Arc::new(DiskStateFile { path: root.join(STATE_DIRECTORY).join(STATE_FILE), is_read_only })
 }
 
-/// Returns the id of the workspace at `root`, without locking or changing it.
-pub(crate) fn read_workspace_id(root: &Path) -> Result<String> {
-    State::open(open_state_file(root, true))?.get_or_default(setting::WORKSPACE_ID)
+/// Returns the state of the workspace at `root`, without locking or changing it.
+pub(crate) fn read_state(root: &Path) -> Result<State> {
+    State::open(open_state_file(root, true))
 }
 
 pub(crate) fn format_root(root: &Path) -> String {

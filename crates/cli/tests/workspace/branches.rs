@@ -1,12 +1,14 @@
 //! `branch create`, `cherry-pick` and `undo`.
 
+mod reused_paths;
+
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use crate::common::DevCluster;
 use crate::common::proxy::{Proxy, Verdict};
-use crate::user::{User, start_pair};
+use crate::user::{User, list_fields, start_pair};
 
 const TEXT: &str = "a\r\nb\r\nc\r\nd\r\ne\r\n";
 
@@ -188,4 +190,42 @@ fn the_tag_of_a_subdirectory_gives_no_branch_of_the_whole_tree() {
     assert!(message.contains(r#"has only ["game/levels/"]"#), "{message}");
     let report = ann.run_json(&["branch", "create", "game/LEVELS", "release", "--tag", "v1"], 0);
     assert_eq!(report["copied_count"], 1);
+}
+
+#[test]
+fn a_repeated_branch_ends_although_its_last_file_was_saved_or_purged() {
+    let names: Vec<_> = (0..2000).map(|index| format!("d/{index}")).collect();
+    let cluster = DevCluster::start(2, 1);
+    let ann = User::create_clone(&cluster, "a");
+    names.iter().for_each(|name| ann.write_file(name, "1"));
+    ann.write_file("last/a", "source");
+    ann.run_json(&["save", "-m", "first"], 0);
+    for destination in ["saved", "purged"] {
+        let change_count = AtomicUsize::new(0);
+        let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+            let is_save = line.starts_with("POST /v1/changes");
+            match change_count.fetch_add(is_save.into(), Ordering::SeqCst) > 0 && !is_save {
+                true => Verdict::Refuse(r#"{"error": "invalid_request", "message": "injected"}"#),
+                false => Verdict::Forward,
+            }
+        });
+        let (user, arguments) =
+            (User::new(&cluster, "a"), ["branch", "create", "game", destination]);
+        user.use_proxy(&proxy).run_json(&arguments, 1);
+        user.run_json(&["init", &format!("{destination}/last")], 0);
+        match destination {
+            "saved" => drop(user.save_file("a", "other", 0)),
+            _ => drop(ann.run_json(&["purge", "game/last/a", "--yes"], 0)),
+        }
+        user.run_json(&arguments, if destination == "saved" { 3 } else { 0 });
+        assert_eq!(ann.get_log("last/a").len(), 1);
+        let head_count = if destination == "saved" { 2 } else { 1 };
+        let log = user.run_json(&["log", &format!("{destination}/last/a")], 0);
+        let paths = list_fields(&log["versions"], "path").into_iter();
+        assert_eq!(paths.filter(|path| path.starts_with(destination)).count(), head_count);
+        assert_eq!(
+            ann.run_json(&["changes", destination], 0)["changes"][0]["is_incomplete"],
+            false
+        );
+    }
 }

@@ -8,6 +8,7 @@ use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, RELEASE_COUNT_MAX};
 use deltastore_model::{ErrorCode, LockRequestId};
 
 use crate::commands::executor::permissions::update_permissions;
+use crate::commands::lock_holder::identify_holder;
 use crate::plan::constraints::{LockChanges, PathsByKey};
 use crate::plan::history::collect_ancestors;
 use crate::remote::depot::Depot;
@@ -326,6 +327,7 @@ pub fn adopt_locks(workspace: &mut Workspace, locks: &[Lock]) -> Result<()> {
 /// Records the locks of the latest holder at the root of a workspace whose state is new, as after a
 /// rebuild. If they cannot be listed, a later command tries again.
 pub async fn recover_locks(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
+    let _ = limit_wait(identify_holder(workspace, depot)).await;
     if !workspace.state.has_setting(setting::LOCKS)
         && let Ok(mut listed) =
             limit_wait(depot.cluster.list_locks(depot.prefix.as_str(), false)).await
@@ -501,6 +503,7 @@ pub async fn settle_listed_locks(
         return;
     }
     let settle = async {
+        identify_holder(workspace, depot).await?;
         let listing = listing.filter(|_| !workspace.state.has_setting(setting::PENDING_LOCK));
         settle_pending_lock(workspace, depot).await?;
         forget_ended_locks(workspace, depot, listing, notices).await?;

@@ -16,14 +16,15 @@ use crate::commands::transfer::respell_path;
 use crate::plan::ancestry::Ancestry;
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::history::collect_ancestors;
-use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value, plan_pick};
+use crate::plan::pick::chains::plan_picks;
+use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value};
 use crate::plan::text::{MergedText, merge_modes, merge_texts};
-use crate::plan::{Plan, WorkingFile, Write, WriteSource};
+use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::report::{EditReport, Failure, PickReport};
-use crate::state::file::{FileMode, FileState, has_content, is_conflict};
+use crate::state::file::{Base, FileMode, FileState, FileValue, has_content, is_conflict};
 use crate::workspace::Workspace;
 
 /// Returns the edits of `change` in `source`, each from the first parent to the saved version.
@@ -158,10 +159,51 @@ pub async fn undo_change(
             _ => false,
         };
         let current = path.map_or(Ok(current), |path| observe_path(workspace, &path))?;
-        create_subject(workspace, depot, &constraints, edit, (current, is_unrelated)).await
+        let current = match find_continuing_copy(depot, &edit, &current).await? {
+            Some(path) => (observe_path(workspace, &path)?, false),
+            None => (current, is_unrelated),
+        };
+        create_subject(workspace, depot, &constraints, edit, current).await
     };
     let subjects = map_concurrently(combine_renames(edits), prepare_edit).await?;
     apply_subjects(workspace, depot, &constraints, change, subjects, policy).await
+}
+
+/// Returns whether `edit` would leave the parent of `file` as it is.
+async fn is_applied(depot: &Depot<'_>, edit: &Edit, file: &FileState) -> Result<bool> {
+    let value = file.get_base_value();
+    if !edit.needs_merge(value) {
+        return Ok(value != edit.get_values()[0] && value == edit.get_values()[1]);
+    }
+    let merged = merge_edit(depot, edit, file).await?;
+    Ok(merged.is_some_and(|(text, mode)| Some(FileValue::from_bytes(&text.bytes, mode)) == value))
+}
+
+/// Returns the path of a copy of `current`, if the change that made it also removed from `current` what
+/// the reversed `edit` undoes. A rename is stored that way if its save has a new file at the old path.
+async fn find_continuing_copy(
+    depot: &Depot<'_>,
+    edit: &Edit,
+    current: &WorkingFile,
+) -> Result<Option<String>> {
+    let Some((start, _)) = get_saved_value(&edit.before) else { return Ok(None) };
+    if current.is_new() || edit.is_rename() || !is_applied(depot, edit, &current.file).await? {
+        return Ok(None);
+    }
+    let log = depot.fetch_log(&current.key, None).await?;
+    let earlier_ids = collect_ancestors(&log, [start.id]);
+    for version in log.iter().rev().filter(|v| !v.deleted && !earlier_ids.contains(&v.id)) {
+        let file = FileState { base: Some(Base::from_version(version)), ..current.file.clone() };
+        if let [(path, id)] = &depot.list_successors(version.change, &version.parents).await?[..]
+            && depot.prefix.get_key(path) != current.key
+            && is_applied(depot, edit, &file).await?
+        {
+            let renamed = depot.follow_renames(&depot.prefix.get_key(path), Some(*id)).await?;
+            let path = renamed.unwrap_or_else(|| depot.prefix.get_relative_path(path).into());
+            return Ok(has_content(&depot.fetch_heads(&fold_path(&path)).await?).then_some(path));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the parent of `working`, if it has a content that `edit` neither starts from nor leads to.
@@ -186,32 +228,41 @@ async fn locate_file(
     };
     let keys =
         [vec![named.key.clone()], source.list_former_keys(&named.key, before.id).await?].concat();
-    if let Some(named_id) = named_id {
-        let (own_history, source_history) = futures::try_join!(
-            depot.fetch_history(keys.iter().cloned().collect()),
-            source.fetch_history(keys.iter().cloned().collect())
-        )?;
-        let ancestry = Ancestry::new([own_history.clone(), source_history].concat());
-        if ancestry.are_related(named_id, before.id) {
-            return Ok((named, false));
-        }
-        let mut contents = own_history.iter().filter(|version| !version.deleted);
-        // Only the path identifies a file of two branches that share no history.
-        let Some(related) = contents.rfind(|version| ancestry.are_related(version.id, before.id))
-        else {
-            return Ok((named, false));
-        };
+    let (own_history, source_history) = futures::try_join!(
+        depot.fetch_history(keys.iter().cloned().collect()),
+        source.fetch_history(keys.iter().cloned().collect())
+    )?;
+    let source_ids = Vec::from_iter(source_history.iter().map(|version| version.id));
+    let ancestry = Ancestry::new([own_history.clone(), source_history].concat());
+    // The ancestors include copy sources in a third branch, from which both were created.
+    let [file_ids, source_ids] =
+        [&[before.id][..], &source_ids].map(|ids| ancestry.collect_ancestors(ids));
+    let descends_from = |id, ids| !ancestry.collect_ancestors(&[id]).is_disjoint(ids);
+    let mut contents = own_history
+        .iter()
+        .filter(|version| !version.deleted && keys.contains(&depot.prefix.get_key(&version.path)));
+    if named_id.is_some_and(|id| descends_from(id, &file_ids)) {
+        return Ok((named, false));
+    } else if let Some(related) = contents.rfind(|version| descends_from(version.id, &file_ids)) {
         let key = depot.prefix.get_key(&related.path);
         return match depot.follow_renames(&key, Some(related.id)).await? {
             Some(path) => Ok((observe_path(workspace, &path)?, false)),
             None => {
                 let working = observe_keys(workspace, [&*key])?.remove(0);
                 let id = find_other_content(edit, &working);
-                Ok((working, id.is_some_and(|id| !ancestry.are_related(id, before.id))))
+                match working.is_new() || id.is_some_and(|id| !descends_from(id, &file_ids)) {
+                    true => Ok((named, named_id.is_some())),
+                    false => Ok((working, false)),
+                }
             }
         };
     }
+    // Only the path identifies a file that shares no history with any of the source's at `keys`.
     for key in keys {
+        let mut versions = own_history.iter().filter(|v| depot.prefix.get_key(&v.path) == key);
+        if versions.any(|version| descends_from(version.id, &source_ids)) {
+            continue;
+        }
         let working = observe_keys(workspace, [&*key])?.remove(0);
         if !working.is_new() {
             return Ok((working, false));
@@ -220,7 +271,7 @@ async fn locate_file(
             return Ok((observe_path(workspace, &path)?, false));
         }
     }
-    Ok((named, false))
+    Ok((named, named_id.is_some()))
 }
 
 /// Applies the part of `change` under `source`, another branch, to the working files.
@@ -291,9 +342,13 @@ async fn create_subject(
     let mut destination =
         edit.is_rename().then(|| observe_path(workspace, &edit.new_path)).transpose()?;
     // The file may have the new path already, saved or not.
+    let mut saved = current.file.clone();
     if let Some(moved) = destination
         .take_if(|new| new.key == current.key || (current.local.is_none() && new.local.is_some()))
     {
+        if !moved.is_new() {
+            saved = moved.file.clone();
+        }
         current = moved;
     }
     for WorkingFile { key, file, .. } in [&current].into_iter().chain(&destination) {
@@ -308,7 +363,7 @@ async fn create_subject(
         .chain(&destination)
         .any(|working| constraints.is_lockable(&working.key));
     let merged = match edit.needs_merge(current.get_value()) && !is_lockable {
-        true => merge_edit(depot, &edit, &current.file).await?,
+        true => merge_edit(depot, &edit, &saved).await?,
         false => None,
     };
     Ok(Subject { edit, current, is_unrelated, destination, merged })
@@ -322,19 +377,15 @@ async fn apply_subjects(
     subjects: Vec<Subject>,
     policy: PickPolicy,
 ) -> Result<PickReport> {
-    let (mut plan, mut respelled_paths) = (Plan::default(), BTreeSet::new());
-    let mut report = PickReport {
-        change,
-        conflicts: Vec::new(),
-        unmergeable: Vec::new(),
-        edit: EditReport::default(),
-    };
+    let (plan, unmergeable) = plan_picks(constraints, &subjects, policy)?;
+    let mut respelled_paths = BTreeSet::new();
+    let mut report =
+        PickReport { change, conflicts: Vec::new(), unmergeable, edit: EditReport::default() };
     for subject in subjects {
         let file = Some(&subject.current.file).filter(|file| file.is_tracked());
         respelled_paths.extend(
             file.into_iter().flat_map(|file| subject.edit.list_respelled_paths(&file.path)),
         );
-        report.unmergeable.extend(plan_pick(&mut plan, constraints, subject, policy)?);
     }
     if !report.unmergeable.is_empty() {
         return Ok(report);

@@ -15,6 +15,8 @@ use crate::commands::observe::{
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::update_files;
+use crate::commands::transfer::copies::list_unsaved_copies;
+use crate::plan::ancestry::Ancestry;
 use crate::plan::pick::get_saved_value;
 use crate::plan::renames::{list_chained_renames, select_renames};
 use crate::plan::restore::{SavedValue, create_restore_write, create_reverted_state, plan_revert};
@@ -36,7 +38,9 @@ pub async fn revert_files(
 ) -> Result<SyncReport> {
     record_stored_save(workspace, Some(depot)).await?;
     record_local_spellings(workspace, named)?;
-    let renames = list_chained_renames(&workspace.prefix, &workspace.state)?;
+    let mut renames = list_chained_renames(&workspace.prefix, &workspace.state)?;
+    let copies = list_unsaved_copies(&workspace.state)?;
+    renames.retain(|(_, new_key)| !copies.contains_key(new_key));
     let (selection, held) = (select_renames(named, &renames), workspace.state.get_locks()?.held);
     let files = workspace
         .state
@@ -193,23 +197,29 @@ async fn add_former_values(
         } else {
             file.get_base_id()
         };
-        let Some(id) = id else { return Ok(Vec::new()) };
+        let Some(id) = id else { return Ok(None) };
         let earlier = depot.list_former_keys(old_key.unwrap_or(key), id).await?;
-        Ok(Vec::from_iter(old_key.cloned().into_iter().chain(earlier)))
+        let keys = Vec::from_iter(old_key.cloned().into_iter().chain(earlier));
+        Ok((!keys.is_empty()).then_some((id, keys)))
     };
     let absent = Vec::from_iter(files.iter_mut().filter(|(_, saved)| saved.is_none()));
     let former_keys = map_concurrently(&absent, list_keys).await?;
-    if former_keys.iter().all(Vec::is_empty) {
+    if former_keys.iter().all(Option::is_none) {
         return Ok(());
     }
-    let (values, _) =
-        fetch_values(workspace, depot, &former_keys.iter().flatten().cloned().collect(), target)
-            .await?;
-    for ((_, saved), keys) in absent.into_iter().zip(former_keys) {
-        let found = keys.iter().find_map(|key| values.get_key_value(key));
-        *saved =
-            found.filter(|(key, _)| !selection.contains(key)).map(|(_, (_, saved))| saved.clone());
-    }
+    let keys = former_keys.iter().flatten().flat_map(|(_, keys)| keys.clone()).collect();
+    let (values, _) = fetch_values(workspace, depot, &keys, target).await?;
+    let add_value = async |((working, saved), former): (&mut (WorkingFile, _), _)| {
+        let Some((id, keys)): Option<(_, Vec<String>)> = former else { return Ok(()) };
+        let history = depot.fetch_history(keys.iter().chain([&working.key]).cloned().collect());
+        let ancestry = Ancestry::new(history.await?);
+        // Another file may have had one of those paths in `target`.
+        let mut found = keys.iter().filter_map(|key| Some((key, &values.get(key)?.1)));
+        let found = found.find(|(_, (version, _))| ancestry.are_related(version.id, id));
+        *saved = found.filter(|(key, _)| !selection.contains(key)).map(|(_, saved)| saved.clone());
+        Ok(())
+    };
+    map_concurrently(absent.into_iter().zip(former_keys), add_value).await?;
     Ok(())
 }
 

@@ -34,12 +34,15 @@ use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
 };
 use crate::commands::patterns::fetch_initial_patterns;
-use crate::commands::resolve::conflicts::{find_moves, record_shown_files, show_conflicts};
+use crate::commands::resolve::conflicts::{find_moves, record_shown_files};
 use crate::commands::resolve::renames::report_saved_renames;
 use crate::commands::save::bases::submit_with_bases;
 use crate::commands::save::moves::{ConfirmRenames, detect_edited_renames};
 use crate::commands::save::parents::{choose_parents, fetch_neighbors};
-use crate::commands::save::resumption::{confirm_deletions, repeat_final_steps};
+use crate::commands::save::resumption::{
+    clear_pending_checks, confirm_deletions, record_pending_checks, repeat_final_steps,
+    report_saved_collisions,
+};
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::save::writers::exclude_open_files;
 use crate::commands::sync::verify::forget_lost_versions;
@@ -147,13 +150,18 @@ pub async fn save_files(
     let (mut report, selection) = (SaveReport::default(), expand_selection(workspace, selection)?);
     let (listing, result) =
         match save_selection(workspace, depot, &selection, options, &mut report).await {
-            Ok(listing) => (listing, Ok(())),
+            Ok(listing) => (listing, report_saved_collisions(workspace, depot, &mut report).await),
             Err(error) => (None, Err(error)),
         };
     if result.is_ok() && report.changes.is_empty() && !report.is_refused() {
         repeat_final_steps(workspace, &selection, &options.message, &mut report)?;
     }
-    finish_save(workspace, depot, listing, report, result).await
+    let report = finish_save(workspace, depot, listing, report, result).await?;
+    if report.interruption.is_none() {
+        // After a failure, the next save repeats the checks.
+        let _ = clear_pending_checks(workspace);
+    }
+    Ok(report)
 }
 
 /// Makes the saved files read-only again, and releases their locks. An error means that nothing was
@@ -467,6 +475,7 @@ async fn save_unsaved(
         )
         .await?;
     }
+    record_pending_checks(workspace, colliding_keys, &changes)?;
     let change_count = changes.len();
     if let [_, .., last] = &changes[..] {
         confirm_deletions(workspace, last)?;
@@ -484,11 +493,6 @@ async fn save_unsaved(
             submit_change(workspace, depot, save, options.is_forced, report).await
         };
         submit_with_bases(workspace, depot, entries, &mut submit).await?;
-    }
-    for key in colliding_keys {
-        let conflicts = show_conflicts(workspace, depot, &key).await?;
-        report.conflicts.retain(|conflict| conflict.get_key() != key);
-        report.conflicts.extend(conflicts.into_iter().filter(|conflict| conflict.get_key() == key));
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! The decisions of `undo` and `cherry-pick`.
 
+pub(crate) mod chains;
+
 use std::collections::BTreeMap;
 
 use deltastore_client::{Error, Result, Version, VersionReference};
@@ -27,6 +29,7 @@ pub enum PickPolicy {
 }
 
 /// One file before and after the change is applied. A version is `None` where the file is absent.
+#[derive(Clone)]
 pub struct Edit {
     pub old_path: String,
     /// Has another key than `old_path` if the change renames the file.
@@ -87,8 +90,9 @@ impl Edit {
 /// Makes one edit of each deletion and addition that are a rename. Of several copies, none is known
 /// to be the rename.
 pub fn combine_renames(edits: Vec<Edit>) -> Vec<Edit> {
-    let (deletions, mut others): (Vec<_>, Vec<_>) =
-        edits.into_iter().partition(|edit| matches!(edit.get_values(), [Some(_), None]));
+    let (deletions, mut others): (Vec<_>, Vec<_>) = chains::split_replacements(edits)
+        .into_iter()
+        .partition(|edit| matches!(edit.get_values(), [Some(_), None]));
     let mut deletions: BTreeMap<_, _> =
         deletions.into_iter().filter_map(|edit| Some((edit.before.as_ref()?.id, edit))).collect();
     let mut copies = BTreeMap::<_, Vec<_>>::new();
@@ -110,6 +114,7 @@ pub fn combine_renames(edits: Vec<Edit>) -> Vec<Edit> {
 }
 
 /// An edit with the working files that it applies to.
+#[derive(Clone)]
 pub struct Subject {
     pub edit: Edit,
     /// The file under the name that it has in this workspace.
@@ -123,7 +128,7 @@ pub struct Subject {
 }
 
 /// Adds `subject` to `plan`. Returns its path instead if it cannot be merged.
-pub fn plan_pick(
+fn plan_pick(
     plan: &mut Plan,
     constraints: &Constraints,
     subject: Subject,

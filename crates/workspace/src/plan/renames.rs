@@ -122,10 +122,13 @@ pub fn record_renames(prefix: &Prefix, plan: &mut Plan) -> Result<()> {
 /// Makes an ordinary edit of each write that gives a file a version from one of its earlier paths, if
 /// that may be text. With a further edit, a merge would take the copy for another file.
 pub fn record_restored_edits(prefix: &Prefix, plan: &mut Plan) {
+    // The parent of another written file is the source of a rename in a chain.
+    let parent_ids: HashSet<_> = plan.writes.iter().filter_map(|w| w.file.get_base_id()).collect();
     for Write { key, file, target, source, .. } in &mut plan.writes {
         if matches!(source, WriteSource::Version(version) if version.content.size <= TEXT_BYTES_MAX)
             && file.get_base_value().is_some()
             && file.source.is_none()
+            && target.source.as_ref().is_some_and(|source| !parent_ids.contains(&source.id))
             && find_source_key(prefix, key, target).is_some()
         {
             target.source = None;

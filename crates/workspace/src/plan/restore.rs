@@ -19,7 +19,7 @@ pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
 }
 
 /// Gives `files` the values of their parents. A file that was never saved is kept, unless it is an
-/// unchanged result of `cp`, or the new path of one of `renames`.
+/// unchanged result of `cp`, or the only new path of one of `renames`.
 pub fn plan_revert(
     prefix: &Prefix,
     files: Vec<WorkingFile>,
@@ -28,6 +28,8 @@ pub fn plan_revert(
 ) -> Result<Plan> {
     let old_keys: HashMap<_, _> = renames.iter().map(|(old, new)| (new, old)).collect();
     let new_keys: HashMap<_, _> = renames.iter().map(|(old, new)| (old, new)).collect();
+    let mut path_counts = HashMap::<_, usize>::new();
+    renames.iter().for_each(|(old_key, _)| *path_counts.entry(old_key).or_default() += 1);
     let mut plan = Plan::default();
     for working in files {
         let (target, old_key) =
@@ -51,7 +53,9 @@ pub fn plan_revert(
                 working.file.path
             )));
         }
-        let is_only_copy = working.is_new() && working.has_unsaved_content() && old_key.is_none();
+        let is_only_copy = working.is_new()
+            && working.has_unsaved_content()
+            && old_key.is_none_or(|key| path_counts[key] > 1);
         if working.has_unsaved_work() && !is_only_copy {
             plan.writes.push(working.create_write(target));
         } else if target != working.file {

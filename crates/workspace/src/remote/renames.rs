@@ -205,7 +205,13 @@ impl Depot<'_> {
                 };
                 let source_log =
                     ignore_error(self.fetch_log(&source_key, None).await, ErrorCode::Forbidden)?;
-                let is_rename = |other: &Version| other.deleted && other.change == version.change;
+                let is_rename = |other: &Version| {
+                    let is_replacement = || {
+                        other.parents.contains(&source_id)
+                            && matches!(self.find_other_source(&source_key, other), Ok(Some(_)))
+                    };
+                    other.change == version.change && (other.deleted || is_replacement())
+                };
                 if let Some(source_log) = source_log.filter(|log| log.iter().any(is_rename)) {
                     keys.push(source_key.clone());
                     (current_key, id, log) = (source_key, source_id, source_log);

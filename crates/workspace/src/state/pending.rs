@@ -1,6 +1,6 @@
 //! The intentions that are durable before a command acts on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{SaveEntry, SaveRequest, Version, VersionReference};
 use deltastore_model::limits::PARENT_COUNT_MAX;
@@ -10,6 +10,15 @@ use serde::{Deserialize, Serialize};
 use crate::plan::transfer::Transfer;
 use crate::state::file::{Base, FileState, FileValue, Head};
 use crate::working_copy::LocalFile;
+
+/// The keys that a save has yet to check for the conflicts which no single file's heads show.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct PendingChecks {
+    /// They may be both a file and a directory.
+    pub colliding_keys: BTreeSet<String>,
+    /// The old keys of renames, which someone else may have renamed too.
+    pub renamed_keys: BTreeSet<String>,
+}
 
 /// The key of a file, its state after a write, and the value that the write gives it.
 pub type PendingWrite = (String, FileState, Option<FileValue>);

@@ -14,8 +14,8 @@ use crate::state::locks::{HeldLocks, LockHolder};
 use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::operations::Operations;
 use crate::state::pending::{
-    ConcurrentDeletions, MarkedMerge, MergeSource, PendingLock, PendingRename, PendingSave,
-    PendingTransfer, PendingWrite,
+    ConcurrentDeletions, MarkedMerge, MergeSource, PendingChecks, PendingLock, PendingRename,
+    PendingSave, PendingTransfer, PendingWrite,
 };
 use crate::state::pins::{Pin, Pins};
 use crate::state::sentinels::Sentinel;
@@ -40,9 +40,13 @@ pub const ROOT: Setting<String> = Setting::new("\0root");
 pub const WORKSPACE_ID: Setting<String> = Setting::new("\0workspace_id");
 /// Without it, the workspace holds its locks under its current root, with an empty suffix.
 pub const LOCK_HOLDER: Setting<LockHolder> = Setting::new("\0lock_holder");
+/// Present until `identify_holder` has run, if the state had locks but no `ROOT`.
+pub const HAS_UNKNOWN_HOLDER: Setting<bool> = Setting::new("\0has_unknown_holder");
 /// By the key of the new path, until that is saved again.
 pub const RENAME_ORIGINS: Setting<BTreeMap<String, RenameOrigin>> =
     Setting::new("\0rename_origins");
+/// By key, the source of each unsaved file that `cp` made. It is no rename, even if that source is gone.
+pub const COPY_SOURCES: Setting<BTreeMap<String, VersionId>> = Setting::new("\0copy_sources");
 pub const ALIASES: Setting<Aliases> = Setting::new("\0aliases");
 pub const OBSOLETE_DIRECTORIES: Setting<ObsoleteDirectories> =
     Setting::new("\0obsolete_directories");
@@ -83,6 +87,7 @@ pub const SHOWN_FILES: Setting<BTreeMap<String, BTreeSet<VersionId>>> =
 pub const CONCURRENT_DELETIONS: Setting<BTreeMap<String, ConcurrentDeletions>> =
     Setting::new("\0concurrent_deletions");
 pub const OPERATIONS: Setting<Operations> = Setting::new("\0operations");
+pub const PENDING_CHECKS: Setting<PendingChecks> = Setting::new("\0pending_checks");
 pub const PENDING_LOCK: Setting<PendingLock> = Setting::new("\0pending_lock");
 pub const PENDING_PREDECESSORS: Setting<Vec<ChangeId>> = Setting::new("\0pending_predecessors");
 pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");

@@ -243,6 +243,54 @@ fn an_import_plans_again_if_one_of_its_second_parent_starts_during_its_checks() 
 }
 
 #[test]
+fn overlapping_imports_store_a_new_branch_once() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("a", "1"), ("b", "1")]);
+    git.run_git("branch early");
+    git.run_git("checkout -b release");
+    git.commit_files(&[("a", "fix")]);
+    git.run_git("checkout main");
+    git.commit_files(&[("b", "2")]);
+    git.commit_files(&[("b", "1")]);
+    git.run_git("branch reverted");
+    git.run_git("merge --no-edit release");
+    for depot in ["main", "reverted"] {
+        git.files.run_json(&["import", "git", ".", depot, "--revision", "early"], 0);
+        let [first, second] = ["early", depot]
+            .map(|name| ["import", "git", ".", depot, "--branch", "release", "--revision", name]);
+        let (user, second_run) = (git.files.clone(), std::sync::Once::new());
+        let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+            if is_save_request(line) {
+                second_run.call_once(|| drop(user.run_json(&second, 0)));
+            }
+            Verdict::Forward
+        });
+        git.files.use_proxy(&proxy).run_json(&first, 0);
+        assert_equals_git(&cluster, &git, &format!("{depot}-release"), "release");
+    }
+}
+
+#[test]
+fn an_empty_branch_point_stays_after_merges_in_both_directions() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    let arguments = ["import", "git", ".", "game", "--revision", "main", "--branch", "release"];
+    git.commit_files(&[]);
+    git.run_git("branch release");
+    git.commit_files(&[("a", "1")]);
+    git.run_git("checkout release");
+    git.commit_files(&[]);
+    git.commit_files(&[("b", "1")]);
+    git.run_git("merge --no-edit main");
+    git.files.run_json(&arguments, 0);
+    git.run_git("checkout main");
+    git.run_git("merge --no-edit --no-ff release");
+    git.files.run_json(&arguments, 0);
+    assert_equals_git(&cluster, &git, "game-release", "release");
+}
+
+#[test]
 fn an_import_omits_purged_contents_and_continues() {
     let cluster = DevCluster::start(2, 1);
     let (git, secret) = (Repository::create(&cluster), &"a line of a leaked key\n".repeat(20));

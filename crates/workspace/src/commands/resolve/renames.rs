@@ -96,11 +96,13 @@ pub async fn report_saved_renames(
     let (state, mut update) = (&workspace.state, Update::default());
     let known = state.get_or_default(setting::CONCURRENT_DELETIONS)?;
     let has_rename = report.files.iter().any(|file| file.copied_from.is_some());
-    if known.is_empty() && !has_rename {
+    let mut saved_keys = state.get_or_default(setting::PENDING_CHECKS)?.renamed_keys;
+    if known.is_empty() && !has_rename && saved_keys.is_empty() {
         return Ok(());
     }
     let mut keys = Vec::new();
-    for key in report.files.iter().map(|file| fold_path(&file.path)) {
+    saved_keys.extend(report.files.iter().map(|file| fold_path(&file.path)));
+    for key in saved_keys {
         let file = state.find_file(&key, "")?;
         let has_other_heads = !(file.equal_heads.is_empty() && file.shown_heads.is_empty());
         let is_selected = known.contains_key(&key) || (has_other_heads && !file.is_tracked());

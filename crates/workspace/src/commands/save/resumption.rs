@@ -4,11 +4,14 @@ use deltastore_client::Result;
 use deltastore_model::fold_path;
 
 use crate::commands::executor::permissions::update_permissions;
+use crate::commands::resolve::conflicts::show_conflicts;
+use crate::plan::save::list_saved_renames;
+use crate::remote::depot::Depot;
 use crate::report::{Conflict, SaveReport};
 use crate::selection::Selection;
-use crate::state::Update;
 use crate::state::file::{FileState, Head, is_conflict};
 use crate::state::pending::PendingEntry;
+use crate::state::{Update, setting};
 use crate::workspace::Workspace;
 
 /// Records the deletions among `entries` as intended. After an earlier change has stored the new path
@@ -20,6 +23,43 @@ pub fn confirm_deletions(workspace: &mut Workspace, entries: &[PendingEntry]) ->
         let file = workspace.state.find_file(&key, &entry.path)?;
         update.put_file(&key, &FileState { is_removed: true, ..file });
     }
+    workspace.state.commit_update(update)
+}
+
+/// Adds `colliding_keys` and the renames of `changes` to `setting::PENDING_CHECKS`.
+pub fn record_pending_checks(
+    workspace: &mut Workspace,
+    colliding_keys: Vec<String>,
+    changes: &[Vec<PendingEntry>],
+) -> Result<()> {
+    let mut update = Update::default();
+    let renames = changes.iter().flat_map(|entries| list_saved_renames(&workspace.prefix, entries));
+    workspace.state.change_setting(&mut update, setting::PENDING_CHECKS, |checks| {
+        checks.colliding_keys.extend(colliding_keys);
+        checks.renamed_keys.extend(renames.map(|(old_key, _)| old_key));
+    })?;
+    workspace.state.commit_update(update)
+}
+
+/// Reports the conflicts of a file with a directory that this save or an interrupted one has caused.
+pub async fn report_saved_collisions(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    report: &mut SaveReport,
+) -> Result<()> {
+    for key in workspace.state.get_or_default(setting::PENDING_CHECKS)?.colliding_keys {
+        let conflicts = show_conflicts(workspace, depot, &key).await?;
+        report.conflicts.retain(|conflict| conflict.get_key() != key);
+        report.conflicts.extend(conflicts.into_iter().filter(|conflict| conflict.get_key() == key));
+    }
+    Ok(())
+}
+
+pub fn clear_pending_checks(workspace: &mut Workspace) -> Result<()> {
+    let mut update = Update::default();
+    workspace.state.change_setting(&mut update, setting::PENDING_CHECKS, |checks| {
+        *checks = Default::default()
+    })?;
     workspace.state.commit_update(update)
 }
 

@@ -1,0 +1,45 @@
+"""Workspaces with conflict markers or locks of release 0.3.0."""
+
+import shutil
+
+import pytest
+from conftest import RELEASE_VERSION
+
+pytestmark = pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="it is about that state")
+
+
+def test_overwritten_markers_of_the_release_keep_the_other_head(release, current, tmp_path):
+    def write_text(user, first_line, last_line):
+        lines = [first_line, *(f"line {index}" for index in range(40)), last_line]
+        (tmp_path / user / "a").write_text("\n".join(lines))
+
+    release.run_command("clone", "game", "ann")
+    write_text("ann", "first", "last")
+    release.run_command("save", "-m", "add", cwd="ann")
+    release.run_command("clone", "game", "bob")
+    for user, status in (("ann", 0), ("bob", 3)):
+        write_text(user, user, "last")
+        release.run_command("save", "-m", user, cwd=user, status=status)
+    release.run_command("resolve", "a", cwd="bob", status=3)
+    release.kill_nodes()
+    current.start_nodes()
+    write_text("bob", "bob", "from the editor's buffer")
+    report = current.run_command("save", "-m", "again", cwd="bob", status=3)
+    assert {head["message"] for head in report["conflicts"][0]["heads"]} == {"ann", "again"}
+
+
+def test_locks_of_the_release_move_with_a_workspace_but_are_not_copied(release, current, tmp_path):
+    release.run_command("clone", "game", "original")
+    (tmp_path / "original/a").write_text("saved")
+    release.run_command("save", "-m", "add", cwd="original")
+    release.run_command("lock", "a", cwd="original")
+    (tmp_path / "original/a").write_text("unsaved")
+    release.kill_nodes()
+    current.start_nodes()
+    for arguments, status in ((("revert", "a"), 0), (("save", "-m", "copy"), 3)):
+        shutil.copytree(tmp_path / "original", tmp_path / arguments[0])
+        current.run_command(*arguments, cwd=arguments[0], status=status)
+        assert len(current.run_command("locks", "game")["locks"]) == 1
+    (tmp_path / "original").rename(tmp_path / "moved")
+    current.run_command("clone", "game", "original")
+    assert current.run_command("save", "-m", "edit", cwd="moved")["locks"]["released"] == ["a"]
