@@ -186,6 +186,39 @@ fn a_stale_edit_is_found_after_a_saved_rename() {
 }
 
 #[test]
+fn a_stale_edit_is_found_after_two_saved_renames() {
+    for is_own_rename in [true, false] {
+        let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+        save_line(&ann, "a", 5, "ann", 0);
+        bob.run_json(&["sync"], 0);
+        for [old_path, new_path] in [["a", "b"], ["b", "c"]] {
+            save_rename(if is_own_rename { &bob } else { &ann }, old_path, new_path, 0);
+            bob.run_json(&["sync"], 0);
+        }
+        bob.write_file("c", create_long_text());
+        save_line(&bob, "c", 900, "bob", 3);
+        bob.run_json(&["resolve", "c"], 0);
+        assert_lines(&bob, "c", &["ann", "bob"]);
+    }
+}
+
+#[test]
+fn save_asks_before_it_stores_the_exact_text_from_before_a_merge() {
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+    save_line(&ann, "a", 5, "ann", 0);
+    save_line(&bob, "a", 900, "bob", 3);
+    let own_text = bob.read_text("a");
+    bob.run_json(&["resolve", "a"], 0);
+    bob.write_file("a", &own_text);
+    let heads = bob.get_heads("a");
+    bob.run_json(&["save", "-m", "reverse"], 3);
+    assert_eq!(bob.get_heads("a"), heads);
+    bob.run_json(&["save", "-m", "reverse", "--trust-parents"], 0);
+    ann.run_json(&["sync"], 0);
+    assert_eq!(ann.read_text("a"), own_text);
+}
+
+#[test]
 fn a_new_file_that_equals_a_version_that_was_never_synced_is_saved() {
     let (_cluster, ann, bob) = start_pair(&[("a", "1")]);
     ann.save_file("settings", "default", 0);

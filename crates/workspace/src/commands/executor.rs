@@ -25,6 +25,7 @@ use crate::commands::executor::prune::prune_directories;
 use crate::commands::executor::writer::{WriteResult, get_download_directory, perform_writes};
 use crate::commands::held_locks::{lock_for_edit, release_keys};
 use crate::commands::observe::load_constraints;
+use crate::commands::resolve::unreported::add_unreported_keys;
 use crate::plan::constraints::LockChanges;
 use crate::plan::renames::{pair_renames, record_renames, record_restored_edits};
 use crate::plan::resolve::check_not_carried;
@@ -137,6 +138,7 @@ fn commit_intentions(
         &mut update,
         &Vec::from_iter(written.map(|write| &*write.target.path)),
     )?;
+    add_unreported_keys(&workspace.state, &mut update)?;
     let adopted_keys = list_adopted_merges(&workspace.state, &update)?;
     workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
         // The recovery must not take one of these writes for an earlier merge that failed.
@@ -206,6 +208,9 @@ pub async fn apply_plan(
         };
         absent_keys.extend(is_absent.then_some(&*write.key));
     }
+    if !applied.failures.is_empty() {
+        add_unreported_keys(&workspace.state, &mut update)?;
+    }
     workspace.state.commit_update(update)?;
     if applied.failures.is_empty() && !plan.writes.is_empty() {
         // Otherwise, the next command resumes the downloads.
@@ -217,10 +222,12 @@ pub async fn apply_plan(
     workspace.state.change_setting(&mut update, setting::RENAME_ORIGINS, |origins| {
         // The old path of an unsaved rename still has its parent.
         let synced = plan.list_renames().filter(|(old, _)| !old.target.is_tracked());
-        origins.extend(synced.filter_map(|(old, new)| {
+        let added = Vec::from_iter(synced.filter_map(|(old, new)| {
             let renamed = new.target.base.filter(|base| base.value == new.value)?;
-            Some((new.key.clone(), RenameOrigin::from_state(&old.target, renamed)?))
-        }))
+            let origin = RenameOrigin::from_state(&old.target, origins.get(&old.key), renamed)?;
+            Some((new.key.clone(), origin))
+        }));
+        origins.extend(added)
     })?;
     workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
         for (Write { key, .. }, _) in

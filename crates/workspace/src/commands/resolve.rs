@@ -5,6 +5,7 @@ mod checks;
 pub(crate) mod conflicts;
 pub(crate) mod merge;
 pub(crate) mod renames;
+pub(crate) mod unreported;
 
 use std::collections::BTreeSet;
 
@@ -23,6 +24,7 @@ use crate::commands::resolve::checks::{
 use crate::commands::resolve::conflicts::show_conflicts;
 use crate::commands::resolve::merge::{find_unsaved_merge, merge_files};
 use crate::commands::resolve::renames::plan_kept_renames;
+use crate::commands::resolve::unreported::check_reported;
 use crate::commands::save::finish_save;
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::status::collect_status;
@@ -125,7 +127,8 @@ async fn resolve_path(
     check_not_renamed(workspace, &keys, carried.as_ref().map(|working| &working.key))?;
     let rights = depot.fetch_rights().await?;
     report.failures.extend(keys.iter().filter_map(|key| rights.find_write_failure(key, key)));
-    if !report.failures.is_empty() {
+    check_reported(workspace, &shown, report)?;
+    if report.is_refused() {
         return Ok(());
     }
     check_unlocked(

@@ -150,8 +150,6 @@ pub async fn update_files(
         .iter_mut()
         .chain(&mut report.unsaved)
         .for_each(|file| file.is_pinned = is_pinned);
-    let shown = report.conflicts.iter().chain(&report.unsaved).chain(&report.open);
-    record_shown_files(workspace, shown)?;
     if !is_pinned {
         // A file that is gone here has no edit to carry to its new path.
         let has_edit = |file: &&mut Conflict| {
@@ -162,6 +160,8 @@ pub async fn update_files(
         check_deletions(workspace, depot, selection).await?;
         report_renames(&workspace.state, selection, &mut report.conflicts)?;
     }
+    let shown = report.conflicts.iter().chain(&report.unsaved).chain(&report.open);
+    record_shown_files(workspace, shown)?;
     Ok(report)
 }
 

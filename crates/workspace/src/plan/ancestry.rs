@@ -33,19 +33,31 @@ impl Ancestry {
         let find_copy =
             |version: &Version| Some((version.change, version.copied_from.as_ref()?.id));
         let copies: HashSet<_> = ancestry.history.iter().filter_map(find_copy).collect();
-        // A copy replaces its parent if its source is an unrelated file, or if its change moves that
-        // parent away. Any other is also an edit of it: an undo, a cherry-pick or `resolve --into`.
+        let hashes: HashMap<_, _> =
+            ancestry.history.iter().map(|version| (version.id, version.hash)).collect();
+        // A copy of another file replaces the content of its parent. Unless its change moves that parent
+        // away, two kinds are edits of it instead: a move onto an earlier content of the same file, as by
+        // `resolve --into`, and an exact copy of a relative, as by `undo` or `cherry-pick`.
         let list_origins = |version: &Version| {
             let source_id = find_other_source(version)?;
+            let moved_ids = ended.get(&(version.change, source_id));
+            let is_edit = |parent: &VersionId| match moved_ids {
+                Some(ids) => {
+                    let ancestors = ancestry.collect_ancestors(ids);
+                    ancestors.iter().any(|id| hashes.get(id) == hashes.get(parent))
+                }
+                None => {
+                    hashes[&source_id] == version.hash && ancestry.are_related(*parent, source_id)
+                }
+            };
             let is_replaced = |parent: &VersionId| {
-                [&source_id, parent].iter().all(|id| ancestry.predecessors.contains_key(id))
-                    && (copies.contains(&(version.change, *parent))
-                        || !ancestry.are_related(*parent, source_id))
+                [&source_id, parent].iter().all(|id| hashes.contains_key(id))
+                    && (copies.contains(&(version.change, *parent)) || !is_edit(parent))
             };
             let is_replacement = version.parents.first().is_some_and(is_replaced);
             let mut ids = if is_replacement { vec![source_id] } else { list_predecessors(version) };
             // A rename has one source, so the end of its old path has the heads that it merges.
-            ids.extend(ended.get(&(version.change, source_id)).into_iter().flatten());
+            ids.extend(moved_ids.into_iter().flatten());
             Some((version.id, ids))
         };
         let origins = Vec::from_iter(ancestry.history.iter().filter_map(list_origins));

@@ -213,21 +213,25 @@ impl FileState {
     }
 }
 
-/// The versions at the old path of a renamed file that an editor may still hold.
+/// The versions at the old paths of a renamed file that an editor may still hold.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct RenameOrigin {
     /// The version that the rename created at the new path.
     pub renamed_id: VersionId,
-    pub old_path: String,
-    pub loaded_bases: Vec<Base>,
+    /// Each with its path, the latest first.
+    pub loaded_bases: Vec<(String, Base)>,
 }
 
 impl RenameOrigin {
     /// Returns `None` unless an editor may hold a version of `old` that differs from `renamed`.
-    pub fn from_state(old: &FileState, renamed: Base) -> Option<Self> {
-        let differs = |base: &Base| base.value.is_some() && base.value != renamed.value;
-        let loaded_bases = Vec::from_iter(old.list_loaded_bases().filter(differs));
-        let origin = Self { renamed_id: renamed.id, old_path: old.path.clone(), loaded_bases };
+    /// `previous` is the origin of `old`, if that was renamed too.
+    pub fn from_state(old: &FileState, previous: Option<&Self>, renamed: Base) -> Option<Self> {
+        let earlier = previous.filter(|origin| origin.applies_to(old));
+        let bases = old.list_loaded_bases().map(|base| (old.path.clone(), base));
+        let bases = bases.chain(earlier.into_iter().flat_map(|origin| origin.loaded_bases.clone()));
+        let bases = bases.filter(|(_, base)| base.value.is_some() && base.value != renamed.value);
+        let loaded_bases = bases.take(EARLIER_BASE_COUNT_MAX).collect();
+        let origin = Self { renamed_id: renamed.id, loaded_bases };
         (!origin.loaded_bases.is_empty()).then_some(origin)
     }
 

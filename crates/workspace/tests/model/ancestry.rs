@@ -208,3 +208,54 @@ async fn a_merge_keeps_a_reversal_that_was_picked_from_another_branch() {
     model.sync_files(&bob, SyncOptions::default()).await;
     assert_eq!(bob.files.read_contents()[PATH], "a.txt\n1\n2\n3\n4\n5\nsix\n");
 }
+
+#[tokio::test]
+async fn resolve_shows_a_head_that_a_killed_or_failed_sync_did_not_report() {
+    for fault in (0..4).map(Fault::KillAfter).chain([Fault::ErrorAfter(0)]) {
+        let (mut model, ann, bob) = start_project().await;
+        for path in [PATH, "b.txt"] {
+            ann.files.write_file(path, "\0ann".into());
+        }
+        save_all(&mut model, &ann).await;
+        if fault != Fault::ErrorAfter(0) {
+            bob.files.write_file(PATH, "\0bob".into());
+        }
+        let sync = bob.run_command(fault, async |workspace, depot| {
+            commands::sync_files(workspace, depot, &Selection::select_all(), &Default::default())
+                .await
+        });
+        sync.await;
+        bob.files.write_file(PATH, "\0bob".into());
+        let resolve = bob.run_command(Fault::None, async |workspace, depot| {
+            commands::resolve_file(workspace, depot, PATH, &Default::default()).await
+        });
+        let result = resolve.await.unwrap();
+        assert_eq!(read_head_texts(&model), ["\0ann"], "fault={fault:?}");
+        if let Ok(report) = result {
+            assert_eq!(report.conflicts.len(), 1);
+            resolve_file(&bob, None).await;
+            assert_eq!(read_head_texts(&model), ["\0bob"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_move_over_a_related_file_is_no_edit_of_that() {
+    let (mut model, ann, bob) = start_project().await;
+    let copy = ann.run_command(Fault::None, async |workspace, depot| {
+        commands::copy_path(workspace, Some(depot), PATH, "art/a.txt").await
+    });
+    copy.await.unwrap().unwrap();
+    save_all(&mut model, &ann).await;
+    replace_text(&ann, PATH, "1", "one");
+    save_all(&mut model, &ann).await;
+    model.sync_files(&bob, SyncOptions::default()).await;
+    move_file(&ann, PATH, NEW_PATH).await;
+    move_file(&ann, "art/a.txt", PATH).await;
+    replace_text(&bob, PATH, "6", "six");
+    for user in [&ann, &bob] {
+        save_all(&mut model, user).await;
+    }
+    resolve_file(&bob, None).await;
+    assert!(bob.files.read_contents()[PATH].contains("one"));
+}

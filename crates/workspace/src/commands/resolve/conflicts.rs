@@ -6,6 +6,7 @@ use deltastore_client::{Result, Version};
 use deltastore_model::ErrorCode;
 
 use crate::commands::executor::commit_files;
+use crate::commands::resolve::unreported::remove_reported_keys;
 use crate::plan::collision::{find_collisions, report_collisions};
 use crate::plan::history::{collect_ancestors, names_base};
 use crate::plan::resolve::collect_head_ids;
@@ -66,7 +67,9 @@ pub fn record_shown_files<'a>(
             files.insert(key, head_ids);
         }
     }
-    for key in conflicts.map(Conflict::get_key) {
+    let conflicts = Vec::from_iter(conflicts);
+    remove_reported_keys(state, &mut update, &conflicts)?;
+    for key in conflicts.into_iter().map(Conflict::get_key) {
         let head_ids = find_head_ids(&key)?;
         if !head_ids.is_empty() && matches!(locator.find_file(&key), Ok(Some(_))) {
             files.insert(key, head_ids);

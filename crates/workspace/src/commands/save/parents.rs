@@ -94,10 +94,12 @@ pub async fn choose_parents(
     let compared = if policy == StalePolicy::Trust { &[] } else { &unsaved[..] };
     let (stale, locks) =
         (find_stale_edits(workspace, depot, compared).await?, workspace.state.get_locks()?);
-    for WorkingFile { key, file, .. } in stale.iter().map(|edit| &unsaved[edit.origin_index]) {
-        if let Some(base) =
-            file.base.filter(|_| policy == StalePolicy::Ask && locks.holds_exclusive(key))
-        {
+    for edit in stale.iter().filter(|_| policy == StalePolicy::Ask) {
+        let WorkingFile { key, file, .. } = &unsaved[edit.origin_index];
+        // As a second head it would have no edit, so the next merge would undo a deliberate reversal.
+        let is_reversal =
+            unsaved[edit.index].get_value() == edit.base.value && file.get_base_value().is_some();
+        if let Some(base) = file.base.filter(|_| is_reversal || locks.holds_exclusive(key)) {
             let version =
                 depot.cluster.get_version(&depot.prefix.get_key_path(key)?, base.id).await?;
             report.suspected.push(Conflict::new(

@@ -62,7 +62,7 @@ pub struct StaleEdit {
 }
 
 fn find_old_path(rename: Option<&RenameOrigin>, base: Base) -> Option<&str> {
-    rename.filter(|rename| rename.loaded_bases.contains(&base)).map(|rename| &*rename.old_path)
+    rename?.loaded_bases.iter().find(|(_, loaded)| *loaded == base).map(|(path, _)| &**path)
 }
 
 /// Returns whether the file is still at its path, so that a file with it as the source is a copy.
@@ -122,8 +122,9 @@ async fn find_loaded_base(
     local: &LocalFile,
     directory: &Path,
 ) -> Result<Option<Base>> {
-    let renamed_bases = rename.map_or(&[][..], |rename| &rename.loaded_bases);
-    let candidates = list_loaded_versions(file, renamed_bases, local.value);
+    let renamed = rename.iter().flat_map(|rename| &rename.loaded_bases);
+    let renamed_bases = Vec::from_iter(renamed.map(|(_, base)| *base));
+    let candidates = list_loaded_versions(file, &renamed_bases, local.value);
     if candidates.is_empty() {
         return Ok(None);
     }

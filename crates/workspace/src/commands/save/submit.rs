@@ -409,13 +409,15 @@ fn record_rename_origins(
 ) -> Result<()> {
     let renames = list_saved_renames(&workspace.prefix, &save.entries);
     let old_keys: HashMap<_, _> = renames.into_iter().map(|(old, new)| (new, old)).collect();
-    let mut added = Vec::new();
+    let (origins, mut added) =
+        (workspace.state.get_or_default(setting::RENAME_ORIGINS)?, Vec::new());
     for (entry, SavedVersion { version, .. }) in save.entries.iter().zip(versions) {
         let key = fold_path(&entry.path);
         let Some(old_key) = old_keys.get(&key) else { continue };
         let old = workspace.state.find_file(old_key, old_key)?;
         if old.get_base_value() == entry.value {
-            let origin = RenameOrigin::from_state(&old, Base::from_version(version));
+            let origin =
+                RenameOrigin::from_state(&old, origins.get(old_key), Base::from_version(version));
             added.extend(origin.map(|origin| (key, origin)));
         }
     }
