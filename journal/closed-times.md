@@ -24,4 +24,4 @@ which costs one more round only while the depot has unnumbered changes. 700 seed
 5,000 reads of absent depots with names of 900 bytes grow a node of another site by 12 kB. With one file for each partition it was 1 MiB, the
 blocks of 256 small files.
 
-A replica remembers a closed time only until it restarts. After that, a T beyond the depot's last change needs a majority again.
+A vote does not show that its round succeeded, so a replica stores the times that it has answered in a second such file.

@@ -4,16 +4,12 @@ Only the assertion after `open_setup` may fail. When a bug is fixed, move its te
 """
 
 from contextlib import asynccontextmanager, suppress
-from datetime import UTC, datetime
 from random import Random
 
 import pytest
 
 from cluster import Client, build_target
 from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json
-
-# An exit status of the CLI.
-CONFLICT = 3
 
 
 def expect_failure(reason):
@@ -65,24 +61,6 @@ async def test_restore_does_not_serve_a_content_that_was_purged_after_the_backup
         await restore_backup(cluster, tmp_path / "backup")
         reply = await admin.read_file(version["path"], version["id"])
     assert reply.body != b"secret"
-
-
-@expect_failure("a replica keeps closed times only in memory")
-async def test_site_without_a_majority_answers_a_closed_time_after_a_rolling_restart():
-    async with open_setup(nodes=3) as cluster:
-        client = cluster.nodes[0].client
-        await client.save_file("game/a", b"content")
-        assert await get_number(client) == 1
-        time = datetime.now(UTC).isoformat()
-        for node in cluster.sites[0]:
-            assert await get_number(node.client, at=time) == 1
-        for node in cluster.sites[0]:
-            cluster.kill_nodes([node])
-            cluster.restart_nodes([node])
-            await cluster.wait_until_converged()
-        cluster.kill_nodes(cluster.sites[1])
-        reply = await client.send_once("GET", build_target("position", prefix="game/", at=time))
-    assert reply.status == 200, reply
 
 
 @expect_failure("a Save As is stored with its source, and any token may read a node's counters")

@@ -241,3 +241,20 @@ async def test_every_reply_has_all_of_many_heads_with_long_messages() -> None:
         await save_root(head_count)
         target = build_target("heads", "game/a", cursor=first["next_cursor"])
         (await admin.send_request("GET", target)).check_error(410, "cursor_expired")
+
+
+async def test_site_without_a_majority_answers_a_closed_time_after_a_rolling_restart() -> None:
+    async with open_dev(nodes=3) as cluster:
+        client = cluster.nodes[0].client
+        await client.save_file("game/a", b"content")
+        assert (await get_json(client, "position", prefix="game/"))["number"] == 1
+        time = datetime.now(UTC).isoformat()
+        for node in cluster.sites[0]:
+            assert (await get_json(node.client, "position", prefix="game/", at=time))["number"] == 1
+        for node in cluster.sites[0]:
+            cluster.kill_nodes([node])
+            cluster.restart_nodes([node])
+            await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.sites[1])
+        reply = await client.send_once("GET", build_target("position", prefix="game/", at=time))
+        assert reply.get_json()["number"] == 1

@@ -3,10 +3,11 @@
 import http.client
 import json
 import os
+import random
 import socket
 import ssl
 import subprocess
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from urllib.parse import urlsplit
 
 import pytest
@@ -29,13 +30,18 @@ peer_port = {ports[1]}
 """
 
 
+def open_free_port():
+    """Listen below the ephemeral ports, which any connection could take before a node starts."""
+    while True:
+        with suppress(OSError):
+            return socket.create_server(("127.0.0.1", random.randrange(2000, 10_000)))
+
+
 def create_topology(directory):
     topology = CONFIG
     with ExitStack() as stack:
         for name in NODE_NAMES:
-            servers = [
-                stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2)
-            ]
+            servers = [stack.enter_context(open_free_port()) for _ in range(2)]
             topology += NODE.format(name=name, ports=[item.getsockname()[1] for item in servers])
     if RELEASE_VERSION != "0.1.0":
         disks = [directory / "disk-1", directory / "disk-2"]
@@ -93,13 +99,17 @@ class Program:
 
 
 def send_get(program, target, **headers):
+    return send_request(program, "GET", target, None, **headers)
+
+
+def send_request(program, method, target, body, **headers):
     """Return the status and the body of node a1's reply."""
     options = program.read_connection()
     context = ssl.create_default_context(cafile=options["ca_file"])
     address = urlsplit(options["url"]).netloc
     with closing(http.client.HTTPSConnection(address, timeout=60, context=context)) as connection:
         headers["Authorization"] = f"Bearer {options['token']}"
-        connection.request("GET", target, headers=headers)
+        connection.request(method, target, body, headers)
         response = connection.getresponse()
         return response.status, response.read()
 

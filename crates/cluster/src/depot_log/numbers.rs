@@ -54,15 +54,18 @@ impl Request for FindNumber {
             announcement.serve(&log.replicator, view).await?;
         }
         if let NumberQuery::Time(time_us) = query
-            && (is_decided || log.is_known_closed(&depot, start_id, time_us))
+            && (is_decided
+                || log.is_known_closed(&depot, start_id, time_us)
+                || log.catalog.access_store(|catalog| catalog.has_time_answer(&depot, time_us))?)
         {
             let find = |catalog: &Catalog| catalog.find_change_at_closed_time(&depot, time_us);
             let found = log.catalog.access_store(find)?;
             log.replica.check_start(start_id)?;
-            if found.is_some_and(|change| change.number > 0)
+            if let Some(change) = found.filter(|change| change.number > 0)
                 && !log.is_known_closed(&depot, start_id, time_us)
             {
-                log.known_closes.lock().insert(depot, (start_id, time_us));
+                log.known_closes.lock().insert(depot.clone(), (start_id, time_us));
+                log.store_time_answer(&depot, time_us, change).await?;
             }
             return Ok(found);
         }
@@ -94,6 +97,25 @@ fn create_absence_failure(depot: &str, query: NumberQuery) -> Failure {
 }
 
 impl DepotLog {
+    /// A read needs no free space, so a failed write is no failure: only a restart forgets the answer.
+    async fn store_time_answer(
+        &self,
+        depot: &str,
+        time_us: i64,
+        change: NumberedChange,
+    ) -> Outcome<()> {
+        // The answers that wait for one write share the next.
+        self.catalog.stage_time_answer(depot, time_us, change);
+        let _guard = self.time_answers_lock.lock().await;
+        if !self.catalog.access_store(|catalog| catalog.has_time_answer(depot, time_us))?
+            && let Err(error) =
+                self.catalog.run_job(false, |catalog| Ok(catalog.flush_time_answers())).await?
+        {
+            tracing::debug!(%error, time_us, "cannot store the answer for a time");
+        }
+        Ok(())
+    }
+
     fn is_known_closed(&self, depot: &str, start_id: u64, time_us: i64) -> bool {
         let known = self.known_closes.lock().get(depot).copied();
         known.is_some_and(|(id, closed_time_us)| id == start_id && closed_time_us >= time_us)

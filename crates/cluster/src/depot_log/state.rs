@@ -71,6 +71,9 @@ pub(crate) struct DepotLog {
     /// be closed through in that start.
     #[new(default)]
     pub(super) known_closes: Mutex<BTreeMap<String, (u64, i64)>>,
+    /// Held while the answers for times are written.
+    #[new(default)]
+    pub(super) time_answers_lock: tokio::sync::Mutex<()>,
     /// The longest logs whose locks this replica has confirmed while it was too full to apply them.
     /// No reader of locks accepts a shorter one. After a restart, the catch-up applies them.
     #[new(default)]

@@ -444,6 +444,24 @@ fn past_time_is_unavailable_while_one_of_two_answering_sites_is_behind() {
     });
 }
 
+#[test]
+fn cut_off_site_answers_a_closed_time_after_a_power_loss() {
+    check_scenario(&[3, 1, 1], async |world| {
+        save_version(world, "a1", None).await;
+        sleep_ms(1000).await;
+        let time_us = get_true_time_us();
+        let expected = find_number(world, "a1", NumberQuery::Time(time_us)).await;
+        world.list_site_machines("a").iter().for_each(|machine| machine.disk.crash());
+        world.wait_until_settled().await;
+        let _partition = isolate_site(world, "a");
+        for machine in world.list_site_machines("a") {
+            let find = |time_us| world.find_number(&machine, "depot", NumberQuery::Time(time_us));
+            assert_eq!(find(time_us).await.unwrap(), expected);
+            assert_eq!(find(time_us + 1).await.unwrap_err().code, ErrorCode::Unavailable);
+        }
+    });
+}
+
 /// Case 30, for an import.
 #[test]
 fn imported_history_keeps_its_times_except_one_in_the_future() {
