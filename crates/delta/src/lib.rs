@@ -73,3 +73,4 @@ pub use token::{
     TokenCache, TokenForm, TokenSignature, TokenTrial, encode_token_delta, get_scan_memory_bytes,
     has_compressed_streams, limit_scan_memory, try_token_delta, write_token_signature,
 };
+pub use work::BaseAccess;

@@ -13,10 +13,18 @@ const FRAME_BYTES: u64 = 128 << 10;
 /// A delta's windows are parsed by one thread for each this many of its bytes.
 const SERIAL_DELTA_BYTES_MAX: u64 = 128 << 10;
 
+/// How a read of a delta accesses its base.
+pub struct BaseAccess {
+    /// The bytes of a snapshot of the base that it decodes, if no window finds a frame in the
+    /// cache. For a token delta, this is scaled from tokens to bytes.
+    pub frame_bytes: u64,
+    /// Whether an average window jumps between frames more than twice, or needs frames of 1.5 times
+    /// its length. Such a delta multiplies the scattering of the links below it.
+    pub is_reordering: bool,
+}
+
 impl Encoding {
-    /// Returns the bytes of a snapshot of the base that a read of this delta decodes, if no window
-    /// finds a frame in the cache. For a token delta, the result is scaled from tokens to bytes.
-    pub fn count_base_frame_bytes(&self) -> Result<u64> {
+    pub fn measure_base_access(&self) -> Result<BaseAccess> {
         let plain = self.get_plain();
         let window_count = count_windows(plain.get_target_size());
         let count_frames = |index| {
@@ -29,23 +37,28 @@ impl Encoding {
                 }
             }
             frames.dedup();
+            let jump_count = frames.windows(2).filter(|pair| pair[1] != pair[0] + 1).count();
             frames.sort_unstable();
             frames.dedup();
-            Ok(frames.len() as u64)
+            Ok((frames.len() as u64, jump_count))
         };
-        let mut frame_count = 0;
+        let (mut frame_count, mut jump_count) = (0, 0);
         let pending_count_max = (plain.get_encoded_size() / SERIAL_DELTA_BYTES_MAX) as usize;
         map_in_order(
             window_count,
             |_| pending_count_max,
             count_frames,
-            |count| {
-                frame_count += count;
+            |(window_frame_count, window_jump_count)| {
+                frame_count += window_frame_count;
+                jump_count += window_jump_count;
                 Ok(())
             },
         )?;
         let scale = self.get_target_size() as f64 / plain.get_target_size().max(1) as f64;
-        Ok(((frame_count * FRAME_BYTES) as f64 * scale) as u64)
+        let frame_bytes = ((frame_count * FRAME_BYTES) as f64 * scale) as u64;
+        let is_reordering =
+            jump_count > 2 * window_count || 2 * frame_bytes > 3 * self.get_target_size();
+        Ok(BaseAccess { frame_bytes, is_reordering })
     }
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_delta::{
-    EncodeOptions, EncodeSummary, Encoding, ReadAt, SignatureBuilder, copy_and_hash, encode_delta,
-    encode_snapshot,
+    EncodeOptions, EncodeSummary, Encoding, PART_BYTES, ReadAt, SignatureBuilder, copy_and_hash,
+    encode_delta, encode_snapshot,
 };
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{Content, ContentHash};
@@ -78,10 +78,12 @@ impl StagedEncoding<'_> {
     }
 
     /// Fails if a read without caches would decode more than `work_bytes_max`. The chain is traced
-    /// only if this link may need more than its share of that.
+    /// only if this link may need more than its share of that, or reorders a content of several parts.
     fn check_read_work(&self, work_bytes_max: u64) -> Result<()> {
-        if let Some(Base { chain, link_index }) = self.base
-            && self.encoding.count_base_frame_bytes()? > work_bytes_max / u64::from(CHAIN_DEPTH_MAX)
+        let Some(Base { chain, link_index }) = self.base else { return Ok(()) };
+        let access = self.encoding.measure_base_access()?;
+        if access.frame_bytes > work_bytes_max / u64::from(CHAIN_DEPTH_MAX)
+            || access.is_reordering && self.encoding.get_target_size() > PART_BYTES
         {
             let view = chain.fold_links(Some(&self.encoding), link_index)?;
             view.with_work_limit(work_bytes_max).trace_read_work()?;
