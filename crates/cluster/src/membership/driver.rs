@@ -383,8 +383,9 @@ impl Membership {
         Err(Failure::NotReady)
     }
 
-    /// Has a quorum of each partition at `site`, and with `awaits_joiners` each joining replica,
-    /// copy from a quorum of every active site.
+    /// Has a quorum of each partition at `site` copy from a quorum of every active site. With
+    /// `awaits_joiners`, each joining replica copies, and a quorum only if its partition shrinks:
+    /// a joiner and what remains of any old majority are a new majority, so full replicas can move.
     async fn merge_catalogs(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -393,10 +394,16 @@ impl Membership {
     ) -> Outcome<()> {
         let partitions = view.get_all_partitions();
         let joiners = if awaits_joiners { list_joiners(site) } else { BTreeSet::new() };
+        let needs_quorum = |index: usize| match &site.next_replicas {
+            Some(next) if awaits_joiners => next[index].len() < site.replicas[index].len(),
+            _ => true,
+        };
         let is_sufficient = |replies: &Replies<()>| {
             let has_merged = |name: &Name| replies.iter().any(|(peer, ())| peer.name == *name);
             joiners.iter().all(|name| has_merged(name))
-                && partitions.iter().all(|&partition| site.has_quorum(partition, has_merged))
+                && partitions.iter().all(|&partition| {
+                    !needs_quorum(partition.into()) || site.has_quorum(partition, has_merged)
+                })
         };
         let peers = view.get_peers(view.group_by_replica([site], &partitions).keys());
         let merge = |peer: Arc<Peer>| async move {

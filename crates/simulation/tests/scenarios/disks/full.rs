@@ -158,6 +158,28 @@ fn added_node_relieves_a_node_that_is_too_full_to_catch_up() {
     });
 }
 
+/// Replaces the nodes of site a, which lack a change and have no content whose handoff frees space.
+fn replace_lagging_full_nodes(node_count: usize) {
+    check_scenario(&[node_count, 1, 1], async |world| {
+        world.list_site_machines("a").iter().for_each(|machine| remove_free_space(machine));
+        sleep_ms(2000).await;
+        retry_save(world, "c1", &world.create_intent(create_deletions(300))).await;
+        let timeout = std::time::Duration::from_secs(60);
+        let replacement = tokio::time::timeout(timeout, world.replace_site_nodes("a"));
+        replacement.await.expect("the replicas do not move");
+    });
+}
+
+#[test]
+fn only_replica_moves_off_a_node_that_is_too_full_to_merge() {
+    replace_lagging_full_nodes(1);
+}
+
+#[test]
+fn three_replicas_move_off_nodes_that_are_too_full_to_merge() {
+    replace_lagging_full_nodes(3);
+}
+
 #[test]
 fn full_node_does_not_fetch_what_it_cannot_store() {
     check_scenario(&[1, 1, 1], async |world| {

@@ -1,0 +1,8 @@
+# Replicas did not move off full nodes that had fallen behind
+
+- **Found by** a simulation seed with a full site of one node.
+- **Symptom.** `node add` and `node remove` never ended if the old replicas lacked more records than a handoff of contents made room for.
+- **Cause.** A move waited until a majority of the old replicas had copied from every site, too.
+- **Fix.** A step replaces or adds one replica, so the joiner and the rest of any old majority are a new majority. Only the joiner must copy, unless the partition loses a replica without a successor.
+- **Cost.** None.
+- **Tests.** `only_replica_moves_off_a_node_that_is_too_full_to_merge` and `three_replicas_move_off_nodes_that_are_too_full_to_merge`.
