@@ -10,7 +10,7 @@ from random import Random
 
 import pytest
 
-from cluster import Cluster, compute_hash, gather_results, wait_until
+from cluster import Cluster, build_target, compute_hash, gather_results, wait_until
 from operations import MIB, create_user, get_reference, open_dev, stage_contents, start_request
 
 
@@ -162,3 +162,30 @@ async def test_no_page_grows_with_message_length_times_file_count() -> None:
         pages = await client.get_pages("list", prefix="a/", limit=10_000)
         files = [file for page in pages for file in page["files"]]
         assert [file["heads"][0]["message"] for file in files] == [message] * file_count
+
+
+async def test_chain_of_reordering_deltas_is_within_the_read_work_limit():
+    """After 3 shuffles, each of the 64 windows needs every frame of the first version.
+
+    That is 4 GiB, and the limit is 32 * 64 + 256 MiB, so one of the edits must be a snapshot.
+    """
+    rng = Random(1)
+    orders = [[rng.randbytes(1024).hex().encode() for _ in range(64 * MIB // 2048)]]
+    stride = len(orders[0]) // 8
+    for _ in range(3):
+        orders.append([block for index in range(stride) for block in orders[-1][index::stride]])
+    async with open_dev() as cluster:
+        client = cluster.nodes[0].client
+
+        async def count_snapshots(path, history):
+            versions = []
+            for blocks in history:
+                versions.append(await client.save_file(path, b"".join(blocks), versions[-1:]))
+            await cluster.wait_until_converged()
+            reply = await client.send_request("GET", build_target("inspect", path))
+            depths = [content["depth"] for content in reply.get_json()["holders"][0]["contents"]]
+            assert len(depths) == len(versions)
+            return depths.count(0)
+
+        assert await count_snapshots("game/one-edit", [orders[0], orders[-1]]) == 2
+        assert await count_snapshots("game/three-edits", orders) > 1
