@@ -64,8 +64,12 @@ fn choose_step(file: &FileState, heads: &[Head], policy: ConflictPolicy) -> Step
                 ..file.clone()
             })
         };
+    // A new equal head may be a rename to this path, which an unsaved deletion must not succeed.
+    let needs_inspection = file.get_base_value().is_some()
+        && !(file.is_open || file.source.is_some())
+        && target.equal_heads.iter().any(|id| !file.equal_heads.contains(id));
     match (file.get_base_value(), target.get_base_value()) {
-        _ if file.base == target.base => record_heads(target),
+        _ if file.base == target.base && !needs_inspection => record_heads(target),
         // A new working file succeeds whichever deletion is the latest.
         (None, None) => record_heads(target),
         _ => Step::Advance(FileState { is_open: file.is_open, ..target }),
@@ -296,10 +300,10 @@ mod tests {
     #[test]
     fn equal_heads_are_no_conflict_and_become_parents() {
         let heads = [create_head(2, Some(7)), create_head(3, Some(7))];
-        let Step::Record(file) =
+        let Step::Advance(file) =
             choose_step(&create_file(3, Some(7)), &heads, ConflictPolicy::Fail)
         else {
-            panic!("the working file derives from a head");
+            panic!("only an existing working file derives from a new equal head");
         };
         assert_eq!(file.get_parents(), [VersionId([3; 16]), VersionId([2; 16])]);
         assert!(file.shown_heads.is_empty());

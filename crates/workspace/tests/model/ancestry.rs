@@ -259,3 +259,19 @@ async fn a_move_over_a_related_file_is_no_edit_of_that() {
     resolve_file(&bob, None).await;
     assert!(bob.files.read_contents()[PATH].contains("one"));
 }
+
+#[tokio::test]
+async fn an_unsaved_deletion_does_not_succeed_an_equal_file_that_was_renamed_to_its_path() {
+    let (mut model, ann, bob) = start_project().await;
+    replace_text(&bob, PATH, "3", "edit");
+    save_all(&mut model, &bob).await;
+    bob.files.rename_externally(PATH, "art/a.txt");
+    model.save_files(&bob, Selection::new(&["art/a.txt"]), false).await;
+    move_file(&ann, PATH, NEW_PATH).await;
+    save_all(&mut model, &ann).await;
+    model.sync_files(&ann, SyncOptions::default()).await;
+    move_file(&ann, "art/a.txt", PATH).await;
+    save_all(&mut model, &ann).await;
+    model.check_convergence().await;
+    assert!(bob.files.read_contents().values().any(|text| text.contains("edit")));
+}

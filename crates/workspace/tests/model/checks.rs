@@ -67,7 +67,7 @@ impl Model {
         Snapshot { contents: user.files.read_folded_contents(), unsaved_paths, late_hashes }
     }
 
-    fn is_stored(&self, text: &str) -> bool {
+    pub fn is_stored(&self, text: &str) -> bool {
         self.store.borrow().contents.contains_key(&ContentHash::compute(text.as_bytes()))
     }
 

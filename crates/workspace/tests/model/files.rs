@@ -16,6 +16,9 @@ use tempfile::TempDir;
 
 use crate::faults::{Injector, create_error};
 
+/// A program is still writing a file that ends with this line.
+pub const UNFINISHED_LINE: &str = "unfinished\n";
+
 pub type Contents = BTreeMap<String, String>;
 
 #[derive(Default)]
@@ -206,12 +209,12 @@ impl WorkingCopy for MemoryFiles {
         false
     }
 
-    fn is_open_for_writing(&self, _location: &str) -> bool {
-        false
+    fn is_open_for_writing(&self, location: &str) -> bool {
+        self.has_unfinished_write(location)
     }
 
-    fn has_unfinished_write(&self, _location: &str) -> bool {
-        false
+    fn has_unfinished_write(&self, location: &str) -> bool {
+        self.read_text(location).is_ok_and(|text| text.ends_with(UNFINISHED_LINE))
     }
 
     fn inspect_file(
@@ -229,7 +232,7 @@ impl WorkingCopy for MemoryFiles {
             file.stat != Some(stat) || file.get_base_value() == Some(value),
             "the recorded metadata of {location} hides an edit"
         );
-        Ok(LocalFile { location, value, stat, is_stat_reliable: true })
+        Ok(LocalFile { location, value, stat, is_stat_reliable: !text.ends_with(UNFINISHED_LINE) })
     }
 
     fn read_file(&self, location: &str, _size_max: u64) -> Result<Vec<u8>> {

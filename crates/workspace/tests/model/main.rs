@@ -95,6 +95,10 @@ fn run_seed(seed: u64, mut model: Model) -> Option<BTreeMap<String, usize>> {
                 false => model.run_step().await,
             }
         }
+        // Each of its commands waits a second for the writer.
+        if model.uses_other_programs && seed.is_multiple_of(199) {
+            model.check_unfinished_writes().await;
+        }
         model.check_convergence().await;
     };
     let result = catch_unwind(AssertUnwindSafe(|| runtime.block_on(run)));

@@ -8,6 +8,8 @@ use rand::{Rng, SeedableRng};
 
 use crate::Model;
 use crate::checks::{Effect, get_identity};
+use crate::faults::Fault;
+use crate::files::UNFINISHED_LINE;
 use crate::steps::MARKER_STARTS;
 use crate::user::User;
 
@@ -78,6 +80,27 @@ impl Model {
                 self.edit_file(user, &path).await;
                 self.save_files(user, Selection::new(&[&path]), false).await;
                 self.has_faults = true;
+            }
+        }
+    }
+
+    /// Checks that `resolve` neither stores nor replaces a file that a program is writing.
+    pub async fn check_unfinished_writes(&self) {
+        for user in &self.users[..2] {
+            let status = user.get_status();
+            for path in status.conflicts.iter().chain(&status.outdated).map(|file| &file.path) {
+                let Some(text) = user.files.read_contents().remove(path) else { continue };
+                let unfinished = text.clone() + UNFINISHED_LINE;
+                user.files.write_file(path, unfinished.clone());
+                let resolve = async |workspace: &mut Workspace, depot: &Depot<'_>| {
+                    commands::resolve_file(workspace, depot, path, &Default::default()).await
+                };
+                user.run_command(Fault::None, resolve).await;
+                assert!(
+                    user.files.read_contents()[path] == unfinished && !self.is_stored(&unfinished),
+                    "resolve stored or replaced the unfinished path={path}"
+                );
+                user.files.write_file(path, text);
             }
         }
     }
