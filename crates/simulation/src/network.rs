@@ -58,6 +58,7 @@ pub mod request_kind {
     pub const STORE_CONTENT: u8 = 30;
     pub const SCAN_CONTENTS: u8 = 38;
     pub const REPLICATE: u8 = 40;
+    pub const READ_CHUNK: u8 = 43;
     pub const ANNOUNCE_TERM: u8 = 45;
     pub const GET_TERM: u8 = 46;
     pub const CONFIRM_LOCKS: u8 = 57;

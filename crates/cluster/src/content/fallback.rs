@@ -3,15 +3,17 @@
 //! See `journal/dead-node.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_delta::PART_BYTES;
 use deltastore_model::Name;
 use deltastore_model::api::{CHUNK_BYTES, Representation};
+use deltastore_runtime::progress::{PROGRESS_INTERVAL, report_progress};
 use derive_new::new;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::chunks::{CachedChunk, Chunk, ReadChunk, Selection};
 use super::fetch::{FetchOptions, Fetcher, InsertGuard};
@@ -70,8 +72,20 @@ impl ContentReader {
 
     pub(super) async fn wait_for_fetch(&self, name: ContentName) {
         let wait = if name.content.size > PART_BYTES { LARGE_FETCH_WAIT } else { FETCH_WAIT };
-        let _ =
-            tokio::time::timeout(wait, self.fallback.fetcher.wait_for_insert(name.get_id())).await;
+        let (insert, start_time) =
+            (self.fallback.fetcher.wait_for_insert(name.get_id()), Instant::now());
+        let mut insert = pin!(insert);
+        while timeout(PROGRESS_INTERVAL, &mut insert).await.is_err() {
+            let mut peers = Vec::from_iter(self.rpc.get_view().get_all_peers());
+            peers.retain(|peer| peer.is_remote && peer.has_progress_within(wait));
+            if peers.iter().any(|peer| peer.has_progress_within(PROGRESS_INTERVAL)) {
+                report_progress();
+            }
+            // On a congested link, reads of parts would only time out, and delay the fetch.
+            if start_time.elapsed() >= wait && !peers.iter().any(|peer| peer.is_congested()) {
+                return;
+            }
+        }
     }
 
     async fn fetch_content(

@@ -122,7 +122,7 @@ impl Peer {
         }
     }
 
-    fn is_congested(&self) -> bool {
+    pub fn is_congested(&self) -> bool {
         self.congestion_time.lock().is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
     }
 

@@ -9,7 +9,7 @@ use deltastore_model::{
     VersionId,
 };
 use deltastore_simulation::random::{draw_bytes, draw_long_paths};
-use deltastore_simulation::request_kind::CAST_LOG_VOTE;
+use deltastore_simulation::request_kind::{CAST_LOG_VOTE, GET_ROOTS, READ_CHUNK};
 use deltastore_simulation::{Intent, IntentEntry, IntentOptions, Saver, World, run_scenario};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
@@ -175,6 +175,25 @@ fn large_site_repairs_its_contents_over_a_congested_link() {
         }
         world.set_wan_bytes_per_s(Some(60_000));
         erase_site(world, "b").await;
+    });
+}
+
+#[test]
+fn read_waits_for_a_content_that_arrives_over_a_congested_link() {
+    check_with_large_caches(&[3, 3, 3], async |world| {
+        let partition = isolate_site(world, "c");
+        let version =
+            retry_save(world, "a1", &create_intent(world, None, draw_bytes(12_000_000))).await;
+        world.set_wan_bytes_per_s(Some(125_000));
+        drop(partition);
+        sleep_ms(15_000).await;
+        // The transfer moves, while other calls time out behind it.
+        let _congestion = world.delay_messages(|message| {
+            [GET_ROOTS, READ_CHUNK].contains(&message.request_kind)
+                && message.sender.site != message.receiver.site
+        });
+        sleep_ms(25_000).await;
+        world.read_version(&world.get_machine("c2"), version.id).await.unwrap();
     });
 }
 
