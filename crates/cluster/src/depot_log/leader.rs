@@ -102,7 +102,7 @@ impl LeaderContext {
             return Err(Failure::NoReply("no majority of sites is reachable".into()));
         }
         let (partition, leader) = (self.partition, self.view.name.clone());
-        let motion_bytes = compute_encoded_size(&motion);
+        let (motion_bytes, whole_motion) = (compute_encoded_size(&motion), motion.clone());
         let omitted_head = match &mut motion {
             Motion::Accept(_, suffix) => {
                 self.log.replicator.omit_large_proposal(&self.view, partition, suffix)?
@@ -111,7 +111,26 @@ impl LeaderContext {
         };
         let request =
             CastLogVote { partition, leader, motion, omitted_head, motion_bytes, closed_times };
-        self.log.proposer.collect_votes(&self.view, &rule, request).await
+        let collect = || self.log.proposer.collect_votes(&self.view, &rule, request.clone());
+        match collect().await {
+            Err(Failure::NoReply(_)) if omitted_head.is_some() && rule.is_reachable(&self.view) => {
+                let whole_request =
+                    CastLogVote { motion: whole_motion, omitted_head: None, ..request.clone() };
+                Box::pin(self.push_proposal(whole_request)).await;
+                collect().await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Sends `request` to one replica of each other site in turn, for voters that cannot call this
+    /// node. The other replicas fetch its entries from that one.
+    async fn push_proposal(&self, request: CastLogVote) {
+        let Self { log, view, partition, .. } = self;
+        for site in view.get_active_sites().filter(|site| site.name != view.get_site().name) {
+            let send = |peer| log.rpc.call_peer(view, &peer, request.clone());
+            let _ = log.rpc.try_in_order(view.get_replicas(site, *partition), send).await;
+        }
     }
 
     /// Returns the entries that an earlier leader may have had chosen. The failure is `NotReady` if

@@ -163,6 +163,22 @@ fn large_lock_request_is_decided_over_a_congested_link() {
     });
 }
 
+#[test]
+fn large_lock_request_is_decided_by_voters_that_cannot_call_the_leader() {
+    check_with_large_caches(&[1, 3], async |world| {
+        let (machine, layout) = (world.get_machine("a1"), world.get_layout());
+        let mut depots = (0..).map(|index| format!("depot{index}"));
+        let depot = depots.find(|depot| layout.get_partition(depot) == 0).unwrap();
+        let _partition =
+            world.block_messages(|message| !message.is_reply && *message.receiver.site == *"a");
+        sleep_ms(10_000).await;
+        for path_count in [100, 1] {
+            let request = create_lock_request(&depot, path_count);
+            world.send_lock_request(&machine, &request).await.unwrap();
+        }
+    });
+}
+
 /// The repair workers of five nodes together queue more frames at a1 than it sends in a timeout.
 #[test]
 fn large_site_repairs_its_contents_over_a_congested_link() {
