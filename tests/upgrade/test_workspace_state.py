@@ -1,4 +1,4 @@
-"""Workspaces with conflict markers or locks of release 0.3.0."""
+"""Workspaces with conflict markers, locks or copies of release 0.3.0."""
 
 import shutil
 
@@ -43,3 +43,18 @@ def test_locks_of_the_release_move_with_a_workspace_but_are_not_copied(release, 
     (tmp_path / "original").rename(tmp_path / "moved")
     current.run_command("clone", "game", "original")
     assert current.run_command("save", "-m", "edit", cwd="moved")["locks"]["released"] == ["a"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=FileNotFoundError, reason="the release records cp and rm as it records mv"
+)
+def test_revert_keeps_an_edited_copy_of_the_release(release, current, tmp_path):
+    release.run_command("clone", "game", "ann")
+    (tmp_path / "ann/template").write_text("saved")
+    for arguments in (("save", "-m", "add"), ("cp", "template", "art/hero"), ("rm", "template")):
+        release.run_command(*arguments, cwd="ann")
+    (tmp_path / "ann/art/hero").write_text("unsaved")
+    release.kill_nodes()
+    current.start_nodes()
+    current.run_command("revert", "art", cwd="ann")
+    assert (tmp_path / "ann/art/hero").read_text() == "unsaved"
