@@ -3,6 +3,6 @@
 - **Found by** a model tester.
 - **Symptom.** An unsaved merge of a lost version made every `save` fail. And `resolve` of a lost version that was saved again brings back a line that it had removed.
 - **Cause.** The record of the merge still named the lost heads, which `save` reads. In the second case the workspace had skipped the backup's last version, so that counts as a concurrent edit.
-- **Fix.** When a command notices a restore, such a merge becomes a plain edit. **Open:** the second case. The state does not record the ancestors of a version, and taking the stored head for one would drop a truly concurrent edit. No fix was tried.
-- **Cost.** One lookup for each version of an unsaved merge, in a `sync` without a checkpoint.
-- **Test.** `test_unsaved_merge_of_lost_versions_can_be_saved`; `test_lost_version_that_is_saved_again_keeps_its_undo` is expected to fail.
+- **Fix.** When a command notices a restore, such a merge becomes a plain edit. In the second case the state does not record the ancestors of a version, and taking the stored head for one would drop a truly concurrent edit. So a lost version gets no parent if its last stored one has a successor, and its merge needs a decision.
+- **Cost.** One lookup for each version of an unsaved merge, in a `sync` without a checkpoint. One log for each lost file. A lost version also needs a decision against an edit that followed the restore.
+- **Test.** `test_unsaved_merge_of_lost_versions_can_be_saved`, `test_lost_version_that_is_saved_again_keeps_its_undo`

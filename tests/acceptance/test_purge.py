@@ -2,11 +2,14 @@
 
 import asyncio
 import os
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from random import Random
 
-from cluster import build_target, compute_hash, wait_until
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from cluster import Client, build_target, compute_hash, wait_until
 from operations import (
     MIB,
     create_user,
@@ -230,3 +233,65 @@ async def test_repeated_purge_of_a_path_keeps_a_version_that_was_saved_since():
         await admin.check_version(clean)
         await run_cli(admin, *arguments, "--version", clean["id"])
         (await admin.read_file(clean["path"], clean["id"])).check_error(410, "purged")
+
+
+@asynccontextmanager
+async def open_proxy(client, intercept_request):
+    """Forward each request for which intercept_request returns no response."""
+
+    async def forward_request(request):
+        if (response := await intercept_request(request)) is not None:
+            return response
+        reply = await client.send_request(request.method, request.path_qs, await request.read())
+        return web.json_response(body=reply.body, status=reply.status)
+
+    async with RawTestServer(forward_request) as server:
+        yield Client(client.session, f"http://127.0.0.1:{server.port}", client.token)
+
+
+async def test_repeated_purge_keeps_a_later_version_although_no_site_has_the_first_run(tmp_path):
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
+        variables = {"DELTASTORE_CONFIG_DIR": str(tmp_path), "DELTASTORE_DISCOVER_NODES": "false"}
+        # The second failure ends the retries.
+        failures = iter([(504, "outcome_unknown"), (400, "invalid_request")])
+
+        async def fail_purge(request):
+            if (request.method, request.path) != ("POST", "/v1/purges"):
+                return None
+            status, code = next(failures)
+            return web.json_response({"error": code, "message": "injected"}, status=status)
+
+        leaked = await admin.save_file("game/config", SECRET)
+        async with open_proxy(admin, fail_purge) as proxy:
+            await run_cli(proxy, *arguments, expected_status=4, **variables)
+        clean = await admin.save_file("game/config", b"clean", [leaked])
+        repetition = await run_cli(admin, *arguments, expected_status=3, **variables)
+        assert [version["id"] for version in repetition["kept"]] == [clean["id"]]
+        await admin.check_version(clean)
+        (await admin.read_file(leaked["path"], leaked["id"])).check_error(410, "purged")
+        assert list((tmp_path / "pending").iterdir()) == []
+
+
+async def test_purge_selects_a_version_that_arrives_with_its_preview():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        versions = [await admin.save_file("game/config", SECRET)]
+
+        async def save_before_preview(request):
+            if request.path == "/v1/purges/preview" and len(versions) == 1:
+                versions.append(await admin.save_file("game/config", SECRET * 2, versions))
+
+        async with open_proxy(admin, save_before_preview) as proxy:
+            await run_cli(proxy, "purge", "game/config", "--yes", DELTASTORE_DISCOVER_NODES="false")
+        for version in versions:
+            (await admin.read_file(version["path"], version["id"])).check_error(410, "purged")
+
+
+async def test_preview_names_the_sites_that_may_have_more_versions():
+    async with open_dev(sites=3) as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/config", SECRET)
+        await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.nodes[1:])
+        assert (await run_cli(admin, "purge", "game/config"))["missing_sites"] == ["b", "c"]

@@ -5,9 +5,11 @@ and the others are restored from a backup that has the file. c starts with an em
 docs/operator/operations.md says for a lost SSD. It is not `abandoned`, and `site rejoin` accepts it.
 
 Promise: the site gets every version, or is refused. With --control there is no purge.
+With --unmarked the disk does not name the history of its tombstones, as after 0.3.0.
 """
 
 import os
+import sys
 
 from harness import wait_until, write_file
 from membership_support import Deployment, require_condition, run_reproduction
@@ -33,6 +35,8 @@ def check_promise(is_control):
             deployment.run_setup("a1", "purge", "game/hero", "--yes")
         deployment.run_setup("a1", "cluster", "status", "--wait", "60")
         deployment.stop_node("c1")
+        if "--unmarked" in sys.argv:
+            next(disk.glob("has-purges.*")).unlink()
         deployment.run_setup("a1", "site", "mark-lost", "c", "--yes")
         deployment.run_setup("a1", "cluster", "status", "--wait", "60")
         for name in names:

@@ -32,6 +32,7 @@ FIXED_BUGS = [
     "paused_node_repeats_finished_command",
     "site_with_later_epoch_misses_restore",
     "rejoined_node_keeps_tombstone_of_undone_purge",
+    "rejoined_node_keeps_tombstone_of_undone_purge --unmarked",
     "adding_several_nodes_uses_wan",
     "backup_lacks_acknowledged_lock_of_down_site",
     "large_inline_limit_refuses_saves",

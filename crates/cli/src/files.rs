@@ -3,7 +3,7 @@
 mod check;
 mod get;
 mod graph;
-mod pending_key;
+pub mod pending_key;
 mod put;
 mod query;
 

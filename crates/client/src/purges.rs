@@ -26,6 +26,7 @@ impl Client {
                     self.call_json(Method::POST, "/v1/purges/preview", Some(&request)).await?;
                 preview.versions.extend(page.versions);
                 preview.other_copies.extend(page.other_copies);
+                preview.missing_sites.extend(page.missing_sites);
                 request.cursor = page.next_cursor;
                 if request.cursor.is_none() {
                     break;

@@ -122,9 +122,16 @@ impl History {
 
     /// Fails if the content disk may have tombstones of another history, whose purges this one may
     /// have undone. Tombstones of this history keep the node in it.
-    pub fn check_disk_purges(&self, disk: &dyn Disk) -> io::Result<()> {
-        for name in disk.list_files()? {
-            let Some(id) = name.strip_prefix(DISK_PURGE_FILE_PREFIX) else { continue };
+    /// If the disk `has_tombstones` and names no history, a release up to 0.3.0 wrote them, in the first.
+    pub fn check_disk_purges(&self, disk: &dyn Disk, has_tombstones: bool) -> io::Result<()> {
+        let (names, first_id) = (disk.list_files()?, HistoryId::default().to_string());
+        let mut ids = Vec::from_iter(
+            names.iter().filter_map(|name| name.strip_prefix(DISK_PURGE_FILE_PREFIX)),
+        );
+        if ids.is_empty() && has_tombstones {
+            ids.push(&first_id);
+        }
+        for id in ids {
             let mut state = self.state.write();
             if id != state.id.to_string() {
                 return Err(io::Error::other(

@@ -145,3 +145,13 @@ impl Machine {
         Ok(self.send_request(("read", 0), read).await?.bytes)
     }
 }
+
+impl Machine {
+    /// Returns the number of missing sites, and that of the purges which the site lists afterward.
+    pub async fn pull_acknowledged_changes(&self) -> Result<(usize, usize)> {
+        let pull = async |node: Arc<Node>| {
+            Ok((node.pull_acknowledged_changes().await.len(), node.list_purges().await?.len()))
+        };
+        self.send_request(("pull", 0), pull).await
+    }
+}

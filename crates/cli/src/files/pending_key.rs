@@ -1,4 +1,5 @@
 //! The idempotency key of a `put`, kept on disk from before the save is sent until it has an outcome.
+//! A `purge` keeps the ids of its versions in the same way.
 //!
 //! A running command holds a lock on its file. So a later identical command takes over the key of
 //! one that was killed or gave up, and two identical commands that run at once stay two saves.
@@ -9,6 +10,10 @@ use std::path::{Path, PathBuf};
 
 use deltastore_client::create_idempotency_key;
 use tempfile::NamedTempFile;
+
+pub fn get_pending_directory() -> Option<PathBuf> {
+    crate::login::get_config_directory().ok().map(|path| path.join("pending"))
+}
 
 /// Dropping it keeps the file, for the next identical command.
 pub struct PendingKey {

@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use tempfile::NamedTempFile;
 
 use super::parse_path;
-use super::pending_key::PendingKey;
+use super::pending_key::{PendingKey, get_pending_directory};
 use crate::context::Context;
 use crate::exit_status::{ExitStatus, UsageError};
 use crate::output::{ProgressBar, SHORT_ID_DIGITS, describe_version, escape_text};
@@ -186,7 +186,7 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
     deltastore_client::check_content_size(&path, size)?;
     let input = UploadInput::File(file.to_owned());
     let content = Content { hash: input.compute_hash()?, size };
-    let directory = crate::login::get_config_directory().ok().map(|path| path.join("pending"));
+    let directory = get_pending_directory();
     let (directory, command_id) =
         (directory.as_deref(), arguments.compute_command_id(content.hash));
     let mut pending =

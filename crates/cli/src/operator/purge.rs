@@ -10,6 +10,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::files::parse_path;
+use crate::files::pending_key::{PendingKey, get_pending_directory};
 use crate::output::{describe_version, format_count, print_warning, write_line};
 
 #[derive(clap::Args)]
@@ -115,22 +116,60 @@ async fn select_versions(
     Ok(ids)
 }
 
-/// Returns the versions that a purge of all of `path` names, and those with a content that it keeps.
-/// After an earlier purge of `path` it may be a repetition, which must not erase a later save.
-async fn select_log(
-    client: &Client,
-    path: &FilePath,
-) -> anyhow::Result<(Vec<VersionId>, Vec<Version>)> {
+/// What a purge of a whole log names.
+#[derive(Default)]
+struct Selection {
+    ids: Vec<VersionId>,
+    /// The versions with a content that it keeps.
+    kept: Vec<Version>,
+    /// The oldest version of the log. It names the local record of `ids`, and so the cluster too.
+    root_id: Option<VersionId>,
+    /// The local record of an unconfirmed run.
+    record: Option<PendingKey>,
+}
+
+impl Selection {
+    /// Records `ids` on this machine, since a repetition may reach no site that knows of this run.
+    fn store_record(&mut self) {
+        if let (None, Some(id), Some(directory)) =
+            (&self.record, self.root_id, get_pending_directory())
+        {
+            let text = String::from_iter(self.ids.iter().map(|id| format!("{id}\n")));
+            // An operator without a writable configuration directory can still purge.
+            self.record = PendingKey::create(&directory, &format_command_id(id), &text).ok();
+        }
+    }
+}
+
+fn format_command_id(root_id: VersionId) -> String {
+    format!("purge-{root_id}")
+}
+
+/// Selects the log of `path`. After an earlier purge of `path` the command may be a repetition, which
+/// must not erase a later save.
+async fn select_log(client: &Client, path: &FilePath) -> anyhow::Result<Selection> {
     let (log, mut purges) = (client.get_log(path, None).await?, client.list_purges().await?);
     let recorded_path = format!("{path:.250}").to_lowercase();
     purges.retain(|purge| purge.path.to_lowercase() == recorded_path);
-    let hashes = HashSet::<_>::from_iter(purges.into_iter().flat_map(|purge| purge.hashes));
+    let mut hashes = HashSet::<_>::from_iter(purges.into_iter().flat_map(|purge| purge.hashes));
+    let record = get_pending_directory().and_then(|directory| {
+        let mut roots = log.iter().filter(|version| version.parents.is_empty());
+        roots.find_map(|root| PendingKey::find_abandoned(&directory, &format_command_id(root.id)))
+    });
+    let recorded_ids = HashSet::<_>::from_iter(record.iter().flat_map(|record| record.key.lines()));
+    let recorded = log.iter().filter(|version| recorded_ids.contains(&*version.id.to_string()));
+    hashes.extend(recorded.filter_map(|version| version.hash));
     let was_purged = |version: &Version| version.hash.is_some_and(|hash| hashes.contains(&hash));
-    let is_first = !log.iter().any(was_purged);
+    let (is_first, root_id) = (!log.iter().any(was_purged), log.last().map(|root| root.id));
     let (selected, mut kept): (Vec<_>, Vec<_>) =
         log.into_iter().partition(|version| is_first || was_purged(version));
     kept.retain(|version| version.size > 0 && !version.purged);
-    Ok((selected.iter().map(|version| version.id).collect(), kept))
+    Ok(Selection {
+        ids: selected.iter().map(|version| version.id).collect(),
+        kept,
+        root_id,
+        record,
+    })
 }
 
 fn describe_kept_versions(versions: &[Version], text: &mut String) {
@@ -148,30 +187,60 @@ async fn purge_path(
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
     let (client, path) = (context.create_client()?, parse_path(path)?);
-    let (versions, kept) = match arguments.hashes.is_empty() && arguments.versions.is_empty() {
-        true => select_log(&client, &path).await?,
-        false => (select_versions(&client, &path, &arguments.versions).await?, Vec::new()),
+    let is_whole_log = arguments.hashes.is_empty() && arguments.versions.is_empty();
+    let versions = match is_whole_log {
+        true => select_log(&client, &path).await?.ids,
+        false => select_versions(&client, &path, &arguments.versions).await?,
     };
     let (hashes, reason) = (arguments.hashes.clone(), arguments.reason.clone());
-    let request = PurgeRequest { path: path.to_string(), versions, hashes, reason };
-    let (preview, layout) =
+    let mut request = PurgeRequest { path: path.to_string(), versions, hashes, reason };
+    let (mut preview, layout) =
         (client.preview_purge(&request).await?, client.get_layout().await?.layout);
-    let purge = match arguments.yes {
-        true => Some(client.purge_contents(&request).await?),
-        false => None,
-    };
-    let PurgePreview { versions, other_copies, .. } = &preview;
-    let document =
-        json!({"versions": versions, "other_copies": other_copies, "kept": kept, "purge": purge});
+    let mut selection = Selection::default();
+    if is_whole_log {
+        // The preview has made the site pull the versions and the purges of the other sites.
+        selection = select_log(&client, &path).await?;
+        if selection.ids != request.versions {
+            request.versions = selection.ids.clone();
+            let missing_sites = preview.missing_sites;
+            preview = PurgePreview { missing_sites, ..client.preview_purge(&request).await? };
+        }
+    }
+    let mut purge = None;
+    if arguments.yes {
+        selection.store_record();
+        purge = Some(client.purge_contents(&request).await?);
+    }
+    let (
+        PurgePreview { versions, other_copies, missing_sites, .. },
+        Selection { kept, record, .. },
+    ) = (&preview, selection);
+    let document = json!({
+        "versions": versions,
+        "other_copies": other_copies,
+        "missing_sites": missing_sites,
+        "kept": kept,
+        "purge": purge,
+    });
     context.print(&document, |text| {
         describe_outcome(&preview, purge.as_ref(), text);
         describe_kept_versions(&kept, text);
     })?;
+    if !missing_sites.is_empty() {
+        print_warning(&format!(
+            "sites {} may have newer versions and copies that this site lacks; run the command \
+             again when it has caught up with them",
+            missing_sites.join(", ")
+        ));
+    }
     let Some(purge) = purge else { return Ok(ExitStatus::Done) };
-    Ok(match report_unconfirmed(&purge.unconfirmed_nodes, &layout, "serve the contents") {
-        ExitStatus::Done if !kept.is_empty() => ExitStatus::UnmergedHeads,
-        status => status,
-    })
+    match report_unconfirmed(&purge.unconfirmed_nodes, &layout, "serve the contents") {
+        ExitStatus::Done if !is_whole_log || missing_sites.is_empty() => {
+            record.into_iter().for_each(PendingKey::remove);
+            Ok(if kept.is_empty() { ExitStatus::Done } else { ExitStatus::UnmergedHeads })
+        }
+        _ => Ok(ExitStatus::OutcomeUnknown),
+    }
 }
 
 pub fn run_purge(arguments: PurgeArguments, context: &Context) -> anyhow::Result<ExitStatus> {

@@ -9,6 +9,7 @@ mod listing;
 mod log_export;
 mod lookup;
 mod omitted_heads;
+mod remote_pull;
 mod snapshot;
 mod state;
 mod system_records;

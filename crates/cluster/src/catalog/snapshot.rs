@@ -64,6 +64,12 @@ pub(crate) struct RepairFrom {
     uses_reserve: bool,
 }
 
+impl RepairFrom {
+    pub(super) fn new(sources: Vec<Name>, partitions: Vec<Partition>) -> Self {
+        Self { sources, partitions, repairs: Vec::new(), is_deferred: false, uses_reserve: false }
+    }
+}
+
 impl Request for RepairFrom {
     type Handler = CatalogReader;
     type Reply = LogPosition;

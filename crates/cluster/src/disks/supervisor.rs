@@ -133,7 +133,7 @@ impl DiskSupervisor {
         let identify = move || {
             let disk = open_disk()?;
             let previous = label.read_previous(&*disk, &*data_disk)?;
-            history.check_disk_purges(&*disk)?;
+            history.check_disk_purges(&*disk, false)?;
             label.disk_id = previous.as_ref().unwrap_or(&label).disk_id;
             Ok((Arc::new(Volume::new(disk, label, Watchdog::new(timeout_s).into())), previous))
         };
@@ -239,9 +239,16 @@ impl DiskSupervisor {
         });
         let (prefix, free_bytes_min) =
             (volume.label.get_index_prefix(), options.reserved_free_bytes);
-        let directory = log_disk.clone();
-        let open = move || ContentStore::open_with_index(log_disk, index_disk, &prefix, options);
-        let store = self.executor.run_blocking(open).await.map_err(io::Error::other)?;
+        let (directory, history) = (log_disk.clone(), self.history.clone());
+        let open = move || {
+            let store =
+                ContentStore::open_with_index(log_disk.clone(), index_disk, &prefix, options);
+            let store = store.map_err(io::Error::other)?;
+            // A damaged index must not fail the disk here, since its recovery follows.
+            history.check_disk_purges(&*log_disk, store.has_any_tombstone().unwrap_or(false))?;
+            io::Result::Ok(store)
+        };
+        let store = self.executor.run_blocking(open).await?;
         let store = Storage::new(self.executor.clone(), self.disks.node_name.clone(), store);
         store.set_observers(vec![Arc::downgrade(&self.disks) as _]);
         let (id, free_bytes) = (Some(volume.label.disk_id), volume.free_bytes.clone());

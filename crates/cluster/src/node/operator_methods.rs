@@ -6,7 +6,7 @@ use deltastore_model::api::{
     ChangeExportRequest, LogExport, LogExportRequest, MembershipChange, PurgeDocument,
     PurgePreview, RestoreRequest, RestoreStatus, RestoredContent, UnconfirmedNodes,
 };
-use deltastore_model::{ChangeRecord, ContentHash, FilePath, Layout, Result, StorageKey};
+use deltastore_model::{ChangeRecord, ContentHash, FilePath, Layout, Name, Result, StorageKey};
 use deltastore_store::{Blob, ContentInfo};
 use tokio::time::Instant;
 
@@ -48,6 +48,11 @@ impl Node {
     /// `hash` is `None` for a deletion.
     pub fn is_purged(&self, key: StorageKey, hash: Option<ContentHash>) -> bool {
         hash.is_some_and(|hash| self.purged.contains((key, hash)))
+    }
+
+    /// Pulls the changes that other sites have acknowledged. Returns the sites that may have more.
+    pub async fn pull_acknowledged_changes(&self) -> Vec<Name> {
+        self.catalog_reader.pull_acknowledged_changes().await
     }
 
     /// Returns a page of the versions that `purge_contents` would erase.

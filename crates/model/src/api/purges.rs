@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{UnconfirmedNodes, VersionDocument, convert_time};
-use crate::{ChangeId, ContentHash, FilePath, PathPrefix, StorageKey, Version, VersionId};
+use crate::{ChangeId, ContentHash, FilePath, Name, PathPrefix, StorageKey, Version, VersionId};
 
 /// Has a deletion named `STORAGE_KEY/HASH` for each purged content. Its change is the purge.
 const DIRECTORY: &str = "purges/";
@@ -50,6 +50,9 @@ pub struct PurgePreview {
     pub versions: Vec<VersionDocument>,
     /// The versions with the same bytes under another storage key, which it would not erase.
     pub other_copies: Vec<VersionDocument>,
+    /// On the first page: the sites that may have acknowledged versions which the search omits.
+    #[serde(default)]
+    pub missing_sites: Vec<Name>,
     pub next_cursor: Option<String>,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use deltastore_cluster::{Node, PurgeTarget};
-use deltastore_model::api::{PurgeListReply, PurgePreviewRequest, PurgeRequest};
+use deltastore_model::api::{PurgeListReply, PurgePreview, PurgePreviewRequest, PurgeRequest};
 use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
 use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, VersionId};
 use hyper::StatusCode;
@@ -62,8 +62,11 @@ async fn find_target(
 pub async fn preview_purge(call: &mut Call) -> HandlerResult {
     let PurgePreviewRequest { path, versions, hashes, cursor } =
         call.read_json(BODY_BYTES_MAX).await?;
-    let target = find_target(call, &path, versions, &hashes).await?;
-    reply_json(&call.service.node.preview_purge(&target, cursor.as_deref()).await?)
+    let (node, target) = (&call.service.node, find_target(call, &path, versions, &hashes).await?);
+    let missing_sites =
+        if cursor.is_none() { node.pull_acknowledged_changes().await } else { Vec::new() };
+    let preview = node.preview_purge(&target, cursor.as_deref()).await?;
+    reply_json(&PurgePreview { missing_sites, ..preview })
 }
 
 pub async fn create_purge(call: &mut Call) -> HandlerResult {

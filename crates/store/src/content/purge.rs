@@ -10,7 +10,7 @@ use deltastore_model::{ContentHash, StorageKey};
 
 use super::ContentStore;
 use super::chain::{ATTEMPT_COUNT_MAX, StoredChain, create_contention_error};
-use super::record::{ContentId, Entry, LogRecord};
+use super::record::{ContentId, Entry, LogRecord, TOMBSTONE_TAG};
 use super::staging::{Base, Precondition, Target};
 use crate::{Result, StoreError};
 
@@ -63,6 +63,11 @@ impl ContentStore {
     /// Returns whether `purge_contents` has removed a content.
     pub fn has_tombstone(&self, key: StorageKey, hash: ContentHash) -> Result<bool> {
         self.storage.has_tombstone(ContentId::new(key, hash))
+    }
+
+    pub fn has_any_tombstone(&self) -> Result<bool> {
+        let _recovery = self.storage.exclude_recovery()?;
+        Ok(!self.storage.index.scan(&[TOMBSTONE_TAG], Some(&[TOMBSTONE_TAG + 1]), 1)?.is_empty())
     }
 
     /// Returns the contents outside `ids` whose bases are in `ids`.

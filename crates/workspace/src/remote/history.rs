@@ -8,7 +8,7 @@ use deltastore_model::{ErrorCode, FilePath, VersionId};
 
 use crate::plan::history::collect_ancestors;
 use crate::remote::depot::Depot;
-use crate::state::file::{Base, EarlierBase, FileState, Head};
+use crate::state::file::{Base, EarlierBase, FileState, FileValue, Head};
 use crate::working_copy::LocalFile;
 
 /// A longer chain of renames is followed only this far.
@@ -66,7 +66,7 @@ impl Depot<'_> {
     }
 
     /// Returns `file` with the latest of its versions that the cluster has as its parent, or `None`
-    /// if that is its parent already.
+    /// if that is its parent already. It gets no parent if it may descend from a later stored version.
     pub(crate) async fn find_stored_base(
         &self,
         (key, file): &(String, FileState),
@@ -77,6 +77,20 @@ impl Depot<'_> {
             if self.look_up_version(key, earlier.id, timeout).await? {
                 base = Some(earlier);
                 break;
+            }
+        }
+        if let (Some(stored), Some(lost_value)) = (base, file.get_base_value())
+            && base != file.base
+        {
+            // The lost version may have undone the edits of versions that this workspace skipped.
+            // A merge from `stored` would repeat them, while one without a parent needs a decision.
+            let log = self.fetch_log(key, None).await?;
+            let was_concurrent = |id| file.shown_heads.iter().any(|head| head.base.id == id);
+            let head_value = log.first().and_then(FileValue::from_version);
+            if head_value.is_some_and(|value| value != lost_value)
+                && log.iter().any(|v| v.parents.contains(&stored.id) && !was_concurrent(v.id))
+            {
+                base = None;
             }
         }
         let untracked = FileState::create_untracked(&file.path);
