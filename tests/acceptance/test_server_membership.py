@@ -218,7 +218,9 @@ async def test_lost_site_that_forces_the_loss_of_the_survivor_gets_no_second_sit
         cluster.restart_nodes([first, added])
         await wait_until(lambda: cluster.find_status_problem(cluster.nodes, epoch=forked_epoch + 2))
         await save_files(first.client, "assets")
-        assert (await wait_until_settled(first.client))["sites"] == layout["sites"]
+        final_layout = await wait_until_settled(first.client)
+        site_epochs = layout["site_epochs"] | {"b": forked_epoch + 2}
+        assert final_layout == layout | {"epoch": forked_epoch + 2, "site_epochs": site_epochs}
         assert (await second.client.get_status())["state"] == "catching_up"
 
 

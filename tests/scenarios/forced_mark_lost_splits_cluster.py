@@ -9,6 +9,7 @@ know that it is one, and the manual says that `site add` then refuses it.
    the other's loss. a lets c rejoin, and b adds a site.
 --copy: in case 1, `mark-lost` uses the copy too, so that nothing can refuse it.
 --heal: like --copy, but only the answers after the links return count, and the manual's remedy follows.
+--minority: like --heal, but one half has no majority when the links return.
 --control: case 1 has one directory, and in case 2 site b runs no command.
 Needs root, unshare and nft.
 """
@@ -19,7 +20,8 @@ import sys
 from harness import wait_until
 from known_support import IS_CONTROL, Deployment, require_condition, require_reply, run_reproduction
 
-IS_HEALED = "--heal" in sys.argv
+IS_MINORITY = "--minority" in sys.argv
+IS_HEALED = "--heal" in sys.argv or IS_MINORITY
 
 
 def add_site(cluster, name, site, directory, cut_names):
@@ -82,12 +84,15 @@ def check_healed_halves(cluster, directory):
         )
     cluster.require_convergence()
     version = require_reply(cluster.save_file("b1", "game/second", b"second half"), 201)
+    if IS_MINORITY:
+        cluster.stop_node("d1")
     cluster.restore_links()
 
     def read_statuses(*names):
         return {cluster.send_request(name, "GET", "/v1/files/game/hero.psd")[0] for name in names}
 
-    if not wait_until(lambda: read_statuses("a1", "b1", "c1", "d1") == {503}):
+    running_names = ["a1", "b1", "c1"] + ["d1"] * (not IS_MINORITY)
+    if not wait_until(lambda: read_statuses(*running_names) == {503}):
         yield "a half still answers after the links returned"
         return
     for name, other in [("a1", "b"), ("b1", "a")]:
@@ -96,6 +101,13 @@ def check_healed_halves(cluster, directory):
     if "second cluster" not in cluster.run_logged("a1", "site", "rejoin", "b").stderr:
         yield "a site of the second cluster may rejoin"
     cluster.run_setup("a1", "site", "mark-lost", "b")
+    if IS_MINORITY:
+        # The chosen half reads the layout of b1 about once a second.
+        if wait_until(lambda: not cluster.get_layout("a1")["split"]["is_resolved"], 4):
+            yield "the chosen half has stopped again"
+        cluster.start_node("d1")
+        if not wait_until(lambda: cluster.get_layout("b1").get("split")):
+            yield "the split is not recorded after the majority returned"
     for name in ("b1", "d1"):
         cluster.stop_node(name)
         cluster.start_node(name)

@@ -35,6 +35,8 @@ struct State {
     has_purges: bool,
     has_disk_purges: bool,
     has_served: bool,
+    /// The site of a second cluster that no majority has recorded, and the epoch in which it was seen.
+    observed_split: Option<(u64, Name)>,
 }
 
 pub(crate) struct History {
@@ -79,6 +81,7 @@ impl History {
             has_purges,
             has_disk_purges: false,
             has_served,
+            observed_split: None,
         };
         let history = Self { catalog, disk, name, state: state.into() };
         // After an error, the recovery of the catalog tries again.
@@ -210,6 +213,17 @@ impl History {
         if self.is_restoring() { Err(ErrorCode::Unavailable.with_message(message)) } else { Ok(()) }
     }
 
+    pub fn observe_split(&self, epoch: u64, site: &Name) {
+        self.state.write().observed_split = Some((epoch, site.clone()));
+    }
+
+    /// Returns a site of a second cluster, unless an operator has chosen this one.
+    pub fn find_split_site(&self) -> Option<Name> {
+        let State { layout, observed_split, .. } = &*self.state.read();
+        let observed = observed_split.as_ref().filter(|(epoch, _)| *epoch == layout.epoch);
+        layout.find_unresolved_split().or(observed.map(|(_, site)| site)).cloned()
+    }
+
     /// Fails unless this node may serve users and vote in a depot log.
     pub fn check_current(&self) -> Result<(), Error> {
         if self.is_abandoned() {
@@ -218,7 +232,7 @@ impl History {
                  another site, and see `deltastore cluster status` there",
             ));
         }
-        if let Some(site) = self.state.read().layout.find_unresolved_split() {
+        if let Some(site) = self.find_split_site() {
             return Err(ErrorCode::Unavailable.with_message(format!(
                 "site={site} runs as a second cluster, and an operator must choose one of the two; \
                  see `deltastore cluster status`"

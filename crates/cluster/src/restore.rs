@@ -327,7 +327,11 @@ impl Restorer {
     async fn finish_restore(&self, id: RestoreId, keeps_tokens: bool) -> Result<Vec<NodeState>> {
         let states = self.run_actions(id, |_, _, _| Action::Inspect).await?;
         let is_unfinished = |restore: &Restore| restore.id == id && restore.completion.is_none();
-        if self.rpc.get_view().layout.restores.last().is_some_and(is_unfinished)
+        let last = self.rpc.get_view().layout.restores.last().copied();
+        if last.is_some_and(|last| last.id != id) {
+            return refuse("the restore of another backup has begun since this one; run only one");
+        }
+        if last.as_ref().is_some_and(is_unfinished)
             && states.iter().any(|state| state.mark.is_none())
         {
             return refuse("a node was emptied or added during this restore; run it again");

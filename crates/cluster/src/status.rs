@@ -69,9 +69,10 @@ impl StatusReporter {
             (state.view.clone(), state.get_unready_partitions().len() as u64)
         };
         let is_abandoned = self.rpc.history.is_abandoned();
+        let split_site = self.rpc.history.find_split_site();
         let is_ready = unready_count == 0
             && !is_abandoned
-            && view.layout.find_unresolved_split().is_none()
+            && split_site.is_none()
             && view.get_site().state != SiteState::Lost;
         // A disk is reported as failed only together with the audit that follows.
         let disks = self.store.list_statuses();
@@ -148,6 +149,7 @@ impl StatusReporter {
             unnamed_bytes: self.unnamed.get_stored_bytes(),
             is_restoring: self.rpc.history.is_restoring(),
             is_abandoned,
+            split_site,
             uptime_ms: self.start_time.elapsed().as_millis() as u64,
         }
     }

@@ -320,13 +320,14 @@ impl Layout {
     }
 
     /// Returns whether this layout has every site, restore and recovery of `earlier`, as each
-    /// successor of that does.
+    /// successor of that does. A later restore abandons the recoveries too.
     pub fn may_succeed(&self, earlier: &Self) -> bool {
         let has_restore = |id| self.restores.iter().any(|restore| restore.history_id == id);
         self.get_partition_count() == earlier.get_partition_count()
             && self.find_missing_site(earlier).is_none()
             && earlier.restores.last().is_none_or(|restore| has_restore(restore.history_id))
-            && self.recovery_ids.starts_with(&earlier.recovery_ids)
+            && (self.get_history_id() != earlier.get_history_id()
+                || self.recovery_ids.starts_with(&earlier.recovery_ids))
     }
 
     /// Returns a site of the second cluster, if this one has stopped serving users because of it.

@@ -106,7 +106,7 @@ fn list_status_problems(reply: &ClusterReply, status: &StatusReply) -> Vec<Strin
              their site is destroyed, since it may hold what this node has lost",
             status.blocked_on.join(", ")
         ));
-    } else if status.state != Readiness::Ready && reply.layout.find_unresolved_split().is_none() {
+    } else if status.state != Readiness::Ready && status.split_site.is_none() {
         problems.push("is catching up".into());
     }
     if status.is_disk_full {
@@ -171,7 +171,12 @@ fn describe_leaving_site(reply: &ClusterReply, name: &str) -> String {
 
 /// Returns what is degraded or in progress. A site that is marked lost is neither.
 pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
-    let mut problems = Vec::from_iter(reply.layout.find_unresolved_split().map(describe_split));
+    let active_sites = reply.layout.sites.iter().filter(|site| site.state == SiteState::Active);
+    let observed_site = active_sites
+        .flat_map(|site| &site.nodes)
+        .find_map(|node| reply.find_status(&node.name)?.split_site.as_ref());
+    let split_site = reply.layout.find_unresolved_split().or(observed_site);
+    let mut problems = Vec::from_iter(split_site.map(describe_split));
     for site in &reply.layout.sites {
         match site.state {
             SiteState::Lost => {

@@ -48,7 +48,9 @@ pub fn run_until_outage(
     command.current_dir(directory).env("DELTASTORE_RETRY_TIMEOUT_S", "0.5").args(arguments);
     let mut status = None;
     wait_until("the command reaches cut_bytes", || {
-        status = command.output().unwrap().status.code();
+        let output = command.output().unwrap();
+        status = output.status.code();
+        assert!(matches!(status, Some(0 | 1 | 4)), "{arguments:?} gave output={output:?}");
         status == Some(0) || proxy.get_byte_count() >= cut_bytes
     });
     status

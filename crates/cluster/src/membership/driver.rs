@@ -278,26 +278,38 @@ impl Membership {
         }
     }
 
-    /// Compares the layout with those of the lost and the joining sites, if this node is an acceptor.
+    /// Agrees on `next`, the response to the layout of `site`. If that is a split and no majority
+    /// records it, this node alone refuses users until the next epoch.
+    async fn record_fork(&self, view: &Arc<View>, site: &Name, next: Layout) {
+        let start_time = Instant::now();
+        while let Err(failure) = self.consensus.agree_on_epoch(view, next.clone()).await {
+            tracing::warn!(%site, %failure, "a forked layout is not recorded");
+            let Some(split_site) = next.find_unresolved_split() else { return };
+            if start_time.elapsed() > TAKEOVER_DELAY {
+                self.rpc.history.observe_split(view.get_epoch(), split_site);
+            }
+            self.executor.sleep_with_jitter(TAKEOVER_DELAY).await;
+        }
+    }
+
+    /// Compares the layout with those of the lost and the joining sites, if this node's site is active.
     async fn detect_forks(self: &Arc<Self>, view: &Arc<View>) {
-        let acceptors =
-            Vec::from_iter(view.get_active_sites().flat_map(|site| site.get_replicas(0)));
-        let interval = FORK_PROBE_INTERVAL * acceptors.len() as u32;
+        let node_count: usize = view.get_active_sites().map(|site| site.nodes.len()).sum();
+        let interval = FORK_PROBE_INTERVAL * node_count as u32;
         let watch_site = async |site: &Site| {
             for peer in view.get_site_peers(site).iter().cycle() {
                 self.executor.sleep_with_jitter(interval).await;
                 if let Some(other) = self.rpc.fetch_layout(peer).await
                     && let Some(next) = plan_fork_response(&view.layout, &site.name, &other)
-                    && let Err(failure) = self.consensus.agree_on_epoch(view, next).await
                 {
-                    tracing::warn!(site = %site.name, %failure, "a forked layout is not recorded");
+                    self.record_fork(view, &site.name, next).await;
                 }
             }
         };
         let mut watches = Vec::new();
         for site in &view.layout.sites {
             if matches!(site.state, SiteState::Lost | SiteState::Joining)
-                && acceptors.iter().any(|node| node.name == view.name)
+                && view.get_site().state == SiteState::Active
             {
                 watches.push(watch_site(site));
             }

@@ -110,6 +110,9 @@ pub struct StatusReply {
     /// Whether the node holds data from before the cluster's last restore, and so serves only backups.
     #[serde(default)]
     pub is_abandoned: bool,
+    /// A site of the second cluster because of which the node refuses users.
+    #[serde(default)]
+    pub split_site: Option<Name>,
     pub uptime_ms: u64,
 }
 
