@@ -13,5 +13,6 @@ one that has served keeps its history while its site is lost (the scenario `aban
 
 A content disk recorded no history, so it kept the tombstone of an undone purge when its data directory was replaced. An empty file on it now names the history of its
 tombstones, and a node of another history refuses it (`rejoined_node_keeps_tombstone_of_undone_purge`). Tombstones without such a file are those of 0.3.0, and so of the first history (`--unmarked`).
+That also refused the disks of a node that started with a layout from before the restore, so it opens them again when it enters another history (`replaced_machine_refuses_content_disk`).
 A lost site with a higher epoch than the restored cluster never learned of the restore. The cluster now reads that site's layout, and skips to a later epoch (`site_with_later_epoch_misses_restore`).
 The restore also waited 60 s for a running node of a lost site, which is never ready (`test_restore_does_not_wait_for_a_running_node_of_a_lost_site`).

@@ -11,7 +11,7 @@ A resumed node still revoked a newer token now and then. It took a failed search
 The client now reads the time first and sends it as `until`, so that every attempt is the same record (`test_late_attempt_of_the_revoke_command_covers_no_newer_token`,
 the scenario `paused_node_repeats_finished_command`). A request with only a key gets 503 if the search is incomplete. That costs the command one more request.
 
-A token of `--dir` has no record, so the time is now the latest clock of all nodes and of the client (`test_revocation_at_a_node_with_a_slow_clock_covers_an_unrecorded_token`).
-A fast clock therefore also revokes that user's next tokens of `--dir`, for as long as it is ahead.
+A token of `--dir` has no record, so the time is now the latest of the client's clock, the node's and the median of all nodes (`test_revocation_at_a_node_with_a_slow_clock_covers_an_unrecorded_token`).
+If one of these is fast, it also revokes that user's next tokens of `--dir`. With the maximum in place of the median, any node did that (`test_fast_clock_of_another_node_revokes_no_later_token`).
 **No fix** exists for a token that is ahead of all these clocks: it is byte for byte one that a correct clock signs after the revocation, which must be valid without any node.
 `test_revocation_covers_an_unrecorded_token_that_is_ahead_of_every_other_clock` is expected to fail.

@@ -236,14 +236,18 @@ async def test_repeated_purge_of_a_path_keeps_a_version_that_was_saved_since():
 
 
 @asynccontextmanager
-async def open_proxy(client, intercept_request):
+async def open_intercepting_proxy(client, intercept_request):
     """Forward each request for which intercept_request returns no response."""
 
     async def forward_request(request):
         if (response := await intercept_request(request)) is not None:
             return response
         reply = await client.send_request(request.method, request.path_qs, await request.read())
-        return web.json_response(body=reply.body, status=reply.status)
+        return web.Response(
+            status=reply.status,
+            body=reply.body,
+            headers={"Content-Type": reply.headers.get("Content-Type", "")},
+        )
 
     async with RawTestServer(forward_request) as server:
         yield Client(client.session, f"http://127.0.0.1:{server.port}", client.token)
@@ -263,7 +267,7 @@ async def test_repeated_purge_keeps_a_later_version_although_no_site_has_the_fir
             return web.json_response({"error": code, "message": "injected"}, status=status)
 
         leaked = await admin.save_file("game/config", SECRET)
-        async with open_proxy(admin, fail_purge) as proxy:
+        async with open_intercepting_proxy(admin, fail_purge) as proxy:
             await run_cli(proxy, *arguments, expected_status=4, **variables)
         clean = await admin.save_file("game/config", b"clean", [leaked])
         repetition = await run_cli(admin, *arguments, expected_status=3, **variables)
@@ -282,7 +286,7 @@ async def test_purge_selects_a_version_that_arrives_with_its_preview():
             if request.path == "/v1/purges/preview" and len(versions) == 1:
                 versions.append(await admin.save_file("game/config", SECRET * 2, versions))
 
-        async with open_proxy(admin, save_before_preview) as proxy:
+        async with open_intercepting_proxy(admin, save_before_preview) as proxy:
             await run_cli(proxy, "purge", "game/config", "--yes", DELTASTORE_DISCOVER_NODES="false")
         for version in versions:
             (await admin.read_file(version["path"], version["id"])).check_error(410, "purged")

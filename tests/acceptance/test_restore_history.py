@@ -12,6 +12,7 @@ import pytest
 from cluster import build_target, find_binary, wait_until
 from operations import create_user, open_dev, run_cli, save_change
 from test_backup import open_proxy, restore_in_place, start_cli
+from test_purge import open_intercepting_proxy
 
 
 async def erase_nodes(cluster, nodes):
@@ -319,3 +320,23 @@ async def test_restore_does_not_wait_for_a_running_node_of_a_lost_site(tmp_path)
             subprocess.run, command, env=environment, capture_output=True, check=True
         )
         assert b"still catching up" not in result.stderr
+
+
+async def test_last_step_of_a_replaced_restore_is_refused(tmp_path):
+    async with open_dev() as cluster:
+        admin, steps = cluster.nodes[0].client, []
+        for name in ("first", "second"):
+            await admin.save_file(f"game/{name}", b"content")
+            await run_cli(admin, "backup", "create", tmp_path / name)
+
+        async def record_step(request):
+            steps.extend([await request.read()] * (request.path == "/v1/restore"))
+
+        await erase_nodes(cluster, cluster.nodes)
+        async with open_intercepting_proxy(admin, record_step) as proxy:
+            arguments = ("backup", "restore", tmp_path / "first", "--keep-tokens")
+            await run_cli(proxy, *arguments, DELTASTORE_DISCOVER_NODES="false")
+        await erase_nodes(cluster, cluster.nodes)
+        await run_cli(admin, "backup", "restore", tmp_path / "second")
+        reply = await admin.send_request("POST", "/v1/restore", steps[-1])
+        assert "another backup" in reply.get_json(400)["message"]

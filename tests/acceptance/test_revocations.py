@@ -297,6 +297,18 @@ async def test_revocation_at_a_node_with_a_slow_clock_covers_an_unrecorded_token
         assert await get_statuses(cluster, user) == {401}
 
 
+async def test_fast_clock_of_another_node_revokes_no_later_token():
+    async with open_dev(sites=3) as cluster:
+        admin, directory = cluster.nodes[0].client, cluster.directory / "cluster"
+        old = await create_user(admin)
+        await restart_with_clock_offset(cluster, cluster.nodes[2], 3600)
+        await cluster.wait_until_converged()
+        await run_cli(admin, "token", "revoke", "--user", "ada")
+        token = await run_cli(None, "token", "create", "--dir", directory, "--user", "ada")
+        new = Client(cluster.session, admin.url, token["token"])
+        assert [await get_statuses(cluster, user) for user in (old, new)] == [{401}, {200}]
+
+
 async def test_user_revocation_is_confirmed_after_a_slow_transfer_of_the_token_records():
     async with open_dev("--wan-mbit-s", "1", sites=3) as cluster:
         admin, random = cluster.nodes[0].client, Random(1)

@@ -22,6 +22,7 @@ from cluster import (
     wait_until,
 )
 from operations import MIB, TopologyWriter, open_dev, run_cli, save_change, send_json
+from test_purge import open_intercepting_proxy
 
 
 async def wait_until_settled(client: Client) -> Json:
@@ -342,3 +343,20 @@ async def test_unconfirmed_mark_lost_does_not_complete_after_a_survivor_is_erase
         # The proposer repeats an accepted proposal every 2 s.
         await asyncio.sleep(6)
         assert (await proposer.client.get_status())["epoch"] == 1
+
+
+async def test_mark_lost_records_its_last_epoch_in_the_directory() -> None:
+    async with open_dev(sites=3) as cluster:
+        admin, directory, paths = cluster.nodes[0].client, cluster.directory / "cluster", []
+        await wait_until_settled(admin)
+
+        async def wait_after_change(request):
+            if "/v1/membership" in paths:
+                await wait_until_settled(admin)
+            paths.append(request.path)
+
+        async with open_intercepting_proxy(admin, wait_after_change) as proxy:
+            arguments = ("site", "mark-lost", "c", "--dir", directory)
+            await run_cli(proxy, *arguments, DELTASTORE_DISCOVER_NODES="false")
+        layout = json.loads((directory / "a1/layout.json").read_text())
+        assert layout["sites"][2]["state"] == "lost"

@@ -32,6 +32,7 @@ FIXED_BUGS = [
     "old_layout_file_splits_cluster --heal",
     "paused_node_repeats_finished_command",
     "site_with_later_epoch_misses_restore",
+    "replaced_machine_refuses_content_disk",
     "returning_site_stops_restored_cluster",
     "returning_site_stops_restored_cluster --recovery",
     "rejoined_node_keeps_tombstone_of_undone_purge",

@@ -65,14 +65,17 @@ pub(crate) struct Announcer {
 }
 
 impl Announcer {
-    /// Returns the latest clock of the nodes that answer, in microseconds.
+    /// Returns the latest time that half of the answering nodes have reached, in microseconds, so
+    /// that a minority of wrong clocks has no effect.
     pub async fn read_latest_time_us(&self) -> u64 {
         let (view, mut calls) = (&self.rpc.get_view(), Vec::new());
         for peer in view.get_source_sites().flat_map(|site| view.get_site_peers(site)) {
             let call = self.rpc.call_peer(view, &peer, AnnounceRecords(Vec::new()));
             calls.push(timeout(RECORD_TIMEOUT, call));
         }
-        join_all(calls).await.into_iter().flatten().flatten().max().unwrap_or(0)
+        let mut times_us = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
+        times_us.sort_unstable();
+        times_us.get(times_us.len() / 2).copied().unwrap_or(0)
     }
 
     /// Announces `paths` for a request that began at `start_time`. The result omits dead nodes and

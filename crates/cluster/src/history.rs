@@ -26,6 +26,8 @@ const PURGE_FILE_NAME: &str = "has-purges";
 const DISK_PURGE_FILE_PREFIX: &str = "has-purges.";
 /// An empty file that says that this node has read its history's records from a quorum.
 const SERVICE_FILE_NAME: &str = "has-served";
+/// The kind of the error with which `check_disk_purges` refuses a disk.
+pub(crate) const OTHER_HISTORY_ERROR_KIND: io::ErrorKind = io::ErrorKind::CrossesDevices;
 
 struct State {
     id: HistoryId,
@@ -137,9 +139,10 @@ impl History {
         for id in ids {
             let mut state = self.state.write();
             if id != state.id.to_string() {
-                return Err(io::Error::other(
+                return Err(io::Error::new(
+                    OTHER_HISTORY_ERROR_KIND,
                     "it has purges of another history, from before or after a restore; erase it, \
-                     unless the node only started with an old layout.json",
+                     unless the node has an old layout.json and has not reached the others yet",
                 ));
             }
             state.has_disk_purges = true;

@@ -119,7 +119,15 @@ fn change_site_state(
     let reply = context.block_on(context.create_client()?.get_json("/v1/cluster"))?;
     let layout = send_request(&create_request(&reply)?, reply.layout.epoch, context)?;
     match cluster {
-        Some(cluster) => drop(cluster.refresh_layouts(&layout)?),
+        Some(cluster) => {
+            cluster.refresh_layouts(&layout)?;
+            // `layout` only begins the change. Nodes installed from it would wait for a leaving site.
+            if let Ok(latest) = context.block_on(context.create_client()?.get_layout())
+                && latest.layout.epoch > layout.epoch
+            {
+                cluster.refresh_layouts(&latest.layout)?;
+            }
+        }
         None => {
             print_warning("run `deltastore cluster refresh` on the directory of `cluster init`")
         }

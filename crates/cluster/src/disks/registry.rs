@@ -122,6 +122,15 @@ impl ContentDisks {
         })
     }
 
+    /// Returns whether the directory had failed, in which case the caller must open it.
+    pub(super) fn reopen_directory(&self, name: &str) -> bool {
+        self.update_directories(|directories| {
+            let directory = directories.get_mut(name);
+            let failed = directory.filter(|directory| matches!(directory.phase, Phase::Failed(_)));
+            failed.map(|directory| directory.phase = Phase::Opening).is_some()
+        })
+    }
+
     pub(super) fn is_configured(&self, name: &str) -> bool {
         self.state.read().directories.get(name).is_some_and(|directory| directory.is_configured)
     }

@@ -18,7 +18,7 @@ use super::label::{Label, remove_other_indexes};
 use super::registry::{ContentDisks, Phase};
 use super::watchdog::{Watchdog, create_timeout_error};
 use crate::executor::Executor;
-use crate::history::History;
+use crate::history::{History, OTHER_HISTORY_ERROR_KIND};
 use crate::settings::Settings;
 use crate::storage::Storage;
 
@@ -106,9 +106,23 @@ impl DiskSupervisor {
             tracing::error!(directory = name, cause, "a content disk is out of service");
             self.disks.set_phase(name, Phase::Failed(cause));
         };
-        let volume = match self.open_volume(&directory).await {
-            Ok(volume) => volume,
-            Err(error) => return record_failure(error.to_string()),
+        let volume = loop {
+            let history_id = self.history.get_id();
+            let error = match self.open_volume(&directory).await {
+                Ok(volume) => break volume,
+                Err(error) => error,
+            };
+            record_failure(error.to_string());
+            if error.kind() != OTHER_HISTORY_ERROR_KIND {
+                return;
+            }
+            // A node that started with an old layout may still enter the disk's history.
+            while self.history.get_id() == history_id {
+                sleep(PROBE_INTERVAL).await;
+            }
+            if !self.disks.reopen_directory(name) {
+                return;
+            }
         };
         let Err(error) = tokio::select! {
             biased;
