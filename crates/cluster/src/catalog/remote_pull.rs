@@ -2,15 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::{Name, Site, SiteState};
 use deltastore_store::LogPosition;
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::snapshot::RepairFrom;
 use super::state::CatalogReader;
 use crate::rpc::{Outcome, Peer, REQUEST_TIMEOUT, Replies, View};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl CatalogReader {
     /// Makes a quorum of this site pull every change that a quorum of `source` holds.
@@ -34,16 +37,24 @@ impl CatalogReader {
     /// Pulls the changes that any site has acknowledged. Each is at two sites, so it returns the
     /// sites whose pull failed only if there are several.
     pub async fn pull_acknowledged_changes(self: &Arc<Self>) -> Vec<Name> {
-        let (view, mut pulls) = (&self.rpc.get_view(), Vec::new());
-        for site in view.get_other_sites() {
-            if matches!(site.state, SiteState::Active | SiteState::Leaving) {
+        let (view, deadline) = (self.rpc.get_view(), Instant::now() + REQUEST_TIMEOUT / 2);
+        let has_saves = |site: &&Site| matches!(site.state, SiteState::Active | SiteState::Leaving);
+        let sites = view.get_other_sites().filter(has_saves);
+        let mut missing_sites = Vec::from_iter(sites.map(|site| site.name.clone()));
+        while Instant::now() < deadline {
+            let (view, mut pulls) = (&self.rpc.get_view(), Vec::new());
+            for site in view.layout.sites.iter().filter(|site| missing_sites.contains(&site.name)) {
                 pulls.push(async move {
-                    let outcome = timeout(REQUEST_TIMEOUT / 2, self.pull_site(view, site)).await;
+                    let outcome = timeout_at(deadline, self.pull_site(view, site)).await;
                     (!matches!(outcome, Ok(Ok(())))).then(|| site.name.clone())
                 });
             }
+            missing_sites = join_all(pulls).await.into_iter().flatten().collect();
+            if missing_sites.len() <= 1 {
+                return Vec::new();
+            }
+            sleep(RETRY_INTERVAL).await;
         }
-        let failed_sites = Vec::from_iter(join_all(pulls).await.into_iter().flatten());
-        if failed_sites.len() > 1 { failed_sites } else { Vec::new() }
+        missing_sites
     }
 }

@@ -13,8 +13,16 @@ pub(super) fn is_split(layout: &Layout, other: &Layout) -> bool {
     let (shared_sites, own_sites): (Vec<_>, Vec<_>) = (other.sites.iter())
         .filter(|site| site.is_voter())
         .partition(|site| layout.find_site(&site.name).is_some_and(Site::is_voter));
-    !layout.may_succeed(other)
-        && !other.may_succeed(layout)
+    // A recovery under 0.3.0 has no id. Such a fork shows if the successor has no later epoch.
+    let are_independent = shared_sites.is_empty()
+        && [layout, other].iter().all(|layout| {
+            layout.sites.iter().filter(|site| site.state == SiteState::Active).count() > 1
+        });
+    let may_succeed = |later: &Layout, earlier: &Layout| {
+        later.may_succeed(earlier) && (!are_independent || later.epoch > earlier.epoch)
+    };
+    !may_succeed(layout, other)
+        && !may_succeed(other, layout)
         && (layout.get_history_id() == other.get_history_id()
             || own_sites.len() > shared_sites.len())
 }
@@ -42,7 +50,12 @@ pub(super) fn plan_fork_response(layout: &Layout, site: &Name, other: &Layout) -
             return None;
         }
         let split = Some(Split { site: site.clone(), is_resolved: false });
-        return Some(finish_epoch(layout, Layout { split, ..layout.clone() }));
+        let mut next = finish_epoch(layout, Layout { split, ..layout.clone() });
+        if other.may_succeed(layout) {
+            // In place of the missing id, so that no later epoch of `other` is adopted.
+            next.recovery_ids.push(0);
+        }
+        return Some(next);
     }
     let omitted_restores = list_omitted_restores(layout, other);
     if (other.epoch < layout.epoch && omitted_restores.is_empty()) || other.may_succeed(layout) {
