@@ -50,8 +50,9 @@ impl CachedValue for CachedChunk {
 /// The representations that a reader accepts.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Selection {
-    /// The rebuilt content, in uncompressed chunks of `PART_BYTES`.
-    Part,
+    /// The rebuilt content, in uncompressed chunks of `PART_BYTES`. With `is_partial`, the reader
+    /// cannot check the content's hash.
+    Part { is_partial: bool },
     /// The encodings that cost least, or none if that is the content itself. They are no more than those of
     /// the reader's earlier chunks, which are the value.
     Cheapest(Option<Representation>),
@@ -99,8 +100,8 @@ impl Request for ReadChunk {
             }
             reader.wait_for_fetch(name).await;
         }
-        if let Selection::Part = self.selection {
-            return reader.rebuild_part(name, index.into()).await.map(Some);
+        if let Selection::Part { is_partial } = self.selection {
+            return reader.rebuild_part(name, index.into(), is_partial).await.map(Some);
         }
         let selection = self.selection.clone();
         let read_stored = move |reader: &ContentReader| {
@@ -155,7 +156,7 @@ impl ReadChunk {
             store.open_links(key, hash, base, count_max)
         };
         Ok(match (&self.selection, self.base) {
-            (Selection::Part, _) => (None, None),
+            (Selection::Part { .. }, _) => (None, None),
             (Selection::Single(kinds, _), base) => {
                 let info = base.map(|base| store.get_info(key, base)).transpose()?;
                 let base = base.filter(|_| info.flatten().is_some());
@@ -307,7 +308,7 @@ impl ContentReader {
             let length = chunk.as_ref().map(|chunk| chunk.bytes.len() as u64);
             let part_length =
                 name.content.size.saturating_sub(u64::from(index) * PART_BYTES).min(PART_BYTES);
-            if matches!(request.selection, Selection::Part) && length != Some(part_length) {
+            if matches!(request.selection, Selection::Part { .. }) && length != Some(part_length) {
                 return Err(Failure::Malformed(format!(
                     "part length={length:?}, expected {part_length}"
                 )));
@@ -321,8 +322,9 @@ impl ContentReader {
         self: &Arc<Self>,
         name: ContentName,
         index: u64,
+        is_partial: bool,
     ) -> Outcome<Chunk> {
-        let request = ReadChunk::new(name, Selection::Part, index as u32);
+        let request = ReadChunk::new(name, Selection::Part { is_partial }, index as u32);
         self.fetch_chunk(&request).await?.ok_or(Failure::Absent)
     }
 
@@ -344,7 +346,7 @@ impl ContentReader {
     async fn compress_content(self: &Arc<Self>, name: ContentName, index: u32) -> Outcome<Bytes> {
         let range = get_chunk_range(index, name.content.size);
         let offsets = range.step_by(PART_BYTES as usize);
-        let parts = offsets.map(|offset| self.fetch_part(name, offset / PART_BYTES));
+        let parts = offsets.map(|offset| self.fetch_part(name, offset / PART_BYTES, false));
         let parts = try_join_all(parts).await?;
         let compress = move |_: &ContentReader| {
             let chunk = Vec::from_iter(parts.into_iter().map(|part| part.bytes)).concat();

@@ -42,6 +42,8 @@ pub(crate) struct Part {
     depth: u8,
     /// The subtree hash, if the content has several parts.
     hash: [u8; 32],
+    /// Whether its holder has run `ContentStore::check_attachments`.
+    is_checked: bool,
 }
 
 impl CachedValue for Part {
@@ -90,15 +92,19 @@ impl ContentReader {
         let size = name.content.size;
         let last_index = range.end.min(size).saturating_sub(1) / PART_BYTES;
         let first_index = (range.start / PART_BYTES).min(last_index);
+        let is_partial =
+            size > PART_BYTES && !range.is_empty() && (range.start > 0 || range.end < size);
         if first_index == last_index {
-            let Part { bytes, depth, .. } = self.read_part(name, first_index).await?;
+            let Part { bytes, depth, .. } = self.read_part(name, first_index, is_partial).await?;
             let bytes = slice_part(bytes, first_index, &range);
             return Ok(ContentStream { depth, parts: stream::iter([Ok(bytes)]).boxed() });
         }
         let reader = self.clone();
         let read_part = move |index| {
             let part_reader = reader.clone();
-            reader.executor.run_parallel(async move { part_reader.read_part(name, index).await })
+            reader
+                .executor
+                .run_parallel(async move { part_reader.read_part(name, index, is_partial).await })
         };
         let mut rest = stream::iter(first_index..=last_index).map(read_part).buffered(PART_WINDOW);
         let first = rest.next().await.expect("the range has two parts")?;
@@ -146,27 +152,40 @@ impl ContentReader {
             .with_message(format!("read hash={actual}, expected {expected}; retry")))
     }
 
-    async fn read_part(self: &Arc<Self>, name: ContentName, index: u64) -> Outcome<Part> {
+    async fn read_part(
+        self: &Arc<Self>,
+        name: ContentName,
+        index: u64,
+        is_partial: bool,
+    ) -> Outcome<Part> {
         // The store caches what this node holds, but not the hashes of parts.
         let is_cached_by_store =
             name.content.size <= PART_BYTES && self.rpc.get_view().is_owner(name.key);
         if is_cached_by_store
-            && let Ok(Chunk { bytes, depth, .. }) = self.rebuild_part(name, index).await
+            && let Ok(Chunk { bytes, depth, .. }) = self.rebuild_part(name, index, false).await
         {
-            return Ok(Part { bytes, depth, hash: [0; 32] });
+            return Ok(Part { bytes, depth, hash: [0; 32], is_checked: false });
         }
         let fetch = || {
             Box::pin(async move {
-                let Chunk { bytes, depth, .. } = self.fetch_part(name, index).await?;
+                let Chunk { bytes, depth, .. } = self.fetch_part(name, index, is_partial).await?;
                 let has_parts = name.content.size > PART_BYTES;
                 let hash = if has_parts { hash_part(index, &bytes) } else { [0; 32] };
-                Ok(Part { bytes, depth, hash })
+                Ok(Part { bytes, depth, hash, is_checked: is_partial })
             })
         };
         if is_cached_by_store {
             return fetch().await;
         }
-        self.cache.get_or_fetch((name.get_id(), CacheItem::Part(index)), fetch()).await
+        let key = (name.get_id(), CacheItem::Part(index));
+        if !is_partial {
+            return self.cache.get_or_fetch(key, fetch()).await;
+        }
+        // A whole read must not wait in the cache for the check.
+        if let Some(part) = self.cache.get_item::<Part>(key).filter(|part| part.is_checked) {
+            return Ok(part);
+        }
+        fetch().await.inspect(|part| self.cache.insert_item(key, part.clone()))
     }
 
     /// Returns one part of a content that this node holds.
@@ -174,17 +193,22 @@ impl ContentReader {
         self: &Arc<Self>,
         name: ContentName,
         index: u64,
+        is_partial: bool,
     ) -> Outcome<Chunk> {
         let ((key, hash), offset) = (name.get_id(), index * PART_BYTES);
         let read = move |reader: &Self| {
-            let read =
-                |store: &ContentStore| store.read_range(key, hash, offset, PART_BYTES as usize);
+            let read = |store: &ContentStore| {
+                if is_partial {
+                    store.check_attachments(key, hash)?;
+                }
+                store.read_range(key, hash, offset, PART_BYTES as usize)
+            };
             let (bytes, depth) = reader.store.access_content((key, hash), read)?;
             Ok(Chunk { bytes, depth, ..Chunk::default() })
         };
         let is_short = self.executor.is_short_content(name.content.size);
         let (mut job, mut checked_bytes) = (pin!(self.executor.run_job(self, is_short, read)), 0);
-        // The first read of a large file of an earlier release checks all of that file.
+        // The first partial read of a large file of an earlier release checks all of that file.
         loop {
             if let Ok(outcome) = timeout(PROGRESS_INTERVAL, &mut job).await {
                 return outcome;

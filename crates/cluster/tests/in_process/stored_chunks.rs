@@ -152,6 +152,20 @@ async fn file_with_another_valid_encoding_is_repaired() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_partial_read_waits_for_the_check_of_a_file_without_a_trailer() {
+    let content = create_content(0);
+    let scenario = Scenario::start(&[&content], false).await;
+    let disk = scenario.fixture.get_disk(&scenario.owner).mount();
+    let file = disk.open_file(&scenario.list_attachments()[0]).unwrap();
+    let length = file.get_length().unwrap();
+    file.set_length(length - 8).unwrap();
+    for (read_bytes, expected_length) in [(CONTENT_BYTES, length - 8), (1000, length)] {
+        assert!(scenario.read_prefix(read_bytes).await.unwrap() == content[..read_bytes]);
+        assert_eq!(file.get_length().unwrap(), expected_length);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn cached_chunks_of_a_recompressed_content_fail_no_read() {
     let mut random = StdRng::seed_from_u64(0);
     let create_line = |_| format!("v {:?}\n", [(); 3].map(|()| random.random_range(0..2000)));

@@ -16,8 +16,9 @@ pub async fn get_ticket(call: &mut Call) -> HandlerResult {
     let query: VersionQuery = call.parse_query()?;
     let version = resolve_version(call, query.version).await?;
     // A page cannot see the result of a browser's download, so this request reports the failure.
-    let first_byte = 0..get_content(&version)?.size.min(1);
-    call.service.node.read_content(&version, first_byte).await?.parts.try_next().await?;
+    get_content(&version)?;
+    // An empty range still reads the first part.
+    call.service.node.read_content(&version, 0..0).await?.parts.try_next().await?;
     let ticket = call.service.secret.create_ticket(
         &call.principal.identity,
         &version.entry.path,

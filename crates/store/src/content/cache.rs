@@ -51,6 +51,8 @@ pub enum CacheItem {
     /// For a client with this base: the chunk with this index of the encodings that have this digest.
     EncodingChunk(Option<ContentHash>, u32, u64),
     Signature,
+    /// Empty: the content matched its hash, although an attachment of its chain is damaged.
+    Verified,
     /// An encoding against the content with this hash.
     Delta(ContentHash, DeltaKinds),
     /// An encoding without a base, of a content that is stored as a delta.

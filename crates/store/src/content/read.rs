@@ -18,7 +18,7 @@ impl ContentStore {
     /// Returns up to `length` bytes from `offset`, and the depth of the stored form.
     ///
     /// Every stored byte that is used is covered by a checksum. A small content, and a range
-    /// that covers a whole content, are also checked against the hash.
+    /// that covers a whole content, are also checked against the hash. See also `check_attachments`.
     pub fn read_range(
         &self,
         key: StorageKey,
@@ -135,7 +135,6 @@ impl ContentStore {
     ) -> Result<(Bytes, u8)> {
         let id = ContentId::new(key, hash);
         let open_links = |chain: &StoredChain| {
-            self.check_attachments(chain)?;
             let (content, depth) = (chain.get_content(0), chain.get_depth());
             let encodings = chain.encodings.clone();
             Ok(Arc::new(OpenLinks { content, depth, epoch: chain.epoch, encodings }))

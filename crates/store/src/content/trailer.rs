@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use deltastore_delta::compute_hash;
+use bytes::Bytes;
+use deltastore_model::{ContentHash, StorageKey};
 use deltastore_runtime::DiskFile;
 use parking_lot::Mutex;
 
-use super::ContentStore;
-use super::chain::{StoredChain, check_rebuilt_hash};
 use super::damage::{compute_checksum, create_checksum_error, is_damage};
 use super::record::{Attachment, Entry};
+use super::{CacheItem, ContentStore};
 use crate::{Blob, Result, StoreError};
 
 /// The checks of whole attachments that have no trailer.
@@ -49,13 +49,22 @@ pub fn check_trailer(
 }
 
 impl ContentStore {
-    /// Fails if a range of `chain` may have the bytes of another content.
-    pub(super) fn check_attachments(&self, chain: &StoredChain) -> Result<()> {
-        match chain.entries.iter().try_for_each(|entry| self.check_attachment(entry)) {
+    /// Fails if `read_range` may return the bytes of another content. A reader that checks the hash
+    /// does not need that.
+    pub fn check_attachments(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
+        let mut entries = Vec::new();
+        self.find_entries(key, hash, &mut entries)?;
+        let verified_key = ((key, hash), CacheItem::Verified);
+        if self.caches.is_whole(entries[0].header.size)
+            || self.caches.items.get_item::<Bytes>(verified_key).is_some()
+        {
+            return Ok(());
+        }
+        match entries.iter().try_for_each(|entry| self.check_attachment(entry)) {
             // The content may need none of the damaged bytes of a base.
             Err(error) if is_damage(&error) => {
-                let actual = compute_hash(&chain.fold_links(None, 0)?)?;
-                check_rebuilt_hash(actual.into(), chain.get_content(0).hash)
+                let verify = || self.verify_stored(key, hash).map(|_| Bytes::new());
+                self.caches.items.get_or_compute(verified_key, verify).map(drop)
             }
             result => result,
         }
@@ -83,7 +92,7 @@ impl ContentStore {
         Ok(())
     }
 
-    /// Returns the bytes that calls of `read_range` have read to check attachments without a trailer.
+    /// Returns the bytes that calls of `check_attachments` have read.
     pub fn get_checked_attachment_bytes(&self) -> u64 {
         self.attachment_checks.read_bytes.load(Ordering::Relaxed)
     }

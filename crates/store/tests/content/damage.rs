@@ -373,15 +373,18 @@ fn a_range_of_a_file_without_a_trailer_is_read_after_one_check_of_the_file() {
     };
     replace_file(&mut store, &own_bytes);
     store.disk.set_capacity(Some(0));
+    store.read_range(KEY, hash, 0, 1000).unwrap();
+    assert_eq!(store.get_checked_attachment_bytes(), 0);
     for offset in [0, SIZE / 2] {
         store.evict_key(KEY);
+        store.check_attachments(KEY, hash).unwrap();
         let (bytes, _) = store.read_range(KEY, hash, offset as u64, 1000).unwrap();
         assert!(bytes == versions[0][offset..offset + 1000]);
         assert_eq!(store.get_checked_attachment_bytes(), own_bytes.len() as u64 - 8);
     }
     store.disk.set_capacity(None);
     replace_file(&mut store, &other_bytes);
-    assert!(matches!(store.read_range(KEY, hash, 0, 1000), Err(StoreError::Corrupt(_))));
+    assert!(matches!(store.check_attachments(KEY, hash), Err(StoreError::Corrupt(_))));
     assert_eq!(store.list_damaged(9).len(), 1);
 }
 
