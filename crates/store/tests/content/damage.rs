@@ -388,6 +388,20 @@ fn a_range_of_a_file_without_a_trailer_is_read_after_one_check_of_the_file() {
     assert_eq!(store.list_damaged(9).len(), 1);
 }
 
+/// No part of an encoding names its content, so only the whole file's checksum identifies it.
+#[test]
+#[should_panic(expected = "a range waits for the whole file")]
+fn the_first_range_of_a_file_without_a_trailer_reads_only_a_part_of_it() {
+    let (store, versions) = (Fixture::new(), create_history(1, 17 * MIB, 1));
+    store.insert_history(KEY, &versions);
+    let file = store.disk.mount().open_file(&store.list_files(".large")[0]).unwrap();
+    let stored_bytes = store.expect_info(&versions[0]).stored_bytes;
+    file.set_length(stored_bytes).unwrap();
+    store.check_attachments(KEY, compute_hash(&versions[0])).unwrap();
+    let read_bytes = store.get_checked_attachment_bytes();
+    assert!(read_bytes < stored_bytes / 2, "a range waits for the whole file");
+}
+
 #[test]
 fn a_scrub_records_any_number_of_damaged_contents() {
     const CONTENT_COUNT: u64 = 100_100;
