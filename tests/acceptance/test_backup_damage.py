@@ -5,6 +5,8 @@ import shutil
 import subprocess
 from random import Random
 
+import pytest
+
 from cluster import find_binary
 from operations import open_dev, run_cli, save_change, send_json
 from test_backup import flip_byte, read_history, restore_in_place
@@ -95,6 +97,39 @@ async def test_failed_purge_of_a_backup_loses_nothing_and_is_still_listed(tmp_pa
             assert len((await run_cli(None, "backup", "purge", tmp_path))["purges"]) == 1
     assert read_count > 1 and list_files_with(SECRET[100:200], tmp_path) == []
     assert await run_cli(None, "backup", "verify", tmp_path) == expected | {"content_count": 30}
+
+
+@pytest.mark.parametrize("is_log_deleted", [False, True])
+async def test_purge_erases_a_content_whose_record_is_lost(tmp_path, is_log_deleted):
+    content = SECRET + Random(1).randbytes(5 << 20 if is_log_deleted else 0)
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await save_files(admin, 30)
+        await admin.save_file("game/leak", content)
+        await run_cli(admin, "backup", "create", tmp_path)
+        if is_log_deleted:
+            # An erasure stores a watermark, below which opening the log removes no large file.
+            await run_cli(admin, "purge", "game/0", "--yes")
+            await run_cli(admin, "backup", "create", tmp_path)
+            await run_cli(None, "backup", "purge", tmp_path, "--yes")
+        await run_cli(admin, "purge", "game/leak", "--yes")
+        await admin.save_file("game/later", Random(2).randbytes(500))
+        await run_cli(admin, "backup", "create", tmp_path)
+        (log,) = tmp_path.glob("content-*.log")
+        if is_log_deleted:
+            log.unlink()
+            await run_cli(None, "backup", "verify", tmp_path, expected_status=1)
+        else:
+            end = log.read_bytes().index(SECRET)
+            for offset in range(end - 100, end):
+                flip_bit(log, offset)
+            (tmp_path / "content.manifest").unlink()
+        await run_cli(admin, "backup", "create", tmp_path, "--repair")
+    await run_cli(None, "backup", "purge", tmp_path, "--yes")
+    assert list_files_with(SECRET[100:200], tmp_path) == []
+    assert (await run_cli(None, "backup", "purge", tmp_path))["purges"] == []
+    report = await run_cli(None, "backup", "verify", tmp_path)
+    assert report["content_count"] == (30 if is_log_deleted else 31)
 
 
 async def test_backup_that_began_on_a_full_disk_is_whole(tmp_path):

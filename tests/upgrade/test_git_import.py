@@ -5,10 +5,6 @@ import subprocess
 import pytest
 from conftest import RELEASE_VERSION
 
-pytestmark = pytest.mark.skipif(
-    RELEASE_VERSION != "0.3.0", reason="all releases use the same idempotency keys"
-)
-
 
 def run_git(repository, *arguments):
     command = ["git", "-c", "user.name=a", "-c", "user.email=a@example.invalid", *arguments]
@@ -19,10 +15,11 @@ def commit_file(repository, path):
     (repository / path).parent.mkdir(parents=True, exist_ok=True)
     (repository / path).write_text(path)
     run_git(repository, "init", "--quiet")
-    run_git(repository, "add", path)
+    run_git(repository, "add", "--force", path)
     run_git(repository, "commit", "-m", path)
 
 
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="earlier releases accept no URL")
 def test_import_from_a_url_tells_a_dropped_commit_from_a_nested_import(release, current, tmp_path):
     outer, nested = tmp_path / "outer", tmp_path / "nested"
     arguments = ("import", "git", outer.as_uri())
@@ -38,3 +35,40 @@ def test_import_from_a_url_tells_a_dropped_commit_from_a_nested_import(release, 
     commit_file(outer, "second")
     assert current.run_command(*arguments, "kept")["version_count"] == 1
     assert "is no ancestor" in current.run_command(*arguments, "rewritten", status=1)["message"]
+
+
+def read_tree(root):
+    paths = (path.relative_to(root) for path in root.rglob("*") if path.is_file())
+    paths = (path for path in paths if path.parts[0] not in (".git", ".deltastore"))
+    return {path.as_posix(): (root / path).read_bytes() for path in paths}
+
+
+def test_import_continues_after_a_merge_a_rename_and_a_deletion(release, current, tmp_path):
+    repository = tmp_path / "repository"
+    arguments = ("import", "git", repository, "game")
+    for path in ("first", "art/old", "deleted", ".gitignore"):
+        commit_file(repository, path)
+    run_git(repository, "tag", "v1")
+    run_git(repository, "checkout", "-b", "side")
+    commit_file(repository, "art/side")
+    run_git(repository, "checkout", "-")
+    run_git(repository, "mv", "art/old", "art/new")
+    run_git(repository, "rm", "deleted")
+    commit_file(repository, "second")
+    run_git(repository, "merge", "--no-edit", "side")
+    version_count = release.run_command(*arguments)["version_count"]
+    release.kill_nodes()
+    current.start_nodes()
+    for path in ("art/new", "art/side"):
+        (repository / path).write_text("edited")
+        run_git(repository, "add", "--force", path)
+    commit_file(repository, "deleted")
+    report = current.run_command(*arguments)
+    assert (report["existing_version_count"], report["tags"]) == (version_count, ["game/v1"])
+    assert current.run_command(*arguments)["version_count"] == 0
+    current.run_command("clone", "game", "workspace")
+    expected = read_tree(repository) | {".deltastoreignore": b".gitignore"}
+    assert read_tree(tmp_path / "workspace") == expected
+    run_git(repository, "reset", "--hard", "v1")
+    commit_file(repository, "rewritten")
+    assert "is no ancestor" in current.run_command(*arguments, status=1)["message"]

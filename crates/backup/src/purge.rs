@@ -41,12 +41,17 @@ impl Backup {
         Ok(content_ids)
     }
 
-    /// Returns the purges whose contents the backup still holds, with the hashes of only those.
+    /// Returns the purges whose contents the backup may still hold, with the hashes of only those.
     pub fn list_unerased_purges(&self) -> Result<Vec<PurgeDocument>> {
         let (mut records, is_erasure_pending) = (Vec::new(), self.contents.is_erasure_pending()?);
         for ((key, hash), record) in self.list_purge_records()? {
-            let has_bytes = self.contents.has_record(key, hash)?
-                || (is_erasure_pending && self.contents.has_tombstone(key, hash)?);
+            // The bytes of a lost record may remain in a damaged part of the log.
+            let has_bytes = match self.contents.has_tombstone(key, hash)? {
+                true => is_erasure_pending,
+                false => {
+                    self.contents.get_loss_count() > 0 || self.contents.has_record(key, hash)?
+                }
+            };
             records.extend(has_bytes.then_some(record));
         }
         Ok(describe_purges(records))
@@ -67,6 +72,7 @@ impl Backup {
         while self.contents.erase_purged_bytes()? {
             self.maintain_stores()?;
         }
+        self.contents.remove_orphaned_attachments()?;
         self.contents.write_checkpoint()?;
         let damaged_count = self.contents.list_damaged(usize::MAX).len();
         let remedy = crate::directory::DAMAGE_REMEDY;

@@ -215,12 +215,21 @@ fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<Exit
             })?;
             return session.printer.print_sync(&report, Default::default());
         }
-        InnerCommand::Restore { path, version, tree, force } => {
+        InnerCommand::Restore { path, version, tree, on_conflict, force } => {
             let path = session.convert_path(&path)?;
             let (selection, target) = (Selection::new(&[&path]), tree.into());
             session.run_online("restore", async |workspace, depot| match version {
                 Some(id) => commands::restore_file(workspace, depot, &path, &id, force).await,
-                None => commands::restore_tree(workspace, depot, &selection, &target, force).await,
+                None => {
+                    commands::restore_tree(
+                        workspace,
+                        depot,
+                        &selection,
+                        (&target, on_conflict.into()),
+                        force,
+                    )
+                    .await
+                }
             })
         }
         InnerCommand::Mv { source, destination, locking } => {

@@ -47,7 +47,7 @@ pub(super) struct Imported {
     /// A commit of each folded path that has a version from an import to another prefix.
     pub foreign_commits: HashMap<String, String>,
     pub branch_point: Option<String>,
-    /// The result of `register_tip`.
+    /// See `TipClaims`.
     pub tips: Vec<String>,
 }
 

@@ -22,7 +22,7 @@ use std::io;
 use std::path::Path;
 
 use deltastore_client::{Client, Error, ListOptions, Result, normalize_prefix};
-use deltastore_model::{fold_path, has_conflict};
+use deltastore_model::{NestedPathFinder, fold_path, has_conflict};
 use deltastore_workspace::{Failure, Remote};
 use serde::Serialize;
 
@@ -32,7 +32,7 @@ use self::history::History;
 use self::imported::{Imported, list_changes};
 use self::ownership::identify_unmarked_commits;
 use self::plan::Plan;
-use self::tips::{claim_branch_point, claim_commit, claim_merged_commits, register_tip};
+use self::tips::{TipClaims, claim_branch_point, claim_merged_commits, fetch_tip_claims};
 use self::writer::{Writer, list_copy_sources};
 
 #[derive(Clone, Debug)]
@@ -57,7 +57,8 @@ pub struct ImportReport {
     pub branches: BTreeMap<String, String>,
     /// The git branches with commits that this run was not asked to import.
     pub other_branches: Vec<String>,
-    /// The files that also have a head with other content, from outside the imported history.
+    /// The files that also have a head with other content, or are also a directory, because of a
+    /// version from outside the imported history.
     pub conflicts: Vec<String>,
     /// The paths and tags that could not be imported, and the files that are Git LFS pointers.
     pub failures: Vec<Failure>,
@@ -75,6 +76,10 @@ struct Planner<'a> {
     claimed_tips: HashMap<String, BTreeSet<String>>,
     /// The branches whose branch point another run claimed while they were planned.
     replanned_prefixes: HashSet<String>,
+    /// For each plan: its prefix, its tip, and the claims that it assumes.
+    assumed_claims: Vec<((String, String), TipClaims)>,
+    /// The prefixes and tips that this run has registered.
+    registered_tips: HashSet<(String, String)>,
 }
 
 impl Planner<'_> {
@@ -161,8 +166,8 @@ impl Planner<'_> {
             .repository
             .resolve_tip(revision, !self.plans.is_empty())
             .map_err(describe_git_error)?;
-        let claiming_tip = &claim_commit(self.client, prefix, tip, tip).await?;
-        let mut tips = register_tip(self.client, prefix, claiming_tip).await?;
+        let claims = fetch_tip_claims(self.client, prefix, tip, false).await?;
+        let (claiming_tip, mut tips) = (&claims.claiming_tip, Vec::from_iter(claims.tips.clone()));
         tips.extend(self.claimed_tips.get(prefix).into_iter().flatten().cloned());
         let changes = list_changes(self.client, prefix, 0).await?;
         let mut imported =
@@ -211,6 +216,7 @@ impl Planner<'_> {
             .branches
             .extend((!self.plans.is_empty()).then(|| (revision.into(), prefix.clone())));
         self.plans.push(plan);
+        self.assumed_claims.push(((prefix.clone(), tip.clone()), claims));
         Ok(())
     }
 
@@ -253,6 +259,15 @@ impl Planner<'_> {
         }
         self.check_contents(remote)?;
         let mut has_lost_claim = false;
+        for ((prefix, tip), assumed) in std::mem::take(&mut self.assumed_claims) {
+            if self.registered_tips.insert((prefix.clone(), tip.clone())) {
+                has_lost_claim |=
+                    fetch_tip_claims(self.client, &prefix, &tip, true).await? != assumed;
+            }
+        }
+        if has_lost_claim {
+            return Ok(false);
+        }
         for plan in &self.plans {
             if plan.get_branch_point().is_some() && plan.has_unsaved_versions() {
                 let point =
@@ -271,8 +286,12 @@ impl Planner<'_> {
 
 async fn list_conflicts(client: &Client, prefix: &str) -> Result<Vec<String>> {
     let files = client.list_files(prefix, &ListOptions::default()).await?.files;
-    let conflicts = (files.iter())
-        .filter(|file| has_conflict(file.heads.iter().map(|head| (head.hash, &head.attributes))));
+    let mut nested_paths = NestedPathFinder::default();
+    files.iter().for_each(|file| nested_paths.add_path(&file.path));
+    let conflicts = files.iter().filter(|file| {
+        has_conflict(file.heads.iter().map(|head| (head.hash, &head.attributes)))
+            || nested_paths.colliding_paths.contains(&file.path)
+    });
     Ok(conflicts.map(|file| file.path.to_string()).collect())
 }
 
@@ -286,9 +305,18 @@ pub async fn import_git(
     options: &ImportOptions,
 ) -> Result<ImportReport> {
     let (client, repository) = (remote.client, Repository::open(path).map_err(describe_git_error)?);
-    let (plans, report, claimed_tips, replanned_prefixes) = Default::default();
-    let mut planner =
-        Planner { client, repository, plans, report, claimed_tips, replanned_prefixes };
+    let (plans, report, claimed_tips, replanned_prefixes, assumed_claims, registered_tips) =
+        Default::default();
+    let mut planner = Planner {
+        client,
+        repository,
+        plans,
+        report,
+        claimed_tips,
+        replanned_prefixes,
+        assumed_claims,
+        registered_tips,
+    };
     while !planner.create_plans(&remote, prefix, options).await? {}
     let Planner { repository, plans, mut report, .. } = planner;
     let tips: Vec<_> =

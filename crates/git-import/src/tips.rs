@@ -4,6 +4,8 @@
 //! A run that begins later cannot alter the order of an earlier one. So each run claims its tip and
 //! its merged commits, and the first claim of a commit decides which of the two it is.
 
+use std::collections::BTreeSet;
+
 use deltastore_client::{Client, Result};
 use deltastore_workspace::CONCURRENT_REQUEST_COUNT;
 use futures::future::try_join_all;
@@ -14,8 +16,25 @@ use crate::plan::Plan;
 /// The most runs that may overlap.
 const TIP_COUNT_MAX: u64 = 32;
 
-/// Appends `tip` to the sequence unless that has it, and returns the latest tips.
-pub(super) async fn register_tip(client: &Client, prefix: &str, tip: &str) -> Result<Vec<String>> {
+/// The claims that the plan of one tip depends on.
+#[derive(PartialEq)]
+pub(super) struct TipClaims {
+    /// The tip of the first run that claimed this one.
+    pub claiming_tip: String,
+    /// The latest tips, including `claiming_tip`.
+    pub tips: BTreeSet<String>,
+}
+
+/// Returns the claims of `tip` as they are once it is registered. Only `is_registering` stores them,
+/// so that a run that fails its checks has no effect on later ones.
+pub(super) async fn fetch_tip_claims(
+    client: &Client,
+    prefix: &str,
+    tip: &str,
+    is_registering: bool,
+) -> Result<TipClaims> {
+    let claiming_tip = claim_commit(client, prefix, tip, is_registering.then_some(tip)).await?;
+    let claiming_tip = claiming_tip.unwrap_or_else(|| tip.into());
     let claim_tip = async |index: u64, value: Option<&str>| {
         client.claim_value(prefix, &format!("import-{index}"), value).await
     };
@@ -28,31 +47,31 @@ pub(super) async fn register_tip(client: &Client, prefix: &str, tip: &str) -> Re
     }
     let indexes = tip_count.saturating_sub(TIP_COUNT_MAX)..tip_count;
     let tips = try_join_all(indexes.map(|index| claim_tip(index, None))).await?;
-    let mut tips = Vec::from_iter(tips.into_iter().flatten());
-    while tips.iter().all(|other| other != tip) {
-        tips.extend(claim_tip(tip_count, Some(tip)).await?);
+    let mut tips = BTreeSet::from_iter(tips.into_iter().flatten());
+    while is_registering && !tips.contains(&claiming_tip) {
+        tips.extend(claim_tip(tip_count, Some(&claiming_tip)).await?);
         tip_count += 1;
     }
-    Ok(tips)
+    tips.insert(claiming_tip.clone());
+    Ok(TipClaims { claiming_tip, tips })
 }
 
-/// Claims `commit` for the run that imports `tip`, and returns the tip of the first claim.
-pub(super) async fn claim_commit(
+/// Claims `commit` for the run that imports `tip`, if any, and returns the tip of the first claim.
+async fn claim_commit(
     client: &Client,
     prefix: &str,
     commit: &str,
-    tip: &str,
-) -> Result<String> {
-    let value = client.claim_value(prefix, &format!("import-commit-{commit}"), Some(tip)).await?;
-    Ok(value.unwrap_or_default())
+    tip: Option<&str>,
+) -> Result<Option<String>> {
+    client.claim_value(prefix, &format!("import-commit-{commit}"), tip).await
 }
 
 /// Claims the merged commits of `plan`, and returns those that another run has claimed as its tip.
 pub(super) async fn claim_merged_commits(client: &Client, plan: &Plan) -> Result<Vec<String>> {
     let Some(last) = plan.steps.last() else { return Ok(Vec::new()) };
     let find_tip = async |commit: &str| -> Result<_> {
-        let tip = claim_commit(client, &plan.history.prefix, commit, &last.commit.id).await?;
-        Ok(Vec::from_iter((tip == commit).then_some(tip)))
+        let tip = claim_commit(client, &plan.history.prefix, commit, Some(&last.commit.id)).await?;
+        Ok(Vec::from_iter(tip.filter(|tip| tip == commit)))
     };
     let claims = stream::iter(plan.list_merged_commits()).map(find_tip);
     claims.buffered(CONCURRENT_REQUEST_COUNT).try_concat().await

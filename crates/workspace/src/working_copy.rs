@@ -135,6 +135,10 @@ pub trait WorkingCopy: Send + Sync {
     fn create_upload_input(&self, location: &str) -> Result<UploadInput>;
 
     fn create_directory(&self, location: &str) -> Result<()>;
+    /// Gives the owner of the directory `location` all permissions. Returns whether any was missing.
+    fn grant_directory_access(&self, _location: &str) -> Result<bool> {
+        Ok(false)
+    }
     /// Removes an empty directory.
     fn remove_directory(&self, location: &str) -> Result<()>;
     /// Gives all `locations`, which have one key and one kind, the spelling `name`. Directories that

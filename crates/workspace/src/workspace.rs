@@ -180,6 +180,7 @@ impl Workspace {
         let mut workspace = Self { is_snapshot: lock.is_none(), _lock: lock, ..workspace };
         if !workspace.is_snapshot {
             forget_copied_locks(&mut workspace)?;
+            workspace.state.finish_locking(false)?;
             update_holder_root(&mut workspace)?;
         }
         recover_writes(&mut workspace).map(|()| workspace)
@@ -201,6 +202,7 @@ impl Workspace {
     /// Like `open`, with any storage.
     pub fn open_with(files: Arc<dyn WorkingCopy>, file: Arc<dyn StateFile>) -> Result<Self> {
         let mut workspace = Self::load(files, State::open(file)?)?;
+        workspace.state.finish_locking(false)?;
         recover_writes(&mut workspace).map(|()| workspace)
     }
 

@@ -127,6 +127,9 @@ pub enum InnerCommand {
         version: Option<String>,
         #[command(flatten)]
         tree: TreeArguments,
+        /// What to do with a file whose heads differ in that tree
+        #[arg(long, value_enum, default_value = "fail")]
+        on_conflict: OnConflict,
         /// Replace unsaved changes
         #[arg(long)]
         force: bool,
@@ -208,7 +211,7 @@ pub struct CloneArguments {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum OnConflict {
+pub enum OnConflict {
     /// Leave the file as it is, and exit with status 3
     Fail,
     /// Write the most recently saved head
@@ -252,12 +255,18 @@ pub fn parse_time(text: &str) -> Result<Timestamp, jiff::Error> {
     text.parse().or_else(|error| parse_local_time(error).map(|time| time.timestamp()))
 }
 
+impl From<OnConflict> for ConflictPolicy {
+    fn from(on_conflict: OnConflict) -> Self {
+        match on_conflict {
+            OnConflict::Fail => Self::Fail,
+            OnConflict::Newest => Self::Newest,
+        }
+    }
+}
+
 impl From<TargetArguments> for SyncOptions {
     fn from(arguments: TargetArguments) -> Self {
-        let on_conflict = match arguments.on_conflict {
-            OnConflict::Fail => ConflictPolicy::Fail,
-            OnConflict::Newest => ConflictPolicy::Newest,
-        };
+        let on_conflict = arguments.on_conflict.into();
         Self { target: arguments.tree.into(), on_conflict, ..Self::default() }
     }
 }

@@ -54,7 +54,12 @@ fn write_report(text: &mut String, report: &ImportReport) {
         write_line(text, &format!("warning   {}  ({})", warning.path, warning.message));
     }
     for path in &report.conflicts {
-        write_line(text, &format!("conflict  {path}  (it has a head from outside the import)"));
+        write_line(
+            text,
+            &format!(
+                "conflict  {path}  (it has a head, or a file below it, from outside the import)"
+            ),
+        );
     }
 }
 

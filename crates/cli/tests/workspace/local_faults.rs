@@ -1,6 +1,7 @@
 //! Commands that are killed, or whose system calls on the workspace fail.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Output};
 
 use crate::holder::FileHolder;
@@ -156,4 +157,44 @@ fn save_refuses_a_file_whose_writer_neither_a_lease_nor_proc_shows() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("INJECTED"), "{output:?}");
     drop(holder);
     assert_eq!(bob.get_log("a").len(), 1, "save stored a partly written file");
+}
+
+#[test]
+fn a_command_that_is_killed_after_its_grant_keeps_the_lock_only_if_repeated() {
+    let (_cluster, ann, bob) = start_pair(&[
+        (".deltastorelockable", "*.umap"),
+        ("maps/castle.umap", "1"),
+        ("held.umap", "1"),
+    ]);
+    bob.run_json(&["edit", "held.umap"], 0);
+    for (command, is_repeated) in [("edit", false), ("lock", false), ("edit", true)] {
+        ann.run_json(&["edit", "maps/castle.umap"], 0);
+        ann.save_file("maps/castle.umap", format!("{command} {is_repeated}"), 0);
+        let arguments = [command, "maps/castle.umap", "held.umap", "--accept-update"];
+        run_with_directory_fault(&bob, "maps", "renameat2:signal=KILL", &arguments);
+        if is_repeated {
+            bob.run_json(&arguments, 0);
+        }
+        bob.run_json(&["sync"], 0);
+        ann.run_json(&["edit", "maps/castle.umap"], if is_repeated { 3 } else { 0 });
+        ann.run_json(&["edit", "held.umap"], 3);
+    }
+}
+
+#[test]
+fn a_forced_exact_sync_removes_outputs_in_read_only_and_unreadable_directories() {
+    let (_cluster, ann, farm) = start_pair(&[("code/main", "1")]);
+    ann.save_file("code/main", "2", 0);
+    for path in ["out/cache/module/a", "out/work/b", "code/generated"] {
+        farm.write_file(path, "output");
+    }
+    for (mode, path) in [("a-w", "out"), ("a-w", "code")] {
+        change_mode(&farm, mode, path);
+    }
+    fs::set_permissions(farm.root.join("out/work"), fs::Permissions::from_mode(0o000)).unwrap();
+    assert_eq!(run_unprivileged(&farm, &["sync", "--exact"]).status.code(), Some(1));
+    let output = run_unprivileged(&farm, &["sync", "--exact", "--force"]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(farm.take_snapshot(), ann.take_snapshot());
+    assert!(!farm.root.join("out").exists());
 }

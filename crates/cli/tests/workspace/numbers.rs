@@ -391,3 +391,22 @@ fn a_numbered_tree_has_the_inherited_ignore_file_of_its_number() {
         assert_eq!(Vec::from_iter(farm.take_snapshot().into_keys()), ["a", expected]);
     }
 }
+
+#[test]
+fn restore_decides_a_conflict_only_on_request() {
+    let (_cluster, ann, bob) = start_pair(&[("art/wall", "1"), ("code/main", "1")]);
+    ann.write_file("maps/town", "file");
+    ann.write_file("art/wall", "ann");
+    ann.run_json(&["save", "-m", "edit"], 0);
+    bob.write_file("maps/town/gate", "nested");
+    bob.write_file("art/wall", "bob");
+    ann.run_json(&["tag", "create", "game/numbered", "--prefix", "game"], 0);
+    let change = bob.run_json(&["save", "-m", "edit", "--force"], 3)["changes"][0].take();
+    let arguments = ["restore", "--change", change.as_str().unwrap()];
+    for (path, expected_status) in [(".", 3), ("art/wall", 3), ("maps", 3), ("code", 0)] {
+        ann.run_json(&[&arguments[..], &[path]].concat(), expected_status);
+    }
+    assert!(ann.list_unsaved().is_empty());
+    ann.run_json(&[&arguments[..], &[".", "--on-conflict", "newest"]].concat(), 0);
+    assert_eq!(["art/wall", "maps/town/gate"].map(|path| ann.read_text(path)), ["bob", "nested"]);
+}

@@ -155,3 +155,19 @@ fn only_a_save_of_the_same_paths_completes_an_interrupted_large_save() {
     clone_tree(&cluster, "game/art/a", "3", 3);
     clone_tree(&cluster, "game/art/a", "4", 0);
 }
+
+#[test]
+fn restore_refuses_only_the_directories_that_are_incomplete() {
+    let (_cluster, ann) = start_unfinished_branch();
+    ann.run_json(&CREATE_BRANCH, 0);
+    ann.run_json(&["sync", "--include", "release/art", "--include", "main"], 0);
+    for path in [".", "release", "release/art"] {
+        assert!(ann.run_text(&["restore", path, "--change", "2"], 3).contains("only a part"));
+    }
+    assert!(ann.list_unsaved().is_empty());
+    for (path, file) in [("main", "main/art/wall"), ("release/art/wall", "release/art/wall")] {
+        ann.save_file(file, "2", 0);
+        ann.run_json(&["restore", path, "--change", "2"], 0);
+        assert_eq!(ann.read_text(file), "1");
+    }
+}

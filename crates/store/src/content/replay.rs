@@ -271,7 +271,7 @@ impl Storage {
     }
 
     /// Returns the attachments whose records were lost.
-    fn list_orphaned_attachments(&self) -> Result<BTreeSet<u64>> {
+    pub(super) fn list_orphaned_attachments(&self) -> Result<BTreeSet<u64>> {
         let mut attachment_ids = BTreeSet::from_iter(self.log.list_attachments()?);
         let mut after = None;
         while !attachment_ids.is_empty()

@@ -4,9 +4,7 @@ use deltastore_client::{Error, Result, describe_causes};
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::permissions::update_permissions;
-use crate::commands::held_locks::{
-    acquire_locks, fetch_locks, recover_locks, release_keys, settle_locks,
-};
+use crate::commands::held_locks::{acquire_locks, fetch_locks, recover_locks, settle_locks};
 use crate::commands::lock::{check_matched, find_renamed_files, list_unsaved_keys, lock_files};
 use crate::commands::observe::{
     expand_selection, find_unsaved_renames, list_working_files, load_constraints, observe_path,
@@ -147,7 +145,7 @@ pub async fn open_paths(
         Err(error) if error.is_transient() => {}
         result => result?,
     }
-    let (selection, previous) = (Selection::new(paths), workspace.state.get_locks()?);
+    let selection = Selection::new(paths);
     let (lockable, others) = match list_editable_files(workspace, &selection) {
         Ok(files) => files,
         Err(error) => {
@@ -161,8 +159,6 @@ pub async fn open_paths(
             };
         }
     };
-    let new_keys =
-        Vec::from_iter(lockable.keys().filter(|key| !previous.holds_exclusive(key)).cloned());
     let mut report = lock_files(workspace, depot, lockable, &Selection::default(), true)
         .await
         .map_err(|error| {
@@ -178,14 +174,12 @@ pub async fn open_paths(
     if !report.outdated.is_empty() {
         return Ok(report);
     }
-    match set_marks(workspace, &selection, true) {
-        Ok(open) => report.open = open,
-        Err(error) => {
-            return release_keys(workspace, Some(depot), &new_keys, &mut report.sync.locks)
-                .await
-                .and(Err(error));
-        }
+    let marked = set_marks(workspace, &selection, true);
+    workspace.state.finish_locking(marked.is_ok())?;
+    if marked.is_err() {
+        settle_locks(workspace, depot, &mut report.sync.locks).await;
     }
+    report.open = marked?;
     if !others.is_empty()
         && let Err(error) = limit_wait(announce_files(workspace, depot, others, &mut report)).await
     {

@@ -26,7 +26,7 @@ use crate::report::{
 };
 use crate::selection::Selection;
 use crate::state::file::has_content;
-use crate::state::setting;
+use crate::state::{Update, setting};
 use crate::working_copy::locator::Locator;
 use crate::working_copy::scan::scan_files;
 use crate::workspace::Workspace;
@@ -52,7 +52,8 @@ pub async fn lock_paths(
     let named = paths.iter().map(|path| (fold_path(path), path.clone()));
     files.extend(named.filter(|(key, _)| unmatched.contains(key)));
     files.retain(|key, _| !is_marker(key));
-    lock_files(workspace, depot, files, &directories, false).await
+    let report = lock_files(workspace, depot, files, &directories, false).await?;
+    workspace.state.finish_locking(true).map(|()| report)
 }
 
 /// Locks `files`, to which it adds those that `directories` have at the grant. Returns its number.
@@ -68,6 +69,11 @@ async fn lock_granted_tree(
         depot.cluster.get_current_position(workspace.prefix.as_str()).await?;
     }
     loop {
+        let (locks, mut update) = (workspace.state.get_locks()?, Update::default());
+        workspace.state.change_setting(&mut update, setting::UNCONFIRMED_LOCKS, |keys| {
+            keys.extend(files.keys().filter(|key| !locks.holds_exclusive(key)).cloned())
+        })?;
+        workspace.state.commit_update(update)?;
         let (number, locked_count) =
             (acquire_locks(workspace, depot, files, false).await?, files.len());
         let read_directory =
@@ -153,6 +159,7 @@ async fn advance_to_grant(
     Ok(())
 }
 
+/// After a success, the caller must call `State::finish_locking`.
 pub async fn lock_files(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -189,7 +196,7 @@ pub async fn lock_files(
     let result = advance.await;
     let locks = workspace.state.get_locks()?;
     if result.is_err() && locks.held == previous.held {
-        return result.map(|()| report);
+        return result.and(workspace.state.finish_locking(false)).map(|()| report);
     }
     if result.is_ok() && report.outdated.is_empty() {
         // The locks that were just granted need no check.
@@ -200,8 +207,7 @@ pub async fn lock_files(
         report.locked = files.into_values().collect();
         return Ok(report);
     }
-    let new_keys = files.keys().filter(|key| !previous.holds_exclusive(key));
-    workspace.state.commit_locks(|locks| new_keys.for_each(|key| locks.start_release(key)))?;
+    workspace.state.finish_locking(false)?;
     settle_locks(workspace, depot, &mut report.sync.locks).await;
     report.sync.locks.released.clear();
     result.map(|()| report)

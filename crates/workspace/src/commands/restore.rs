@@ -1,6 +1,6 @@
 //! `revert` and `restore`: giving working files the value of a saved version again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{Error, Result};
 use deltastore_model::{VersionId, fold_path};
@@ -16,16 +16,19 @@ use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::update_files;
 use crate::commands::transfer::copies::list_unsaved_copies;
+use crate::paths::{join_path, list_directories};
 use crate::plan::ancestry::Ancestry;
 use crate::plan::pick::get_saved_value;
 use crate::plan::renames::{list_chained_renames, select_renames};
 use crate::plan::restore::{SavedValue, create_restore_write, create_reverted_state, plan_revert};
+use crate::plan::sync::ConflictPolicy;
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::report::{EditReport, Failure, LockNotices, SyncReport};
 use crate::selection::Selection;
-use crate::state::file::{FileState, Head};
+use crate::state::file::{FileState, Head, is_conflict};
+use crate::state::pins::Pin;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
 
@@ -149,16 +152,33 @@ pub async fn restore_file(
     restore_values(workspace, depot, &Selection::new(&[path]), files, is_forced).await
 }
 
-/// Returns the newest content of each selected file in `target`, and the part that `target` covers.
+/// Fails if a selected directory has only a part of a branch or of a save in the tree at `number`.
+async fn check_complete(depot: &Depot<'_>, selection: &Selection, number: u64) -> Result<()> {
+    for root in selection.list_roots() {
+        let prefix = depot.prefix.join_key(&join_path(root, ""));
+        if let Some(tree) = depot.cluster.find_incomplete_change(&prefix, number).await? {
+            return Err(Error::NeedsDecision(match tree.operations.last() {
+                Some(operation) => operation.to_string(),
+                None => format!(
+                    "change={} is only a part of a branch or save; use a number after its last change",
+                    tree.number
+                ),
+            }));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the content of each selected file in `target`, and the part that `target` covers.
 async fn fetch_values(
     workspace: &Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
-    target: &SyncTarget,
+    (target, policy): (&SyncTarget, ConflictPolicy),
 ) -> Result<(BTreeMap<String, (String, SavedValue)>, Selection)> {
     let included = &workspace.state.get_included()?;
     let request = TargetRequest { selection, included, target, needs_all_files: true };
-    let Target { heads, tag_scope, readable, is_tag_partial, .. } =
+    let Target { heads, tag_scope, readable, is_tag_partial, pin, incomplete_change, .. } =
         fetch_target(&workspace.state, depot, &request).await?;
     if let Some(scope) = tag_scope.as_ref().filter(|_| is_tag_partial) {
         return Err(Error::NeedsDecision(format!(
@@ -169,13 +189,30 @@ async fn fetch_values(
     let covered = selection.intersect(&included.intersect(&readable));
     let (covered, mut values) =
         (tag_scope.map_or(covered.clone(), |scope| scope.intersect(&covered)), BTreeMap::new());
+    let mut conflicting_paths = Vec::new();
     for (key, heads) in heads.into_iter().filter(|(key, _)| covered.contains(key)) {
+        conflicting_paths.extend(is_conflict(&heads).then(|| heads[0].path.clone()));
         if let Some(Head { path, base, .. }) =
             heads.into_iter().rfind(|head| head.base.value.is_some())
         {
             let saved = workspace.prefix.create_reference(&path, Some(base))?.zip(base.value);
             values.extend(saved.map(|saved| (key, (path, saved))));
         }
+    }
+    if let (Some(Pin::Change(number)), Some(_)) = (pin, incomplete_change) {
+        check_complete(depot, &covered, number).await?;
+    }
+    let directories = values.keys().flat_map(|key| list_directories(key));
+    for key in
+        BTreeSet::from_iter(directories.filter(|key| values.contains_key(*key)).map(String::from))
+    {
+        conflicting_paths.extend(values.remove(&key).map(|(path, _)| path));
+    }
+    if let Some(path) = conflicting_paths.first().filter(|_| policy == ConflictPolicy::Fail) {
+        return Err(Error::NeedsDecision(format!(
+            "nothing was changed, because path={path:?} has a conflict in that tree; choose \
+             another tree, or add `--on-conflict newest`"
+        )));
     }
     Ok((values, covered))
 }
@@ -185,7 +222,8 @@ async fn fetch_values(
 async fn add_former_values(
     workspace: &Workspace,
     depot: &Depot<'_>,
-    (selection, target): (&Selection, &SyncTarget),
+    selection: &Selection,
+    target: (&SyncTarget, ConflictPolicy),
     files: &mut [(WorkingFile, Option<SavedValue>)],
 ) -> Result<()> {
     let renames = find_unsaved_renames(workspace)?;
@@ -229,7 +267,7 @@ pub async fn restore_tree(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
-    target: &SyncTarget,
+    target: (&SyncTarget, ConflictPolicy),
     is_forced: bool,
 ) -> Result<EditReport> {
     record_stored_save(workspace, Some(depot)).await?;
@@ -252,7 +290,7 @@ pub async fn restore_tree(
         observe_files(workspace, states.into_iter().collect())?.into_iter().map(add_value),
     );
     if !selection.is_all() {
-        add_former_values(workspace, depot, (selection, target), &mut files).await?;
+        add_former_values(workspace, depot, selection, target, &mut files).await?;
     }
     restore_values(workspace, depot, selection, files, is_forced).await
 }

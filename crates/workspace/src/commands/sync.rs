@@ -21,6 +21,7 @@ use crate::commands::sync::leftovers::{
     discard_changes, protect_ignored_files, report_blocked_files, report_local_changes,
 };
 use crate::commands::sync::moves::{find_unrecorded_moves, may_be_moved};
+use crate::commands::sync::obstacles::grant_access;
 use crate::commands::sync::target::{Scope, SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::verify::verify_target;
 use crate::plan::collision::{Collisions, find_collisions, report_collisions};
@@ -128,7 +129,10 @@ pub async fn update_files(
     let mut is_verified = false;
     for _ in (0..DISCARD_ROUND_COUNT_MAX).filter(|_| options.is_exact) {
         let protected = &options.get_protected_paths(&workspace.state)?;
-        if !discard_changes(workspace, depot, covered, protected, &mut report).await? {
+        let mut has_progress =
+            discard_changes(workspace, depot, covered, protected, &mut report).await?;
+        has_progress |= options.is_forced && grant_access(workspace, &report.failures);
+        if !has_progress {
             is_verified = !has_tag_scope;
             break;
         }

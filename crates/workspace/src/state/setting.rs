@@ -62,6 +62,8 @@ pub const RETAINED_IGNORE_FILES: Setting<Vec<PatternFile>> =
 /// The newest last.
 pub const SENTINELS: Setting<Vec<Sentinel>> = Setting::new("\0sentinels");
 pub const LOCKS: Setting<HeldLocks> = Setting::new("\0locks");
+/// The keys that a running `edit` or `lock` has requested, and whose locks end unless it succeeds.
+pub const UNCONFIRMED_LOCKS: Setting<BTreeSet<String>> = Setting::new("\0unconfirmed_locks");
 pub const INHERITED_PATTERNS: Setting<InheritedFiles> = Setting::new("\0inherited_patterns");
 /// The pattern files below the prefix of which the workspace had no version. It is absent until they
 /// are first fetched.
@@ -153,6 +155,18 @@ impl State {
     pub fn commit_locks(&mut self, change: impl FnOnce(&mut HeldLocks)) -> Result<()> {
         let mut update = Update::default();
         self.change_setting(&mut update, LOCKS, change)?;
+        self.commit_update(update)
+    }
+
+    /// Clears `UNCONFIRMED_LOCKS`. Unless `is_confirmed`, it starts the release of those locks.
+    pub fn finish_locking(&mut self, is_confirmed: bool) -> Result<()> {
+        let Some(mut keys) = self.get_setting(UNCONFIRMED_LOCKS)? else { return Ok(()) };
+        let mut update = Update::default();
+        update.remove_setting(UNCONFIRMED_LOCKS);
+        self.change_setting(&mut update, LOCKS, |locks| {
+            keys.retain(|key| !is_confirmed && locks.holds_exclusive(key));
+            keys.iter().for_each(|key| locks.start_release(key))
+        })?;
         self.commit_update(update)
     }
 

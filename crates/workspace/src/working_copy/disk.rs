@@ -96,11 +96,11 @@ impl Disk {
     }
 
     /// Calls `change` with the directory and the name of `location`, following no symbolic link.
-    fn change_entry(
+    fn change_entry<T>(
         &self,
         location: &str,
-        change: impl FnOnce(&Directory, &str) -> io::Result<()>,
-    ) -> Result<()> {
+        change: impl FnOnce(&Directory, &str) -> io::Result<T>,
+    ) -> Result<T> {
         let (directory_location, name) = split_path(location);
         let apply_change = || {
             let mut directory = None;
@@ -138,6 +138,11 @@ impl WorkingCopy for Disk {
     fn is_root_or_mount_point(&self, location: &str) -> bool {
         let get_volume_id = |location| platform::get_volume_id(&self.get_path(location)).ok();
         location.is_empty() || get_volume_id(location) != get_volume_id(split_path(location).0)
+    }
+
+    #[cfg(unix)]
+    fn grant_directory_access(&self, location: &str) -> Result<bool> {
+        self.change_entry(location, Directory::grant_child_access)
     }
 
     fn remove_directory(&self, location: &str) -> Result<()> {

@@ -306,11 +306,15 @@ impl Model {
                     .await
                     .map(drop)
             }
-            _ => {
-                commands::restore_tree(workspace, depot, &Selection::new(&[&name]), &target, false)
-                    .await
-                    .map(drop)
-            }
+            _ => commands::restore_tree(
+                workspace,
+                depot,
+                &Selection::new(&[&name]),
+                (&target, deltastore_workspace::ConflictPolicy::Newest),
+                false,
+            )
+            .await
+            .map(drop),
         };
         self.run_command(user, (description, effect), run).await;
     }

@@ -358,3 +358,35 @@ fn a_visible_commit_is_not_confirmed_while_the_site_cannot_number_it() {
     });
     git.files.use_failing_proxy(&proxy).run_json(&git.get_arguments(), 1);
 }
+
+#[test]
+fn a_run_that_fails_its_checks_does_not_alter_the_main_chain() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("a", "1")]);
+    git.run_git("checkout -b side");
+    git.commit_files(&[("side", "1")]);
+    git.run_git("checkout main");
+    git.commit_files(&[("trunk", "1")]);
+    git.files.run_json(&["import", "git", ".", "game", "--revision", "side", "--tag", "main"], 1);
+    git.run_git("merge --no-edit side");
+    git.files.run_json(&git.get_arguments(), 0);
+    for (path, is_merged) in [("side", true), ("trunk", false)] {
+        let attributes = &git.files.get_heads(path)[0]["attributes"];
+        assert_eq!(attributes.get("merge_time").is_some(), is_merged, "path={path}");
+    }
+}
+
+#[test]
+fn a_conflict_between_a_file_and_a_directory_is_reported() {
+    let cluster = DevCluster::start(2, 1);
+    let (git, ann) = (Repository::create(&cluster), User::create_clone(&cluster, "a"));
+    for path in ["a", "b/nested", "c/deleted"] {
+        ann.save_file(path, "saved", 0);
+    }
+    ann.run_json(&["rm", "c"], 0);
+    ann.run_json(&["save", "-m", "deletion"], 0);
+    git.commit_files(&[("a/nested", "1"), ("a.txt", "1"), ("b", "1"), ("c", "1")]);
+    let report = git.files.run_json(&git.get_arguments(), 3);
+    assert_eq!(report["conflicts"], serde_json::json!(["game/a", "game/b"]));
+}

@@ -54,6 +54,16 @@ impl ContentStore {
         Ok(true)
     }
 
+    /// Removes the attachments without a record. They remain if the process that found a loss ended
+    /// before its next checkpoint. This reads the whole index, and blocks writes meanwhile.
+    pub fn remove_orphaned_attachments(&self) -> Result<()> {
+        let writer = self.storage.lock_writer()?;
+        let attachment_ids = self.storage.list_orphaned_attachments()?;
+        drop(writer);
+        attachment_ids.into_iter().try_for_each(|id| self.storage.log.remove_attachment(id))?;
+        self.storage.log.sync_removals()
+    }
+
     fn find_unsearched_segment(&self, cursor: &ErasureCursor) -> Result<Option<Range<u64>>> {
         let log = &self.storage.log;
         let mut segments =

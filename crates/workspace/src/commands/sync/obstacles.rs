@@ -1,11 +1,14 @@
-//! The ignored files that prevent an exact sync from writing a file: those in a directory that has
-//! its path, and one that has the path of its directory.
+//! What prevents an exact sync from writing a file: the ignored files in a directory that has its
+//! path, one that has the path of its directory, and the permissions of its directories.
+
+use std::collections::BTreeSet;
 
 use deltastore_client::Result;
 use deltastore_model::fold_path;
 
 use crate::names::is_reserved;
 use crate::paths::{join_path, list_directories, split_path};
+use crate::report::Failure;
 use crate::selection::Selection;
 use crate::state::file::has_content;
 use crate::working_copy::Kind;
@@ -56,4 +59,18 @@ pub fn list_colliding_files(
         }
     }
     Ok(entries)
+}
+
+/// Gives the owner all permissions on the directories at and above the paths of `failures`, without
+/// the root. Returns whether that changed one. After an error, the failure stays.
+pub fn grant_access(workspace: &Workspace, failures: &[Failure]) -> bool {
+    let keys = Vec::from_iter(failures.iter().map(|failure| fold_path(&failure.path)));
+    let keys = keys.iter().flat_map(|key| list_directories(key).chain([key.as_str()]));
+    let (mut locator, mut has_changed) = (Locator::new(&*workspace.files), false);
+    for key in BTreeSet::from_iter(keys.filter(|key| !key.is_empty())) {
+        for location in locator.find_directories(key).unwrap_or_default() {
+            has_changed |= workspace.files.grant_directory_access(&location).unwrap_or_default();
+        }
+    }
+    has_changed
 }

@@ -8,7 +8,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 
 use super::Capabilities;
@@ -91,6 +91,18 @@ impl Directory {
 
     pub fn create_child(&self, name: &str) -> io::Result<()> {
         Ok(rustix::fs::mkdirat(&self.0, name, Mode::from_raw_mode(0o777))?)
+    }
+
+    /// Returns whether the owner of the directory `name` lacked a permission. An unreadable directory
+    /// cannot be opened, so only a preceding check excludes a symbolic link.
+    pub fn grant_child_access(&self, name: &str) -> io::Result<bool> {
+        let raw_mode = rustix::fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW)?.st_mode;
+        let mode = Mode::from_raw_mode(raw_mode);
+        if FileType::from_raw_mode(raw_mode) != FileType::Directory || mode.contains(Mode::RWXU) {
+            return Ok(false);
+        }
+        rustix::fs::chmodat(&self.0, name, mode | Mode::RWXU, AtFlags::empty())?;
+        Ok(true)
     }
 
     pub fn remove_child(&self, name: &str) -> io::Result<()> {
