@@ -217,12 +217,8 @@ impl SubmitCommand {
                 sleep(Duration::from_micros(age_us.min(0).unsigned_abs())).await;
             },
             // The next owner must get the saves that the owner had not released yet.
-            Command::Lock(request @ LockRequest { action: LockAction::Break(paths), .. }) => {
-                log.collect_unnumbered(view, request.validate()?, site).await?;
-                // Saves of other files are numbered too, unless they wait for a dependency.
-                log.send_to_leader(self.partition, None)?;
-                let paths = paths.clone();
-                log.catalog.run_job(false, move |catalog| list_head_changes(catalog, &paths)).await
+            Command::Lock(request @ LockRequest { action: LockAction::Break(_), .. }) => {
+                log.collect_unnumbered(view, request.validate()?, site).await
             }
             Command::Lock(_) => Ok(Vec::new()),
         }
@@ -248,19 +244,6 @@ impl Request for ListUnnumbered {
         });
         log.replicator.create_vote(view, (partition, start_id), None, ids.await?)
     }
-}
-
-fn list_head_changes(
-    catalog: &Catalog,
-    paths: &[FilePath],
-) -> deltastore_store::Result<Vec<ChangeId>> {
-    let mut change_ids = BTreeSet::new();
-    for path in paths {
-        for id in catalog.get_head_ids(path)? {
-            change_ids.extend(catalog.get_version(id)?.map(|version| version.change_id));
-        }
-    }
-    Ok(change_ids.into_iter().collect())
 }
 
 fn create_backlog_failure() -> Failure {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{LogEntry, LogHead, Name, Partition};
+use deltastore_store::Catalog;
 use serde::{Deserialize, Serialize};
 
 use super::state::Replicator;
@@ -151,6 +152,8 @@ impl Replicator {
         head: LogHead,
         leader: &Arc<Peer>,
     ) -> Outcome<()> {
+        // A full replica applies no entry, so it would never evict these from its cache.
+        self.catalog.access_store(Catalog::check_reserve)?;
         // One copy crosses the WAN for each site. A replica asks only those before it, so no two
         // wait for each other's `transfer_lock`.
         let nodes = view.get_site().get_replicas(partition).into_iter();

@@ -179,6 +179,25 @@ fn large_lock_request_is_decided_by_voters_that_cannot_call_the_leader() {
     });
 }
 
+#[test]
+fn full_replica_fetches_no_large_proposal() {
+    check_with_large_caches(&[1, 1, 1], async |world| {
+        let (machine, layout) = (world.get_machine("a1"), world.get_layout());
+        let mut depots = (0..).map(|index| format!("depot{index}"));
+        let depot = depots.find(|depot| layout.get_partition(depot) == 0).unwrap();
+        world.get_machine("c1").disk.set_capacity(Some(0));
+        let mut sent_bytes = 0;
+        for _ in 0..3 {
+            let initial_bytes = count_wan_bytes(world, &["a", "b"]);
+            world.send_lock_request(&machine, &create_lock_request(&depot, 300)).await.unwrap();
+            sleep_ms(1000).await;
+            sent_bytes = count_wan_bytes(world, &["a", "b"]) - initial_bytes;
+        }
+        assert!(sent_bytes < 450_000, "sent_bytes={sent_bytes}");
+        world.get_machine("c1").disk.set_capacity(None);
+    });
+}
+
 /// The repair workers of five nodes together queue more frames at a1 than it sends in a timeout.
 #[test]
 fn large_site_repairs_its_contents_over_a_congested_link() {

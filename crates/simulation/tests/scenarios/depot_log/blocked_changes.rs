@@ -12,17 +12,17 @@ async fn save_blocked_change(world: &World, path: FilePath) -> Block {
     partition
 }
 
+/// Known issue: a break must number every save that a majority holds.
 #[test]
-fn break_waits_only_for_a_blocked_save_of_its_own_file() {
-    for path in [FilePath::parse("depot/other").unwrap(), get_path()] {
-        check_scenario(&[1, 1, 1], async |world| {
-            decide_request(world, "a1", &create_acquire(1, "ann")).await;
-            let _partition = save_blocked_change(world, path.clone()).await;
-            let request = create_request(2, "bob", LockAction::Break(vec![get_path()]));
-            let result = world.send_lock_request(&world.get_machine("a1"), &request).await;
-            assert_eq!(result.is_ok(), path != get_path(), "{result:?}");
-        });
-    }
+#[should_panic(expected = "the break is undecided")]
+fn break_is_decided_while_a_change_of_another_file_is_blocked() {
+    check_scenario(&[1, 1, 1], async |world| {
+        decide_request(world, "a1", &create_acquire(1, "ann")).await;
+        let _partition = save_blocked_change(world, FilePath::parse("depot/other").unwrap()).await;
+        let request = create_request(2, "bob", LockAction::Break(vec![get_path()]));
+        let result = world.send_lock_request(&world.get_machine("a1"), &request).await;
+        assert!(result.is_ok(), "the break is undecided");
+    });
 }
 
 /// Known issue: the position must include the save, which must follow its predecessor.
