@@ -19,7 +19,9 @@ pub(super) fn is_split(layout: &Layout, other: &Layout) -> bool {
             layout.sites.iter().filter(|site| site.state == SiteState::Active).count() > 1
         });
     let may_succeed = |later: &Layout, earlier: &Layout| {
-        later.may_succeed(earlier) && (!are_independent || later.epoch > earlier.epoch)
+        let split_site = later.split.as_ref().and_then(|split| earlier.find_site(&split.site));
+        let is_later = later.epoch > earlier.epoch && !split_site.is_some_and(Site::is_voter);
+        later.may_succeed(earlier) && (!are_independent || is_later)
     };
     !may_succeed(layout, other)
         && !may_succeed(other, layout)

@@ -112,7 +112,14 @@ impl Rpc {
         }
         layout.validate().map_err(|error| Failure::Malformed(error.message))?;
         // A site that was marked lost may have forced epochs of its own since.
-        let is_same_cluster = layout.may_succeed(&current.layout);
+        // A second cluster's epoch that records the split may pass for a successor after 0.3.0.
+        let is_split_from_own = layout.split.as_ref().is_some_and(|split| {
+            current.get_active_sites().any(|site| site.name == split.site)
+                && current
+                    .get_active_sites()
+                    .all(|site| !layout.find_site(&site.name).is_some_and(|other| other.is_voter()))
+        });
+        let is_same_cluster = layout.may_succeed(&current.layout) && !is_split_from_own;
         let next = View::new(layout, &self.name, &self.site_name, Some(&current))
             .filter(|_| is_same_cluster)
             .map(Arc::new)
