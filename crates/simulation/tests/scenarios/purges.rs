@@ -250,3 +250,19 @@ fn node_beyond_a_cut_link_answers_purged_before_it_has_heard_of_the_purge() {
         }
     });
 }
+
+#[test]
+fn lagging_site_pulls_the_versions_and_purges_of_the_others_for_a_preview() {
+    check_scenario(&[1, 2, 4], async |world| {
+        world.wait_until_settled().await;
+        let [a1, c4] = ["a1", "c4"].map(|name| world.get_machine(name));
+        let isolation = isolate_site(world, "c");
+        let (versions, ..) = save_leak(world, 1).await;
+        world.purge_version(&a1, &versions[1]).await.unwrap();
+        assert_eq!(c4.pull_acknowledged_changes().await.unwrap(), (2, 0));
+        let _other_isolation = isolate_site(world, "a");
+        drop(isolation);
+        assert_eq!(c4.pull_acknowledged_changes().await.unwrap(), (0, 1));
+        assert_eq!(world.preview_purge(&c4, &versions[0]).await.unwrap().versions.len(), 1);
+    });
+}
