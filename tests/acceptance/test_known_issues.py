@@ -7,9 +7,11 @@ from contextlib import asynccontextmanager, suppress
 from random import Random
 
 import pytest
+from aiohttp import web
 
 from cluster import Client, build_target
 from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json
+from test_purge import open_intercepting_proxy
 
 
 def expect_failure(reason):
@@ -114,3 +116,70 @@ async def test_cached_encodings_are_within_content_cache_bytes():
             assert reply.status == 200, reply
             sizes.append(measure_temporary_bytes(node))
     assert max(sizes) <= cache_bytes, sizes
+
+
+@expect_failure("only the configuration directory has the selection of a purge that no site stored")
+async def test_purge_that_is_repeated_on_another_machine_keeps_a_later_version(tmp_path):
+    # The second failure ends the retries.
+    failures = iter([(504, "outcome_unknown"), (400, "invalid_request")])
+
+    async def fail_purge(request):
+        if (request.method, request.path) != ("POST", "/v1/purges"):
+            return None
+        status, code = next(failures)
+        return web.json_response({"error": code, "message": "injected"}, status=status)
+
+    async def run_purge(client, machine_name, expected_status):
+        await run_cli(
+            client,
+            *("purge", "game/config", "--yes"),
+            expected_status=expected_status,
+            DELTASTORE_CONFIG_DIR=str(tmp_path / machine_name),
+            DELTASTORE_DISCOVER_NODES="false",
+        )
+
+    async with open_setup() as cluster:
+        admin = cluster.nodes[0].client
+        leaked = await admin.save_file("game/config", b"secret")
+        async with open_intercepting_proxy(admin, fail_purge) as proxy:
+            await run_purge(proxy, "first", expected_status=4)
+        clean = await admin.save_file("game/config", b"clean", [leaked])
+        await run_purge(admin, "second", expected_status=0)
+        reply = await admin.read_file(clean["path"], clean["id"])
+        assert reply.status in (200, 410), reply
+    assert reply.body == b"clean"
+
+
+@expect_failure("rm works offline, where it cannot detect a restore")
+async def test_offline_rm_keeps_the_only_copy_of_a_lost_version(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_setup() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a", b"first")
+        await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, "backup", "create", backup)
+        (workspace / "a").write_bytes(b"lost")
+        await run_cli(admin, "save", "-m", "edit", cwd=workspace)
+        await restore_backup(cluster, backup)
+        assert (await admin.read_file("game/a")).body == b"first"
+        cluster.kill_nodes(cluster.nodes)
+        await run_cli(admin, "rm", "a", cwd=workspace)
+    assert (workspace / "a").exists()
+
+
+@expect_failure("init at the former path of a workspace looks like a rebuild of its state")
+async def test_init_at_the_former_path_leaves_the_locks_to_the_moved_workspace(tmp_path):
+    workspace = tmp_path / "workspace"
+    async with open_setup() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a.map", b"first")
+        await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, "lock", "a.map", cwd=workspace)
+        await cluster.wait_until_converged()
+        moved_workspace = workspace.rename(tmp_path / "moved")
+        assert (await run_cli(admin, "status", cwd=moved_workspace))["locked"] == ["a.map"]
+        workspace.mkdir()
+        await run_cli(admin, "init", "game", cwd=workspace)
+        await run_cli(admin, "sync", cwd=workspace)
+        locked_paths = (await run_cli(admin, "status", cwd=workspace))["locked"]
+    assert locked_paths == []

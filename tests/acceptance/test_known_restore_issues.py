@@ -44,3 +44,27 @@ async def test_sync_keeps_a_lost_deletion_after_several_lost_edits(tmp_path):
         await run_cli(admin, "sync", cwd=workspace, expected_status=3)
         if (workspace / "a").exists():
             pytest.fail("sync has written the deleted file")
+
+
+async def test_resolve_keeps_an_undo_after_two_workspaces_saved_lost_versions(tmp_path):
+    backup, earlier, later = tmp_path / "backup", tmp_path / "earlier", tmp_path / "later"
+    contents = {earlier: b"1\nundone\n2\n3\n4\n5\n", later: b"1\n2\n3\n4\nedited\n"}
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a.txt", b"1\n2\n3\n4\n5\n")
+        await run_cli(admin, "backup", "create", backup)
+        for workspace in contents:
+            await run_cli(admin, "clone", "game", workspace)
+        for workspace, content in contents.items():
+            await run_cli(admin, "sync", cwd=workspace)
+            (workspace / "a.txt").write_bytes(content)
+            await run_cli(admin, "save", "-m", "edit", "--trust-parents", cwd=workspace)
+        await erase_nodes(cluster, cluster.nodes)
+        await run_cli(admin, "backup", "restore", backup)
+        for workspace in contents:
+            await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        await run_cli(admin, "save", "-m", "again", cwd=earlier)
+        await run_cli(admin, "save", "-m", "again", cwd=later, expected_status=3)
+        await run_cli(admin, "resolve", "a.txt", cwd=later)
+        if b"undone" in (await admin.read_file("game/a.txt")).body:
+            pytest.fail("resolve has saved the removed line")
