@@ -7,6 +7,7 @@ import random
 import socket
 import ssl
 import subprocess
+import time
 from contextlib import ExitStack, closing, suppress
 from urllib.parse import urlsplit
 
@@ -35,6 +36,17 @@ def open_free_port():
     while True:
         with suppress(OSError):
             return socket.create_server(("127.0.0.1", random.randrange(2000, 10_000)))
+
+
+def wait_for_listener(url):
+    """The CLI retries a node that it has never reached for only a second, even with `--wait`."""
+    address, deadline_s = urlsplit(url), time.monotonic() + 90
+    while time.monotonic() < deadline_s:
+        with suppress(ConnectionRefusedError):
+            socket.create_connection((address.hostname, address.port)).close()
+            return
+        time.sleep(0.05)
+    raise TimeoutError(f"no node listens at url={url}")
 
 
 def create_topology(directory):
@@ -76,13 +88,15 @@ class Program:
         assert result.returncode == status, result
         return json.loads(result.stdout)
 
-    def spawn_nodes(self):
+    def spawn_nodes(self, **variables):
         for name in NODE_NAMES:
             config = self.directory / "cluster" / name / "node.toml"
-            self.processes.append(subprocess.Popen([self.binary, "node", "--config", config]))
+            command = [self.binary, "node", "--config", config]
+            self.processes.append(subprocess.Popen(command, env=os.environ | variables))
 
-    def start_nodes(self):
-        self.spawn_nodes()
+    def start_nodes(self, **variables):
+        self.spawn_nodes(**variables)
+        wait_for_listener(self.read_connection()["url"])
         self.run_command("cluster", "status", "--wait", "90", **self.read_connection())
 
     def kill_nodes(self):
