@@ -77,6 +77,28 @@ fn a_chain_of_renames_whose_last_path_is_occupied_moves_no_file() {
 }
 
 #[test]
+fn cherry_pick_replaces_a_file_although_the_branch_lacks_the_moved_source() {
+    let (cluster, ann, _) = start_pair(&[("hero", "old"), ("boss", "dragon")]);
+    let release = create_release(&cluster, &[]);
+    ann.save_file("draft", "new", 0);
+    ann.run_json(&["rm", "hero"], 0);
+    let number = save_renames(&ann, &[["draft", "hero"]]);
+    release.run_json(&["cherry-pick", "game", &number], 0);
+    assert_eq!(release.read_text("hero"), "new");
+    save_all(&release);
+    release.run_json(&["cherry-pick", "game", &number], 0);
+    assert_eq!(release.list_unsaved(), [""; 0]);
+    release.save_file("hero", "own", 0);
+    assert_eq!(release.run_json(&["cherry-pick", "game", &number], 3)["unmergeable"][0], "hero");
+
+    ann.save_file("draft", "golem", 0);
+    let number = save_renames(&ann, &[["boss", "dragon"], ["draft", "boss"]]);
+    release.run_json(&["cherry-pick", "game", &number], 0);
+    let texts = ["hero", "boss", "dragon"].map(|path| release.read_text(path));
+    assert_eq!(texts, ["own", "golem", "dragon"]);
+}
+
+#[test]
 fn restore_follows_a_rename_whose_change_reused_the_old_path() {
     let (_cluster, ann, _) = start_pair(&[("hero", "first"), ("draft", "second")]);
     save_renames(&ann, &[["hero", "sidekick"], ["draft", "hero"]]);

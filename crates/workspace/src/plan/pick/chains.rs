@@ -41,6 +41,26 @@ pub fn split_replacements(mut edits: Vec<Edit>) -> Vec<Edit> {
     edits
 }
 
+/// Corrects each rename that has no source file and found, at its new path, a file that the change
+/// deletes or moves. That file is not the result of the rename, so the path gets the change's version.
+pub fn convert_sourceless_renames(mut subjects: Vec<Subject>) -> Vec<Subject> {
+    let is_sourceless = |s: &Subject| s.edit.is_rename() && s.destination.is_none();
+    let is_deletion = |subject: &Subject| matches!(subject.edit.get_values(), [Some(_), None]);
+    let renames = subjects.iter().enumerate().filter(|(_, s)| is_sourceless(s) && !is_deletion(s));
+    let renames: HashMap<_, _> = renames.map(|(index, s)| (s.current.key.clone(), index)).collect();
+    for index in 0..subjects.len() {
+        let other = &subjects[index];
+        let Some(&rename_index) = renames.get(&other.current.key) else { continue };
+        if is_deletion(other) || (other.destination.is_some() && !other.is_unrelated) {
+            let before = other.edit.before.clone().filter(|_| is_deletion(other));
+            let rename = &mut subjects[rename_index];
+            (rename.edit.before, rename.merged) = (before, None);
+        }
+    }
+    subjects.retain(|s| !(is_deletion(s) && renames.contains_key(&s.current.key)));
+    subjects
+}
+
 /// Makes one write of each removal and addition with the same key. The files that the plan renames
 /// from or to such a key get their copy sources.
 fn join_replacements(prefix: &Prefix, mut writes: Vec<Write>) -> Result<Vec<Write>> {
