@@ -16,7 +16,7 @@ use crate::commands::transfer::respell_path;
 use crate::plan::ancestry::Ancestry;
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::history::collect_ancestors;
-use crate::plan::pick::chains::{convert_sourceless_renames, plan_picks};
+use crate::plan::pick::chains::{convert_sourceless_renames, plan_picks, remove_applied_renames};
 use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value};
 use crate::plan::text::{MergedText, merge_modes, merge_texts};
 use crate::plan::{WorkingFile, Write, WriteSource};
@@ -377,7 +377,7 @@ async fn apply_subjects(
     subjects: Vec<Subject>,
     policy: PickPolicy,
 ) -> Result<PickReport> {
-    let subjects = convert_sourceless_renames(subjects);
+    let subjects = convert_sourceless_renames(remove_applied_renames(subjects));
     let (plan, unmergeable) = plan_picks(constraints, &subjects, policy)?;
     let mut respelled_paths = BTreeSet::new();
     let mut report =

@@ -99,6 +99,23 @@ fn cherry_pick_replaces_a_file_although_the_branch_lacks_the_moved_source() {
 }
 
 #[test]
+fn a_repeated_undo_or_cherry_pick_of_a_replacement_changes_nothing() {
+    let (cluster, ann, _) = start_pair(&[("hero", "old"), ("draft", "new")]);
+    let release = create_release(&cluster, &[]);
+    ann.run_json(&["rm", "hero"], 0);
+    let number = save_renames(&ann, &[["draft", "hero"]]);
+    let (undo, pick) = (["undo", &number], ["cherry-pick", "game", &number]);
+    for (user, command, expected) in [(ann, &undo[..], "old"), (release, &pick[..], "new")] {
+        user.run_json(command, 0);
+        user.run_json(command, 0);
+        save_all(&user);
+        user.run_json(command, 0);
+        assert_eq!(user.list_unsaved(), [""; 0]);
+        assert_eq!(user.read_text("hero"), expected);
+    }
+}
+
+#[test]
 fn restore_follows_a_rename_whose_change_reused_the_old_path() {
     let (_cluster, ann, _) = start_pair(&[("hero", "first"), ("draft", "second")]);
     save_renames(&ann, &[["hero", "sidekick"], ["draft", "hero"]]);

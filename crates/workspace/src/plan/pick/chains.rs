@@ -24,6 +24,8 @@ pub fn split_replacements(mut edits: Vec<Edit>) -> Vec<Edit> {
     let find_source = |edit: &Edit| find_moved_source(edit.after.as_ref()?);
     let source_ids: HashSet<_> = edits.iter().filter_map(find_source).collect();
     let ended = edits.iter().filter(|e| e.get_values()[1].is_none() || find_source(e).is_some());
+    // A deletion that merges heads, as by `resolve --into`, moves an edit and replaces no file.
+    let ended = ended.filter(|edit| edit.after.as_ref().is_none_or(|v| v.parents.len() < 2));
     let ended_ids: HashSet<_> = ended.filter_map(|edit| Some(edit.before.as_ref()?.id)).collect();
     let mut deletions = Vec::new();
     for edit in &mut edits {
@@ -39,6 +41,22 @@ pub fn split_replacements(mut edits: Vec<Edit>) -> Vec<Edit> {
     }
     edits.extend(deletions);
     edits
+}
+
+/// Removes each rename whose new path exists and whose old path already has the file that the change
+/// adds there.
+pub fn remove_applied_renames(mut subjects: Vec<Subject>) -> Vec<Subject> {
+    let additions =
+        subjects.iter().filter(|s| s.edit.get_values() == [None, s.current.get_value()]);
+    let added_keys: HashSet<_> = additions.map(|subject| subject.current.key.clone()).collect();
+    subjects.retain(|Subject { edit, current, destination, .. }| {
+        let [before, after] = edit.get_values();
+        let is_applied = destination.as_ref().is_some_and(|new| {
+            new.local.is_some() && (current.get_value() != before || new.get_value() == after)
+        });
+        !(is_applied && added_keys.contains(&current.key))
+    });
+    subjects
 }
 
 /// Corrects each rename that has no source file and found, at its new path, a file that the change
