@@ -43,9 +43,12 @@ FIXED_BUGS = [
     "forced_exact_sync_fails_on_ignored_directory",
     "past_listing_gains_top_level_file",
     "lock_retry_after_503_names_former_holder",
+    "cherry_pick_of_resolve_into_deletes_file",
+    "undo_of_resolve_into_removes_later_edit",
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
+    "import_restores_content_purged_in_branch",
     "mapped_edit_on_overlayfs_is_lost",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",
