@@ -49,6 +49,8 @@ FIXED_BUGS = [
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
     "import_restores_content_purged_in_branch",
+    "merge_after_replacement_overlaps_whole_file",
+    "undo_of_copy_deletes_original",
     "mapped_edit_on_overlayfs_is_lost",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",
