@@ -341,7 +341,7 @@ async def test_unconfirmed_mark_lost_does_not_complete_after_a_survivor_is_erase
         cluster.restart_nodes([voter])
         await wait_for_problem(proposer.client, "node b1 cannot finish catching up without c1")
         # The proposer repeats an accepted proposal every 2 s.
-        await asyncio.sleep(6)
+        await asyncio.sleep(90)
         assert (await proposer.client.get_status())["epoch"] == 1
 
 
