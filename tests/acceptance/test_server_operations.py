@@ -170,3 +170,14 @@ async def test_second_dev_leaves_the_running_one_alone() -> None:
         run = run_cli(None, "dev", "--dir", manifest.parent, expected_status=1)
         assert "another `deltastore dev`" in (await asyncio.wait_for(run, 60))["message"]
         assert len(json.loads(manifest.read_text())["nodes"]) == 2
+
+
+async def test_status_waits_for_a_node_that_does_not_listen_yet() -> None:
+    async with open_dev() as cluster:
+        node = cluster.nodes[0]
+        cluster.kill_nodes([node])
+        await run_cli(node.client, "cluster", "status", "--wait", "1", expected_status=1)
+        status = asyncio.create_task(run_cli(node.client, "cluster", "status", "--wait", "90"))
+        await asyncio.sleep(4)  # Longer than the client's timeout for a first contact.
+        cluster.restart_nodes([node])
+        assert (await status)["problems"] == []

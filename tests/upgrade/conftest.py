@@ -39,7 +39,7 @@ def open_free_port():
 
 
 def wait_for_listener(url):
-    """The CLI retries a node that it has never reached for only a second, even with `--wait`."""
+    """A release retries a node that it has never reached for only a second, even with `--wait`."""
     address, deadline_s = urlsplit(url), time.monotonic() + 90
     while time.monotonic() < deadline_s:
         with suppress(ConnectionRefusedError):

@@ -103,9 +103,12 @@ fn show_status(wait_s: Option<u64>, context: &Context) -> anyhow::Result<()> {
     let (client, start_time) = (context.create_client()?, Instant::now());
     let mut report_time = start_time;
     loop {
-        let request = client.get_json("/v1/cluster");
-        let reply: ClusterReply = context.block_on(request)?;
-        let problems = list_problems(&reply);
+        let result = context.block_on(client.get_json::<ClusterReply>("/v1/cluster"));
+        let problems = match &result {
+            Ok(reply) => list_problems(reply),
+            // A node that has just been started may not listen yet.
+            Err(error) => Vec::from_iter(error.is_transient().then(|| error.to_string())),
+        };
         if !problems.is_empty() && start_time.elapsed().as_secs() < wait_s.unwrap_or(0) {
             if report_time.elapsed() >= REPORT_INTERVAL {
                 report_time = Instant::now();
@@ -114,6 +117,7 @@ fn show_status(wait_s: Option<u64>, context: &Context) -> anyhow::Result<()> {
             std::thread::sleep(POLL_INTERVAL);
             continue;
         }
+        let reply = result?;
         ensure!(
             problems.is_empty() || wait_s.is_none(),
             "the cluster has not settled:\n{}",
