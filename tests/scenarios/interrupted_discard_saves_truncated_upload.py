@@ -6,47 +6,22 @@ answers that deletion, so the save gets 503 and keeps the shorter upload. The cl
 --control: a2 does not pause, so the save gets 404.
 """
 
-import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster
-from support import IS_CONTROL, require_reply, run_reproduction
-
-CONTENT = os.urandom(5000)
+from support import IS_CONTROL, run_reproduction
+from upload_support import create_duplicate_uploads, find_truncation, save_upload
 
 
 def find_violations():
     with Cluster(site_count=2, nodes_per_site=3) as cluster, ThreadPoolExecutor(1) as executor:
-
-        def upload_bytes(node, content):
-            assert (
-                require_reply(cluster, "PUT", "/v1/uploads/u?path=game/level", node=node)["offset"]
-                == 0
-            )
-            assert require_reply(cluster, "PATCH", "/v1/uploads/u?offset=0", content, node=node)[
-                "offset"
-            ] == len(content)
-
-        def save_upload():
-            status, reply = cluster.send_request(
-                "PUT", "/v1/files/game/level?upload=u", headers={"Idempotency-Key": "save"}
-            )
-            print("save:", status, str(reply)[:200])
-            return status, reply
-
-        assert cluster.wait_for_convergence()
-        time.sleep(2)
+        create_duplicate_uploads(cluster)
         try:
-            upload_bytes("a1", CONTENT[:1000])
-            cluster.send_signal("a1", signal.SIGSTOP)
-            upload_bytes("a2", CONTENT)
-            cluster.send_signal("a1", signal.SIGCONT)
-            time.sleep(3)
             # The pause of a3 only delays the end of the search, so that a2 can pause between the search and the deletion.
             cluster.send_signal("a3", signal.SIGSTOP)
-            first_attempt = executor.submit(save_upload)
+            first_attempt = executor.submit(save_upload, cluster)
             time.sleep(0.5)
             if not IS_CONTROL:
                 cluster.send_signal("a2", signal.SIGSTOP)
@@ -54,18 +29,9 @@ def find_violations():
             cluster.send_signal("a3", signal.SIGCONT)
             status, reply = first_attempt.result()
         finally:
-            for name in ("a1", "a2", "a3"):
+            for name in ("a2", "a3"):
                 cluster.send_signal(name, signal.SIGCONT)
-        for _ in range(5):
-            if status == 503:
-                time.sleep(3)
-                status, reply = save_upload()
-        if status == 201:
-            content = require_reply(
-                cluster, "GET", f"/v1/files/game/level?version={reply['id']}", node="b1"
-            )
-            if content != CONTENT:
-                yield f"the save got status=201 with size={len(content)}, after the site had confirmed offset={len(CONTENT)}"
+        yield from find_truncation(cluster, status, reply)
 
 
 run_reproduction(find_violations)

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::common::proxy::{Proxy, Verdict};
 use crate::common::{DevCluster, create_command, wait_until};
@@ -45,13 +45,19 @@ pub fn run_until_outage(
 ) -> Option<i32> {
     let proxy = start_proxy(cluster, move |byte_count, _| byte_count < cut_bytes);
     let mut command = create_proxied_command(cluster, &proxy);
-    command.current_dir(directory).env("DELTASTORE_RETRY_TIMEOUT_S", "0.5").args(arguments);
+    let timeout = Duration::from_millis(500);
+    command.current_dir(directory).args(arguments);
+    command.env("DELTASTORE_RETRY_TIMEOUT_S", timeout.as_secs_f64().to_string());
     let mut status = None;
     wait_until("the command reaches cut_bytes", || {
+        let start_time = Instant::now();
         let output = command.output().unwrap();
         status = output.status.code();
         assert!(matches!(status, Some(0 | 1 | 4)), "{arguments:?} gave output={output:?}");
-        status == Some(0) || proxy.get_byte_count() >= cut_bytes
+        let has_ended = status == Some(0) || proxy.get_byte_count() >= cut_bytes;
+        let has_timed_out = start_time.elapsed() >= timeout;
+        assert!(has_ended || has_timed_out, "{arguments:?} failed early with output={output:?}");
+        has_ended
     });
     status
 }
@@ -235,4 +241,26 @@ fn file_over_2_gib_passes_a_slow_peer_in_256_mib() {
     }
     assert!(proxy.take_byte_count() > 2 << 30, "no upload was sent uncompressed");
     assert_same_content(&input, &output);
+}
+
+/// The byte counts of the other tests exclude probes.
+#[test]
+fn slow_request_causes_at_most_one_probe_in_10_ms() {
+    let cluster = &DevCluster::start(2, 1);
+    fs::write(cluster.get_directory().join("input"), "content").unwrap();
+    let probe_count = Arc::new(AtomicU64::new(0));
+    let counter = probe_count.clone();
+    let proxy = Proxy::start(&cluster.get_node("a1").url, move |line| {
+        if line.starts_with("GET /healthz ") {
+            counter.fetch_add(1, Ordering::SeqCst);
+        } else if line.starts_with("PUT /v1/files/") {
+            wait_until("the client probes the node", || counter.load(Ordering::SeqCst) >= 10);
+        }
+        Verdict::Forward
+    });
+    let start_time = Instant::now();
+    run_command(create_proxied_command(cluster, &proxy), &["put", "input", "art/a"], 0);
+    let probe_count_max = start_time.elapsed().as_millis() as u64 / 10;
+    let probe_count = probe_count.load(Ordering::SeqCst);
+    assert!((10..=probe_count_max).contains(&probe_count), "probe_count={probe_count}");
 }
