@@ -111,6 +111,27 @@ async def test_unmounted_disk_costs_its_own_share_and_is_replaced_online(tmp_pat
         await gather_results(map(node.client.check_version, versions))
 
 
+async def test_node_is_pending_from_the_reload_that_removes_a_disk(tmp_path):
+    async with open_dev(sites=2) as cluster:
+        node, (old, new) = cluster.nodes[0], create_disks(tmp_path, ["old", "new"])
+        for directories in ([old], [old, new]):
+            configure_disks(node, directories)
+            await wait_for_disks(node, directories)
+            await node.client.save_file(f"a/{len(directories)}", Random().randbytes(100_000))
+            await cluster.wait_until_converged()
+
+        # The absent directory shows in the status that the node has handled the signal.
+        configure_disks(node, [new, tmp_path / "absent"])
+
+        async def find_problem():
+            status = await node.client.get_status()
+            has_reloaded = any(disk["directory"].endswith("absent") for disk in status["disks"])
+            return None if has_reloaded and status["pending_replication"] == 0 else repr(status)
+
+        await wait_until(find_problem)
+        assert (await get_disks(node))[new]["content_bytes"] >= 200_000
+
+
 async def test_swapped_disks_are_used_and_copied_or_foreign_ones_are_refused(tmp_path):
     async with open_dev(sites=2) as cluster:
         node, other = cluster.nodes

@@ -258,3 +258,17 @@ async def test_site_without_a_majority_answers_a_closed_time_after_a_rolling_res
         cluster.kill_nodes(cluster.sites[1])
         reply = await client.send_once("GET", build_target("position", prefix="game/", at=time))
         assert reply.get_json()["number"] == 1
+
+
+async def test_grant_includes_a_releasing_save_despite_a_late_release(cluster: Cluster) -> None:
+    prefix = f"{uuid.uuid4().hex}/"
+    for index, nodes in enumerate(cluster.sites * 2):
+        client, path = nodes[0].client, f"{prefix}{index}"
+        reply = await send_json(client, "POST", "/v1/locks", paths=[path], workspace="first")
+        grant = reply.get_json(201)["grant"]
+        version = (await client.send_save("PUT", path, b"edit", release=grant)).get_json(201)
+        locks = [{"path": path, "grant": grant}]
+        (await send_json(client, "POST", "/v1/locks/release", locks=locks)).get_json()
+        reply = await send_json(client, "POST", "/v1/locks", paths=[path], workspace="second")
+        position = await get_json(client, "position", prefix=prefix, change=version["change"])
+        assert reply.get_json(201)["number"] >= position["number"]

@@ -3,6 +3,7 @@
 import json
 import socket
 import struct
+import uuid
 from contextlib import closing
 from http.client import HTTPConnection
 from itertools import cycle
@@ -106,6 +107,25 @@ async def test_superseded_upload_is_never_saved(loses_duplicate: bool) -> None:
         (await client.send_once("PATCH", "/v1/uploads/u?offset=0", content)).get_json()
         version = (await client.send_save("PUT", "a/b", upload="u")).get_json(201)
         assert version["hash"] == compute_hash(content)
+
+
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+@pytest.mark.parametrize("query", ["&size=8", pytest.param("", marks=KNOWN_ISSUE)])
+async def test_delayed_save_does_not_seal_an_unfinished_upload(
+    cluster: Cluster, query: str
+) -> None:
+    name = uuid.uuid4().hex
+    client, relay = (cluster.sites[0][index].client for index in (0, -1))
+    target, path = f"/v1/uploads/{name}", f"{name}/file"
+    (await client.send_request("PUT", f"{target}?path={path}{query}")).get_json()
+    (await client.send_request("PATCH", f"{target}?offset=0", b"comp")).get_json()
+    # This is the save of an earlier upload with that id, as a node gets it after a pause.
+    (await relay.send_save("PUT", path, upload=name)).check_error(400, "invalid_request")
+    (await client.send_request("PATCH", f"{target}?offset=4", b"lete")).get_json()
+    version = (await relay.send_save("PUT", path, upload=name)).get_json(201)
+    assert version["hash"] == compute_hash(b"complete")
 
 
 async def test_concurrent_creations_give_one_upload() -> None:

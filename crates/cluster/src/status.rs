@@ -76,6 +76,7 @@ impl StatusReporter {
             && view.get_site().state != SiteState::Lost;
         // A disk is reported as failed only together with the audit that follows.
         let disks = self.store.list_statuses();
+        let has_leaving_disk = self.store.has_leaving_directory();
         // Damage is read before the audit that its dismissal requests.
         let (set, missing) = (self.store.get_set(), &self.missing);
         let statistics: ContentStatistics =
@@ -91,6 +92,7 @@ impl StatusReporter {
             + u64::from(self.catalog.check_reserve().is_err())
             + u64::from(self.follower.is_behind(&view))
             + u64::from(awaits_purges)
+            + u64::from(has_leaving_disk)
             + u64::from(is_abandoned);
         let erased_count = self.eraser.get_erased_count() as u64;
         let purged_count = self.purged.get_durable_count() as u64;

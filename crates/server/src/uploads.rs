@@ -102,6 +102,7 @@ impl Upload {
             state: Some(self.describe()),
             age: self.start_time.lock().elapsed(),
             instance: Some(self.instance),
+            stated_size: self.stated_size,
         }
     }
 
@@ -268,17 +269,14 @@ impl Uploads {
 
     fn get_status(&self, key: &UploadKey) -> UploadStatus {
         match self.entries.lock().get(key) {
-            Some(upload) if upload.is_lost.load(Relaxed) => {
-                UploadStatus { state: None, instance: None, age: Duration::ZERO }
-            }
+            Some(upload) if upload.is_lost.load(Relaxed) => UploadStatus::default(),
             Some(upload) => {
                 upload.record_use();
                 upload.get_status()
             }
             None => UploadStatus {
-                state: None,
-                instance: None,
                 age: self.loss_log.lock().get_loss_time(key).elapsed(),
+                ..UploadStatus::default()
             },
         }
     }

@@ -36,7 +36,7 @@ pub struct SealedUpload {
 }
 
 /// What one node knows of an upload id.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct UploadStatus {
     /// `None` if the node has no such upload, which is an error except for `Describe`.
     pub state: Option<UploadReply>,
@@ -45,6 +45,8 @@ pub struct UploadStatus {
     pub age: Duration,
     /// A random number that tells the upload from earlier and later ones with its id.
     pub instance: Option<u64>,
+    /// The size that the request which created the upload has stated.
+    pub stated_size: Option<u64>,
 }
 
 /// The state of an upload after an operation, and after `Seal` its bytes.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use deltastore_model::{
-    ChangeId, ClosedTimes, FilePath, Lock, LockRequest, LogHead, Partition, Site,
+    ChangeId, ClosedTimes, FilePath, Lock, LockAction, LockRequest, LogHead, Partition, Site,
 };
 
 use super::state::DepotLog;
@@ -30,14 +30,14 @@ impl DepotLog {
             let (mut required_ids, mut operation) = (Vec::new(), None);
             if self.get_lock_outcome(request)?.is_none() {
                 match self.collect_releases(view, partition, request, site).await? {
-                    Ok(ids) => {
+                    (ids, None) => {
                         required_ids = ids;
                         operation =
                             Some((self.create_lock_operation(view, request), checked_head.length));
                     }
-                    Err(path) if attempt_index > 0 => return Ok((checked_head, Some(path))),
+                    (_, path) if attempt_index > 0 => return Ok((checked_head, path)),
                     // The round may show that the lock has ended.
-                    Err(_) => {}
+                    _ => {}
                 }
             }
             let head = self
@@ -51,14 +51,14 @@ impl DepotLog {
     }
 
     /// Stores and returns the unnumbered changes that release locks on the paths of `request`.
-    /// The inner error is a path with another owner's lock, about which too few sites answer.
-    async fn collect_releases(
+    /// The path is that of a lock that refuses `request`, or that it ends, if too few sites answer.
+    pub(super) async fn collect_releases(
         self: &Arc<Self>,
         view: &Arc<View>,
         partition: Partition,
         request: &LockRequest,
         site: &Site,
-    ) -> Outcome<Result<Vec<ChangeId>, FilePath>> {
+    ) -> Outcome<(Vec<ChangeId>, Option<FilePath>)> {
         let depot = request.validate()?;
         let find_locks = || {
             let paths = Vec::from_iter(request.list_paths().into_iter().cloned());
@@ -70,17 +70,20 @@ impl DepotLog {
             self.collect_unnumbered(view, depot, site).await?;
             locks = find_locks().await?;
         }
-        let is_conflict =
-            |(lock, id): &&(Lock, Option<ChangeId>)| id.is_none() && lock.owner != request.owner;
-        if let Some((lock, _)) = locks.iter().find(is_conflict)
+        let is_release = matches!(request.action, LockAction::Release { .. });
+        let is_affected = |(lock, id): &&(Lock, Option<ChangeId>)| {
+            id.is_none() && (is_release || lock.owner != request.owner)
+        };
+        let mut unconfirmed_path = None;
+        if let Some((lock, _)) = locks.iter().find(is_affected)
             && let Some(rule) = VotingRule::create_save_cover(view, partition)
         {
             match self.collect_from_voters(view, depot, &[rule]).await {
                 Ok(_) => locks = find_locks().await?,
-                Err(Failure::NoReply(_)) => return Ok(Err(lock.path.clone())),
+                Err(Failure::NoReply(_)) => unconfirmed_path = Some(lock.path.clone()),
                 Err(failure) => return Err(failure),
             }
         }
-        Ok(Ok(locks.into_iter().filter_map(|(_, id)| id).collect()))
+        Ok((locks.into_iter().filter_map(|(_, id)| id).collect(), unconfirmed_path))
     }
 }

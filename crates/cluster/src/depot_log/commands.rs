@@ -220,6 +220,10 @@ impl SubmitCommand {
             Command::Lock(request @ LockRequest { action: LockAction::Break(_), .. }) => {
                 log.collect_unnumbered(view, request.validate()?, site).await
             }
+            // A save may have released these locks already, and the next owner must get it.
+            Command::Lock(request @ LockRequest { action: LockAction::Release { .. }, .. }) => {
+                Ok(log.collect_releases(view, self.partition, request, site).await?.0)
+            }
             Command::Lock(_) => Ok(Vec::new()),
         }
     }

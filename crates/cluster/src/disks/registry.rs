@@ -107,6 +107,11 @@ impl ContentDisks {
         [data_status].into_iter().chain(others).collect()
     }
 
+    /// Returns whether a directory that is no longer configured has yet to leave service.
+    pub fn has_leaving_directory(&self) -> bool {
+        self.state.read().directories.values().any(|directory| !directory.is_configured)
+    }
+
     /// Makes `names` the configured directories, and returns those that have to be opened.
     pub(super) fn configure_directories(&self, names: BTreeSet<String>) -> BTreeSet<String> {
         self.update_directories(|directories| {

@@ -77,14 +77,14 @@ async fn receive_upload(
         }
         (None, Some(_)) => Err(create_request_error("Deltastore-Upload-Offset needs an `upload`"))?,
         (Some(id), None) => {
-            let upload = SiteUpload::get_for_save(call, id, &plan).await?;
+            let upload = SiteUpload::get_for_save(call, id, &plan, false).await?;
             call.body.check_empty("a save with `upload`").await.map(|()| upload)?
         }
         (Some(id), Some(offset)) => {
             prepare_spooling(call, offset)?;
             let mut upload = match offset {
                 0 => SiteUpload::open(call, id, plan).await?,
-                _ => SiteUpload::get_for_save(call, id, &plan).await?,
+                _ => SiteUpload::get_for_save(call, id, &plan, true).await?,
             };
             // The client does not know of these bytes, and would send them all again.
             if offset == 0 && upload.state.offset > 0 {

@@ -18,8 +18,21 @@ pub(super) struct FoundUpload {
     pub node: Option<Name>,
     pub state: UploadReply,
     pub instance: Option<u64>,
+    pub stated_size: Option<u64>,
     /// A lower bound of the time that `UploadStatus::age` counts from.
     start_time: Option<Instant>,
+}
+
+impl FoundUpload {
+    /// Fails if the upload is shorter than its creation has stated.
+    pub fn check_size(&self) -> Result<()> {
+        let offset = self.state.offset;
+        let Some(size) = self.stated_size.filter(|&size| offset < size) else { return Ok(()) };
+        Err(ErrorCode::InvalidRequest.with_message(format!(
+            "the upload has {offset} bytes, but was created with size={size}; \
+             append the rest, or state the hash of the content"
+        )))
+    }
 }
 
 #[derive(Default)]
@@ -52,7 +65,8 @@ impl UploadSearch {
     fn add_status(&mut self, node: Option<Name>, status: UploadStatus, request_time: Instant) {
         if let Some(state) = status.state {
             let start_time = request_time.checked_sub(status.age);
-            self.uploads.push(FoundUpload { node, state, instance: status.instance, start_time });
+            let UploadStatus { instance, stated_size, .. } = status;
+            self.uploads.push(FoundUpload { node, state, instance, stated_size, start_time });
         } else {
             self.loss_time = self.loss_time.max(Instant::now().checked_sub(status.age));
         }

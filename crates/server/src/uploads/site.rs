@@ -104,8 +104,14 @@ impl SiteUpload {
     }
 
     /// Like `get`. Unless `plan` has a hash, it returns only an upload that no other with this `id`
-    /// can have superseded, and discards those for which that is unknown.
-    pub async fn get_for_save(call: &Call, id: &str, plan: &UploadPlan) -> Result<Self> {
+    /// can have superseded, and discards those for which that is unknown. It must then also have its
+    /// stated size, unless the save `appends`: a delayed save may find a later upload with its `id`.
+    pub async fn get_for_save(
+        call: &Call,
+        id: &str,
+        plan: &UploadPlan,
+        appends: bool,
+    ) -> Result<Self> {
         if plan.expected_hash.is_some() {
             return Self::get(call, id).await;
         }
@@ -113,6 +119,9 @@ impl SiteUpload {
         let search = UploadSearch::query_site(&call.service, &key, true).await;
         search.check_complete("retry, or state the hash of the content")?;
         if search.is_unambiguous() {
+            if !appends {
+                search.uploads[0].check_size()?;
+            }
             return Self::from_found(call, &key, &search.uploads[0]);
         }
         Self::delete_found(call, &key, &search.uploads).await?;

@@ -1,0 +1,13 @@
+# A late release hid the releasing save from the next holder
+
+**Found by** tester 13, without a fault, in 9 of 10 attempts.
+
+**Symptom.** A user saves with `release=GRANT`, and then releases the same grant without `saved_change`. The next holder's `number` is below that of the save, so the old version is edited under a valid lock.
+
+**Cause.** The release was appended at once, while the save still waited for its number. The next acquisition looks for releasing saves only on locks that the log still has.
+
+**Fix.** A release without `saved_change` runs the search of an acquisition, `collect_releases`, and is appended after what that finds. With four or more sites, of which two are silent, it goes on with the answers of a majority, because the manual promises locks with a majority. `saved_change` covers that case.
+
+**Cost.** Such a release of a held lock takes one more WAN round trip. It gets 503 while a releasing save cannot be numbered.
+
+**Test.** `test_grant_includes_a_releasing_save_despite_a_late_release` in `tests/acceptance/test_server_numbers.py`.
