@@ -6,3 +6,12 @@
 - **Fix.** When a command notices a restore, such a merge becomes a plain edit. In the second case the state does not record the ancestors of a version, and taking the stored head for one would drop a truly concurrent edit. So a lost version gets no parent if its last stored one has a successor, and its merge needs a decision.
 - **Cost.** One lookup for each version of an unsaved merge, in a `sync` without a checkpoint. One log for each lost file. A lost version also needs a decision against an edit that followed the restore.
 - **Test.** `test_unsaved_merge_of_lost_versions_can_be_saved`, `test_lost_version_that_is_saved_again_keeps_its_undo`
+
+## Two workspaces with lost versions of one file
+
+- **Found by** a model tester.
+- **Symptom.** One lost version had removed a line of another. Both were saved again, and `resolve` brought the line back.
+- **Cause.** Both got the backup's version as their parent, although their true common ancestor was lost. The check above ran when the loss was noticed, before the other save. Repeating it at the save would still miss concurrent saves.
+- **Fix.** The workspace records the substituted parents, and the save gives the version the attribute `lost_edit_of`. If both sides of a merge have such a version, the base is empty, in any workspace. A lost edit that is still unsaved merges from an empty base too. One that is saved again still merges with a plain edit.
+- **Cost.** 44 bytes in such a version, and a decision also where the two lost edits were concurrent. Clients of 0.3.0 neither write nor read the attribute.
+- **Test.** `test_resolve_keeps_an_undo_after_two_workspaces_saved_lost_versions`

@@ -3,6 +3,6 @@
 - **Found by** a model, from reading the code.
 - **Symptom.** After a restore, `rm` removed a file whose version no site had, with `--no-lock` or while a site was down.
 - **Cause.** `--no-lock` skipped every request, and a lookup without an answer counted as a stored version.
-- **Fix.** `rm` always asks. Unless all sentinels are confirmed, it looks up each file's version, and fails if a node answers but cannot confirm one. If no node answers, it goes on, since it must work offline; the result is that of an `rm` just before the restore.
-- **Cost.** `rm --no-lock` waits up to 5 seconds for a silent cluster. With a refused token, or for a version that only unreachable sites have, `rm` needs `--force`.
-- **Test.** `test_rm_keeps_the_only_copy_of_a_version_that_a_restore_lost`.
+- **Fix.** `rm` always asks. Unless all sentinels are confirmed, it looks up each file's version, and fails if a node answers but cannot confirm one. If no node answers, it goes on, since it must work offline, but renames the files into `.deltastore/removed/`. The next `sync` or `save` looks their versions up, deletes the stored ones and names the lost ones. Putting a lost file back was rejected, because that `save` would then store a file that the user has removed.
+- **Cost.** `rm --no-lock` waits up to 5 seconds for a silent cluster. With a refused token, or for a version that only unreachable sites have, `rm` needs `--force`. An offline `rm` and `rm --no-lock` free their space only at the next `sync` or `save`, which sends one lookup for each file; a file on another volume is copied.
+- **Test.** `test_rm_keeps_the_only_copy_of_a_version_that_a_restore_lost`, `test_offline_rm_keeps_the_only_copy_of_a_lost_version`.

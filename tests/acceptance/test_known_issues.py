@@ -150,23 +150,6 @@ async def test_purge_that_is_repeated_on_another_machine_keeps_a_later_version(t
     assert reply.body == b"clean"
 
 
-@expect_failure("rm works offline, where it cannot detect a restore")
-async def test_offline_rm_keeps_the_only_copy_of_a_lost_version(tmp_path):
-    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
-    async with open_setup() as cluster:
-        admin = cluster.nodes[0].client
-        await admin.save_file("game/a", b"first")
-        await run_cli(admin, "clone", "game", workspace)
-        await run_cli(admin, "backup", "create", backup)
-        (workspace / "a").write_bytes(b"lost")
-        await run_cli(admin, "save", "-m", "edit", cwd=workspace)
-        await restore_backup(cluster, backup)
-        assert (await admin.read_file("game/a")).body == b"first"
-        cluster.kill_nodes(cluster.nodes)
-        await run_cli(admin, "rm", "a", cwd=workspace)
-    assert (workspace / "a").exists()
-
-
 @expect_failure("init at the former path of a workspace looks like a rebuild of its state")
 async def test_init_at_the_former_path_leaves_the_locks_to_the_moved_workspace(tmp_path):
     workspace = tmp_path / "workspace"

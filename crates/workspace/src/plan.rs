@@ -7,6 +7,7 @@ pub(crate) mod ancestry;
 pub(crate) mod collision;
 pub(crate) mod constraints;
 pub(crate) mod history;
+pub(crate) mod lost_versions;
 pub(crate) mod merge_outcome;
 pub(crate) mod pick;
 pub(crate) mod renames;
@@ -105,6 +106,8 @@ pub enum WriteSource {
     Copy(Box<LocalFile>),
     /// The working file of `Write::renamed_from`. The write replaces no file.
     Move,
+    /// Nowhere: the write removes the working file, and keeps it at this location.
+    Retention(String),
 }
 
 /// The replacement, creation or removal of one working file.

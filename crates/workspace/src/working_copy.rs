@@ -154,6 +154,8 @@ pub trait WorkingCopy: Send + Sync {
         expected: Option<&LocalFile>,
     ) -> Result<()>;
     fn remove_file(&self, expected: &LocalFile) -> Result<()>;
+    /// Like `remove_file`, but keeps the file at `location`, which is outside the working files.
+    fn retain_file(&self, expected: &LocalFile, location: &str) -> Result<()>;
     /// Removes the entry `name` of `directory`, which cannot be a `LocalFile`: it is `Kind::Special`, or
     /// its name is not UTF-8, or differs from another only in case.
     fn remove_entry(&self, directory: &str, name: &OsStr) -> Result<()> {

@@ -4,6 +4,8 @@
 //! position, the state has sentinels: the newest versions that the workspace has saved or seen. Both
 //! also show a restore from copied disks.
 
+pub mod retained_files;
+
 use deltastore_client::Result;
 use deltastore_model::api::{Continuity, PollRequest};
 use futures::future::{OptionFuture, join_all};
@@ -93,24 +95,24 @@ pub async fn check_history(workspace: &mut Workspace, depot: &Depot<'_>) -> Resu
 }
 
 /// Like `check_history`, before the selected files are removed. Fails if a node answers, but cannot
-/// confirm the version of one. If none answers, the removal counts as preceding any restore.
+/// confirm the version of one. Returns false if none answers.
 pub async fn confirm_versions(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
-) -> Result<()> {
+) -> Result<bool> {
     let sentinels = workspace.state.get_or_default(setting::SENTINELS)?;
     let probe = probe_history(&workspace.state, depot)?;
     let (probe, rights) = futures::join!(probe, limit_wait(depot.fetch_rights()));
     find_lost_versions(workspace, depot, &probe).await?;
     let readable = match rights {
-        _ if !sentinels.is_empty() && probe.stored_sentinels == sentinels => return Ok(()),
-        Err(error) if error.is_transient() => return Ok(()),
+        _ if !sentinels.is_empty() && probe.stored_sentinels == sentinels => return Ok(true),
+        Err(error) if error.is_transient() => return Ok(false),
         rights => rights?.readable,
     };
     let files =
         workspace.state.list_files(&selection.intersect(&readable), |file| file.is_tracked)?;
     map_concurrently(files, async |(key, file)| depot.check_stored(&key, &file).await)
         .await
-        .map(drop)
+        .map(|_| true)
 }

@@ -29,6 +29,7 @@ use crate::commands::held_locks::{
     LockListing, acquire_locks, adopt_locks, check_unlocked, confirm_sent_releases, prefetch_locks,
     recover_locks, settle_listed_locks,
 };
+use crate::commands::lost_versions::retained_files::settle_retained_files;
 use crate::commands::lost_versions::{HistoryProbe, find_lost_versions, probe_history};
 use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
@@ -183,6 +184,7 @@ pub async fn finish_save(
         update_permissions(workspace, keys.iter().map(String::as_str)),
         record_shown_files(workspace, report.conflicts.iter()),
         report_saved_renames(workspace, depot, &mut report).await,
+        settle_retained_files(workspace, depot, &mut report.locks.warnings).await,
     ];
     let errors = results.into_iter().filter_map(Result::err);
     report.locks.warnings.extend(errors.map(|error| describe_causes(&error)));

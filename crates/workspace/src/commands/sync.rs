@@ -12,6 +12,7 @@ use deltastore_client::{Error, Result};
 
 use crate::commands::executor::apply_plan;
 use crate::commands::held_locks::{prefetch_locks, recover_locks, settle_listed_locks};
+use crate::commands::lost_versions::retained_files::settle_retained_files;
 use crate::commands::observe::{find_unmatched_paths, find_unsaved_renames};
 use crate::commands::patterns::{record_pinned_ignore_files, refresh_unsynced_patterns};
 use crate::commands::resolve::conflicts::{find_moves, record_shown_files};
@@ -78,6 +79,7 @@ pub async fn sync_files(
     let (listing, report) =
         futures::join!(listing, update_files(workspace, depot, selection, options));
     let mut report = report?;
+    settle_retained_files(workspace, depot, &mut report.locks.warnings).await?;
     settle_listed_locks(workspace, depot, listing, &mut report.locks).await;
     Ok(report)
 }

@@ -11,6 +11,7 @@ use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::execute_edit;
 use crate::commands::held_locks::lock_for_edit;
 use crate::commands::lost_versions::confirm_versions;
+use crate::commands::lost_versions::retained_files::plan_retention;
 use crate::commands::observe::{
     list_working_files, load_constraints, observe_files, observe_path, read_local_text,
 };
@@ -113,11 +114,11 @@ pub async fn check_removal(
     paths: &[String],
 ) -> Result<()> {
     let Some(depot) = depot else { return Ok(()) };
-    confirm_versions(workspace, depot, &select_with_meta_files(workspace, paths)).await
+    confirm_versions(workspace, depot, &select_with_meta_files(workspace, paths)).await.map(drop)
 }
 
 /// Deletes the working files at or below `paths`. Unless `is_forced`, it deletes none if one holds
-/// unsaved content.
+/// unsaved content, and retains them if no site confirms their versions.
 pub async fn remove_paths(
     workspace: &mut Workspace,
     depot: Option<&Depot<'_>>,
@@ -126,15 +127,19 @@ pub async fn remove_paths(
 ) -> Result<EditReport> {
     record_stored_save(workspace, depot).await?;
     let selection = select_with_meta_files(workspace, paths);
-    if let Some(depot) = depot.filter(|_| !is_forced) {
-        confirm_versions(workspace, depot, &selection).await?;
-    }
+    let may_delete = match depot.filter(|_| !is_forced) {
+        Some(depot) => confirm_versions(workspace, depot, &selection).await?,
+        None => is_forced,
+    };
     let (mut plan, locks) = (Plan::default(), workspace.state.get_locks()?);
     for working in observe_files(workspace, list_working_files(workspace, &selection)?)? {
         if !is_forced && !working.local.as_ref().is_some_and(LocalFile::is_directory) {
             working.check_replaceable(&locks)?;
         }
         plan.writes.push(working.create_removal());
+    }
+    if !may_delete {
+        plan_retention(workspace, &mut plan)?;
     }
     execute_edit(workspace, depot, plan).await
 }

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use deltastore_client::{Version, list_predecessors};
 use deltastore_model::{VersionId, fold_path};
 
+use crate::plan::lost_versions::is_lost_edit;
 use crate::state::file::{FileState, FileValue, Head};
 
 pub struct Ancestry {
@@ -88,6 +89,15 @@ impl Ancestry {
         let predecessors = versions.clone().flat_map(|version| &self.predecessors[&version.id]);
         let earlier = self.collect_ancestors(&Vec::from_iter(predecessors.copied()));
         versions.filter(|version| !earlier.contains(&version.id)).collect()
+    }
+
+    /// Returns whether `ours` and `theirs` each have a lost version that was saved again and that the
+    /// other lacks. Their latest common ancestor may then be lost too.
+    pub fn may_have_lost_base(&self, ours: &[VersionId], theirs: VersionId) -> bool {
+        let (ours, theirs) = (self.collect_ancestors(ours), self.collect_ancestors(&[theirs]));
+        let ids = self.history.iter().filter(|version| is_lost_edit(version)).map(|v| &v.id);
+        ids.clone().any(|id| ours.contains(id) && !theirs.contains(id))
+            && ids.clone().any(|id| theirs.contains(id) && !ours.contains(id))
     }
 
     /// Returns the versions that have no edit which `merged` and the parents of `file` lack: their ancestors,

@@ -7,8 +7,9 @@ use deltastore_client::{Error, Result, Version, ignore_error};
 use deltastore_model::{ErrorCode, FilePath, VersionId};
 
 use crate::plan::history::collect_ancestors;
+use crate::plan::lost_versions::create_lost_state;
 use crate::remote::depot::Depot;
-use crate::state::file::{Base, EarlierBase, FileState, FileValue, Head};
+use crate::state::file::{Base, EarlierBase, FileState, Head};
 use crate::working_copy::LocalFile;
 
 /// A longer chain of renames is followed only this far.
@@ -66,10 +67,11 @@ impl Depot<'_> {
     }
 
     /// Returns `file` with the latest of its versions that the cluster has as its parent, or `None`
-    /// if that is its parent already. It gets no parent if it may descend from a later stored version.
+    /// if that is its parent already. `sentinel_time_us` is that of `create_lost_state`.
     pub(crate) async fn find_stored_base(
         &self,
         (key, file): &(String, FileState),
+        sentinel_time_us: Option<i64>,
         timeout: Duration,
     ) -> Result<Option<FileState>> {
         let mut base = None;
@@ -79,24 +81,11 @@ impl Depot<'_> {
                 break;
             }
         }
-        if let (Some(stored), Some(lost_value)) = (base, file.get_base_value())
-            && base != file.base
-        {
-            // The lost version may have undone the edits of versions that this workspace skipped.
-            // A merge from `stored` would repeat them, while one without a parent needs a decision.
-            let log = self.fetch_log(key, None).await?;
-            let was_concurrent = |id| file.shown_heads.iter().any(|head| head.base.id == id);
-            let head_value = log.first().and_then(FileValue::from_version);
-            if head_value.is_some_and(|value| value != lost_value)
-                && log.iter().any(|v| v.parents.contains(&stored.id) && !was_concurrent(v.id))
-            {
-                base = None;
-            }
+        if base == file.base || file.base.is_none() {
+            return Ok(None);
         }
-        let untracked = FileState::create_untracked(&file.path);
-        let is_removed = file.get_base_value().is_none();
-        let stored = FileState { base, is_open: file.is_open, is_removed, ..untracked };
-        Ok((base != file.base && file.base.is_some()).then_some(stored))
+        let log = self.fetch_log(key, None).await?;
+        create_lost_state(&self.prefix, file, base, &log, sentinel_time_us).map(Some)
     }
 
     /// Returns the state of a working file that has no recorded version, as far as its history

@@ -70,6 +70,16 @@ pub struct PendingRename {
     pub new_key: String,
 }
 
+/// A removed working file whose version no site has confirmed.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct RetainedFile {
+    /// Where it is now, relative to the workspace root.
+    pub location: String,
+    /// The key of the version `id`.
+    pub key: String,
+    pub id: VersionId,
+}
+
 /// A `mv` or `cp` that has not written all its files yet.
 #[derive(Serialize, Deserialize)]
 pub struct PendingTransfer {

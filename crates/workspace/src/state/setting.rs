@@ -15,7 +15,7 @@ use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::operations::Operations;
 use crate::state::pending::{
     ConcurrentDeletions, MarkedMerge, MergeSource, PendingChecks, PendingLock, PendingRename,
-    PendingSave, PendingTransfer, PendingWrite,
+    PendingSave, PendingTransfer, PendingWrite, RetainedFile,
 };
 use crate::state::pins::{Pin, Pins};
 use crate::state::sentinels::Sentinel;
@@ -61,6 +61,9 @@ pub const RETAINED_IGNORE_FILES: Setting<Vec<PatternFile>> =
     Setting::new("\0retained_ignore_files");
 /// The newest last.
 pub const SENTINELS: Setting<Vec<Sentinel>> = Setting::new("\0sentinels");
+pub const RETAINED_FILES: Setting<Vec<RetainedFile>> = Setting::new("\0retained_files");
+/// The stored versions that became the parents of working files when a restore lost their successors.
+pub const LOST_EDIT_PARENTS: Setting<BTreeSet<VersionId>> = Setting::new("\0lost_edit_parents");
 pub const LOCKS: Setting<HeldLocks> = Setting::new("\0locks");
 /// The keys that a running `edit` or `lock` has requested, and whose locks end unless it succeeds.
 pub const UNCONFIRMED_LOCKS: Setting<BTreeSet<String>> = Setting::new("\0unconfirmed_locks");

@@ -271,7 +271,12 @@ impl WorkingCopy for Disk {
     }
 
     fn remove_file(&self, expected: &LocalFile) -> Result<()> {
-        self.remove_verified_file(expected)
+        self.remove_verified_file(expected, None)
+    }
+
+    fn retain_file(&self, expected: &LocalFile, location: &str) -> Result<()> {
+        self.create_temporary_directory(&self.get_path(split_path(location).0))?;
+        self.remove_verified_file(expected, Some(&self.get_path(location)))
     }
 
     fn set_read_only(&self, location: &str, is_read_only: bool) -> io::Result<Option<FileStat>> {

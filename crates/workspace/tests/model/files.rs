@@ -307,6 +307,11 @@ impl WorkingCopy for MemoryFiles {
         self.injector.start_write().and_then(|()| self.tree.lock().take_file(expected)).map(drop)
     }
 
+    /// The tree has only working files.
+    fn retain_file(&self, expected: &LocalFile, _location: &str) -> Result<()> {
+        self.remove_file(expected)
+    }
+
     fn set_read_only(&self, location: &str, is_read_only: bool) -> io::Result<Option<FileStat>> {
         self.injector.start_action().map_err(io::Error::other)?;
         let paths = &mut self.tree.lock().read_only_paths;

@@ -13,6 +13,7 @@ use futures::future::OptionFuture;
 use crate::commands::executor::local_bases::{DownloadBase, find_download_bases};
 use crate::content_cache::ReplacedFile;
 use crate::names::STATE_DIRECTORY;
+use crate::paths::list_ancestors;
 use crate::plan::{Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::state::file::{FileMode, FileValue};
@@ -209,7 +210,11 @@ fn remove_files(
     results: &mut [WriteResult],
 ) {
     let remove_file = |index: usize| {
-        (index, writes[index].local.iter().try_for_each(|local| files.remove_file(local)))
+        let remove_local = |local| match &writes[index].source {
+            WriteSource::Retention(location) => files.retain_file(local, location),
+            _ => files.remove_file(local),
+        };
+        (index, writes[index].local.iter().try_for_each(remove_local))
     };
     for (index, result) in map_in_parallel(indexes, remove_file) {
         results[index] = result.map(|()| None);
@@ -289,6 +294,14 @@ pub async fn perform_writes(
     finish_renames(files, writes, &mut results)?;
     if retains_files {
         workspace.cache.evict_files();
+    }
+    let retained = writes.iter().filter_map(|write| match &write.source {
+        WriteSource::Retention(location) if files.has_entry(location) => Some(location.as_str()),
+        _ => None,
+    });
+    let directories = Vec::from_iter(list_ancestors(retained).into_iter().map(String::from));
+    if !directories.is_empty() {
+        files.sync_directories(directories)?;
     }
     sync_ancestors(files, writes.iter().map(|write| write.key.as_str())).map(|()| results)
 }

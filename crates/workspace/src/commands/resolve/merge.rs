@@ -277,7 +277,10 @@ async fn start_merge(
     } else if working.has_unsaved_work()
         && let Some(ours) = read_working_text(workspace, working)?
     {
-        let origin = find_origin(&workspace.prefix, &working.file);
+        // A head may be a lost ancestor or successor of a lost edit, which someone has saved again.
+        let lost_parents = workspace.state.get_or_default(setting::LOST_EDIT_PARENTS)?;
+        let origin = find_origin(&workspace.prefix, &working.file)
+            .filter(|origin| !lost_parents.contains(&origin.base.id));
         let merged = merge_into_edit(depot, &working.key, (ours.clone(), &origin), heads);
         let Some(mut merged) = merged.await? else { return Ok(None) };
         merged.text.has_edits = true;

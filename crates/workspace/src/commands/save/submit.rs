@@ -16,6 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::held_locks::{create_lock_refusal, renew_ending_locks};
 use crate::commands::save::predecessors::{select_predecessors, split_predecessors};
+use crate::plan::lost_versions::{list_origin_ids, mark_lost_edit};
 use crate::plan::save::{create_copy_source, list_saved_renames};
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
@@ -83,6 +84,12 @@ async fn send_change(
 ) -> Result<Vec<SavedVersion>> {
     let entries = save.entries.iter().map(|entry| create_save_entry(workspace, entry));
     let mut request = save.create_request(entries.collect::<Result<_>>()?);
+    let lost_parents = workspace.state.get_or_default(setting::LOST_EDIT_PARENTS)?;
+    for (pending, entry) in save.entries.iter().zip(&mut request.entries) {
+        if list_origin_ids(pending).any(|id| lost_parents.contains(&id)) {
+            mark_lost_edit(pending, &mut entry.attributes);
+        }
+    }
     if let Some(mark) = workspace.state.get_or_default(setting::OPERATIONS)?.get_mark(save) {
         request.set_operation_mark(mark);
     }
@@ -361,6 +368,9 @@ async fn record_versions(
         report.change_number = saved.number;
     }
     record_rename_origins(workspace, &mut update, &save, &versions)?;
+    workspace.state.change_setting(&mut update, setting::LOST_EDIT_PARENTS, |ids| {
+        save.entries.iter().filter_map(|entry| entry.base_id).for_each(|id| _ = ids.remove(&id))
+    })?;
     let merge_sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
     for (entry, SavedVersion { version, other_heads, .. }) in save.entries.into_iter().zip(versions)
     {

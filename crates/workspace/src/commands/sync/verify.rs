@@ -30,6 +30,18 @@ struct Verdicts {
     pub lost_paths: Vec<String>,
 }
 
+/// Like `commit_files`, and records the parents that replace lost versions with content.
+fn commit_lost_files(workspace: &mut Workspace, files: Vec<(String, FileState)>) -> Result<()> {
+    let (mut ids, mut update) = (Vec::new(), Update::default());
+    for (key, file) in &files {
+        let lost = workspace.state.find_file(key, key)?;
+        ids.extend(file.get_base_id().filter(|_| lost.base != file.base && lost.is_tracked()));
+    }
+    workspace.state.change_setting(&mut update, setting::LOST_EDIT_PARENTS, |p| p.extend(ids))?;
+    workspace.state.commit_update(update)?;
+    commit_files(workspace, files)
+}
+
 /// Makes unsaved work of those `files` whose parents or copy sources no site has, and forgets the
 /// merges of such versions. Returns whether there were any.
 pub async fn forget_lost_versions(
@@ -37,9 +49,10 @@ pub async fn forget_lost_versions(
     depot: &Depot<'_>,
     files: &[(String, FileState)],
 ) -> Result<bool> {
+    let time_us = workspace.state.get_sentinel_time_us()?;
     let check_file = async |entry: &(String, FileState)| {
         let (key, mut file) = entry.clone();
-        if let Some(stored) = depot.find_stored_base(entry, LOOKUP_TIMEOUT).await? {
+        if let Some(stored) = depot.find_stored_base(entry, time_us, LOOKUP_TIMEOUT).await? {
             return Ok(Some((key, stored)));
         }
         for id in std::mem::take(&mut file.equal_heads) {
@@ -54,7 +67,7 @@ pub async fn forget_lost_versions(
     };
     let changed = Vec::from_iter(map_concurrently(files, check_file).await?.into_iter().flatten());
     let has_changed = forget_lost_merges(workspace, depot).await? || !changed.is_empty();
-    commit_files(workspace, changed).map(|()| has_changed)
+    commit_lost_files(workspace, changed).map(|()| has_changed)
 }
 
 /// Makes a plain edit of each unsaved merge that includes a version which no site has. Its conflict
@@ -103,6 +116,7 @@ async fn verify_bases(
             files.push((key.clone(), file));
         }
     }
+    let time_us = workspace.state.get_sentinel_time_us()?;
     let lookup_error = RefCell::new(None::<Error>);
     let verify_file = async |entry: &(String, FileState)| {
         let must_advance = must_advance(&entry.0);
@@ -112,8 +126,10 @@ async fn verify_bases(
         let earlier_error = lookup_error.borrow().clone();
         let lookup = match earlier_error {
             Some(error) => Err(error),
-            None if must_advance => depot.find_stored_base(entry, SHORT_LOOKUP_TIMEOUT).await,
-            None => depot.find_stored_base(entry, LOOKUP_TIMEOUT).await,
+            None if must_advance => {
+                depot.find_stored_base(entry, time_us, SHORT_LOOKUP_TIMEOUT).await
+            }
+            None => depot.find_stored_base(entry, time_us, LOOKUP_TIMEOUT).await,
         };
         match lookup {
             Err(error) if must_advance && error.is_transient() => {
@@ -133,7 +149,7 @@ async fn verify_bases(
             verdicts.ahead.insert(key, file);
         }
     }
-    commit_files(workspace, lost).map(|()| verdicts)
+    commit_lost_files(workspace, lost).map(|()| verdicts)
 }
 
 /// Gives a parent to each working file in `heads` that has none, unless it is known to be new.

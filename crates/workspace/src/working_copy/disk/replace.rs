@@ -227,14 +227,20 @@ impl Disk {
         Ok(stat.filter(|stat| stat.is_same_after_rename(&staged.stat)))
     }
 
-    pub fn remove_verified_file(&self, expected: &LocalFile) -> Result<()> {
+    /// Removes `expected` from the tree, and deletes it unless it has a `retained_path`.
+    pub fn remove_verified_file(
+        &self,
+        expected: &LocalFile,
+        retained_path: Option<&Path>,
+    ) -> Result<()> {
         if expected.is_directory() {
             return Ok(());
         }
-        let (location, moved_path) =
+        let (location, temporary_path) =
             (&expected.location, &self.get_temporary_path(&expected.location));
+        let (path, moved_path) = (self.get_path(location), retained_path.unwrap_or(temporary_path));
         self.change_entry(location, |directory, name| {
-            verify_file(&self.get_path(location), expected)?;
+            verify_file(&path, expected)?;
             let result =
                 self.write_log.record_removal(location, moved_path, expected.stat.inode, || {
                     directory.move_file_out(name, moved_path)?;
@@ -242,10 +248,16 @@ impl Disk {
                         .or_else(|error| directory.add_file(name, moved_path).and(Err(error)))
                 });
             if crosses_volumes(&result) {
+                if let Some(retained_path) = retained_path {
+                    let copy =
+                        StagedFile::create_copy(&path, temporary_path.clone(), FileMode::Regular)?;
+                    fs::rename(&copy.path, retained_path)?;
+                    verify_file(&path, expected)?;
+                }
                 return directory.remove_file(name);
             }
             // The file has left the tree. After an error, the state would take it for deleted by the user.
-            result.inspect(|()| _ = fs::remove_file(moved_path))
+            result.inspect(|()| _ = fs::remove_file(temporary_path))
         })
     }
 }

@@ -1,0 +1,8 @@
+# After a restore, `sync` undid lost changes of case and lost deletions
+
+- **Found by** a model tester.
+- **Symptom.** `sync` listed the file as `lost`, and gave it its former name or wrote it again.
+- **Cause.** A file is unsaved work only if it differs from its parent or has a source. A change of case got no source. A deletion got no parent if the four versions that the state keeps were all lost.
+- **Fix.** A lost change of case becomes a rename of the stored version. A lost deletion without a known ancestor becomes a deletion of the file's first version, so it conflicts with every later one. That version must be no newer than the workspace's oldest sentinel, or the deletion would remove a file that was created after the restore. Keeping more versions in the state would not help a workspace that was cloned after the backup.
+- **Cost.** One log for each lost deletion. The comparison uses the sites' clocks: if they differ by more than the restore took, such a new file can be listed as `lost` and deleted by the next save.
+- **Test.** `test_sync_keeps_a_lost_change_of_case`, `test_sync_keeps_a_lost_deletion_after_several_lost_edits`

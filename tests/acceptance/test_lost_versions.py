@@ -1,0 +1,135 @@
+"""Workspaces whose versions a restore has lost."""
+
+import pytest
+
+from operations import open_dev, run_cli, save_change
+from test_backup import restore_in_place
+
+
+@pytest.mark.parametrize("has_stored_version", [True, False])
+async def test_sync_keeps_a_lost_change_of_case(tmp_path, has_stored_version):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await save_change(admin, {"game/hero": b"1", "game/art/wall": b"2"})
+        await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, "backup", "create", backup)
+        for path in ("hero", "art"):
+            await run_cli(admin, "mv", path, path.title(), cwd=workspace)
+        await run_cli(admin, "save", "-m", "rename", cwd=workspace)
+        if not has_stored_version:
+            await run_cli(admin, "clone", "game", workspace := tmp_path / "later")
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        assert all((workspace / path).exists() for path in ("Hero", "Art/wall"))
+        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        assert sorted(await admin.list_head_ids("game/")) == ["game/Art/wall", "game/Hero"]
+
+
+@pytest.mark.parametrize("stored_version", ["first", "edited", "new"])
+async def test_sync_keeps_a_lost_deletion_after_several_lost_edits(tmp_path, stored_version):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        first = await admin.save_file("game/b" if stored_version == "new" else "game/a", b"first")
+        await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, "backup", "create", backup)
+        for index in range(4):
+            (workspace / "a").write_text(str(index))
+            await run_cli(admin, "save", "-m", "edit", cwd=workspace)
+        await run_cli(admin, "rm", "a", cwd=workspace)
+        await run_cli(admin, "save", "-m", "deletion", cwd=workspace)
+        await restore_in_place(cluster, backup)
+        if stored_version != "first":
+            await admin.save_file("game/a", b"colleague", [first] * (stored_version == "edited"))
+        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        # The deletion does not apply to a file that was created after the restore.
+        assert (workspace / "a").exists() == (stored_version == "new")
+        expected_status = 3 if stored_version == "edited" else 0
+        await run_cli(admin, "save", "-m", "again", cwd=workspace, expected_status=expected_status)
+        expected = {"first": [True], "edited": [False, True], "new": [False]}[stored_version]
+        assert sorted(head["deleted"] for head in await admin.get_heads("game/a")) == expected
+
+
+@pytest.mark.parametrize("resolver", ["later", "unsaved", "third"])
+async def test_resolve_keeps_an_undo_after_two_workspaces_saved_lost_versions(tmp_path, resolver):
+    backup, earlier, later = tmp_path / "backup", tmp_path / "earlier", tmp_path / "later"
+    contents = {earlier: b"1\nundone\n2\n3\n4\n5\n", later: b"1\n2\n3\n4\nedited\n"}
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a.txt", b"1\n2\n3\n4\n5\n")
+        await run_cli(admin, "backup", "create", backup)
+        for workspace in contents:
+            await run_cli(admin, "clone", "game", workspace)
+        for workspace, content in contents.items():
+            await run_cli(admin, "sync", cwd=workspace)
+            (workspace / "a.txt").write_bytes(content)
+            await run_cli(admin, "save", "-m", "edit", "--trust-parents", cwd=workspace)
+        await restore_in_place(cluster, backup)
+        for workspace in contents:
+            await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        await run_cli(admin, "save", "-m", "again", cwd=earlier)
+        command = ["sync"] if resolver == "unsaved" else ["save", "-m", "again"]
+        await run_cli(admin, *command, cwd=later, expected_status=3)
+        workspace = tmp_path / "third" if resolver == "third" else later
+        if resolver == "third":
+            await run_cli(admin, "clone", "game", workspace, expected_status=3)
+        heads = await admin.get_heads("game/a.txt")
+        await run_cli(admin, "resolve", "a.txt", cwd=workspace, expected_status=3)
+        assert await admin.get_heads("game/a.txt") == heads
+        assert all(text in (workspace / "a.txt").read_bytes() for text in contents.values())
+        (workspace / "a.txt").write_bytes(contents[later])
+        await run_cli(admin, "resolve", "a.txt", cwd=workspace)
+        assert len(await admin.get_heads("game/a.txt")) == 1
+        assert (await admin.read_file("game/a.txt")).body == contents[later]
+
+
+async def test_lost_version_that_is_saved_again_merges_with_an_edit_after_the_restore(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        first = await admin.save_file("game/a.txt", b"1\n2\n3\n")
+        await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, "backup", "create", backup)
+        (workspace / "a.txt").write_bytes(b"lost\n2\n3\n")
+        await run_cli(admin, "save", "-m", "edit", cwd=workspace)
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        await admin.save_file("game/a.txt", b"1\n2\nlater\n", [first])
+        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        await run_cli(admin, "resolve", "a.txt", cwd=workspace)
+        assert (await admin.read_file("game/a.txt")).body == b"lost\n2\nlater\n"
+
+
+@pytest.mark.parametrize("command", [("sync",), ("save", "-m", "deletion")])
+async def test_offline_rm_keeps_the_only_copy_of_a_lost_version(tmp_path, command):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+
+    def list_retained_files():
+        return sorted(workspace.glob(".deltastore/removed/*/art/*"))
+
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await save_change(admin, {"game/art/lost": b"first", "game/art/stored": b"stored"})
+        await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, "backup", "create", backup)
+        (workspace / "art/lost").write_bytes(b"lost")
+        await run_cli(admin, "save", "-m", "edit", cwd=workspace)
+        await restore_in_place(cluster, backup)
+        cluster.kill_nodes(cluster.nodes)
+        await run_cli(admin, "rm", "art", cwd=workspace)
+        assert not (workspace / "art").exists()
+        assert [path.read_bytes() for path in list_retained_files()] == [b"lost", b"stored"]
+
+        cluster.restart_nodes(cluster.nodes)
+        await cluster.wait_until_converged()
+        expected_status = 3 if command == ("sync",) else 0
+        report = await run_cli(admin, *command, cwd=workspace, expected_status=expected_status)
+        (retained_file,) = list_retained_files()
+        (warning,) = report["locks"]["warnings"]
+        assert str(retained_file) in warning
+        assert not (workspace / "art").exists()
+        retained_file.rename(workspace / "found")
+        report = await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        assert report["locks"]["warnings"] == []
+        assert (await admin.read_file("game/found")).body == b"lost"
