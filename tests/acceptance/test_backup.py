@@ -11,7 +11,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from cluster import Client, build_target, find_binary, gather_results, wait_until
-from operations import MIB, create_user, open_dev, run_cli, save_change
+from operations import MIB, create_user, open_dev, run_cli, save_change, send_json
 from test_purge import SECRET, list_files_with
 
 DEPOTS = ("game", "art", "release")
@@ -421,3 +421,25 @@ async def test_restore_ends_although_its_concurrent_transfers_share_a_slow_link(
         await run_cli(target.nodes[0].client, "backup", "restore", tmp_path)
         await target.wait_until_converged()
         await gather_results(map(target.nodes[1].client.check_version, versions))
+
+
+async def test_backup_counts_a_joining_site_that_does_not_answer(tmp_path):
+    async with open_dev(sites=4) as cluster:
+        admin, (stopped, joining) = cluster.nodes[0].client, cluster.nodes[2:]
+        cluster.kill_nodes([joining])
+        await run_cli(admin, "site", "mark-lost", joining.site, "--yes")
+        await run_cli(admin, "cluster", "status", "--wait", "60")
+        # The epoch that activates a site needs every active one.
+        cluster.kill_nodes([stopped])
+        reply = await send_json(admin, "POST", "/v1/membership", operation="rejoin", site="d")
+        assert reply.status == 200, reply
+        report = await run_cli(admin, "backup", "create", tmp_path, expected_status=1)
+        assert report["missing_sites"] == ["c", "d"]
+        cluster.restart_nodes([joining])
+
+        async def find_problem():
+            reports = (await admin.send_request("GET", "/v1/cluster")).get_json()["nodes"]
+            return None if reports[3]["status"] else "the joining site is unreachable"
+
+        await wait_until(find_problem)
+        assert (await run_cli(admin, "backup", "create", tmp_path))["unreachable_sites"] == ["c"]

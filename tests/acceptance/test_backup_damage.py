@@ -11,6 +11,7 @@ from cluster import find_binary
 from operations import open_dev, run_cli, save_change, send_json
 from test_backup import flip_byte, read_history, restore_in_place
 from test_purge import SECRET, list_files_with
+from test_server_disks import compile_library
 
 
 def flip_bit(path, offset, bit=0):
@@ -209,3 +210,27 @@ async def test_restore_leaves_out_a_damaged_tag(tmp_path):
         assert [tag["name"] for tag in (await run_cli(restored, "tag", "list"))["tags"]] == ["new"]
         await target.wait_until_converged()
         await run_cli(restored, "backup", "create", tmp_path / "next")
+
+
+async def test_backup_fetches_a_damaged_content_of_a_new_version_again(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        first = await admin.save_file("game/damaged", SECRET)
+        await run_cli(admin, "backup", "create", tmp_path)
+        flip_byte(tmp_path, SECRET, "content-*.log")
+        await admin.save_file("game/damaged", SECRET, [first])
+        await run_cli(admin, "backup", "create", tmp_path)
+        assert (await run_cli(None, "backup", "verify", tmp_path))["version_count"] == 2
+
+
+@pytest.mark.parametrize("failed_text", ["restore.1", "a message"])
+async def test_restore_continues_after_a_failed_sync(tmp_path, failed_text):
+    library, backup = await compile_library("failed_sync", tmp_path), tmp_path / "backup"
+    async with open_dev() as cluster:
+        admin, node = cluster.nodes[0].client, cluster.nodes[1]
+        version = await admin.save_file("game/level", b"level", message="a message")
+        await run_cli(admin, "backup", "create", backup)
+        node.command[:0] = ["env", f"LD_PRELOAD={library}", f"FAILED_TEXT={failed_text}"]
+        await restore_in_place(cluster, backup)
+        await node.client.check_version(version)
+        assert "recovering a store" in (cluster.directory / "output.log").read_text()

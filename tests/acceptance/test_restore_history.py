@@ -106,6 +106,15 @@ async def test_backup_of_an_abandoned_site_lists_absent_contents_and_keeps_the_r
         report = await run_cli(None, "backup", "verify", rescue, expected_status=1)
         assert {version["id"] for version in report["damaged_versions"]} == uncopied_ids
         assert report["version_count"] == len(versions)
+        async with open_dev() as target:
+            restored, arguments = target.nodes[0].client, ("backup", "restore", rescue)
+            refusal = await run_cli(restored, *arguments, expected_status=1)
+            assert "--allow-damage" in refusal["message"]
+            report = await run_cli(restored, *arguments, "--allow-damage", expected_status=1)
+            assert {version["id"] for version in report["damaged_versions"]} == uncopied_ids
+            for version in versions:
+                if version["id"] not in uncopied_ids:
+                    await restored.check_version(version)
 
         cluster.restart_nodes([absent])
 

@@ -13,7 +13,9 @@ use deltastore_model::{
     ChangeId, ChangeRecord, ContentHash, ErrorCode, Layout, Name, Partition, StorageKey, Version,
     VersionId,
 };
-use deltastore_store::{Applied, AppliedEntry, ContentInput, Encoded, InsertRequest, LogPosition};
+use deltastore_store::{
+    Applied, AppliedEntry, ContentInput, Encoded, InsertRequest, LogPosition, StoreError,
+};
 use deltastore_system::run_blocking;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use jiff::Timestamp;
@@ -68,7 +70,7 @@ fn get_system_partition() -> Partition {
 struct Run<'a> {
     backup: &'a Arc<Backup>,
     remote: Remote<'a>,
-    /// Whether stored contents are rebuilt, instead of looked up.
+    /// Whether the contents of earlier runs' versions are checked too.
     repairs: bool,
 }
 
@@ -189,12 +191,13 @@ impl Run<'_> {
 
     async fn copy_content(&self, (key, hash): ContentId, version: &Version) -> Result<Copied> {
         let backup = self.backup.clone();
-        let is_present = match self.repairs {
-            true => run_blocking(move || backup.contents.verify(key, hash).is_ok()).await,
-            false => backup.has_content((key, hash))?,
-        };
-        if is_present {
-            return Ok(Copied::Present);
+        // A new version may have the content of an earlier run, which may be damaged by now.
+        if self.repairs || backup.has_content((key, hash))? {
+            match run_blocking(move || backup.contents.verify(key, hash)).await {
+                Ok(_) => return Ok(Copied::Present),
+                Err(error) if self.repairs || matches!(error, StoreError::Corrupt(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         let parent = self.find_base((key, hash), version)?;
         let mut request = ContentExportRequest { version: version.clone(), base: parent };
@@ -215,8 +218,7 @@ impl Run<'_> {
             let insert = InsertRequest { key, parent, expected_hash: Some(hash), input };
             match run_blocking(move || backup.contents.insert_replicated(insert)).await {
                 // The backup's copy of the base has turned out to be damaged.
-                Err(deltastore_store::StoreError::MissingBase) if request.base.take().is_some() => {
-                }
+                Err(StoreError::MissingBase) if request.base.take().is_some() => {}
                 result => return Ok(result.map(|_| Copied::Fetched)?),
             }
         }

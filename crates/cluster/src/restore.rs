@@ -85,6 +85,7 @@ impl Request for RunRestoreAction {
         let Self { id, action } = self;
         // A repeated action that arrives after `Unmark` must not mark the node again.
         let _lock = restorer.action_lock.lock().await;
+        let session = restorer.catalog.get_position().session;
         let state = restorer.read_state(view)?;
         match (action, state.mark) {
             (Action::Mark, None) => restorer.store_mark(Some(Mark { id, progress: 0 })).await?,
@@ -116,9 +117,14 @@ impl Request for RunRestoreAction {
                 restorer.purged.require_load();
                 restorer.store_mark(None).await?;
             }
+            // An earlier attempt may have written the mark and failed to sync it.
+            (Action::Mark | Action::Unmark, _) => restorer.catalog.sync_store().await?,
             _ => {}
         }
-        restorer.read_state(view)
+        let state = restorer.read_state(view)?;
+        // A recovery of the catalog discards unsynced records, and lets the next sync succeed.
+        let is_durable = restorer.catalog.get_position().session == session;
+        is_durable.then_some(state).ok_or(Failure::Restarted)
     }
 }
 

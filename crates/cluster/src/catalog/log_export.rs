@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use deltastore_model::api::{ChangeExportRequest, LogExport, LogExportRequest};
-use deltastore_model::{ChangeRecord, ErrorCode, Partition, Result, Site, SiteState};
+use deltastore_model::{ChangeRecord, ErrorCode, Name, Partition, Result, Site, SiteState};
 use deltastore_runtime::Priority;
 use deltastore_runtime::progress::run_until_stalled;
 use deltastore_store::{Catalog, LogPosition};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::state::CatalogReader;
+use crate::replica::GetGeneration;
 use crate::replication::{FetchChanges, LogState};
 use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
 
@@ -73,6 +74,10 @@ fn check_partition(view: &View, partition: Partition) -> Result<()> {
     Err(ErrorCode::InvalidRequest.with_message(format!("partition={partition} is unknown")))
 }
 
+fn has_site_quorum<T>(site: &Site, partition: Partition, replies: &Replies<T>) -> bool {
+    site.has_quorum(partition, |name| replies.iter().any(|(peer, _)| peer.name == *name))
+}
+
 impl CatalogReader {
     /// Also returns the votes of a quorum of `site`. They are read first, so that an entry that is
     /// chosen meanwhile is among them or in the log.
@@ -89,11 +94,8 @@ impl CatalogReader {
                 .1
                 .ok_or(Failure::Absent)
         };
-        let has_quorum = |replies: &Replies<LogState>| {
-            site.has_quorum(request.partition, |name| {
-                replies.iter().any(|(peer, _)| peer.name == *name)
-            })
-        };
+        let has_quorum =
+            |replies: &Replies<LogState>| has_site_quorum(site, request.partition, replies);
         let replicas = view.get_replicas(site, request.partition);
         let replies = self.rpc.gather_replies(replicas, read_votes, has_quorum).await?;
         let pins = self.pin_partitions(view, site, &[request.partition], None).await?;
@@ -103,9 +105,38 @@ impl CatalogReader {
         Ok((export, replies.into_iter().map(|(_, state)| state).collect()))
     }
 
+    /// Returns the joining sites of which no quorum is known to be in the epoch of `view`. They may
+    /// have acknowledged saves in a later one.
+    async fn list_silent_joining_sites(&self, view: &Arc<View>, partition: Partition) -> Vec<Name> {
+        let check_site = async |site: &Site| {
+            let call = |peer| self.rpc.call_peer(view, &peer, GetGeneration(None));
+            let has_quorum = |replies: &Replies<u64>| has_site_quorum(site, partition, replies);
+            let replies =
+                self.rpc.gather_replies(view.get_replicas(site, partition), call, has_quorum);
+            let outcome = run_until_stalled(REQUEST_TIMEOUT / 2, pin!(replies)).await;
+            (!matches!(outcome, Some(Ok(_)))).then(|| site.name.clone())
+        };
+        let mut checks = Vec::new();
+        for site in view.get_other_sites().filter(|site| site.state == SiteState::Joining) {
+            checks.push(check_site(site));
+        }
+        join_all(checks).await.into_iter().flatten().collect()
+    }
+
     /// Reads this site's log, and at its end what the other sites have beyond it.
     pub async fn export_log(self: &Arc<Self>, request: LogExportRequest) -> Result<LogExport> {
         check_partition(&self.rpc.get_view(), request.partition)?;
+        loop {
+            // A later epoch may have other sites, and fails the requests of this one.
+            let epoch = self.rpc.get_view().get_epoch();
+            let export = self.export_log_once(request).await?;
+            if self.rpc.get_view().get_epoch() == epoch {
+                return Ok(export);
+            }
+        }
+    }
+
+    async fn export_log_once(self: &Arc<Self>, request: LogExportRequest) -> Result<LogExport> {
         self.rpc.history.check_complete()?;
         let read_locally = |_| async {
             let view = self.rpc.get_view();
@@ -129,6 +160,10 @@ impl CatalogReader {
             reads.push(
                 async move { (site, run_until_stalled(REQUEST_TIMEOUT / 2, pin!(read)).await) },
             );
+        }
+        if !self.rpc.history.is_abandoned() {
+            export.unreachable_sites =
+                self.list_silent_joining_sites(&view, request.partition).await;
         }
         let mut later_entries = Vec::new();
         for (site, outcome) in join_all(reads).await {
