@@ -9,14 +9,11 @@ import pytest
 from conftest import RELEASE_VERSION
 
 SCRIPT = Path(__file__).parents[1] / "scenarios/second_cluster_takes_over_after_upgrade.py"
-EXPECTED_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="0.3.0 recorded no recovery"
-)
 
 
 @pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="the script uses the commands of 0.3.0")
 @pytest.mark.parametrize(
-    "options", [[], ["--late-upgrade"], pytest.param(["--later-epoch"], marks=EXPECTED_FAILURE)]
+    "options", [[], ["--late-upgrade"], ["--later-epoch"]]
 )
 def test_second_cluster_does_not_take_over_one_that_recovered_under_the_release(options):
     command = ["timeout", "600", "unshare", "--net", "--mount"]

@@ -133,6 +133,10 @@ pub struct Layout {
     pub recovery_ids: Vec<u32>,
     #[serde(default)]
     pub split: Option<Split>,
+    /// A digest of the layout that this release began with: the first epoch, or the last one of an
+    /// earlier release. `None` in that layout itself.
+    #[serde(default)]
+    pub origin_id: Option<u32>,
 }
 
 impl NodeEntry {
@@ -304,6 +308,7 @@ impl Layout {
             removal_epochs: BTreeMap::new(),
             recovery_ids: Vec::new(),
             split: None,
+            origin_id: None,
         };
         layout.validate()?;
         Ok(layout)
@@ -328,6 +333,32 @@ impl Layout {
             && earlier.restores.last().is_none_or(|restore| has_restore(restore.history_id))
             && (self.get_history_id() != earlier.get_history_id()
                 || self.recovery_ids.starts_with(&earlier.recovery_ids))
+    }
+
+    /// Returns the `origin_id` of every successor of this layout.
+    pub fn compute_origin_id(&self) -> u32 {
+        self.origin_id.unwrap_or_else(|| {
+            let bytes = postcard::to_stdvec(&(self.epoch, &self.sites));
+            xxh3_64(&bytes.expect("a layout is serializable")) as u32
+        })
+    }
+
+    /// Returns whether both layouts have two active sites, and no voter in common.
+    pub fn is_independent_of(&self, other: &Self) -> bool {
+        let mut voters = self.sites.iter().filter(|site| site.is_voter());
+        !voters.any(|site| other.find_site(&site.name).is_some_and(Site::is_voter))
+            && [self, other].iter().all(|layout| {
+                layout.sites.iter().filter(|site| site.state == SiteState::Active).count() > 1
+            })
+    }
+
+    /// Returns whether `earlier` may have a recovery that this layout lacks, and that is not in its
+    /// `recovery_ids` because an earlier release made it. Such a recovery leaves a site lost.
+    pub fn may_lack_unrecorded_recovery(&self, earlier: &Self) -> bool {
+        self.is_independent_of(earlier)
+            && self.get_history_id() == earlier.get_history_id()
+            && earlier.sites.iter().any(|site| !site.is_voter())
+            && self.compute_origin_id() != earlier.compute_origin_id()
     }
 
     /// Returns a site of the second cluster, if this one has stopped serving users because of it.

@@ -42,6 +42,7 @@ impl<S: Into<Site>> StoredLayout<S> {
             random_id: 0,
             recovery_ids: Vec::new(),
             split: None,
+            origin_id: None,
             unready_nodes: Default::default(),
             removal_epochs: Default::default(),
         })

@@ -13,15 +13,12 @@ pub(super) fn is_split(layout: &Layout, other: &Layout) -> bool {
     let (shared_sites, own_sites): (Vec<_>, Vec<_>) = (other.sites.iter())
         .filter(|site| site.is_voter())
         .partition(|site| layout.find_site(&site.name).is_some_and(Site::is_voter));
-    // A recovery under 0.3.0 has no id. Such a fork shows if the successor has no later epoch.
-    let are_independent = shared_sites.is_empty()
-        && [layout, other].iter().all(|layout| {
-            layout.sites.iter().filter(|site| site.state == SiteState::Active).count() > 1
-        });
     let may_succeed = |later: &Layout, earlier: &Layout| {
         let split_site = later.split.as_ref().and_then(|split| earlier.find_site(&split.site));
         let is_later = later.epoch > earlier.epoch && !split_site.is_some_and(Site::is_voter);
-        later.may_succeed(earlier) && (!are_independent || is_later)
+        later.may_succeed(earlier)
+            && !later.may_lack_unrecorded_recovery(earlier)
+            && (is_later || !later.is_independent_of(earlier))
     };
     !may_succeed(layout, other)
         && !may_succeed(other, layout)

@@ -153,6 +153,7 @@ fn step_replicas(site: &Site, current: &[u16], target: &[u16]) -> Vec<u16> {
 /// Numbers `layout` as the next epoch, and starts or aborts the moves of replicas that it calls for.
 pub(super) fn finish_epoch(previous: &Layout, mut layout: Layout) -> Layout {
     layout.epoch += 1;
+    layout.origin_id = Some(previous.compute_origin_id());
     for site in &mut layout.sites {
         let target = site.plan_replicas();
         if site.state == SiteState::Lost {
@@ -402,6 +403,40 @@ pub(super) mod tests {
         let add_node = MembershipChange::AddNode { site: "c".into(), node: create_node("c2") };
         let grown = plan_epoch(&add_node, &joining).unwrap().unwrap();
         assert_eq!(plan_epoch(&add_site, &grown).unwrap(), None);
+    }
+
+    #[test]
+    fn independent_later_layout_is_a_successor_only_if_it_has_the_same_origin() {
+        let apply_changes = |layout: &Layout, changes: &[MembershipChange]| {
+            let apply = |layout, change: &_| plan_epoch(change, &layout).unwrap().unwrap();
+            changes.iter().fold(layout.clone(), |layout, c| plan_completion(&apply(layout, c)))
+        };
+        let convert_to_release =
+            |layout: Layout| Layout { epoch: layout.epoch, ..Layout::new(layout.sites).unwrap() };
+        let add_site = |name: &str| MembershipChange::AddSite {
+            name: name.into(),
+            nodes: vec![create_node(name)],
+        };
+        let rejoin = |site: &str| MembershipChange::Rejoin { site: site.into() };
+        let mark_lost = |site| create_mark_lost(site, true);
+        let is_split = super::super::fork::is_split;
+
+        let common = apply_changes(&create_layout(1), &[add_site("c"), mark_lost("c")]);
+        let common = convert_to_release(common);
+        let first = convert_to_release(apply_changes(&common, &[mark_lost("b"), rejoin("c")]));
+        let changes = [rejoin("c"), mark_lost("c"), mark_lost("a"), add_site("d")];
+        let second = apply_changes(&common, &changes);
+        for second in [second.clone(), convert_to_release(second)] {
+            for first in [first.clone(), apply_changes(&first, &[rejoin("a")])] {
+                assert!(second.epoch > first.epoch);
+                assert!(is_split(&first, &second) && is_split(&second, &first));
+            }
+        }
+        let changes = [rejoin("b"), add_site("d"), mark_lost("a"), mark_lost("c")];
+        let successor = apply_changes(&first, &changes);
+        assert!(!is_split(&successor, &first) && !is_split(&successor, &common));
+        let moved = apply_changes(&successor, &[add_site("e"), mark_lost("b")]);
+        assert!(!is_split(&moved, &create_layout(1)));
     }
 
     #[test]

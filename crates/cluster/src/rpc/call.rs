@@ -119,7 +119,9 @@ impl Rpc {
                     .get_active_sites()
                     .all(|site| !layout.find_site(&site.name).is_some_and(|other| other.is_voter()))
         });
-        let is_same_cluster = layout.may_succeed(&current.layout) && !is_split_from_own;
+        let is_same_cluster = layout.may_succeed(&current.layout)
+            && !layout.may_lack_unrecorded_recovery(&current.layout)
+            && !is_split_from_own;
         let next = View::new(layout, &self.name, &self.site_name, Some(&current))
             .filter(|_| is_same_cluster)
             .map(Arc::new)
