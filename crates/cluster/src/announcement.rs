@@ -95,7 +95,8 @@ impl Announcer {
         }
         let names = Vec::from_iter(join_all(calls).await.into_iter().flatten());
         let mut unconfirmed = UnconfirmedNodes::new();
-        for site in view.get_source_sites() {
+        // The replies may have brought an epoch in which a lost site joins.
+        for site in self.rpc.get_view().get_source_sites() {
             for node in &site.nodes {
                 if node.state != NodeState::Dead && names.contains(&node.name) {
                     unconfirmed.entry(site.name.clone()).or_default().push(node.name.clone());

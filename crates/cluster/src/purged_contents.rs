@@ -1,12 +1,15 @@
 //! The purged contents that this node knows. Its stores follow with tombstones.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, StorageKey, Version};
 use deltastore_runtime::watch;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
+
+use crate::rpc::{EpochObserver, View};
 
 type ContentId = (StorageKey, ContentHash);
 
@@ -70,7 +73,7 @@ impl PurgedContents {
         self.is_loaded.send_replace(true);
     }
 
-    /// Makes requests wait for the next read of the records, to which a restore has added.
+    /// Makes requests wait for the next read of the records, some of which were not announced.
     pub fn require_load(&self) {
         self.is_loaded.send_replace(false);
         self.load_request.notify_one();
@@ -124,5 +127,13 @@ impl PurgedContents {
              save other content",
             id.1
         )))
+    }
+}
+
+impl EpochObserver for PurgedContents {
+    fn enter_epoch(&self, previous: &View, next: &Arc<View>) {
+        if next.admission_epoch != previous.admission_epoch {
+            self.require_load();
+        }
     }
 }

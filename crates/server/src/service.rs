@@ -202,9 +202,10 @@ impl Service {
                 self.revocations.load_without_quorum(&self.node).await?
             }
             Access::Read | Access::Save | Access::Admin => {
+                self.node.check_site_state()?;
                 permit.admit_request(access == Access::Save)?;
                 self.node.record_request();
-                self.revocations.wait_until_loaded().await?;
+                self.revocations.wait_until_loaded(&self.node).await?;
                 self.node.wait_until_purges_loaded().await?;
             }
         }

@@ -1,6 +1,6 @@
 //! The public methods of a node on which the check of a token depends.
 
-use deltastore_model::{ErrorCode, FileHeads, HistoryId, PathPrefix, Result};
+use deltastore_model::{ErrorCode, FileHeads, HistoryId, PathPrefix, Result, SiteState};
 
 use super::Node;
 use crate::catalog::{MergedRecords, RecordCoverage};
@@ -34,6 +34,23 @@ impl Node {
     /// Returns the history of this node's data, and whether its restore is unfinished.
     pub fn get_history_state(&self) -> (HistoryId, bool) {
         (self.history.get_id(), self.history.is_restoring())
+    }
+
+    /// Returns the epoch since which no purge or revocation was confirmed without this node.
+    pub fn get_admission_epoch(&self) -> u64 {
+        self.rpc.get_view().admission_epoch
+    }
+
+    /// Fails if this node's site is marked lost, so that purges and revocations are confirmed without
+    /// it. A site with an abandoned history passes, because nothing else can serve its backup.
+    pub fn check_site_state(&self) -> Result<()> {
+        if self.rpc.get_view().get_site().state != SiteState::Lost || self.history.is_abandoned() {
+            return Ok(());
+        }
+        Err(ErrorCode::Unavailable.with_message(format!(
+            "site={0} is marked lost; use another site, or run `deltastore site rejoin {0}` there",
+            self.rpc.site_name
+        )))
     }
 
     /// Fails if the layout lacks this node, to which no purge or revocation is announced then.

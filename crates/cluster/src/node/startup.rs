@@ -59,6 +59,7 @@ impl Node {
             follower as _,
             consensus.clone() as _,
             replica.clone() as _,
+            Arc::downgrade(&self.purged) as _,
         ]);
         catalog.set_observers(vec![history as _, replica as _, consensus as _, audit.clone() as _]);
         store.set_observers(vec![holder as _, audit as _]);

@@ -25,7 +25,7 @@ use crate::depot_log::DepotLog;
 use crate::executor::Executor;
 use crate::history::History;
 use crate::purged_contents::PurgedContents;
-use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT};
+use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Rpc};
 use crate::save::SaveCoordinator;
 use crate::worker::{Worker, WorkerState};
 
@@ -38,6 +38,7 @@ const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
 #[derive(new)]
 pub(crate) struct Purges {
     executor: Arc<Executor>,
+    rpc: Arc<Rpc>,
     history: Arc<History>,
     purged: Arc<PurgedContents>,
     catalog_reader: Arc<CatalogReader>,
@@ -167,7 +168,7 @@ pub(crate) struct PurgeLoader {
 
 impl PurgeLoader {
     async fn read_records(&mut self) -> Result<Vec<Version>> {
-        if let Some(cursor) = self.cursor.take()
+        if let Some(cursor) = self.cursor.take().filter(|_| self.purges.purged.is_loaded())
             && let Ok((records, cursor)) = self.purges.list_new_records(cursor).await
         {
             self.cursor = cursor;
@@ -186,8 +187,9 @@ impl Worker for PurgeLoader {
     const NAME: &str = "purge_records";
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
+        let view = self.purges.rpc.get_view();
         let records = self.read_records().await.map_err(Failure::from)?;
-        let Purges { executor, history, purged, depot_log, .. } = &*self.purges;
+        let Purges { executor, rpc, history, purged, depot_log, .. } = &*self.purges;
         if !purged.is_loaded() {
             // A full or hung disk must not delay the load. The next start tries again.
             let history = history.clone();
@@ -199,7 +201,11 @@ impl Worker for PurgeLoader {
                 self.unnumbered.entry(record.change_id).or_default().insert(id);
             }
         }
-        purged.set_requested(self.unnumbered.values().flatten().copied().collect());
+        let requested_ids = self.unnumbered.values().flatten().copied().collect();
+        // A new epoch may require a read that begins in it.
+        if rpc.run_in_epoch(&view, || purged.set_requested(requested_ids)).is_err() {
+            return Ok(WorkerState::Busy);
+        }
         let prefix = create_purge_prefix();
         let depot = prefix.get_depot().unwrap_or_default();
         for id in Vec::from_iter(self.unnumbered.keys().copied()) {

@@ -19,6 +19,9 @@ pub(crate) type Peers = Vec<Arc<Peer>>;
 pub(crate) struct View {
     pub layout: Arc<Layout>,
     pub name: Name,
+    /// The epoch since which this node is known to have been a member of a site that is not lost.
+    /// A purge or a revocation of an earlier epoch may have been confirmed without it.
+    pub admission_epoch: u64,
     site_index: usize,
     peers: BTreeMap<Name, Arc<Peer>>,
 }
@@ -41,7 +44,15 @@ impl View {
                 peers.insert(node.name.clone(), peer.unwrap_or_else(create_peer));
             }
         }
-        Some(Self { layout, name: name.clone(), site_index, peers })
+        let admission_epoch = layout.epoch;
+        let mut view = Self { layout, name: name.clone(), admission_epoch, site_index, peers };
+        if let Some(previous) = previous
+            && previous.get_site().state != SiteState::Lost
+            && view.is_continuous_with(previous)
+        {
+            view.admission_epoch = previous.admission_epoch;
+        }
+        Some(view)
     }
 
     pub fn get_epoch(&self) -> u64 {

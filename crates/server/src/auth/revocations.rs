@@ -23,7 +23,7 @@ use deltastore_model::{
 use futures::StreamExt;
 use jiff::{SignedDuration, Timestamp};
 use parking_lot::RwLock;
-use tokio::sync::{Mutex, Notify, SetOnce};
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::records::{find_revocation_time, list_issued_tokens, save_record};
@@ -81,7 +81,8 @@ pub struct Revocations {
     ids: RwLock<HashSet<TokenId>>,
     /// The issue time through which tokens are revoked, by the hash of their user.
     user_times: RwLock<HashMap<blake3::Hash, Timestamp>>,
-    loaded: SetOnce<()>,
+    /// The node's admission epoch when the last complete read of the list began.
+    loaded_epoch: watch::Sender<Option<u64>>,
     load_request: Notify,
     /// When `read_replicas` last ended, and whether any replica answered it.
     last_replica_read: Mutex<Option<(Instant, bool)>>,
@@ -121,37 +122,50 @@ impl Revocations {
     }
 
     pub fn is_loaded(&self) -> bool {
-        self.loaded.initialized()
+        self.loaded_epoch.borrow().is_some()
     }
 
-    /// Fails until the list has been read once: the node's own disk may predate a revocation.
-    pub async fn wait_until_loaded(&self) -> Result<()> {
-        if self.is_loaded() {
+    fn is_current(&self, node: &Node) -> bool {
+        Some(node.get_admission_epoch()) == *self.loaded_epoch.borrow()
+    }
+
+    async fn wait_until_current(&self, node: &Node) {
+        let mut loads = self.loaded_epoch.subscribe();
+        while !self.is_current(node) {
+            self.load_request.notify_one();
+            let _ = loads.changed().await;
+        }
+    }
+
+    /// Fails until the list has been read since `node` started, and since its site rejoined.
+    pub async fn wait_until_loaded(&self, node: &Node) -> Result<()> {
+        if self.is_current(node) {
             return Ok(());
         }
-        self.load_request.notify_one();
-        timeout(LOAD_TIMEOUT, self.loaded.wait()).await.map(drop).map_err(|_| create_load_error())
+        timeout(LOAD_TIMEOUT, self.wait_until_current(node)).await.map_err(|_| create_load_error())
     }
 
     /// Like `wait_until_loaded`, for the requests that must work without a ready quorum: it takes the
-    /// union of the lists of all replicas that answer, ready or not, and fails only if none does.
+    /// union of the lists of all replicas that answer, ready or not, and fails only without any list.
     pub async fn load_without_quorum(&self, node: &Arc<Node>) -> Result<()> {
         tokio::select! {
             biased;
-            _ = self.loaded.wait() => Ok(()),
-            has_reply = self.read_replicas(node) => has_reply.then_some(()).ok_or_else(create_load_error),
+            () = self.wait_until_current(node) => Ok(()),
+            has_reply = self.read_replicas(node) => {
+                (has_reply || self.is_loaded()).then_some(()).ok_or_else(create_load_error)
+            }
         }
     }
 
     /// Like `wait_until_loaded`, for marking `site` lost, for which the other sites may be waiting.
     pub async fn load_without_site(&self, node: &Node, site: &Name) -> Result<()> {
-        if self.is_loaded() {
+        if self.is_current(node) {
             return Ok(());
         }
         let coverage = RecordCoverage::ConfirmedWithout(site.clone());
         let merged = node.merge_records(&create_prefix(), coverage).await;
         self.insert_files(&merged.files);
-        (merged.missing_nodes.is_none() || self.is_loaded())
+        (merged.missing_nodes.is_none() || self.is_current(node))
             .then_some(())
             .ok_or_else(create_load_error)
     }
@@ -394,18 +408,20 @@ impl Revocations {
     pub async fn poll_forever(&self, node: &Arc<Node>, interval: Duration) {
         let (mut cursor, mut retry_interval) = (None, RETRY_INTERVAL_MIN);
         loop {
-            match self.read_changes(node, cursor.take()).await {
+            let epoch = Some(node.get_admission_epoch());
+            match self.read_changes(node, cursor.take().filter(|_| self.is_current(node))).await {
                 Ok(next_cursor) => {
-                    cursor = next_cursor;
-                    if self.loaded.set(()).is_ok() {
+                    (cursor, retry_interval) = (next_cursor, RETRY_INTERVAL_MIN);
+                    if self.loaded_epoch.send_replace(epoch) != epoch {
                         tracing::info!(count = self.ids.read().len(), "loaded the revoked tokens");
                     }
                 }
                 Err(error) => tracing::debug!(%error, "cannot read the revoked tokens"),
             }
-            if self.is_loaded() {
+            if self.is_current(node) {
                 // The jitter spreads the polls of nodes that started together.
-                sleep(interval.mul_f64(rand::random_range(0.75..1.0))).await;
+                let delay = interval.mul_f64(rand::random_range(0.75..1.0));
+                let _ = timeout(delay, self.load_request.notified()).await;
             } else {
                 sleep(RETRY_INTERVAL_MIN).await;
                 let _ = timeout(retry_interval, self.load_request.notified()).await;

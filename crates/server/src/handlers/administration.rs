@@ -67,7 +67,7 @@ pub async fn change_membership(call: &mut Call) -> HandlerResult {
         MembershipChange::MarkLost { site, .. } => {
             revocations.load_without_site(node, site).await?
         }
-        _ => revocations.wait_until_loaded().await?,
+        _ => revocations.wait_until_loaded(node).await?,
     }
     revocations.check_token(node, &call.principal)?;
     tracing::info!(user = ?call.principal.get_user(), ?change, "changing the membership");
