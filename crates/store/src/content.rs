@@ -32,6 +32,7 @@ mod spool;
 mod staging;
 mod storage;
 mod tokens;
+mod tombstone_repair;
 mod trailer;
 mod types;
 mod unfolded;
@@ -63,6 +64,7 @@ pub use self::scrub::ScrubCursor;
 pub use self::slots::SlotSummary;
 pub(crate) use self::spool::Attachment;
 use self::storage::{FILE_PREFIX, Storage};
+use self::tombstone_repair::TombstoneScan;
 use self::trailer::AttachmentChecks;
 pub use self::types::*;
 use crate::replay::flush_index;
@@ -81,6 +83,7 @@ pub struct ContentStore {
     attachment_checks: AttachmentChecks,
     damage: DamageSet,
     damage_marks: StoredMarks,
+    tombstone_scan: Mutex<TombstoneScan>,
     drops: Arc<DropRegistry>,
     /// Also serializes `maintain` and `recover`.
     compaction: Mutex<Compaction>,
@@ -113,6 +116,7 @@ impl ContentStore {
             attachment_checks: AttachmentChecks::default(),
             damage: DamageSet::default(),
             damage_marks: StoredMarks::default(),
+            tombstone_scan: Mutex::default(),
             drops: Arc::default(),
             compaction: Mutex::default(),
             recompression: Mutex::default(),

@@ -266,3 +266,32 @@ fn lagging_site_pulls_the_versions_and_purges_of_the_others_for_a_preview() {
         assert_eq!(world.preview_purge(&c4, &versions[0]).await.unwrap().versions.len(), 1);
     });
 }
+
+/// Seed 510029. The damage covers the end of the log, so a replay takes it for a torn write.
+#[test]
+fn tombstone_in_the_damaged_last_batch_of_a_content_disk_is_written_again() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let machine = world.get_machine("a1");
+        let volume = machine.add_volume();
+        let (versions, _, secret) = save_leak(world, 0).await;
+        world.purge_version(&machine, &versions[0]).await.unwrap();
+        check_erased(world, &secret, &[&versions[0]]).await;
+        // This disk never had the content, so no compaction follows its tombstone.
+        let empty_volume = machine.add_volume();
+        world.wait_until_scrubbed(&machine).await;
+        machine.flush_stores().await;
+
+        world.mark_disk_fault();
+        let hash_prefix = &versions[0].entry.content.unwrap().hash.0[..8];
+        for disk in [&volume.disk, &empty_volume.disk] {
+            let find_tail = |(name, bytes): (String, Vec<u8>)| {
+                let start = bytes.windows(8).rposition(|window| window == hash_prefix)?;
+                Some((name, start..=bytes.iter().rposition(|&byte| byte != 0)?))
+            };
+            let (name, offsets) = disk.take_snapshot().into_iter().find_map(find_tail).unwrap();
+            offsets.for_each(|offset| disk.flip_byte(&name, offset as u64));
+        }
+        world.wait_until_scrubbed(&machine).await;
+        world.mark_disk_fault();
+    });
+}

@@ -71,7 +71,15 @@ impl ContentId {
 
     /// Returns `None` for an index key of another kind.
     pub fn decode_index_key(index_key: &[u8]) -> Option<Self> {
-        let (key, prefix) = index_key.strip_prefix(&[CONTENT_TAG])?.split_first_chunk()?;
+        Self::decode_tagged_key(CONTENT_TAG, index_key)
+    }
+
+    pub fn decode_tombstone_key(index_key: &[u8]) -> Option<Self> {
+        Self::decode_tagged_key(TOMBSTONE_TAG, index_key)
+    }
+
+    fn decode_tagged_key(tag: u8, index_key: &[u8]) -> Option<Self> {
+        let (key, prefix) = index_key.strip_prefix(&[tag])?.split_first_chunk()?;
         Some(Self { key: StorageKey(*key), prefix: prefix.try_into().ok()? })
     }
 }

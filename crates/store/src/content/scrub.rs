@@ -1,6 +1,7 @@
 //! Finds damage before a read needs the data. A cycle has three phases:
 //!
-//! 1. It checks every stored byte against its checksum, in the order in which they were written.
+//! 1. It checks every stored byte against its checksum, in the order in which they were written,
+//!    and replaces the damaged tombstones.
 //! 2. It checks that every content's record and base exist, and rebuilds the contents that were
 //!    written since the previous cycle, and a share of the older ones.
 //! 3. It checks the index.
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::ContentStore;
 use super::damage::is_damage;
 use super::record::{ContentId, Entry, LogRecord, SCRUB_KEY, encode_value};
+use super::tombstone_repair::TombstoneScan;
 use crate::log::{Record, ScanItem};
 use crate::{Result, StoreError};
 
@@ -161,12 +163,21 @@ impl ContentStore {
         let log = &self.storage.log;
         let length = byte_budget.saturating_mul(CHECKSUM_BUDGET_FACTOR).clamp(1, READ_BYTES_MAX);
         let mut scan = log.scan(start..start + length).with_read_ahead_limit(length as usize);
+        if start == 0 {
+            *self.tombstone_scan.lock() =
+                TombstoneScan { has_log_start: true, ..Default::default() };
+        }
         let mut attachment_bytes = 0;
         while attachment_bytes == 0
             && let Some(item) = scan.next().transpose()?
         {
             match item {
                 ScanItem::Record(record) => {
+                    if let Some((LogRecord::Tombstone { id }, _)) =
+                        LogRecord::decode(&record.payload)
+                    {
+                        self.tombstone_scan.lock().intact_ids.insert(id);
+                    }
                     let Some(entry) = self.find_attached_entry(&record)? else { continue };
                     attachment_bytes = entry.header.stored_bytes;
                     if reads_contents {
@@ -176,6 +187,7 @@ impl ContentStore {
                 // One search covers the rest of the segment, which may have more damage.
                 ScanItem::Damage(range) => {
                     let (start, end) = (range.start, range.end.max(scan.get_segment_end()));
+                    self.tombstone_scan.lock().damage_end = Some(end);
                     return Ok((Some(Position::DamagedRange { start, end, after: None }), 0));
                 }
                 ScanItem::Gap(_) => {}
@@ -185,6 +197,11 @@ impl ContentStore {
         let record_bytes = length.min(end - start);
         self.storage.read_bytes.fetch_add(record_bytes, Ordering::Relaxed);
         let next = if end < log.get_end() { Position::Log(end) } else { Position::FirstContent };
+        if next == Position::FirstContent
+            && let Err(error) = self.repair_tombstones()
+        {
+            tracing::warn!(%error, "the damaged tombstones are left to the next scrub cycle");
+        }
         Ok((Some(next), record_bytes + attachment_bytes))
     }
 

@@ -173,3 +173,21 @@ fn a_crash_or_a_full_disk_at_any_step_harms_no_other_content() {
         store.assert_readable(KEY, &versions);
     }
 }
+
+#[test]
+fn scrub_replaces_a_damaged_tombstone_once() {
+    let (mut store, purged) = (Fixture::new(), b"purged".to_vec());
+    let hash_prefix = &compute_hash(&purged).0[..8];
+    purge_and_erase(&store, &[&purged]).unwrap();
+    store.sync().unwrap();
+    store.flip_stored_byte(hash_prefix);
+    assert_eq!(count_copies(&store, hash_prefix), 0);
+    for _ in 0..3 {
+        store.run_scrub().unwrap();
+        assert_eq!(count_copies(&store, hash_prefix), 1);
+    }
+    store.crash_and_reopen();
+    store.rebuild_index();
+    let result = store.insert(create_raw_request(KEY, None, &purged));
+    assert!(matches!(result, Err(StoreError::Purged)), "{result:?}");
+}
