@@ -258,10 +258,34 @@ async def test_revocation_covers_an_unrecorded_token_of_the_same_fast_clock():
         assert [await get_statuses(cluster, user) for user in users] == [{401}, {401}, {200}]
 
 
-@pytest.mark.xfail(strict=True, reason="it equals a token that a correct clock signs later")
 async def test_revocation_covers_an_unrecorded_token_that_is_ahead_of_every_other_clock():
     async with open_dev() as cluster:
         user = await create_token_with_fast_clock(cluster)
+        await cluster.nodes[0].client.send_request("DELETE", "/v1/user-tokens/ada")
+        assert await get_statuses(cluster, user) == {401}
+
+
+async def test_unrecorded_token_is_valid_exactly_between_two_revocations_with_any_clocks():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await create_user(admin)
+        await run_cli(admin, "token", "revoke", "--user", "ada", **create_clock_variables(3600))
+        for offset_s in (-600, 7200):
+            arguments = ("token", "create", "--dir", cluster.directory / "cluster", "--user", "ada")
+            token = await run_cli(None, *arguments, **create_clock_variables(offset_s))
+            user = Client(cluster.session, admin.url, token["token"])
+            assert await get_statuses(cluster, user) == {200}
+            await run_cli(admin, "token", "revoke", "--user", "ada")
+            assert await get_statuses(cluster, user) == {401}
+
+
+@pytest.mark.xfail(strict=True, reason="it equals a token that a correct clock signs later")
+async def test_revocation_covers_a_token_that_a_fast_clock_signed_without_any_node():
+    async with open_dev() as cluster:
+        cluster.kill_nodes(cluster.nodes)
+        user = await create_token_with_fast_clock(cluster)
+        cluster.restart_nodes(cluster.nodes)
+        await cluster.wait_until_converged()
         await cluster.nodes[0].client.send_request("DELETE", "/v1/user-tokens/ada")
         assert await get_statuses(cluster, user) == {401}
 

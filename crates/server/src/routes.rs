@@ -358,6 +358,9 @@ fn list_administration_routes() -> Vec<Route> {
         route!(GET "/v1/user-tokens/{user}", Admin, tokens::get_revocation_time)
             .with_summary("Get a time that covers every token that a user has now")
             .with_reply(describe_json::<RevocationTimeReply>()),
+        route!(GET "/v1/issue-time", Monitor, tokens::get_issue_time)
+            .with_summary("Get the bounds of the issue time of a new token for this token's user")
+            .with_reply(describe_json::<IssueTimeReply>()),
         route!(POST "/v1/membership", Recovery, administration::change_membership)
             .with_summary("Add or remove a node, or add, mark lost or rejoin a site")
             .with_query::<MembershipQuery>()

@@ -1,12 +1,16 @@
 //! `deltastore token create|list|revoke`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::ensure;
-use deltastore_client::Method;
-use deltastore_model::api::{Grant, TokenDocument, TokenListReply, TokenReply, UnconfirmedNodes};
+use deltastore_client::{Client, ClientOptions, Method};
+use deltastore_model::api::{
+    Grant, IssueTimeReply, TokenDocument, TokenListReply, TokenReply, UnconfirmedNodes,
+};
 use deltastore_server::provision::ClusterDirectory;
-use deltastore_server::read_token_id;
+use deltastore_server::{read_text_file, read_token_id};
+use futures::future::join_all;
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
 use serde_json::{Value, json};
@@ -16,6 +20,8 @@ use crate::context::Context;
 use crate::exit_status::{ExitStatus, UsageError};
 use crate::output::{escape_text, write_line};
 
+/// How long `token create --dir` waits for the nodes' clocks.
+const ISSUE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
 const UNKNOWN_TOKEN_REMEDY: &str = "see `deltastore token list`. The revocation is stored, and \
                                     covers a token that was signed without a record";
 
@@ -59,7 +65,7 @@ pub struct CreateArguments {
     /// Allow token and membership changes
     #[arg(long)]
     admin: bool,
-    /// Sign with the secret in the directory that `cluster init` wrote, without asking a node
+    /// Sign with the secret in the directory that `cluster init` wrote; needs no token and no running node
     #[arg(long = "dir", value_name = "DIR")]
     directory: Option<PathBuf>,
 }
@@ -77,11 +83,40 @@ fn parse_expiry(text: &str) -> Result<Option<Timestamp>, UsageError> {
     }
 }
 
+/// Returns an issue time for `grant` that is after every earlier revocation of its user, and that
+/// every later one covers. If no node of `cluster` answers, that is left to this machine's clock.
+async fn choose_issue_time(cluster: &ClusterDirectory, grant: &Grant) -> anyhow::Result<Timestamp> {
+    // This token has no rights, and its issue time is after that of any revocation.
+    let grant = Grant { user: grant.user.clone(), expires: grant.expires, ..Grant::default() };
+    let token = cluster.secret.create_token_at(grant, Timestamp::MAX, None)?.token;
+    let authority_pem = read_text_file(&cluster.get_authority_path())?;
+    let fetch_reply = async |url| {
+        let options = ClientOptions {
+            ca_certificate_pem: Some(authority_pem.clone()),
+            retry_timeout: Duration::ZERO,
+            discovers_nodes: false,
+            ..ClientOptions::new(vec![url], token.clone())
+        };
+        let client = Client::new(options).ok()?;
+        let reply = client.get_json::<IssueTimeReply>("/v1/issue-time");
+        tokio::time::timeout(ISSUE_TIME_TIMEOUT, reply).await.ok()?.ok()
+    };
+    let urls = cluster.topology.nodes.iter().map(|node| node.create_entry().url);
+    let replies = join_all(urls.map(|url| fetch_reply(url))).await;
+    let replies = replies.iter().flatten();
+    let time = replies.clone().map(|reply| reply.now).fold(Timestamp::now(), Timestamp::min);
+    Ok(replies.map(|reply| reply.earliest).fold(time, Timestamp::max))
+}
+
 fn create_token(arguments: CreateArguments, context: &Context) -> anyhow::Result<()> {
     let CreateArguments { user, read, write, expires, import, admin, directory } = arguments;
     let grant = Grant { user, read, write, import, admin, expires: parse_expiry(&expires)? };
     let reply: TokenReply = match directory {
-        Some(directory) => ClusterDirectory::open(&directory)?.secret.create_token(grant)?,
+        Some(directory) => {
+            let cluster = ClusterDirectory::open(&directory)?;
+            let time = context.block_on(choose_issue_time(&cluster, &grant))?;
+            cluster.secret.create_token_at(grant, time, None)?
+        }
         None => {
             let client = context.create_client()?;
             context.block_on(client.call_json(Method::POST, "/v1/tokens", Some(&grant)))?

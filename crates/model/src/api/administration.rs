@@ -269,6 +269,15 @@ pub struct RevocationTimeReply {
     pub unconfirmed_nodes: UnconfirmedNodes,
 }
 
+/// The reply of `GET /v1/issue-time`, for whoever signs a token for the user of the request's token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct IssueTimeReply {
+    /// The node's clock. A later revocation may miss a token whose issue time is after it.
+    pub now: Timestamp,
+    /// The earliest issue time that no revocation or restore known to the node covers.
+    pub earliest: Timestamp,
+}
+
 /// The query of `DELETE /v1/user-tokens/{user}`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -195,14 +195,24 @@ impl Revocations {
 
     /// Returns an issue time that no known revocation of `user` covers, even if this clock is slow.
     pub fn choose_issue_time(&self, user: &str) -> Timestamp {
-        self.choose_time_after(self.get_user_time(user))
+        Timestamp::now().max(self.get_earliest_issue_time(user))
     }
 
-    /// Returns the present, or a later time that is after `time` and the latest restore.
-    fn choose_time_after(&self, time: Option<Timestamp>) -> Timestamp {
+    pub fn get_earliest_issue_time(&self, user: &str) -> Timestamp {
+        self.get_first_time_after(self.get_user_time(user))
+    }
+
+    /// Like `find_revocation_time`. It also covers the unrecorded tokens that were signed after a
+    /// revocation whose time is still ahead of the clocks.
+    pub async fn choose_revocation_time(&self, node: &Node, user: &str) -> RevocationTimeReply {
+        let reply = find_revocation_time(node, user).await;
+        RevocationTimeReply { until: reply.until.max(self.get_earliest_issue_time(user)), ..reply }
+    }
+
+    /// Returns the first time that is after `time` and the latest restore.
+    fn get_first_time_after(&self, time: Option<Timestamp>) -> Timestamp {
         let restore_time = self.latest_restore.read().map(|restore| restore.time);
-        let latest = time.max(restore_time).unwrap_or_default();
-        Timestamp::now().max(latest + SignedDuration::from_nanos(1))
+        time.max(restore_time).unwrap_or_default() + SignedDuration::from_nanos(1)
     }
 
     /// Returns whether a revocation names the token of `principal` or its user.
@@ -266,7 +276,7 @@ impl Revocations {
         let prefix = PathPrefix::create_system_prefix(&format!("{DIRECTORY}{user_hash}/"))?;
         let (earlier, RevocationTimeReply { until, unconfirmed_nodes: mut unconfirmed }) = tokio::join!(
             node.merge_records(&prefix, RecordCoverage::Acknowledged),
-            find_revocation_time(node, user)
+            self.choose_revocation_time(node, user)
         );
         let new_name = format_user_revocation(user, until);
         let mut records = earlier.files.iter().flat_map(|file| &file.0);
@@ -310,7 +320,8 @@ impl Revocations {
         principal: &Principal,
     ) -> Result<ChangeRecord> {
         self.insert_files(&node.list_records(&create_prefix()).await?.0);
-        let (time, history) = (self.choose_time_after(None), node.get_history_state().0);
+        let (time, history) =
+            (Timestamp::now().max(self.get_first_time_after(None)), node.get_history_state().0);
         let (directory, id) = (&self.restore_directory, &principal.identity.id);
         let mut names = vec![format!("{directory}{}/{id}/{history}", time.as_nanosecond())];
         // A token of an earlier version has no history, and the clock of its node may have been ahead.

@@ -148,7 +148,7 @@ impl ClusterSecret {
         self.create_token_at(grant, jiff::Timestamp::now(), None)
     }
 
-    pub(crate) fn create_token_at(
+    pub fn create_token_at(
         &self,
         grant: Grant,
         time: jiff::Timestamp,

@@ -2,19 +2,24 @@
 
 use deltastore_model::Result;
 use deltastore_model::api::{
-    Grant, Identity, REPRESENTATION_PREFERENCE, RevocationReply, TokenDocument, TokenListReply,
-    UnconfirmedNodes, UserRevocationQuery, header,
+    Grant, Identity, IssueTimeReply, REPRESENTATION_PREFERENCE, RevocationReply, TokenDocument,
+    TokenListReply, UnconfirmedNodes, UserRevocationQuery, header,
 };
 use hyper::StatusCode;
 
 use super::administration::ADMINISTRATION_BODY_BYTES_MAX;
 use super::tag_creation::compute_request_id;
-use crate::auth::{Principal, TokenRecord, find_revocation_time, list_issued_tokens, record_token};
+use crate::auth::{Principal, TokenRecord, list_issued_tokens, record_token};
 use crate::http::*;
 use crate::service::Call;
 
 pub async fn get_identity(call: &mut Call) -> HandlerResult {
     reply_json(&call.principal.identity)
+}
+
+pub async fn get_issue_time(call: &mut Call) -> HandlerResult {
+    let earliest = call.service.revocations.get_earliest_issue_time(call.principal.get_user());
+    reply_json(&IssueTimeReply { now: jiff::Timestamp::now(), earliest })
 }
 
 pub async fn create_token(call: &mut Call) -> HandlerResult {
@@ -62,7 +67,8 @@ pub async fn revoke_token(call: &mut Call) -> HandlerResult {
 }
 
 pub async fn get_revocation_time(call: &mut Call) -> HandlerResult {
-    reply_json(&find_revocation_time(&call.service.node, &call.get_parameter()?).await)
+    let (service, user) = (&call.service, call.get_parameter()?);
+    reply_json(&service.revocations.choose_revocation_time(&service.node, &user).await)
 }
 
 pub async fn revoke_user_tokens(call: &mut Call) -> HandlerResult {
