@@ -13,6 +13,7 @@ from aiohttp.test_utils import RawTestServer
 from cluster import Client, build_target, find_binary, wait_until
 from faults import create_clock_variables, pause_until_down, restart_with_clock_offset
 from operations import create_user, open_dev, run_cli, send_json
+from test_server_disks import configure_disks, create_disks, wait_for_disks
 
 REPRESENTATION = {"Prefer": "return=representation"}
 
@@ -191,6 +192,24 @@ async def test_token_of_a_replaced_secret_is_listed_as_revoked():
         await create_user(cluster.nodes[0].client, "new")
         tokens = (await run_cli(cluster.nodes[0].client, "token", "list"))["tokens"]
         assert {t["grant"]["user"]: t["revoked"] for t in tokens} == {"old": True, "new": False}
+
+
+async def test_content_disk_that_was_absent_while_the_secret_was_replaced_is_accepted(tmp_path):
+    async with open_dev() as cluster:
+        node, disks = cluster.nodes[0], create_disks(tmp_path, ["kept", "absent"])
+        await cluster.wait_until_converged()
+        for configured in (disks, disks[:1]):
+            configure_disks(node, configured)
+            await wait_for_disks(node, configured)
+        await replace_secret(cluster)
+
+        async def find_unused_index():
+            sessions = list(cluster.directory.rglob("index*.session"))
+            return repr(sessions) if len(sessions) > 1 else None
+
+        await wait_until(find_unused_index)
+        configure_disks(node, disks)
+        await wait_for_disks(node, disks)
 
 
 async def test_status_names_a_node_that_has_not_heard_of_a_purge():

@@ -1,10 +1,11 @@
 //! Recognizes a content disk, and whether its index in the data directory belongs to its log.
 //!
-//! Both facts are in the names of empty files, which change atomically and fit on a full disk:
+//! These facts are in the names of empty files, which change atomically and fit on a full disk:
 //!
 //! ```text
 //! deltastore.<node>.<cluster>.<disk id>.<session>.label    on the content disk
 //! index<disk id>.<session>.session                         in the data directory
+//! <cluster>.former-keys                                    in the data directory
 //! ```
 
 use std::collections::BTreeSet;
@@ -20,6 +21,12 @@ const INDEX_PREFIX: &str = "index";
 /// Returns whether `file_name` marks its directory as a content disk.
 pub fn is_disk_label(file_name: &str) -> bool {
     file_name.starts_with("deltastore.") && file_name.ends_with(".label")
+}
+
+/// Returns the name of the file by which a data directory says that its cluster had `cluster_id`
+/// before the keys were replaced.
+pub(crate) fn format_former_keys_name(cluster_id: u64) -> String {
+    format!("{cluster_id:016x}.former-keys")
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -65,7 +72,9 @@ impl Label {
             None => format!("it has file={} and no label that this release reads", names[0]),
             // The session recognizes a disk after the cluster's secret was replaced.
             Some(label) if label.is_current(data_disk)? => return Ok(Some(label)),
-            Some(label) if label.cluster_id != self.cluster_id => {
+            Some(label)
+                if label.cluster_id != self.cluster_id && !label.has_former_keys(data_disk)? =>
+            {
                 format!("it belongs to node={} of another cluster", label.node_name)
             }
             Some(label) if label.node_name != self.node_name => {
@@ -74,6 +83,10 @@ impl Label {
             Some(label) => return Ok(Some(label)),
         };
         Err(io::Error::other(format!("{cause}; mount the right disk, or erase this one")))
+    }
+
+    fn has_former_keys(&self, data_disk: &dyn Disk) -> io::Result<bool> {
+        Ok(data_disk.list_files()?.contains(&format_former_keys_name(self.cluster_id)))
     }
 
     fn is_current(&self, data_disk: &dyn Disk) -> io::Result<bool> {

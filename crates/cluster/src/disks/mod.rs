@@ -11,6 +11,7 @@ mod supervisor;
 mod watchdog;
 
 pub(crate) use disk::ContentDisk;
+pub(crate) use label::format_former_keys_name;
 pub use label::is_disk_label;
 pub(crate) use registry::ContentDisks;
 pub(crate) use set::DiskSet;

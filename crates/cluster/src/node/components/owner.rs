@@ -7,9 +7,18 @@ use deltastore_store::Catalog;
 
 use super::NodeOptions;
 use crate::consensus::StoredMembership;
+use crate::disks::format_former_keys_name;
 use crate::node::disks::derive_cluster_id;
 
 const SUFFIX: &str = ".owner";
+
+/// Keeps the keys' id in `owner_name`, which the label of a content disk that is absent still has.
+fn record_former_keys(disk: &dyn Disk, owner_name: &str) -> std::io::Result<()> {
+    let digits = owner_name.rsplit('.').nth(1).unwrap_or_default();
+    let Ok(cluster_id) = u64::from_str_radix(digits, 16) else { return Ok(()) };
+    disk.open_file(&format_former_keys_name(cluster_id))?;
+    disk.sync_directory()
+}
 
 /// `file_names` are those of `disk`, which has `catalog`.
 pub(super) fn claim_directory(
@@ -37,7 +46,7 @@ pub(super) fn claim_directory(
                      the right disk, or empty it. If the data is this node's, remove file={found}"
                 )));
             }
-            disk.rename_file(found, &own_name)
+            record_former_keys(disk, found).and_then(|()| disk.rename_file(found, &own_name))
         }
     };
     // A node on a full disk must still start.
