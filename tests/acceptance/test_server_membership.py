@@ -360,3 +360,37 @@ async def test_mark_lost_records_its_last_epoch_in_the_directory() -> None:
             await run_cli(proxy, *arguments, DELTASTORE_DISCOVER_NODES="false")
         layout = json.loads((directory / "a1/layout.json").read_text())
         assert layout["sites"][2]["state"] == "lost"
+
+
+async def test_refresh_writes_the_settings_of_the_topology_and_keeps_an_edited_file() -> None:
+    async with open_dev() as cluster:
+        admin, directory = cluster.nodes[0].client, cluster.directory / "cluster"
+        await wait_until_settled(admin)
+        generated, edited = (directory / name / "node.toml" for name in ("a1", "b1"))
+        edited_text = 'content_directories = ["disk"]\n' + edited.read_text()
+        edited.write_text(edited_text)
+        setting = "revocation_interval_ms = 1234"
+        with (directory / "topology.toml").open("a") as topology:
+            topology.write(f"\n[config.limits]\n{setting}\n")
+        report = await run_cli(admin, "cluster", "refresh", "--dir", directory)
+        assert setting in generated.read_text()
+        assert (edited.read_text(), report["kept_configs"]) == (edited_text, [str(edited)])
+        edited.write_text("")
+        report = await run_cli(admin, "cluster", "refresh", "--dir", directory)
+        assert setting in edited.read_text()
+        assert report["kept_configs"] == []
+
+
+async def test_mark_lost_without_a_majority_exits_with_4_and_can_be_cancelled_or_repeated() -> None:
+    async with open_dev(sites=3) as cluster:
+        admin, voter = cluster.nodes[0].client, cluster.nodes[1]
+        await wait_until_settled(admin)
+        cluster.kill_nodes([voter])
+        arguments = ("site", "mark-lost", "c", "--yes")
+        report = await run_cli(admin, *arguments, expected_status=4, DELTASTORE_RETRY_TIMEOUT_S="0")
+        assert "cancel it with `deltastore site rejoin c`" in report["message"]
+        cluster.restart_nodes([voter])
+        await wait_until_settled(admin)
+        for command, expected_state in [(("site", "rejoin", "c"), "active"), (arguments, "lost")]:
+            await run_cli(admin, *command)
+            assert (await wait_until_settled(admin))["sites"][2]["state"] == expected_state

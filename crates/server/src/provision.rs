@@ -25,6 +25,8 @@ const AUTHORITY_KEY_FILE: &str = "ca.key";
 const SECRET_FILE: &str = "cluster.secret";
 const ADMIN_TOKEN_FILE: &str = "admin.token";
 const CONFIG_FILE: &str = "node.toml";
+/// Begins the last line of a generated `node.toml`, whose digest shows whether the rest was edited.
+const CONFIG_DIGEST_PREFIX: &str = "# Written from topology.toml, with the digest ";
 const LAYOUT_FILE: &str = "layout.json";
 const CERTIFICATE_FILE: &str = "node.pem";
 const KEY_FILE: &str = "node.key";
@@ -44,6 +46,10 @@ pub fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
         Ok(())
     };
     write().with_context(|| format!("cannot write file={}", path.display()))
+}
+
+fn append_config_digest(text: &str) -> String {
+    format!("{text}{CONFIG_DIGEST_PREFIX}{:.16}\n", blake3::hash(text.as_bytes()).to_hex())
 }
 
 fn read_layout_file(path: &Path) -> Option<Layout> {
@@ -159,7 +165,32 @@ impl ClusterDirectory {
     /// Writes `node.toml` from the topology.
     pub fn write_config(&self, node: &NodeSpecification) -> anyhow::Result<()> {
         let text = toml::to_string(&self.topology.create_config(node)?)?;
-        write_private_file(&self.get_config_path(node), &text)
+        write_private_file(&self.get_config_path(node), &append_config_digest(&text))
+    }
+
+    /// Writes the `node.toml` of each member of `layout` from the topology. Returns the files that it
+    /// keeps although they differ: those that may have been edited, and those of nodes whose addresses
+    /// in the topology are not the layout's. An empty file is always replaced.
+    pub fn refresh_configs(&self, layout: &Layout) -> anyhow::Result<Vec<PathBuf>> {
+        let mut kept_paths = Vec::new();
+        for node in &self.topology.nodes {
+            let (path, entry) = (self.get_config_path(node), node.create_entry());
+            let Some((_, member)) = layout.find_node(&node.name).filter(|_| path.exists()) else {
+                continue;
+            };
+            let text = read_text_file(&path)?;
+            let body = text.split(CONFIG_DIGEST_PREFIX).next().unwrap_or_default();
+            let is_generated = text == append_config_digest(body);
+            let has_addresses =
+                (&entry.url, &entry.peer_address) == (&member.url, &member.peer_address);
+            let is_equal = text.parse().ok() == Some(self.topology.create_config(node)?);
+            if (is_generated && has_addresses) || is_equal || text.trim().is_empty() {
+                self.write_config(node)?;
+            } else {
+                kept_paths.push(path);
+            }
+        }
+        Ok(kept_paths)
     }
 
     /// Writes everything that `node` needs to start in `layout`, with a new certificate.

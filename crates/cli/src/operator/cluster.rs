@@ -13,7 +13,7 @@ use serde_json::json;
 use super::membership::DirectoryArgument;
 use super::status::{describe_cluster, list_problems};
 use crate::context::Context;
-use crate::output::escape_text;
+use crate::output::{escape_text, print_warning};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -30,7 +30,7 @@ pub enum ClusterCommand {
     },
     /// Write new certificates, which running nodes load on SIGHUP
     Renew(DirectoryArgument),
-    /// Write the current layout into the node directories, before a node is installed again
+    /// Write the current layout and the topology's settings into the node directories, before a node is installed again
     Refresh(DirectoryArgument),
     /// Show every site and node, and what is degraded or in progress
     Status {
@@ -94,7 +94,16 @@ fn refresh_layouts(directory: &Path, context: &Context) -> anyhow::Result<()> {
          use the URL of another site"
     );
     let (epoch, directories) = (reply.layout.epoch, cluster.refresh_layouts(&reply.layout)?);
-    context.print(&json!({"epoch": epoch, "directories": directories}), |text| {
+    let kept_configs = cluster.refresh_configs(&reply.layout)?;
+    for path in &kept_configs {
+        print_warning(&format!(
+            "kept file={path:?}, which differs from topology.toml: it may have been edited, or the \
+             node's address has changed there. To replace it, empty it and run the command again"
+        ));
+    }
+    let document =
+        json!({"epoch": epoch, "directories": directories, "kept_configs": kept_configs});
+    context.print(&document, |text| {
         let _ = writeln!(text, "Wrote epoch {epoch} into {} node directories.", directories.len());
     })
 }
