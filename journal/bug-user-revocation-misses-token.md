@@ -13,5 +13,11 @@ the scenario `paused_node_repeats_finished_command`). A request with only a key 
 
 A token of `--dir` has no record, so the time is now the latest of the client's clock, the node's and the median of all nodes (`test_revocation_at_a_node_with_a_slow_clock_covers_an_unrecorded_token`).
 If one of these is fast, it also revokes that user's next tokens of `--dir`. With the maximum in place of the median, any node did that (`test_fast_clock_of_another_node_revokes_no_later_token`).
-**No fix** exists for a token that is ahead of all these clocks: it is byte for byte one that a correct clock signs after the revocation, which must be valid without any node.
-`test_revocation_covers_an_unrecorded_token_that_is_ahead_of_every_other_clock` is expected to fail.
+
+A token that was ahead of all these clocks still passed. The earlier argument against a fix assumed that the signer talks to no node, but it only must not need one.
+`token create --dir` now asks every node of the topology for its clock and for the first time after the user's revocations (`GET /v1/issue-time`), and takes the earliest clock, but no time before that one.
+The next revocation covers that time too. It stores nothing, because a recorded token would make an empty cluster refuse a restore. It costs up to 5 s while a node is silent.
+The tests are `test_revocation_covers_an_unrecorded_token_that_is_ahead_of_every_other_clock` and `test_unrecorded_token_is_valid_exactly_between_two_revocations_with_any_clocks`.
+
+**No fix** exists if no node answers the signer, or only nodes that are as far ahead: the token is byte for byte one that a correct clock signs after the revocation, which must be valid without any node.
+Refusing it while its time is in the future would only delay it. `test_revocation_covers_a_token_that_a_fast_clock_signed_without_any_node` is expected to fail.

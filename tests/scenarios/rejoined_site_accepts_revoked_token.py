@@ -27,26 +27,32 @@ def find_faults():
             target = f"/v1/files/game/key?version={version['id']}"
             return [cluster.send_request("c1", "GET", target, token=t)[0] for t in (token, None)]
 
+        def run_until_confirmed(*arguments):
+            is_confirmed = wait_until(lambda: cluster.run_logged("a1", *arguments).returncode == 0)
+            require_condition(is_confirmed, f"command={arguments[0]} is not confirmed")
+
         require_condition(wait_until(lambda: read_statuses() == [200, 200]), "c1 does not serve")
         cut_names = [] if IS_CONTROL else ["c1"]
         if IS_UNAWARE:
             cluster.cut_links(["a1", "b1"], cut_names)
-        cluster.run_setup("a1", "site", "mark-lost", "c")
+        run_until_confirmed("site", "mark-lost", "c")
         informed_names = ["a1"] if IS_UNAWARE else ["a1", "c1"]
         require_condition(
-            wait_until(lambda: all(cluster.get_site_states(n).get("c") == "lost" for n in informed_names)),
+            wait_until(
+                lambda: all(cluster.get_site_states(n).get("c") == "lost" for n in informed_names)
+            ),
             "c is not lost",
         )
         cluster.cut_links(["a1", "b1"], cut_names)
-        cluster.run_setup("a1", "token", "revoke", token)
-        cluster.run_setup("a1", "purge", "game/key", "--yes")
+        run_until_confirmed("token", "revoke", token)
+        run_until_confirmed("purge", "game/key", "--yes")
         if not IS_UNAWARE and 200 in (statuses := read_statuses()):
             yield f"c1 knows that it is lost, and gives statuses={statuses}"
         # The restart discards the announcements that a1 has queued for c1.
         cluster.stop_node("a1")
         cluster.start_node("a1")
         cluster.require_convergence(["a1", "b1"])
-        cluster.run_setup("a1", "site", "rejoin", "c")
+        run_until_confirmed("site", "rejoin", "c")
         epoch = cluster.get_layout("a1")["epoch"]
         cluster.restore_links()
         require_condition(

@@ -12,9 +12,7 @@ SCRIPT = Path(__file__).parents[1] / "scenarios/second_cluster_takes_over_after_
 
 
 @pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="the script uses the commands of 0.3.0")
-@pytest.mark.parametrize(
-    "options", [[], ["--late-upgrade"], ["--later-epoch"]]
-)
+@pytest.mark.parametrize("options", [[], ["--late-upgrade"], ["--later-epoch"]])
 def test_second_cluster_does_not_take_over_one_that_recovered_under_the_release(options):
     command = ["timeout", "600", "unshare", "--net", "--mount"]
     command += ["--map-root-user"] * (os.geteuid() != 0)

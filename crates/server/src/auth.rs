@@ -5,9 +5,7 @@ mod revocations;
 mod rights;
 mod secret;
 
-pub use records::{
-    TokenRecord, find_revocation_time, list_issued_tokens, record_token, save_record,
-};
+pub use records::{TokenRecord, list_issued_tokens, record_token, save_record};
 pub use revocations::{Revocations, has_revocation};
 pub use rights::Principal;
 pub use secret::{ClusterSecret, ReceiptScope, TokenId, read_token_id};

@@ -102,7 +102,7 @@ async fn choose_issue_time(cluster: &ClusterDirectory, grant: &Grant) -> anyhow:
         tokio::time::timeout(ISSUE_TIME_TIMEOUT, reply).await.ok()?.ok()
     };
     let urls = cluster.topology.nodes.iter().map(|node| node.create_entry().url);
-    let replies = join_all(urls.map(|url| fetch_reply(url))).await;
+    let replies = join_all(urls.map(&fetch_reply)).await;
     let replies = replies.iter().flatten();
     let time = replies.clone().map(|reply| reply.now).fold(Timestamp::now(), Timestamp::min);
     Ok(replies.map(|reply| reply.earliest).fold(time, Timestamp::max))

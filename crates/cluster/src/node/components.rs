@@ -144,8 +144,7 @@ define_components! {
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];
         announcer: Announcer = [executor, rpc, purged, catalog_reader];
-        purges: Purges = [executor, rpc, history, purged, catalog_reader, depot_log, coordinator,
-            announcer];
+        purges: Purges = [executor, history, purged, catalog_reader, depot_log, coordinator, announcer];
         eraser: Eraser = [executor, store, purged, holder, history],
             ExpiryWorker::new(executor.clone(), payloads.clone(), push_receiver.clone());
         unnamed: UnnamedContents = [executor, rpc, store];

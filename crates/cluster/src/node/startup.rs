@@ -122,7 +122,7 @@ impl Node {
     }
 
     fn start_purge_workers(&self) {
-        self.workers.start_worker(PurgeLoader::new(self.purges.clone()));
+        self.workers.start_worker(PurgeLoader::new(self.purges.clone(), self.rpc.clone()));
         self.workers.start_worker(ErasureWorker::new(self.eraser.clone()));
         self.workers.start_worker(UnnamedWorker::new(self.unnamed.clone()));
     }

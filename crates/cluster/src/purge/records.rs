@@ -38,7 +38,6 @@ const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
 #[derive(new)]
 pub(crate) struct Purges {
     executor: Arc<Executor>,
-    rpc: Arc<Rpc>,
     history: Arc<History>,
     purged: Arc<PurgedContents>,
     catalog_reader: Arc<CatalogReader>,
@@ -157,6 +156,7 @@ impl Purges {
 #[derive(new)]
 pub(crate) struct PurgeLoader {
     purges: Arc<Purges>,
+    rpc: Arc<Rpc>,
     #[new(default)]
     cursor: Option<String>,
     /// The purges that are not known to have a number.
@@ -187,9 +187,9 @@ impl Worker for PurgeLoader {
     const NAME: &str = "purge_records";
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
-        let view = self.purges.rpc.get_view();
+        let view = self.rpc.get_view();
         let records = self.read_records().await.map_err(Failure::from)?;
-        let Purges { executor, rpc, history, purged, depot_log, .. } = &*self.purges;
+        let Purges { executor, history, purged, depot_log, .. } = &*self.purges;
         if !purged.is_loaded() {
             // A full or hung disk must not delay the load. The next start tries again.
             let history = history.clone();
@@ -203,7 +203,7 @@ impl Worker for PurgeLoader {
         }
         let requested_ids = self.unnumbered.values().flatten().copied().collect();
         // A new epoch may require a read that begins in it.
-        if rpc.run_in_epoch(&view, || purged.set_requested(requested_ids)).is_err() {
+        if self.rpc.run_in_epoch(&view, || purged.set_requested(requested_ids)).is_err() {
             return Ok(WorkerState::Busy);
         }
         let prefix = create_purge_prefix();

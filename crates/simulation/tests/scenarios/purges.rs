@@ -267,30 +267,33 @@ fn lagging_site_pulls_the_versions_and_purges_of_the_others_for_a_preview() {
     });
 }
 
-/// Seed 510029. The damage covers the end of the log, so a replay takes it for a torn write.
+/// The log keeps the record of a purged attachment, which a replay without the tombstone restores.
 #[test]
-fn tombstone_in_the_damaged_last_batch_of_a_content_disk_is_written_again() {
+fn damaged_tombstone_is_written_again_without_a_restart() {
     check_scenario(&[1, 1, 1], async |world| {
+        // The content is an attachment, so its purge compacts no segment.
+        world.update_settings(|settings| {
+            (settings.inline_bytes_max, settings.segment_bytes) = (700, 16 << 20);
+        });
         let machine = world.get_machine("a1");
+        machine.disk.close_handles();
         let volume = machine.add_volume();
-        let (versions, _, secret) = save_leak(world, 0).await;
+        world.wait_until_scrubbed(&machine).await;
+        let (versions, _) = save_history(world, "a1", 2).await;
         world.purge_version(&machine, &versions[0]).await.unwrap();
-        check_erased(world, &secret, &[&versions[0]]).await;
-        // This disk never had the content, so no compaction follows its tombstone.
-        let empty_volume = machine.add_volume();
         world.wait_until_scrubbed(&machine).await;
         machine.flush_stores().await;
+        volume.disk.mount().sync_directory().unwrap();
 
         world.mark_disk_fault();
-        let hash_prefix = &versions[0].entry.content.unwrap().hash.0[..8];
-        for disk in [&volume.disk, &empty_volume.disk] {
-            let find_tail = |(name, bytes): (String, Vec<u8>)| {
-                let start = bytes.windows(8).rposition(|window| window == hash_prefix)?;
-                Some((name, start..=bytes.iter().rposition(|&byte| byte != 0)?))
-            };
-            let (name, offsets) = disk.take_snapshot().into_iter().find_map(find_tail).unwrap();
-            offsets.for_each(|offset| disk.flip_byte(&name, offset as u64));
-        }
+        let entry = &versions[0].entry;
+        let id = [&entry.storage_key.0[..], &entry.content.unwrap().hash.0[..8]].concat();
+        let find_tombstone = |(name, bytes): (String, Vec<u8>)| {
+            Some((name, bytes.windows(id.len()).rposition(|window| window == id)?))
+        };
+        let (name, offset) =
+            volume.disk.take_snapshot().into_iter().find_map(find_tombstone).unwrap();
+        volume.disk.flip_byte(&name, offset as u64);
         world.wait_until_scrubbed(&machine).await;
         world.mark_disk_fault();
     });
