@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from random import Random
 
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
@@ -235,6 +236,18 @@ async def test_repeated_purge_of_a_path_keeps_a_version_that_was_saved_since():
         (await admin.read_file(clean["path"], clean["id"])).check_error(410, "purged")
 
 
+async def test_purge_of_a_copy_that_is_already_purged_keeps_its_later_version():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        leaked = await admin.save_file("game/config", SECRET)
+        source = {"copy_path": leaked["path"], "copy_version": leaked["id"]}
+        copy = (await admin.send_save("PUT", "release/config", **source)).get_json(201)
+        await run_cli(admin, "purge", leaked["path"], "--yes")
+        clean = await admin.save_file(copy["path"], b"clean", [copy])
+        await run_cli(admin, "purge", copy["path"], "--yes", expected_status=3)
+        await admin.check_version(clean)
+
+
 @asynccontextmanager
 async def open_intercepting_proxy(client, intercept_request):
     """Forward each request for which intercept_request returns no response."""
@@ -253,28 +266,42 @@ async def open_intercepting_proxy(client, intercept_request):
         yield Client(client.session, f"http://127.0.0.1:{server.port}", client.token)
 
 
-async def test_repeated_purge_keeps_a_later_version_although_no_site_has_the_first_run(tmp_path):
+@pytest.mark.parametrize(
+    ("failed_path", "first_status", "second_machine"),
+    [("/v1/purges", 4, "first"), ("/v1/purges", 4, "second"), ("/v1/claims", 1, "first")],
+)
+async def test_repeated_purge_keeps_a_later_version_although_no_site_has_the_first_run(
+    tmp_path, failed_path, first_status, second_machine
+):
     async with open_dev() as cluster:
         admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
-        variables = {"DELTASTORE_CONFIG_DIR": str(tmp_path), "DELTASTORE_DISCOVER_NODES": "false"}
+        reply = await send_json(admin, "POST", "/v1/tokens", user="ada", admin=True, read=[""])
+        operator = Client(admin.session, admin.url, reply.get_json(201)["token"])
+        variables = {
+            "DELTASTORE_CONFIG_DIR": str(tmp_path / "first"),
+            "DELTASTORE_DISCOVER_NODES": "false",
+        }
         # The second failure ends the retries.
         failures = iter([(504, "outcome_unknown"), (400, "invalid_request")])
 
         async def fail_purge(request):
-            if (request.method, request.path) != ("POST", "/v1/purges"):
+            if (request.method, request.path) != ("POST", failed_path):
+                return None
+            if failed_path == "/v1/claims" and (await request.json()).get("value") is None:
                 return None
             status, code = next(failures)
             return web.json_response({"error": code, "message": "injected"}, status=status)
 
         leaked = await admin.save_file("game/config", SECRET)
-        async with open_intercepting_proxy(admin, fail_purge) as proxy:
-            await run_cli(proxy, *arguments, expected_status=4, **variables)
+        async with open_intercepting_proxy(operator, fail_purge) as proxy:
+            await run_cli(proxy, *arguments, expected_status=first_status, **variables)
+        variables["DELTASTORE_CONFIG_DIR"] = str(tmp_path / second_machine)
         clean = await admin.save_file("game/config", b"clean", [leaked])
-        repetition = await run_cli(admin, *arguments, expected_status=3, **variables)
+        repetition = await run_cli(operator, *arguments, expected_status=3, **variables)
         assert [version["id"] for version in repetition["kept"]] == [clean["id"]]
         await admin.check_version(clean)
         (await admin.read_file(leaked["path"], leaked["id"])).check_error(410, "purged")
-        assert list((tmp_path / "pending").iterdir()) == []
+        assert list((tmp_path / second_machine / "pending").iterdir()) == []
 
 
 async def test_purge_selects_a_version_that_arrives_with_its_preview():

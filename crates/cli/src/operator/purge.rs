@@ -1,10 +1,10 @@
 //! `deltastore purge`.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use deltastore_client::{Client, Purge, PurgePreview, Version};
 use deltastore_model::api::{PurgeRequest, UnconfirmedNodes};
-use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, SiteState, VersionId};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, SiteState, VersionId, fold_path};
 use serde_json::json;
 
 use crate::context::Context;
@@ -12,6 +12,9 @@ use crate::exit_status::ExitStatus;
 use crate::files::parse_path;
 use crate::files::pending_key::{PendingKey, get_pending_directory};
 use crate::output::{describe_version, format_count, print_warning, write_line};
+
+/// The ids of this many heads fit in a claim. A repetition keeps the versions of further heads.
+const CLAIMED_HEAD_COUNT_MAX: usize = 256;
 
 #[derive(clap::Args)]
 pub struct PurgeArguments {
@@ -126,10 +129,12 @@ struct Selection {
     root_id: Option<VersionId>,
     /// The local record of an unconfirmed run.
     record: Option<PendingKey>,
+    /// The result of `claim_selection` that `ids` assume.
+    claim: String,
 }
 
 impl Selection {
-    /// Records `ids` on this machine, since a repetition may reach no site that knows of this run.
+    /// Records `ids` on this machine, since this run may fail before it has claimed them.
     fn store_record(&mut self) {
         if let (None, Some(id), Some(directory)) =
             (&self.record, self.root_id, get_pending_directory())
@@ -145,26 +150,84 @@ fn format_command_id(root_id: VersionId) -> String {
     format!("purge-{root_id}")
 }
 
+/// Proposes `head_ids` as the newest versions that a purge of the whole log of `path` erases, and
+/// returns the first proposal of any run. Without `head_ids` it only reads.
+async fn claim_selection(
+    client: &Client,
+    path: &FilePath,
+    head_ids: Option<&str>,
+) -> anyhow::Result<Option<String>> {
+    match client.claim_value("", &format!("purge-{}", path.get_folded()), head_ids).await {
+        Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {
+            Err(anyhow::Error::from(ErrorCode::Unavailable.with_message(format!(
+                "nothing was purged, because no majority of sites confirmed the selection for \
+                 path={path:?} ({error}); preview the purge again, since the file may change"
+            ))))
+        }
+        result => Ok(result?),
+    }
+}
+
+/// Returns the ids of the heads of `log`, one on each line.
+fn format_head_ids(log: &[Version]) -> String {
+    let parent_ids = HashSet::<_>::from_iter(log.iter().flat_map(|version| &version.parents));
+    let heads = log.iter().filter(|version| !parent_ids.contains(&version.id));
+    heads.take(CLAIMED_HEAD_COUNT_MAX).map(|head| format!("{}\n", head.id)).collect()
+}
+
+/// Returns the hashes of the versions of `log` that `head_ids` names, and of their ancestors.
+fn list_ancestor_hashes(log: &[Version], head_ids: &str) -> Vec<ContentHash> {
+    let mut unvisited = HashMap::<_, _>::from_iter(log.iter().map(|version| (version.id, version)));
+    let mut pending_ids = Vec::from_iter(head_ids.lines().flat_map(str::parse::<VersionId>));
+    let mut hashes = Vec::new();
+    while let Some(id) = pending_ids.pop() {
+        if let Some(version) = unvisited.remove(&id) {
+            hashes.extend(version.hash);
+            pending_ids.extend(&version.parents);
+        }
+    }
+    hashes
+}
+
 /// Selects the log of `path`. After an earlier purge of `path` the command may be a repetition, which
-/// must not erase a later save.
-async fn select_log(client: &Client, path: &FilePath) -> anyhow::Result<Selection> {
+/// must not erase a later save. `claim` comes from `claim_selection`.
+async fn select_log(
+    client: &Client,
+    path: &FilePath,
+    claim: Option<&str>,
+) -> anyhow::Result<Selection> {
     let (log, mut purges) = (client.get_log(path, None).await?, client.list_purges().await?);
-    let recorded_path = format!("{path:.250}").to_lowercase();
-    purges.retain(|purge| purge.path.to_lowercase() == recorded_path);
+    let recorded_path = fold_path(&format!("{path:.250}"));
+    purges.retain(|purge| fold_path(&purge.path) == recorded_path);
     let mut hashes = HashSet::<_>::from_iter(purges.into_iter().flat_map(|purge| purge.hashes));
+    // The purge may have named a copy.
+    hashes.extend(log.iter().filter(|version| version.purged).filter_map(|version| version.hash));
     let record = get_pending_directory().and_then(|directory| {
         let mut roots = log.iter().filter(|version| version.parents.is_empty());
         roots.find_map(|root| PendingKey::find_abandoned(&directory, &format_command_id(root.id)))
     });
     let recorded_ids = HashSet::<_>::from_iter(record.iter().flat_map(|record| record.key.lines()));
     let recorded = log.iter().filter(|version| recorded_ids.contains(&*version.id.to_string()));
-    hashes.extend(recorded.filter_map(|version| version.hash));
+    match claim {
+        Some(head_ids) => hashes.extend(list_ancestor_hashes(&log, head_ids)),
+        None => hashes.extend(recorded.filter_map(|version| version.hash)),
+    }
     let was_purged = |version: &Version| version.hash.is_some_and(|hash| hashes.contains(&hash));
-    let (is_first, root_id) = (!log.iter().any(was_purged), log.last().map(|root| root.id));
+    let is_first = claim.is_none() && !log.iter().any(was_purged);
+    let root_id = log.last().map(|root| root.id);
     let (selected, mut kept): (Vec<_>, Vec<_>) =
         log.into_iter().partition(|version| is_first || was_purged(version));
     kept.retain(|version| version.size > 0 && !version.purged);
+    let message = format!(
+        "path={path:?} lacks the versions that an earlier purge selected; name those to purge \
+         with --version"
+    );
+    anyhow::ensure!(
+        is_first || !selected.is_empty(),
+        ErrorCode::InvalidRequest.with_message(message)
+    );
     Ok(Selection {
+        claim: claim.map_or_else(|| format_head_ids(&selected), Into::into),
         ids: selected.iter().map(|version| version.id).collect(),
         kept,
         root_id,
@@ -189,7 +252,7 @@ async fn purge_path(
     let (client, path) = (context.create_client()?, parse_path(path)?);
     let is_whole_log = arguments.hashes.is_empty() && arguments.versions.is_empty();
     let versions = match is_whole_log {
-        true => select_log(&client, &path).await?.ids,
+        true => select_log(&client, &path, None).await?.ids,
         false => select_versions(&client, &path, &arguments.versions).await?,
     };
     let (hashes, reason) = (arguments.hashes.clone(), arguments.reason.clone());
@@ -199,7 +262,17 @@ async fn purge_path(
     let mut selection = Selection::default();
     if is_whole_log {
         // The preview has made the site pull the versions and the purges of the other sites.
-        selection = select_log(&client, &path).await?;
+        let claim = claim_selection(&client, &path, None).await?;
+        selection = select_log(&client, &path, claim.as_deref()).await?;
+        if arguments.yes {
+            // No purge is sent before a repetition on any machine would find its selection.
+            selection.store_record();
+            let claim = claim_selection(&client, &path, Some(&selection.claim)).await?;
+            if claim.as_ref() != Some(&selection.claim) {
+                selection.record.take().into_iter().for_each(PendingKey::remove);
+                selection = select_log(&client, &path, claim.as_deref()).await?;
+            }
+        }
         if selection.ids != request.versions {
             request.versions = selection.ids.clone();
             let missing_sites = preview.missing_sites;
@@ -208,7 +281,6 @@ async fn purge_path(
     }
     let mut purge = None;
     if arguments.yes {
-        selection.store_record();
         purge = Some(client.purge_contents(&request).await?);
     }
     let (

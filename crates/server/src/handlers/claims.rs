@@ -28,7 +28,10 @@ pub async fn claim_value(call: &mut Call) -> HandlerResult {
     call.principal.check_write_any()?;
     let request: ClaimRequest = call.read_json(BODY_BYTES_MAX).await?;
     let (node, prefix) = (&call.service.node, PathPrefix::parse(&request.prefix)?);
-    call.principal.check_write_all(&prefix)?;
+    // A purge claims its selection under the empty prefix, and needs only the admin right.
+    if !(prefix.as_str().is_empty() && call.principal.check_admin().is_ok()) {
+        call.principal.check_write_all(&prefix)?;
+    }
     let hash = ContentHash::compute(format!("{}\0{}", prefix.as_str(), request.name).as_bytes());
     let path = FilePath::create_system_path(&format!("claims/{hash}"))?;
     let mut value = find_value(node, &path, NumberQuery::Last).await?;
