@@ -263,6 +263,10 @@ impl Repository {
         self.list_references(&["--merged", commit, "refs/tags"])
     }
 
+    pub fn list_all_tags(&self) -> io::Result<Vec<String>> {
+        self.list_references(&["refs/tags"])
+    }
+
     /// Returns the local and remote branches that have a commit that none of `tips` descends from.
     pub fn list_unmerged_branches(&self, tips: &[&str]) -> io::Result<Vec<String>> {
         let filters = tips.iter().flat_map(|&tip| ["--no-merged", tip]);

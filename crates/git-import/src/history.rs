@@ -97,6 +97,8 @@ pub(super) struct History {
     pub warnings: BTreeSet<Failure>,
     /// The ids of the blobs that have a purged version. They get no further one.
     pub purged_blob_ids: HashSet<String>,
+    /// The parents of the first versions; see `Imported::foreign_deletions`.
+    pub foreign_deletions: HashMap<String, VersionId>,
     /// The versions of each distinctive blob, by the hash of its id, oldest first.
     nodes_by_blob: HashMap<u64, Vec<NodeIndex>>,
     /// The folded paths that are a directory in some commit.

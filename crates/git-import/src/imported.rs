@@ -6,8 +6,8 @@
 use std::collections::HashMap;
 
 use deltastore_client::{ChangeDetails, ChangesQuery, Client, Result, strip_directory};
-use deltastore_model::MERGE_TIME_ATTRIBUTE;
 use deltastore_model::api::ChangeDocument;
+use deltastore_model::{Content, MERGE_TIME_ATTRIBUTE, VersionId};
 use deltastore_workspace::CONCURRENT_REQUEST_COUNT;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -46,6 +46,9 @@ pub(super) struct Imported {
     pub commits: HashMap<String, ImportedCommit>,
     /// A commit of each folded path that has a version from an import to another prefix.
     pub foreign_commits: HashMap<String, String>,
+    /// By folded path, the deletion with which such an import has left it, as when a submodule
+    /// replaces a directory. Those paths are not in `foreign_commits`.
+    pub foreign_deletions: HashMap<String, VersionId>,
     pub branch_point: Option<String>,
     /// See `TipClaims`.
     pub tips: Vec<String>,
@@ -76,6 +79,12 @@ impl Imported {
             .await
     }
 
+    pub fn list_purged_contents(&self) -> impl Iterator<Item = Content> {
+        let versions = self.commits.values().flat_map(|commit| commit.versions.values());
+        let references = versions.filter(|version| version.is_purged).flat_map(|v| &v.reference);
+        references.map(|reference| reference.content)
+    }
+
     fn add_change(&mut self, ChangeDetails { change, versions, .. }: &ChangeDetails, prefix: &str) {
         self.number = change.number;
         let prefix_hash = &hash_prefix(prefix);
@@ -89,7 +98,12 @@ impl Imported {
             let (key, owner) =
                 (version.path.get_folded(), version.attributes.get(PREFIX_ATTRIBUTE));
             if owner.is_some_and(|owner| owner != prefix_hash) {
-                self.foreign_commits.insert(key.into(), id.clone());
+                if version.hash.is_some() {
+                    self.foreign_commits.insert(key.into(), id.clone());
+                } else {
+                    self.foreign_commits.remove(key);
+                    self.foreign_deletions.insert(key.into(), version.id);
+                }
                 continue;
             }
             if version.attributes.get(BRANCH_POINT_ATTRIBUTE) == Some(prefix_hash) {

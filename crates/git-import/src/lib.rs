@@ -13,6 +13,7 @@ mod manifest;
 mod ownership;
 mod patterns;
 mod plan;
+mod purges;
 mod settings;
 mod tips;
 mod writer;
@@ -22,7 +23,7 @@ use std::io;
 use std::path::Path;
 
 use deltastore_client::{Client, Error, ListOptions, Result, normalize_prefix};
-use deltastore_model::{NestedPathFinder, fold_path, has_conflict};
+use deltastore_model::{Content, NestedPathFinder, fold_path, has_conflict};
 use deltastore_workspace::{Failure, Remote};
 use serde::Serialize;
 
@@ -32,6 +33,7 @@ use self::history::History;
 use self::imported::{Imported, list_changes};
 use self::ownership::identify_unmarked_commits;
 use self::plan::Plan;
+use self::purges::{claim_branch_prefixes, fetch_purged_contents, find_purged_blobs};
 use self::tips::{TipClaims, claim_branch_point, claim_merged_commits, fetch_tip_claims};
 use self::writer::{Writer, list_copy_sources};
 
@@ -62,7 +64,8 @@ pub struct ImportReport {
     pub conflicts: Vec<String>,
     /// The paths and tags that could not be imported, and the files that are Git LFS pointers.
     pub failures: Vec<Failure>,
-    /// The ignore files with lines that have no effect, and the commits whose text is truncated.
+    /// The ignore files with lines that have no effect, the commits whose text is truncated, and the
+    /// tags of no imported commit.
     pub warnings: Vec<Failure>,
 }
 
@@ -80,15 +83,50 @@ struct Planner<'a> {
     assumed_claims: Vec<((String, String), TipClaims)>,
     /// The prefixes and tips that this run has registered.
     registered_tips: HashSet<(String, String)>,
+    /// The contents that are purged in any line.
+    purged_contents: HashSet<Content>,
+    /// The results of `find_purged_blobs`.
+    purged_blob_ids: HashSet<String>,
+}
+
+fn describe_checkout_error(error: io::Error) -> Error {
+    Error::Workspace(format!(
+        "nothing was imported, because git cannot check out {error} \
+         (for a missing Git LFS object, run `git lfs fetch --all`)"
+    ))
 }
 
 impl Planner<'_> {
-    /// Returns the newest commit of the main line among the first parents of `tip`.
-    fn find_branch_point(&self, tip: &str) -> io::Result<Option<String>> {
-        let Some(main) = self.plans.first() else { return Ok(None) };
+    /// Returns the commits of the main line among the first parents of `tip`, newest first.
+    fn list_branch_points(&self, tip: &str) -> io::Result<Vec<String>> {
+        let Some(main) = self.plans.first() else { return Ok(Vec::new()) };
         let ids: HashSet<_> = main.steps.iter().map(|step| &step.commit.id).collect();
         let commits = self.repository.list_commits(&["--first-parent", tip])?;
-        Ok(commits.into_iter().map(|commit| commit.id).find(|id| ids.contains(id)))
+        Ok(commits.into_iter().map(|commit| commit.id).filter(|id| ids.contains(id)).collect())
+    }
+
+    /// Returns the branch point that neither a version nor a claim marks, because its tree is empty.
+    /// `parent` is that of the first imported commit. Once the main line has merged the branch, it
+    /// also has later empty commits, from which not every imported commit descends.
+    fn find_unmarked_point(
+        &self,
+        tip: &str,
+        parent: &str,
+        imported: &Imported,
+    ) -> io::Result<Option<String>> {
+        let count_imported = |point: &str| -> io::Result<usize> {
+            let commits = list_line(&self.repository, tip, Some(point), imported)?;
+            Ok(commits.iter().filter(|line| imported.commits.contains_key(&line.commit.id)).count())
+        };
+        let points = self.list_branch_points(parent)?;
+        let Some(oldest) = points.last() else { return Ok(None) };
+        let count_max = count_imported(oldest)?;
+        for point in &points {
+            if count_imported(point)? == count_max {
+                return Ok(Some(point.clone()));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the branch point of the earlier runs, if there were any. A merge into the main line
@@ -96,14 +134,13 @@ impl Planner<'_> {
     fn select_branch_point(&self, tip: &str, imported: &Imported) -> io::Result<Option<String>> {
         let first = imported.commits.iter().min_by_key(|(_, commit)| commit.number);
         let Some((first_id, _)) = first else {
-            return imported
-                .branch_point
-                .clone()
-                .map_or_else(|| self.find_branch_point(tip), |id| Ok(Some(id)));
+            return match &imported.branch_point {
+                None => Ok(self.list_branch_points(tip)?.into_iter().next()),
+                point => Ok(point.clone()),
+            };
         };
-        // No version marks a branch point whose tree is empty.
         match (&imported.branch_point, self.repository.resolve_commit(&format!("{first_id}^"))) {
-            (None, Ok(parent)) => self.find_branch_point(&parent),
+            (None, Ok(parent)) => self.find_unmarked_point(tip, &parent, imported),
             (point, _) => Ok(point.clone()),
         }
     }
@@ -148,7 +185,8 @@ impl Planner<'_> {
         }
         let tags = self.find_tags(tip, tagged_revisions)?;
         let purged_ids = self.plans.iter().flat_map(|plan| plan.history.purged_blob_ids.clone());
-        let history = History::new(prefix, purged_ids.collect());
+        let history =
+            History::new(prefix, purged_ids.chain(self.purged_blob_ids.clone()).collect());
         Plan::create(&self.repository, history, commits, branch_point.as_deref(), &tags, imported)
     }
 
@@ -172,6 +210,7 @@ impl Planner<'_> {
         let changes = list_changes(self.client, prefix, 0).await?;
         let mut imported =
             Imported { tips, ..Imported::fetch(self.client, prefix, &changes).await? };
+        self.purged_contents.extend(imported.list_purged_contents());
         let mut claimed_point = None;
         if imported.commits.is_empty()
             || (imported.branch_point.is_none() && !self.plans.is_empty())
@@ -220,18 +259,30 @@ impl Planner<'_> {
         Ok(())
     }
 
+    /// Extends `purged_blob_ids`, and returns whether the plans have a blob that it lacked.
+    async fn add_purged_blobs(&mut self) -> Result<bool> {
+        for prefix in claim_branch_prefixes(self.client, &self.plans[0].history.prefix, &[]).await?
+        {
+            if self.plans.iter().all(|plan| plan.history.prefix != prefix) {
+                self.purged_contents.extend(fetch_purged_contents(self.client, &prefix).await?);
+            }
+        }
+        let known_count = self.purged_blob_ids.len();
+        let blob_ids = self.plans.iter().flat_map(|plan| &plan.history.purged_blob_ids).collect();
+        for plan in self.plans.iter().filter(|_| !self.purged_contents.is_empty()) {
+            let ids = find_purged_blobs(plan, &blob_ids, &self.purged_contents);
+            self.purged_blob_ids.extend(ids.map_err(describe_checkout_error)?);
+        }
+        Ok(self.purged_blob_ids.len() > known_count)
+    }
+
     fn check_contents(&mut self, remote: &Remote) -> Result<()> {
         let progress = (remote.start_progress)(self.report.commit_count as u64);
         let (mut failures, mut warnings) = (BTreeSet::new(), BTreeSet::new());
         for plan in &mut self.plans {
             failures.append(&mut plan.history.failures);
             warnings.append(&mut plan.history.warnings);
-            failures.extend(plan.check_contents(&progress).map_err(|error| {
-                Error::Workspace(format!(
-                    "nothing was imported, because git cannot check out {error} \
-                     (for a missing Git LFS object, run `git lfs fetch --all`)"
-                ))
-            })?);
+            failures.extend(plan.check_contents(&progress).map_err(describe_checkout_error)?);
             plan.verify_blobs(&self.repository).map_err(describe_git_error)?;
         }
         self.report.failures.extend(failures);
@@ -239,17 +290,21 @@ impl Planner<'_> {
         Ok(())
     }
 
-    /// Plans and checks every line. Returns false if that must be repeated with another run's claims.
+    /// Plans and checks every line. Returns false if that must be repeated with another run's claims,
+    /// or with the purges of another line.
     async fn create_plans(
         &mut self,
         remote: &Remote<'_>,
         prefix: &str,
         options: &ImportOptions,
     ) -> Result<bool> {
-        (self.plans, self.report) = Default::default();
+        (self.plans, self.report, self.assumed_claims) = Default::default();
         self.add_line(&options.revision, prefix, &options.tagged_revisions).await?;
         for (revision, prefix) in &options.branches {
             self.add_line(revision, prefix, &[]).await?;
+        }
+        if self.add_purged_blobs().await? {
+            return Ok(false);
         }
         for Plan { history, steps, .. } in &self.plans {
             let nodes = steps.iter().flat_map(|step| step.changes.iter().flatten());
@@ -268,6 +323,8 @@ impl Planner<'_> {
         if has_lost_claim {
             return Ok(false);
         }
+        let prefixes = Vec::from_iter(self.plans.iter().map(|plan| &*plan.history.prefix));
+        claim_branch_prefixes(self.client, prefixes[0], &prefixes[1..]).await?;
         for plan in &self.plans {
             if plan.get_branch_point().is_some() && plan.has_unsaved_versions() {
                 let point =
@@ -282,6 +339,15 @@ impl Planner<'_> {
         }
         Ok(!has_lost_claim)
     }
+}
+
+fn list_omitted_tags(repository: &Repository, plans: &[Plan]) -> io::Result<Vec<Failure>> {
+    let steps = plans.iter().flat_map(|plan| &plan.steps);
+    let planned: HashSet<_> = steps.flat_map(|step| &step.tags).map(|(name, _)| name).collect();
+    let mut names = repository.list_all_tags()?;
+    names.retain(|name| !planned.contains(name) && !name.contains(char::REPLACEMENT_CHARACTER));
+    let message = "the tag names no imported commit; `--branch refs/tags/NAME=PREFIX` imports it";
+    Ok(names.into_iter().map(|path| Failure { path, message: message.into() }).collect())
 }
 
 async fn list_conflicts(client: &Client, prefix: &str) -> Result<Vec<String>> {
@@ -316,12 +382,15 @@ pub async fn import_git(
         replanned_prefixes,
         assumed_claims,
         registered_tips,
+        purged_contents: HashSet::new(),
+        purged_blob_ids: HashSet::new(),
     };
     while !planner.create_plans(&remote, prefix, options).await? {}
     let Planner { repository, plans, mut report, .. } = planner;
     let tips: Vec<_> =
         plans.iter().filter_map(|plan| Some(&*plan.steps.last()?.commit.id)).collect();
     report.other_branches = repository.list_unmerged_branches(&tips).map_err(describe_git_error)?;
+    report.warnings.extend(list_omitted_tags(&repository, &plans).map_err(describe_git_error)?);
     let progress = (remote.start_progress)(report.commit_count as u64);
     let mut writer = Writer { client, progress, report, copy_sources: HashMap::new() };
     let find_node_count =

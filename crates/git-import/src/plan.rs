@@ -145,6 +145,7 @@ impl Plan {
         if let Some(tip) = steps.last() {
             history.report_stale_files(&trees[&tip.commit.id].0);
         }
+        history.foreign_deletions = imported.foreign_deletions.clone();
         history.failures.append(&mut pattern_files.failures);
         history.warnings.append(&mut pattern_files.warnings);
         Ok(Self { history, steps, base_number: imported.number })
@@ -163,7 +164,8 @@ impl Plan {
     }
 
     /// Returns an imported commit that this line lacks, if the line has versions to add beside it.
-    /// The commits of an import to another prefix count only if they changed a file of this line.
+    /// The commits of an import to another prefix count only if they have a file of this line,
+    /// which an earlier run of this line has not deleted.
     pub fn find_diverged_commit<'a>(
         &self,
         repository: &Repository,
@@ -178,7 +180,15 @@ impl Plan {
                 || commit.versions.keys().any(|path| paths.contains(path.as_str()))
                 || repository.resolve_commit(id).is_ok()
         });
-        let find_foreign = || paths.iter().find_map(|&path| imported.foreign_commits.get(path));
+        let find_foreign = || {
+            let mut visited_keys = HashSet::new();
+            self.history.nodes.iter().rev().find_map(|node| {
+                let key = node.path.get_folded();
+                let commit = imported.foreign_commits.get(key)?;
+                let is_live = visited_keys.insert(key) && node.blob.is_some();
+                (is_live || node.is_pending()).then_some(commit)
+            })
+        };
         diverged.map(|(id, _)| id).or_else(find_foreign)
     }
 

@@ -55,7 +55,7 @@ fn convert_time(time_s: i64) -> Timestamp {
     Timestamp::from_second(time_s).unwrap_or(Timestamp::UNIX_EPOCH)
 }
 
-fn hash_file(path: &Path) -> io::Result<ContentHash> {
+pub(super) fn hash_file(path: &Path) -> io::Result<ContentHash> {
     Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into())
 }
 
@@ -180,8 +180,11 @@ impl Writer<'_> {
             let node = &history.nodes[index];
             let mut attributes = attributes.clone();
             attributes.extend(get_file_mode(node).to_attributes());
-            let parents =
+            let mut parents: Vec<_> =
                 history.list_stored_heads(&node.parents).iter().map(|head| head.id).collect();
+            if parents.is_empty() {
+                parents.extend(history.foreign_deletions.get(node.path.get_folded()));
+            }
             let source = self.create_source(history, node, checkout);
             SaveEntry { path: node.path.clone(), parents, attributes, source }
         };

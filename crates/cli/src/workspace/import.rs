@@ -22,7 +22,7 @@ pub enum ImportCommand {
         /// The commit to import with its ancestors
         #[arg(long, default_value = "HEAD")]
         revision: String,
-        /// Also tag this commit as PREFIX/REVISION; git's own tags are always imported
+        /// Also tag this commit as PREFIX/REVISION; git's tags of imported commits need no option
         #[arg(long = "tag", value_name = "REVISION")]
         tagged_revisions: Vec<String>,
         /// Also import this git branch, as a branch at DESTINATION [default: PREFIX-NAME]

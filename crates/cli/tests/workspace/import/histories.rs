@@ -317,6 +317,83 @@ fn an_import_omits_purged_contents_and_continues() {
 }
 
 #[test]
+fn a_squash_of_a_deleted_branch_omits_the_contents_that_were_purged_there() {
+    let cluster = DevCluster::start(2, 1);
+    let (git, secret) = (Repository::create(&cluster), "a leaked key");
+    git.commit_files(&[("main", "1")]);
+    git.run_git("checkout -b release");
+    git.commit_files(&[("key", secret)]);
+    git.run_git("checkout main");
+    git.files.run_json(&[git.get_arguments(), vec!["--branch", "release"]].concat(), 0);
+    git.files.run_json(&["purge", "game-release/key", "--yes"], 0);
+    git.run_git("branch -D release");
+    git.run_git("reflog expire --expire=all --all");
+    git.run_git("gc --prune=now");
+    let (_, mut expected) = git.commit_files(&[("key", secret), ("main", "2")]);
+    let report = git.files.run_json(&git.get_arguments(), 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["key"]);
+    assert_eq!(git.files.run_json(&git.get_arguments(), 0)["version_count"], 0);
+    expected.remove("key");
+    assert_eq!(User::create_clone(&cluster, "a").take_snapshot(), expected);
+    git.commit_files(&[("main", "3")]);
+    assert_eq!(git.files.run_json(&git.get_arguments(), 0)["version_count"], 1);
+}
+
+#[test]
+fn a_repository_is_imported_to_a_directory_that_the_outer_one_has_deleted() {
+    let cluster = DevCluster::start(2, 1);
+    let (outer, nested) = (Repository::create(&cluster), Repository::create(&cluster));
+    let arguments = ["import", "git", ".", "game/engine"];
+    outer.commit_files(&[("engine/a", "vendored"), ("main", "1")]);
+    outer.files.run_json(&outer.get_arguments(), 0);
+    nested.commit_files(&[("a", "1")]);
+    nested.files.run_json(&arguments, 1);
+    outer.run_git("rm -r engine");
+    for content in ["2", "3"] {
+        outer.commit_files(&[("main", content)]);
+        outer.files.run_json(&outer.get_arguments(), 0);
+        nested.commit_files(&[("a", content)]);
+        nested.files.run_json(&arguments, 0);
+    }
+    outer.commit_files(&[("engine/a", "vendored again")]);
+    outer.files.run_json(&outer.get_arguments(), 1);
+    let reader = User::create_clone(&cluster, "a");
+    assert_eq!(["engine/a", "main"].map(|path| reader.read_text(path)), ["3", "3"]);
+}
+
+#[test]
+fn purged_bytes_are_omitted_under_another_blob_id() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("key", "leaked\r\n")]);
+    git.files.run_json(&git.get_arguments(), 0);
+    git.files.run_json(&["purge", "game/key", "--yes"], 0);
+    git.commit_files(&[("key", "leaked\n"), (".gitattributes", "key text eol=crlf\n")]);
+    let (_, mut expected) = git.commit_files(&[("main", "1")]);
+    let report = git.files.run_json(&git.get_arguments(), 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["key"]);
+    assert_eq!(git.files.run_json(&git.get_arguments(), 0)["version_count"], 0);
+    expected.remove("key");
+    assert_eq!(User::create_clone(&cluster, "a").take_snapshot(), expected);
+}
+
+#[test]
+fn a_tag_of_no_imported_commit_is_reported_with_the_option_that_imports_it() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("a", "1")]);
+    git.commit_files(&[("a", "2")]);
+    git.run_git("tag shipped");
+    git.run_git("reset --hard HEAD~");
+    let report = git.files.run_json(&git.get_arguments(), 0);
+    assert_eq!(list_fields(&report["warnings"], "path"), ["shipped"]);
+    let arguments = [git.get_arguments(), vec!["--branch", "refs/tags/shipped=hotfix"]].concat();
+    let report = git.files.run_json(&arguments, 0);
+    assert_eq!(report["tags"][0], "hotfix/shipped");
+    assert!(list_fields(&report["warnings"], "path").is_empty());
+}
+
+#[test]
 fn a_truncated_message_or_author_is_reported() {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);
