@@ -12,6 +12,7 @@ from deltastore import (
     ForbiddenError,
     InvalidRequestError,
     LockedError,
+    NotFoundError,
     TransportError,
     UnknownParentError,
 )
@@ -189,3 +190,19 @@ def test_partial_tag_is_not_taken_for_the_whole_tree(client, depot):
     for prefix in (depot, f"{depot}/code"):
         with pytest.raises(InvalidRequestError, match="has only"):
             client.get_tag_entries(name, prefix)
+
+
+def test_follower_fails_if_its_number_is_unknown_or_has_another_digest(client, depot, monkeypatch):
+    client.save_file(f"{depot}/a", b"1", parents=[])
+    follower, get_json = client.follow_changes(depot, after=0), client._get_json
+    assert next(follower).number == 1
+
+    def get_restored_json(resource, **query):
+        if resource == "changes":
+            client.save_file(f"{depot}/b", b"2", parents=[])
+        return get_json(resource, **query) | {"digest": "another history"}
+
+    monkeypatch.setattr(client, "_get_json", get_restored_json)
+    for changes in (client.follow_changes(depot, after=2), follower):
+        with pytest.raises(NotFoundError):
+            next(changes)

@@ -44,3 +44,18 @@ def test_retry_is_never_forced(monkeypatch, failure):
     assert isinstance(unknown.value.__cause__, LockedError)
     with pytest.raises(LockedError):
         save_file()
+
+
+def test_silent_nodes_do_not_end_the_retries_before_the_last_node():
+    transport = Transport([f"https://a{index}.test" for index in range(3)], "token", None, 1, 0)
+    silent_flags = iter([True, True, False, True, True, True])
+
+    def attempt_read():
+        if next(silent_flags):
+            raise TimeoutError
+        return "content"
+
+    assert transport.run_attempts(attempt_read) == "content"
+    with pytest.raises(TransportError):
+        transport.run_attempts(attempt_read)
+    assert list(silent_flags) == []

@@ -1,13 +1,16 @@
 """timeout_s limits a silence, not a transfer that progresses."""
 
+import io
 import json
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from types import SimpleNamespace
 
 import pytest
+from blake3 import blake3
 
-from deltastore import ChangeEntry, Client
+from deltastore import ChangeEntry, Client, TransportError
 
 TIMEOUT_S = 2
 CONTENT_BYTES = 32 << 20
@@ -46,3 +49,20 @@ def test_upload_of_bytes_may_outlast_the_timeout(client):
 
 def test_commit_has_time_to_transfer_its_staged_contents(client):
     assert client.save_change([ChangeEntry("art/a", bytes(4 << 20), [])]) == []
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_read_waits_longer_only_for_a_running_node(client, monkeypatch, is_running):
+    version = SimpleNamespace(id="0" * 32, size=7, hash=blake3(b"content").hexdigest())
+
+    def send_to_receiving_node(method, target, body=None, headers=None, work_bytes=0):
+        if is_running if target == "/healthz" else work_bytes > 100 << 20:
+            return io.BytesIO(b"content")
+        raise TimeoutError
+
+    monkeypatch.setattr(client._transport, "send_once", send_to_receiving_node)
+    if is_running:
+        assert client.read_bytes("art/a", version) == b"content"
+    else:
+        with pytest.raises(TransportError):
+            client.read_bytes("art/a", version)

@@ -26,7 +26,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::body::{Body, BodyWriter, RequestBody};
-use self::deadline::ReplyDeadline;
+use self::deadline::{ReplyDeadline, compute_timeout};
 use crate::endpoint::Endpoint;
 use crate::error::{TIMEOUT_MESSAGE, describe_causes};
 use crate::proxy::ProxyConnector;
@@ -123,17 +123,22 @@ pub(crate) struct Response {
     pub status: StatusCode,
     body: Incoming,
     endpoint: Arc<Endpoint>,
+    /// A node may send the head of a reply before it does the work for the body.
+    idle_timeout: Duration,
+    connections: Arc<Connections>,
 }
 
 impl Response {
     /// Returns the next bytes of the body, or `None` at its end.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
         loop {
-            let frame = match tokio::time::timeout(IDLE_TIMEOUT, self.body.frame()).await {
+            let frame = match tokio::time::timeout(self.idle_timeout, self.body.frame()).await {
                 Ok(None) => return Ok(None),
                 Ok(Some(Ok(frame))) => frame,
                 Ok(Some(Err(error))) => return Err(self.create_connection_error(&error)),
-                Err(error) => return Err(self.create_connection_error(&error)),
+                Err(_) => {
+                    return Err(self.connections.record_timeout(&self.endpoint, self.idle_timeout));
+                }
             };
             self.endpoint.record_reply(self.status.is_success());
             if let Ok(bytes) = frame.into_data() {
@@ -211,12 +216,28 @@ fn create_pool(connector: &HttpsConnector<ProxyConnector>) -> Pool {
         .build(connector.clone())
 }
 
-pub(crate) struct Transport {
+/// The state that a timeout changes.
+struct Connections {
     connector: HttpsConnector<ProxyConnector>,
     pool: RwLock<Pool>,
     /// Whether an attempt has missed its deadline. That may have been too short, so later attempts
     /// get longer ones.
     has_timed_out: AtomicBool,
+}
+
+impl Connections {
+    /// Returns the error of an attempt at `endpoint` that made no progress for `timeout`.
+    fn record_timeout(&self, endpoint: &Endpoint, timeout: Duration) -> Error {
+        endpoint.record_failure();
+        self.has_timed_out.store(true, Ordering::Relaxed);
+        // The idle connections may lead to the same node.
+        *self.pool.write() = create_pool(&self.connector);
+        Error::Connection(format!("{TIMEOUT_MESSAGE} {timeout:?} at url={}", endpoint.url))
+    }
+}
+
+pub(crate) struct Transport {
+    connections: Arc<Connections>,
     authorization: HeaderValue,
     shortest_round_trip_us: AtomicU64,
     has_contact: AtomicBool,
@@ -239,10 +260,9 @@ impl Transport {
             .https_or_http()
             .enable_http1()
             .wrap_connector(ProxyConnector::new(tcp, &options.urls)?);
+        let pool = create_pool(&connector).into();
         Ok(Self {
-            pool: create_pool(&connector).into(),
-            connector,
-            has_timed_out: false.into(),
+            connections: Connections { connector, pool, has_timed_out: false.into() }.into(),
             authorization,
             shortest_round_trip_us: u64::MAX.into(),
             has_contact: false.into(),
@@ -291,7 +311,7 @@ impl Transport {
         for (name, value) in &request.headers {
             builder = builder.header(*name, value);
         }
-        let has_timed_out = self.has_timed_out.load(Ordering::Relaxed);
+        let has_timed_out = self.connections.has_timed_out.load(Ordering::Relaxed);
         let unknown_bytes =
             if has_timed_out && request.has_unknown_work { UNKNOWN_WORK_BYTES } else { 0 };
         let (deadline, body) =
@@ -300,17 +320,12 @@ impl Transport {
             ErrorCode::InvalidRequest.with_message(format!("cannot build the request: {error}"))
         })?;
         let start_time = Instant::now();
-        let exchange = self.pool.read().request(message);
+        let exchange = self.connections.pool.read().request(message);
         let reply = tokio::select! {
             biased;
             reply = exchange => reply,
             timeout = deadline.wait_until_expired() => {
-                endpoint.record_failure();
-                self.has_timed_out.store(true, Ordering::Relaxed);
-                // The idle connections may lead to the same node.
-                *self.pool.write() = create_pool(&self.connector);
-                let url = &endpoint.url;
-                return Err(Error::Connection(format!("{TIMEOUT_MESSAGE} {timeout:?} at url={url}")));
+                return Err(self.connections.record_timeout(endpoint, timeout));
             }
         };
         let reply = reply.map_err(|error| {
@@ -331,7 +346,13 @@ impl Transport {
         self.record_round_trip(start_time.elapsed());
         self.has_contact.store(true, Ordering::Relaxed);
         let (head, body) = reply.into_parts();
-        let response = Response { status: head.status, body, endpoint: endpoint.clone() };
+        let response = Response {
+            status: head.status,
+            body,
+            endpoint: endpoint.clone(),
+            idle_timeout: compute_timeout(unknown_bytes),
+            connections: self.connections.clone(),
+        };
         if head.status.is_success() { Ok(response) } else { Err(response.read_error().await) }
     }
 }
@@ -376,7 +397,34 @@ pub(crate) fn check_url(url: &str) -> Result<String> {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     use super::*;
+
+    #[tokio::test]
+    async fn reply_with_unknown_work_may_pause_after_one_timeout() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let transport =
+            Transport::new(&ClientOptions::new(vec![url.clone()], String::new())).unwrap();
+        let (endpoint, request) = (Endpoint::new(url), Request::new(Method::GET, "/"));
+        let read = request.clone().with_unknown_work();
+        for (request, expects_timeout) in [(&read, true), (&read, false), (&request, true)] {
+            let send_head = async {
+                let (mut stream, _) = listener.accept().await.unwrap();
+                stream.read_u8().await.unwrap();
+                stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n").await.unwrap();
+                stream
+            };
+            let (response, _stream) = tokio::join!(transport.send(&endpoint, request), send_head);
+            let mut response = response.unwrap();
+            tokio::time::pause();
+            let result = tokio::time::timeout(20 * IDLE_TIMEOUT, response.read_chunk()).await;
+            tokio::time::resume();
+            let is_timeout = result.ok().map(|chunk| chunk.unwrap_err().is_timeout());
+            assert_eq!(is_timeout, expects_timeout.then_some(true));
+        }
+    }
 
     #[test]
     fn only_loopback_urls_may_use_http() {

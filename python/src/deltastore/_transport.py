@@ -133,8 +133,9 @@ class Transport:
             work_bytes += int(all_headers.get("Content-Length", 0))
             connection.sock.settimeout(self._timeout_s + work_bytes / _WAN_BYTES_PER_S_MIN)
             # The response keeps the socket open through its own file object.
-            with closing(connection.sock):
+            with closing(connection.sock) as sock:
                 response = connection.getresponse()
+                sock.settimeout(self._timeout_s)
             if response.status >= 300:
                 with response:
                     raise errors.parse_error(response.status, response.read())
@@ -157,10 +158,25 @@ class Transport:
             except (ValueError, TypeError) as error:
                 raise errors.TransportError(f"the reply is not JSON: {error}") from error
 
-    def run_attempts(self, attempt: Callable[[], Result], key: str | None = None) -> Result:
-        """Repeat attempt at one node after another. A key marks it as a save."""
+    def _is_node_running(self) -> bool:
+        try:
+            self.send_once("GET", "/healthz").close()
+        except (errors.DeltastoreError, *NETWORK_ERRORS):
+            return False
+        return True
+
+    def run_attempts(
+        self,
+        attempt: Callable[[], Result],
+        key: str | None = None,
+        extend_timeout: Callable[[], bool] | None = None,
+    ) -> Result:
+        """Repeat attempt at one node after another. A key marks it as a save.
+
+        After a timeout at a running node, extend_timeout returns whether later attempts wait longer.
+        """
         deadline_s, backoff_s, is_unknown = None, _BACKOFF_MIN_S, False
-        full_disk_count = 0
+        full_disk_count, untried_count = 0, len(self._urls)
         while True:
             url_index = self._url_index
             try:
@@ -169,6 +185,9 @@ class Transport:
                 error = cause
             except NETWORK_ERRORS as cause:
                 error = errors.TransportError(f"url={self._urls[url_index].geturl()}: {cause!r}")
+                is_timeout = isinstance(cause, TimeoutError)
+                if is_timeout and extend_timeout and self._is_node_running() and extend_timeout():
+                    deadline_s, untried_count = None, max(untried_count, 2)
             was_sent = not isinstance(error, _ConnectError)
             is_unknown |= was_sent and isinstance(error, _UNKNOWN_OUTCOME_ERRORS)
             deadline_s = deadline_s or time.monotonic() + self._retry_timeout_s
@@ -177,7 +196,10 @@ class Transport:
                 # Another node may have space to spool the body.
                 full_disk_count += 1
                 is_transient = full_disk_count < len(self._urls)
-            if not is_transient or time.monotonic() > deadline_s:
+            # A few silent nodes must not use up the time in which another one would answer.
+            untried_count -= 1
+            has_other_node = untried_count > 0 and isinstance(error, errors.TransportError)
+            if not is_transient or (time.monotonic() > deadline_s and not has_other_node):
                 if key is None or not is_unknown:
                     raise error
                 message = f"the save may have been stored; repeat it with idempotency_key={key!r}"

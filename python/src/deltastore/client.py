@@ -39,6 +39,8 @@ from .records import (
 
 _PAGE_LENGTH = 10_000
 _FOLLOW_WAIT_MS = 5000
+# A node may have to wait for a content from another site. Each timeout selects the next value.
+_READ_WORK_BYTES = (0, 32 << 20, 256 << 20, 2 << 30)
 _STAGING_RESTART_COUNT_MAX = 3
 _LISTING_RESTART_COUNT_MAX = 8
 # `import git` marks single versions with the first three, and new content is no link's target.
@@ -245,13 +247,19 @@ class Client:
         target = build_target("files", path, version=version.id)
         hasher, offset = blake3(), 0
         response: HTTPResponse | None = None
+        work_sizes = list(_READ_WORK_BYTES)
+
+        def extend_timeout() -> bool:
+            if has_longer := len(work_sizes) > 1:
+                del work_sizes[0]
+            return has_longer
 
         def read_next_chunk() -> bytes:
             nonlocal response
             if response is None:
                 headers = {"Range": f"bytes={offset}-"} if offset else None
                 response = stack.enter_context(
-                    self._transport.send_once("GET", target, None, headers)
+                    self._transport.send_once("GET", target, None, headers, work_sizes[0])
                 )
             length = min(CHUNK_BYTES, version.size - offset)
             with suppress(*NETWORK_ERRORS):
@@ -263,7 +271,7 @@ class Client:
 
         with ExitStack() as stack:
             while True:
-                chunk = self._transport.run_attempts(read_next_chunk)
+                chunk = self._transport.run_attempts(read_next_chunk, None, extend_timeout)
                 hasher.update(chunk)
                 offset += len(chunk)
                 if offset == version.size:
@@ -403,17 +411,31 @@ class Client:
         last_number = self._get_json("position", prefix=query["prefix"])["number"]
         return list(map(records.parse_change, islice(read_changes(last_number + 1), limit)))
 
+    def _fetch_digest(self, prefix: str, number: int) -> str:
+        """Return the digest of the log at number, or raise NotFoundError."""
+        if number == 0:
+            return ""
+        return str(self._get_json("position", prefix=prefix, change=number)["digest"])
+
     def follow_changes(self, prefix: str, *, after: int) -> Iterator[Change]:
-        """Yield each complete change under prefix with a number above after, without end."""
+        """Yield each complete change under prefix with a number above after, without end.
+
+        Raise NotFoundError if a restore has removed the last number, or has given it out again.
+        """
         query: Json = _build_path_query(prefix) | {
             "oldest_first": "true",
             "wait_ms": _FOLLOW_WAIT_MS,
         }
+        digest = self._fetch_digest(query["prefix"], after)
         while True:
             page = self._get_json("changes", after=after, **query)
+            if self._fetch_digest(query["prefix"], after) != digest:
+                message = f"number={after} now names another change, as after a restore"
+                raise errors.NotFoundError(message)
+            if (number := page["next"] or page["last_number"]) > after:
+                after, digest = number, self._fetch_digest(query["prefix"], number)
             changes = map(records.parse_change, page["changes"])
             yield from (change for change in changes if not change.is_incomplete)
-            after = page["next"] or max(after, page["last_number"])
 
     def get_change_versions(self, prefix: str, change: int | str) -> list[Version]:
         """Return the versions under prefix of the change with this number or id."""

@@ -26,6 +26,11 @@ const SLOW_LINK_FACTOR: u64 = 32;
 /// The connection accepts a frame whole, so only short frames show its progress.
 const FRAME_BYTES_MAX: usize = 256 << 10;
 
+/// Returns how long a connection may be silent while `pending_bytes` are transferred elsewhere.
+pub(super) fn compute_timeout(pending_bytes: u64) -> Duration {
+    IDLE_TIMEOUT + Duration::from_secs(pending_bytes / WORK_BYTES_PER_S)
+}
+
 struct BodyProgress {
     last_frame_time: Instant,
     sent_bytes: u64,
@@ -56,7 +61,7 @@ impl ReplyDeadline {
             let link_factor = if self.allows_slow_link { SLOW_LINK_FACTOR } else { 1 };
             let work_bytes = if has_ended { self.work_bytes.max(sent_bytes) } else { 0 };
             let pending_bytes = sent_bytes.min(BUFFERED_BYTES_MAX) * link_factor + work_bytes;
-            let timeout = IDLE_TIMEOUT + Duration::from_secs(pending_bytes / WORK_BYTES_PER_S);
+            let timeout = compute_timeout(pending_bytes);
             if last_frame_time.elapsed() >= timeout {
                 return timeout;
             }

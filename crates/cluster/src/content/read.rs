@@ -230,7 +230,8 @@ impl ContentReader {
     ) -> Outcome<T> {
         let try_sources = |attempt_index| {
             let (view, attempt) = (self.rpc.get_view(), &attempt);
-            let sources = view.get_content_sources(name.key, attempt_index > 1);
+            // After slow failures, `retry_until` makes no third attempt.
+            let sources = view.get_content_sources(name.key, attempt_index > 0);
             self.rpc.try_in_order(sources, move |peer| attempt(view.clone(), peer))
         };
         retry_until(

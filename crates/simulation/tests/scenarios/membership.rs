@@ -6,7 +6,7 @@ use deltastore_model::api::MembershipChange;
 use deltastore_model::{ErrorCode, FilePath, NumberQuery, SiteState, Version};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::GET_ROOTS;
-use deltastore_simulation::{IntentEntry, Machine, World};
+use deltastore_simulation::{Block, IntentEntry, Machine, World};
 
 use crate::support::*;
 
@@ -295,20 +295,37 @@ fn repeated_mark_lost_accepts_a_survivor_that_restarted_while_the_site_was_leavi
 }
 
 /// An unconfirmed `MarkLost` can complete when its site has returned, and an erased survivor is ready.
+/// Returns a version whose content only that site has, and what keeps the others from fetching it.
+async fn mark_only_holder_lost(world: &World) -> (Version, Block) {
+    const EXPORT_KINDS: [u8; 2] = [33, 34];
+    let partition = isolate_site(world, "a");
+    let version = save_history(world, "b1", 1).await.0.remove(0);
+    let export_block = world.block_messages(|message| EXPORT_KINDS.contains(&message.request_kind));
+    world.mark_disk_fault();
+    world.get_machine("b1").replace_disk();
+    sleep_ms(6000).await;
+    drop(partition);
+    wait_until_ready(world, &["b1"]).await;
+    world.mark_site_lost("c").await;
+    (version, export_block)
+}
+
+/// Each round of the likely holders takes longer than a failed read is repeated.
+#[test]
+fn read_asks_an_unlikely_holder_although_the_likely_ones_answer_slowly() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let (version, _export_block) = mark_only_holder_lost(world).await;
+        world.set_wan_delay_ms(510);
+        sleep_ms(10_000).await;
+        world.read_version(&world.get_machine("b1"), version.id).await.unwrap();
+        world.set_wan_delay_ms(40);
+    });
+}
+
 #[test]
 fn survivors_fetch_the_only_copy_of_a_content_from_a_running_lost_site() {
-    const EXPORT_KINDS: [u8; 2] = [33, 34];
     check_scenario(&[1, 1, 1], async |world| {
-        let partition = isolate_site(world, "a");
-        let version = save_history(world, "b1", 1).await.0.remove(0);
-        let export_block =
-            world.block_messages(|message| EXPORT_KINDS.contains(&message.request_kind));
-        world.mark_disk_fault();
-        world.get_machine("b1").replace_disk();
-        sleep_ms(6000).await;
-        drop(partition);
-        wait_until_ready(world, &["b1"]).await;
-        world.mark_site_lost("c").await;
+        let (version, export_block) = mark_only_holder_lost(world).await;
         sleep_ms(10_000).await;
         drop(export_block);
         world.wait_until_repaired("b").await;
