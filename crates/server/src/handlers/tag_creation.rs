@@ -273,19 +273,24 @@ async fn decide_request(
 ) -> Result<(StoredTag, bool)> {
     let node = &call.service.node;
     let prepare_tag = || PreparedTag::create(call, name, request, request_id);
+    let needs_record = request.number.is_none()
+        && request.entries.is_none()
+        && call.parts.headers.contains_key(header::IDEMPOTENCY_KEY);
     let (owner, prepared) = match &name.list_candidates(node).await?[..] {
-        [] => {
-            let prepared = prepare_tag().await?;
-            (prepared.claim_name(node, name).await?, Some(prepared))
-        }
+        [] => match prepare_tag().await {
+            Ok(prepared) => (prepared.claim_name(node, name).await?, Some(prepared)),
+            Err(error) if !needs_record || error.code.is_transient() => return Err(error),
+            // This site may lack the tag of an earlier attempt, which found other heads.
+            Err(error) => match name.select_owner(node, &[]).await {
+                Err(absence) if absence.code == ErrorCode::NotFound => return Err(error),
+                owner => (owner?, None),
+            },
+        },
         candidates => (name.select_owner(node, candidates).await?, None),
     };
     if owner.get_request_id() == request_id {
         return Ok((owner, true));
     }
-    let needs_record = request.number.is_none()
-        && request.entries.is_none()
-        && call.parts.headers.contains_key(header::IDEMPOTENCY_KEY);
     let record = OutcomeRecord::new(name, request_id);
     if needs_record && let Some(is_equal) = record.find_outcome(node).await? {
         return Ok((owner, is_equal));
