@@ -506,3 +506,11 @@ def test_five_digit_year_keeps_the_form(page, client, token, depot):
     page.get_by_role("button", name="Go").click()
     expect(page.get_by_role("status")).to_contain_text("a year of up to 9998")
     expect(page.get_by_label("Date")).to_have_value("20267-01-01")
+
+
+def test_directories_are_folded_as_nodes_fold_them(page, client, token, depot):
+    for index, name in enumerate(["\u0130", "i\u0307", "\u03c2", "\u03c3"]):
+        client.save_file(f"{depot}/{name}-directory/{index}", b"1", parents=[])
+    sign_in(page, token)
+    open_view(page, view="files", prefix=f"{depot}/")
+    expect(page.get_by_role("link", name="-directory")).to_have_count(3)

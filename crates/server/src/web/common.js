@@ -3,8 +3,13 @@
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 export const getDepotPrefix = (path) => path.slice(0, path.indexOf("/") + 1);
-/** Approximates the node's simple case folding, which JavaScript lacks. */
-export const foldPath = (path) => path.normalize().toLowerCase();
+/** Applies simple case folding, as nodes do and as the flags `iu` compare. */
+function foldCharacter(character) {
+  const candidates = [character.toUpperCase().toLowerCase(), character.toLowerCase()];
+  return candidates.find((candidate) => /^(.)\1$/iu.test(character + candidate)) ?? character;
+}
+
+export const foldPath = (path) => path.normalize().replace(/[A-Z]|\P{ASCII}/gu, foldCharacter);
 
 /** Opens the view of `route` without its empty values. The open view is loaded again. */
 export function openRoute(route) {
