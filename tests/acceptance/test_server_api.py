@@ -435,3 +435,15 @@ async def test_base_must_be_readable_or_staged_by_the_user(admin: Client, depot:
         entries = [{"path": path, "source": {"base": source}}]
         (await send_json(user, "POST", "/v1/changes", entries=entries)).check_error(status, code)
     assert await admin.get_heads(path) == []
+
+
+async def test_full_batch_of_reads_may_have_the_longest_paths(admin: Client, depot: str) -> None:
+    version = await admin.save_file(f"{depot}/a" + "\u00e9" * 495, b"content")
+    entry = get_reference(version) | {"base": version["id"], "base_path": version["path"]}
+    frames = await read_batch(admin, [entry] * 4096)
+    assert len(frames) == 4096 and all(payload for _, payload in frames)
+
+
+async def test_upload_above_the_content_limit_is_refused_at_once(admin: Client, depot: str) -> None:
+    target = f"/v1/uploads/{depot}?path={depot}/a&size={(64 << 30) + 1}"
+    (await admin.send_request("PUT", target)).check_error(413, "too_large")

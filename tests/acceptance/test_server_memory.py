@@ -2,7 +2,7 @@
 
 import asyncio
 import json
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from random import Random
 from urllib.parse import urlsplit
 
@@ -135,3 +135,16 @@ async def test_incomplete_request_heads_are_within_the_memory_limit():
         for writer in writers:
             writer.close()
         assert read_peak_memory_bytes(node) - initial_bytes < 64 * MIB
+
+
+async def test_connections_that_have_read_a_long_body_are_within_the_memory_limit():
+    async with open_dev(f"--set=limits.request_memory_bytes={64 * MIB}") as cluster:
+        node, body = cluster.nodes[0], bytes(2 * MIB)
+        initial_bytes = read_peak_memory_bytes(node)
+        async with AsyncExitStack() as stack:
+            for _ in range(400):
+                connection = start_request(node.client, "GET", "/healthz", len(body))
+                request = await stack.enter_async_context(connection)
+                await request.send_bytes(body)
+                assert (await request.read_reply()).status == 200
+            assert read_peak_memory_bytes(node) - initial_bytes < 64 * MIB

@@ -47,6 +47,7 @@ enum Resource {
     Saves,
     Memory,
     HeadMemory,
+    ReadBufferMemory,
     Connections,
     Handshakes,
 }
@@ -74,6 +75,7 @@ impl Admission {
             ("save_count_max", limits.save_count_max),
             ("request_memory_bytes/2", limits.get_memory_share_bytes()),
             ("request_memory_bytes/16", limits.request_memory_bytes / 16),
+            ("read_buffer_bytes", limits.request_memory_bytes / 16),
             ("connection_count_max", limits.connection_count_max),
             ("handshake_count", limits.connection_count_max),
         ];
@@ -322,15 +324,29 @@ mod tests {
         }
     }
 
-    /// A known issue: each user can take two thirds of what is free.
     #[test]
-    #[should_panic(expected = "connection_count_max")]
-    fn twelve_users_at_their_share_leave_some_for_another() {
+    fn thirty_users_at_their_share_leave_some_for_another() {
         let admission = Admission::new(&Limits::default());
-        let take =
-            |index| take_share(&admission, &format!("user{index}"), Permit::admit_connection);
-        let _shares = Vec::from_iter((0..12).map(take));
-        admission.create_permit("ann").admit_connection().unwrap();
+        for admit in [
+            Permit::admit_connection,
+            Permit::admit_save,
+            |permit: &mut Permit| permit.admit_request(false),
+            |permit: &mut Permit| permit.reserve_memory(SMALL_REQUEST_BYTES_MAX),
+        ] {
+            let take = |index| take_share(&admission, &format!("user{index}"), admit);
+            let _shares = Vec::from_iter((0..30).map(take));
+            admit(&mut admission.create_permit("ann")).unwrap();
+        }
+    }
+
+    /// A known issue: one valid request can need half of the memory, and none is cancelled.
+    #[test]
+    #[should_panic(expected = "request_memory_bytes")]
+    fn largest_requests_of_two_users_leave_memory_for_a_large_download() {
+        let admission = Admission::new(&Limits::default());
+        let reserve = |permit: &mut Permit| permit.reserve_memory(512 << 20);
+        let _shares = ["a", "b"].map(|user| take_share(&admission, user, reserve));
+        admission.create_permit("ann").reserve_download_memory(10 << 20).unwrap();
     }
 
     #[test]

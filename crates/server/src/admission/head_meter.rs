@@ -1,4 +1,4 @@
-//! Counts the buffer in which a connection collects a long request head.
+//! Counts the buffer in which a connection collects a long request head, or reads a long body.
 
 use std::io;
 use std::pin::Pin;
@@ -12,6 +12,8 @@ use super::{Permit, Resource};
 
 /// A head of up to this length is covered by `connection_count_max`.
 const UNCOUNTED_BYTES: i64 = 16 << 10;
+/// So is a read of up to this length. hyper enlarges its buffer after each read that fills it.
+const UNCOUNTED_READ_BYTES: i64 = 32 << 10;
 /// hyper refuses a head that exceeds its buffer.
 const BUFFER_BYTES_MAX: i64 = 408 << 10;
 /// That buffer grows by doubling.
@@ -41,7 +43,16 @@ impl<S> HeadMeter<S> {
         Self { stream, permit, length }
     }
 
+    fn has_large_buffer(&self) -> bool {
+        self.permit.amounts[Resource::ReadBufferMemory as usize] > 0
+    }
+
     fn record_read(&mut self, byte_count: i64) -> io::Result<()> {
+        if byte_count == UNCOUNTED_READ_BYTES && !self.has_large_buffer() {
+            // Without that memory, the reads stay short.
+            let amount = GROWTH_FACTOR * BUFFER_BYTES_MAX as usize;
+            let _ = self.permit.acquire(Resource::ReadBufferMemory, amount, usize::MAX);
+        }
         let length = self.length.0.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
         if length <= UNCOUNTED_BYTES {
             return Ok(());
@@ -66,7 +77,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for HeadMeter<S> {
     ) -> Poll<io::Result<()>> {
         let initial_length = buffer.filled().len();
         // A longer read could have the body that follows a short head.
-        match UNCOUNTED_BYTES.saturating_sub(self.length.0.load(Ordering::Relaxed)) {
+        let limit = UNCOUNTED_BYTES.saturating_sub(self.length.0.load(Ordering::Relaxed));
+        match if self.has_large_buffer() { limit } else { limit.min(UNCOUNTED_READ_BYTES) } {
             limit @ 1.. if limit < buffer.remaining() as i64 => {
                 let mut prefix = ReadBuf::new(buffer.initialize_unfilled_to(limit as usize));
                 ready!(Pin::new(&mut self.stream).poll_read(context, &mut prefix))?;

@@ -12,8 +12,8 @@ use crate::http::*;
 use crate::service::Call;
 use crate::uploads::{SiteUpload, get_upload_offset, receive_content};
 
-/// `BATCH_ENTRY_COUNT_MAX` entries with paths of the greatest length.
-pub const BATCH_JSON_BYTES_MAX: usize = 8 << 20;
+/// `BATCH_ENTRY_COUNT_MAX` entries with two paths of the greatest length, which escapes can triple.
+pub const BATCH_JSON_BYTES_MAX: usize = 26 << 20;
 
 pub fn check_batch_size(entry_count: usize) -> Result<()> {
     check_limit("entry_count", entry_count as u64, BATCH_ENTRY_COUNT_MAX as u64)

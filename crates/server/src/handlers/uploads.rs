@@ -2,10 +2,11 @@
 
 use deltastore_cluster::UploadPlan;
 use deltastore_model::api::{AppendUploadQuery, BodyFormat, CreateUploadQuery, VersionQuery};
+use deltastore_model::limits::CONTENT_BYTES_MAX;
 
 use super::downloads::resolve_version;
 use super::saves::parse_copy_query;
-use crate::http::{HandlerResult, create_empty_response, reply_json};
+use crate::http::{HandlerResult, check_limit, create_empty_response, reply_json};
 use crate::service::Call;
 use crate::uploads::{SiteUpload, prepare_spooling};
 
@@ -19,6 +20,7 @@ pub async fn preload_base(call: &mut Call) -> HandlerResult {
 pub async fn create_upload(call: &mut Call) -> HandlerResult {
     let query: CreateUploadQuery = call.parse_query()?;
     let path = call.principal.parse_writable(&query.path)?;
+    check_limit("content_bytes", query.size.unwrap_or(0), CONTENT_BYTES_MAX)?;
     call.service.node.check_writable(&path)?;
     let copied_from = parse_copy_query(&call.principal, query.copy_path, query.copy_version)?;
     let plan = UploadPlan {
