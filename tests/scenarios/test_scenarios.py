@@ -42,13 +42,14 @@ FIXED_BUGS = [
     "large_inline_limit_refuses_saves",
     "forced_exact_sync_fails_on_ignored_directory",
     "past_listing_gains_top_level_file",
+    "import_restores_content_purged_in_branch",
+    "tag_retry_at_lagging_site_changes_outcome",
     "lock_retry_after_503_names_former_holder",
     "cherry_pick_of_resolve_into_deletes_file",
     "undo_of_resolve_into_removes_later_edit",
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
-    "import_restores_content_purged_in_branch",
     "merge_after_replacement_overlaps_whole_file",
     "undo_of_copy_deletes_original",
     "mapped_edit_on_overlayfs_is_lost",

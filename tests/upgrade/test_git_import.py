@@ -72,3 +72,28 @@ def test_import_continues_after_a_merge_a_rename_and_a_deletion(release, current
     run_git(repository, "reset", "--hard", "v1")
     commit_file(repository, "rewritten")
     assert "is no ancestor" in current.run_command(*arguments, status=1)["message"]
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
+def test_import_continues_a_branch_that_began_at_an_empty_commit(release, current, tmp_path):
+    repository = tmp_path / "repository"
+    arguments = ("import", "git", repository, "game", "--revision", "main", "--branch", "release")
+    run_git(tmp_path, "init", "--initial-branch=main", repository)
+    run_git(repository, "commit", "--allow-empty", "-m", "start")
+    run_git(repository, "branch", "release")
+    commit_file(repository, "a")
+    run_git(repository, "checkout", "release")
+    run_git(repository, "commit", "--allow-empty", "-m", "start the release")
+    commit_file(repository, "b")
+    run_git(repository, "merge", "--no-edit", "main")
+    release.run_command(*arguments)
+    release.kill_nodes()
+    current.start_nodes()
+    run_git(repository, "checkout", "main")
+    run_git(repository, "merge", "--no-ff", "--no-edit", "release")
+    current.run_command(*arguments)
+    run_git(repository, "checkout", "release")
+    commit_file(repository, "c")
+    assert current.run_command(*arguments)["version_count"] == 1
+    current.run_command("clone", "game-release", "workspace")
+    assert read_tree(tmp_path / "workspace") == read_tree(repository)

@@ -7,7 +7,6 @@ from random import Random
 
 import pytest
 from conftest import RELEASE_VERSION, send_get
-from test_git_import import commit_file, run_git
 from test_stored_contents import wait_for_scrub
 
 pytestmark = pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows these bugs")
@@ -45,26 +44,3 @@ def test_range_of_a_damaged_file_on_a_slow_disk_fails_over(request, current, tmp
         status, body = send_get(current, "/v1/files/game/movie", Range="bytes=0-999")
         assert status == 503 or body == content[:1000], (status, body)
     assert status == 206, body
-
-
-@expect_failure("release 0.3.0 did not record an empty branch point, and the merges move it")
-def test_import_continues_a_branch_that_began_at_an_empty_commit(request, current, tmp_path):
-    repository = tmp_path / "repository"
-    arguments = ("import", "git", repository, "game", "--revision", "main", "--branch", "release")
-    run_git(tmp_path, "init", "--initial-branch=main", repository)
-    run_git(repository, "commit", "--allow-empty", "-m", "start")
-    run_git(repository, "branch", "release")
-    commit_file(repository, "a")
-    run_git(repository, "checkout", "release")
-    run_git(repository, "commit", "--allow-empty", "-m", "start the release")
-    commit_file(repository, "b")
-    run_git(repository, "merge", "--no-edit", "main")
-    with open_setup(request) as release:
-        release.run_command(*arguments)
-        release.kill_nodes()
-        current.start_nodes()
-        run_git(repository, "checkout", "main")
-        run_git(repository, "merge", "--no-ff", "--no-edit", "release")
-        result = current.run_process(*arguments)
-        assert result.returncode == 0 or "no ancestor" in result.stderr, result
-    assert result.returncode == 0, result.stderr
