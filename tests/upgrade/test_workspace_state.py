@@ -45,6 +45,23 @@ def test_locks_of_the_release_move_with_a_workspace_but_are_not_copied(release, 
     assert current.run_command("save", "-m", "edit", cwd="moved")["locks"]["released"] == ["a"]
 
 
+def test_init_recovers_locks_of_the_release_only_in_their_directory(release, current, tmp_path):
+    for name in ("rebuilt", "replaced"):
+        release.run_command("clone", "game", name)
+        release.run_command("lock", name, cwd=name)
+    release.kill_nodes()
+    current.start_nodes()
+    shutil.rmtree(tmp_path / "rebuilt/.deltastore")
+    (tmp_path / "replaced").rename(tmp_path / "moved")
+    (tmp_path / "replaced").mkdir()
+    for name, expected_paths in (("rebuilt", ["rebuilt"]), ("replaced", [])):
+        current.run_command("init", "game", cwd=name)
+        current.run_command("sync", cwd=name)
+        assert current.run_command("status", cwd=name)["locked"] == expected_paths
+    current.run_command("unlock", "replaced", cwd="replaced", status=3)
+    current.run_command("unlock", "replaced", cwd="moved")
+
+
 @pytest.mark.xfail(
     strict=True, raises=FileNotFoundError, reason="the release records cp and rm as it records mv"
 )

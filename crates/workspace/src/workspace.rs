@@ -9,7 +9,9 @@ use std::{fs, io};
 use deltastore_client::{Activity, Error, Result, create_idempotency_key, normalize_prefix};
 
 use crate::commands::executor::recovery::recover_writes;
-use crate::commands::lock_holder::{forget_copied_locks, update_holder_root};
+use crate::commands::lock_holder::{
+    create_initial_holder, create_unique_holder, forget_copied_locks, update_holder_root,
+};
 use crate::commands::observe::find_unmatched_paths;
 use crate::content_cache::ContentCache;
 use crate::names::{LOST_AND_FOUND, STATE_DIRECTORY, check_name};
@@ -152,7 +154,7 @@ impl Workspace {
         // A clone recovers no locks: those under its root may belong to a workspace that was moved.
         let (mut workspace, mut update) = (Self::create(directory, prefix)?, Update::default());
         update.put_setting(setting::LOCKS, &Default::default());
-        workspace.set_holder(&mut update, LockHolder::create_unique(workspace.holder.root.clone()));
+        workspace.set_holder(&mut update, create_unique_holder(workspace.get_root()));
         workspace.state.commit_update(update).map(|()| workspace)
     }
 
@@ -196,6 +198,7 @@ impl Workspace {
         update.put_setting(setting::PREFIX, &normalize_prefix(prefix)?);
         update.put_setting(setting::ROOT, &files.get_root().to_string_lossy().into());
         update.put_setting(setting::WORKSPACE_ID, &create_idempotency_key());
+        update.put_setting(setting::LOCK_HOLDER, &create_initial_holder(files.get_root()));
         Self::load(files, State::create(file, update)?)
     }
 

@@ -113,6 +113,34 @@ fn a_clone_at_the_former_path_leaves_the_locks_to_the_moved_workspace() {
 }
 
 #[test]
+fn init_in_another_directory_at_the_former_path_takes_no_lock() {
+    let (cluster, ann, _) = start_with_patterns();
+    let older_directory = ann.root.with_extension("older");
+    fs::create_dir(&older_directory).unwrap();
+    let initialized = User::new(&cluster, "a");
+    initialized.run_json(&["init", "game"], 0);
+    initialized.run_json(&["sync"], 0);
+    for (user, directory) in [(ann, Some(older_directory)), (initialized, None)] {
+        user.run_json(&["edit", "art/a.map"], 0);
+        let mut moved = user.clone();
+        moved.root = user.root.with_extension("moved");
+        fs::rename(&user.root, &moved.root).unwrap();
+        match directory {
+            Some(directory) => fs::rename(directory, &user.root).unwrap(),
+            None => fs::create_dir(&user.root).unwrap(),
+        }
+        user.run_json(&["init", "game"], 0);
+        user.run_json(&["sync"], 0);
+        assert_eq!(user.run_json(&["status"], 0)["locked"], json!([]));
+        for command in ["edit", "unlock"] {
+            user.run_text(&[command, "art/a.map"], 3);
+        }
+        let report = moved.run_json(&["unlock", "art/a.map"], 0);
+        assert_eq!(report["sync"]["locks"]["released"], json!(["art/a.map"]));
+    }
+}
+
+#[test]
 fn pattern_files_apply_before_they_are_synced() {
     let (cluster, ann, bob) = start_with_patterns();
     let check_patterns = |user: &User, name: &str| {

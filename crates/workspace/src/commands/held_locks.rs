@@ -8,7 +8,9 @@ use deltastore_model::limits::{LOCK_PATH_COUNT_MAX, RELEASE_COUNT_MAX};
 use deltastore_model::{ErrorCode, LockRequestId};
 
 use crate::commands::executor::permissions::update_permissions;
-use crate::commands::lock_holder::identify_holder;
+use crate::commands::lock_holder::{
+    create_initial_holder, find_previous_holder, has_recorded_locks, identify_holder,
+};
 use crate::plan::constraints::{LockChanges, PathsByKey};
 use crate::plan::history::collect_ancestors;
 use crate::remote::depot::Depot;
@@ -324,11 +326,15 @@ pub fn adopt_locks(workspace: &mut Workspace, locks: &[Lock]) -> Result<()> {
     })
 }
 
-/// Records the locks of the latest holder at the root of a workspace whose state is new, as after a
-/// rebuild. If they cannot be listed, a later command tries again.
+/// Records the locks of the previous holder in the root directory of a workspace whose state is new, as
+/// after a rebuild. A holder without a suffix is replaced once it has no locks. If they cannot be listed,
+/// a later command tries again.
 pub async fn recover_locks(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
     let _ = limit_wait(identify_holder(workspace, depot)).await;
-    if !workspace.state.has_setting(setting::LOCKS)
+    let has_suffix = !workspace.holder.suffix.is_empty();
+    let is_recovered = has_suffix && workspace.state.has_setting(setting::LOCKS);
+    if !is_recovered
+        && !has_recorded_locks(&workspace.state)?
         && let Ok(mut listed) =
             limit_wait(depot.cluster.list_locks(depot.prefix.as_str(), false)).await
     {
@@ -339,13 +345,16 @@ pub async fn recover_locks(workspace: &mut Workspace, depot: &Depot<'_>) -> Resu
             let user = depot.fetch_rights().await?.user;
             listed.retain(|lock| *lock.user == *user);
         }
-        if let Some(holder) = listed.iter().max_by_key(|lock| lock.number).and_then(parse_holder) {
+        if has_suffix && let Some(holder) = find_previous_holder(workspace, &listed) {
             workspace.set_holder(&mut update, holder);
         }
-        let (name, mut locks) = (workspace.get_holder_name(), HeldLocks::default());
+        let (name, mut locks) = (workspace.get_holder_name(), workspace.state.get_locks()?);
         for lock in listed.iter().filter(|lock| *lock.workspace == name) {
             let grant = Grant { id: lock.grant, is_shared: lock.shared };
             locks.add_grant(&workspace.prefix.get_key(&lock.path), grant);
+        }
+        if !has_suffix && locks.held.is_empty() {
+            workspace.set_holder(&mut update, create_initial_holder(workspace.get_root()));
         }
         update.put_setting(setting::LOCKS, &locks);
         workspace.state.commit_update(update)?;

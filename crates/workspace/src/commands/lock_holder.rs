@@ -1,16 +1,57 @@
 //! Which locks a workspace holds, and under which name, after it was moved or copied.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use deltastore_client::{Result, create_idempotency_key};
+use deltastore_client::{Lock, Result, create_idempotency_key};
 
 use crate::commands::executor::permissions::update_permissions;
 use crate::names::STATE_DIRECTORY;
 use crate::remote::depot::Depot;
-use crate::state::locks::LockHolder;
+use crate::state::locks::{HeldLocks, LockHolder};
 use crate::state::{State, Update, setting};
+use crate::working_copy::disk::platform::get_directory_id;
 use crate::workspace::{Workspace, format_root, read_state};
+
+/// Returns the holder that `init` gives the directory `root`, also after a rebuild.
+pub fn create_initial_holder(root: &Path) -> LockHolder {
+    create_holder(root, 0)
+}
+
+/// Returns a holder that has no locks.
+pub fn create_unique_holder(root: &Path) -> LockHolder {
+    create_holder(root, rand::random_range(1..=u16::MAX))
+}
+
+fn create_holder(root: &Path, nonce: u16) -> LockHolder {
+    // On a volume without ids, only the path identifies a directory.
+    LockHolder::new(format_root(root), get_directory_id(root).unwrap_or_default(), nonce)
+}
+
+/// Returns the latest holder of `locks` that had the root directory of `workspace`. A workspace that
+/// was moved away had only its path.
+pub fn find_previous_holder(workspace: &Workspace, locks: &[Lock]) -> Option<LockHolder> {
+    let initial = create_initial_holder(workspace.get_root());
+    let parse_holder = |lock: &Lock| LockHolder::parse_name(&lock.workspace, &initial.root);
+    let creation_time = workspace.get_root().metadata().and_then(|metadata| metadata.created());
+    let is_older = |lock: &Lock| creation_time.as_ref().is_ok_and(|time| *time > lock.time.into());
+    let has_directory = |holder: &LockHolder| match holder.suffix.is_empty() {
+        false => holder.has_same_directory(&initial),
+        true => !locks.iter().any(|lock| is_older(lock) && *lock.workspace == holder.get_name()),
+    };
+    let mut latest = Vec::from_iter(locks);
+    latest.sort_by_key(|lock| Reverse(lock.number));
+    let mut names = BTreeSet::new();
+    latest.retain(|lock| names.insert(&lock.workspace));
+    latest.into_iter().filter_map(parse_holder).find(has_directory)
+}
+
+/// Returns whether the state records a lock that is requested, held or being released.
+pub fn has_recorded_locks(state: &State) -> Result<bool> {
+    let HeldLocks { held, releasing, .. } = state.get_locks()?;
+    Ok(!held.is_empty() || !releasing.is_empty() || state.has_setting(setting::PENDING_LOCK))
+}
 
 fn has_other_workspace(workspace: &Workspace, root: &str) -> bool {
     let [own, other] = [workspace.get_root(), Path::new(root)]
@@ -24,7 +65,7 @@ fn forget_locks(workspace: &mut Workspace, mut update: Update) -> Result<()> {
     update.put_setting(setting::LOCKS, &Default::default());
     update.remove_setting(setting::PENDING_LOCK);
     update.remove_setting(setting::PENDING_GRANTS);
-    workspace.set_holder(&mut update, LockHolder::create_unique(format_root(workspace.get_root())));
+    workspace.set_holder(&mut update, create_unique_holder(workspace.get_root()));
     workspace.state.commit_update(update)?;
     update_permissions(workspace, held.keys().map(String::as_str))
 }
@@ -90,15 +131,15 @@ pub async fn identify_holder(workspace: &mut Workspace, depot: &Depot<'_>) -> Re
     workspace.state.commit_update(update)
 }
 
-/// Gives a moved workspace a name with its current root, once no lock has its former name.
+/// Gives a moved workspace a name with its current root directory, once no lock has its former name.
 pub fn update_holder_root(workspace: &mut Workspace) -> Result<()> {
-    let (root, mut update) = (format_root(workspace.get_root()), Update::default());
-    if workspace.holder.root != root && !workspace.state.has_setting(setting::PENDING_LOCK) {
-        let locks = workspace.state.get_locks()?;
-        if locks.held.is_empty() && locks.releasing.is_empty() {
-            update.put_setting(setting::LOCKS, &locks);
-            workspace.set_holder(&mut update, LockHolder::create_unique(root));
-        }
+    let (holder, mut update) = (create_unique_holder(workspace.get_root()), Update::default());
+    // `recover_locks` replaces a name without a suffix, whose locks the state may not record.
+    let is_current = workspace.holder.has_same_directory(&holder)
+        || (workspace.holder.suffix.is_empty() && workspace.holder.root == holder.root);
+    if !is_current && !has_recorded_locks(&workspace.state)? {
+        update.put_setting(setting::LOCKS, &workspace.state.get_locks()?);
+        workspace.set_holder(&mut update, holder);
     }
     workspace.state.commit_update(update)
 }

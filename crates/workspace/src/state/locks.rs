@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use deltastore_model::limits::PATH_BYTES_MAX;
-use deltastore_model::{ChangeId, LockRequestId};
+use deltastore_model::{ChangeId, ContentHash, LockRequestId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -12,20 +12,29 @@ pub struct Grant {
     pub is_shared: bool,
 }
 
-const SUFFIX_DIGIT_COUNT: usize = 8;
+/// The digits of a suffix that are a hash of the id of the root directory.
+const DIRECTORY_DIGIT_COUNT: usize = 8;
+const SUFFIX_DIGIT_COUNT: usize = DIRECTORY_DIGIT_COUNT + 4;
 
 /// With the host name, the name under which a workspace holds locks.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct LockHolder {
     /// A moved workspace keeps its former root until it holds no lock.
     pub root: String,
-    /// Distinguishes the workspaces that have had the same root.
+    /// Distinguishes the workspaces that have had the same root. It is empty in releases through 0.3.0.
     pub suffix: String,
 }
 
 impl LockHolder {
-    pub fn create_unique(root: String) -> Self {
-        Self { root, suffix: format!("#{:0SUFFIX_DIGIT_COUNT$x}", rand::random::<u32>()) }
+    pub fn new(root: String, directory_id: u128, nonce: u16) -> Self {
+        let hash = ContentHash::compute(&directory_id.to_le_bytes()).to_string();
+        Self { root, suffix: format!("#{hash:.DIRECTORY_DIGIT_COUNT$}{nonce:04x}") }
+    }
+
+    /// Returns whether both holders were created in one directory, and not only at one path.
+    pub fn has_same_directory(&self, other: &Self) -> bool {
+        let hashes = [self, other].map(|holder| holder.suffix.get(..=DIRECTORY_DIGIT_COUNT));
+        self.root == other.root && hashes[0] == hashes[1]
     }
 
     pub fn get_name(&self) -> String {

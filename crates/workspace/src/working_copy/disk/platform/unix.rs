@@ -7,6 +7,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
@@ -38,6 +39,14 @@ pub fn may_hide_write(_path: &Path) -> bool {
 
 pub fn get_volume_id(directory: &Path) -> io::Result<u64> {
     Ok(directory.metadata()?.dev())
+}
+
+/// Returns a value that a rename of `directory` keeps. The creation time distinguishes the directories
+/// that have had one inode number.
+pub fn get_directory_id(directory: &Path) -> io::Result<u128> {
+    let metadata = directory.metadata()?;
+    let time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(time.unwrap_or_default().as_nanos() << 64 | u128::from(metadata.ino()))
 }
 
 /// Finds what a volume can store by creating `temporary_path` on it.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use windows_sys::Win32::Foundation::{ERROR_ACCESS_DENIED, ERROR_SHARING_VIOLATION};
 use windows_sys::Win32::Storage::FileSystem::{
-    FILE_FLAG_BACKUP_SEMANTICS, FILE_FLAG_OPEN_REPARSE_POINT, FILE_SHARE_DELETE, FILE_SHARE_READ,
-    FILE_SHARE_WRITE, GetFileInformationByHandle,
+    BY_HANDLE_FILE_INFORMATION, FILE_FLAG_BACKUP_SEMANTICS, FILE_FLAG_OPEN_REPARSE_POINT,
+    FILE_SHARE_DELETE, FILE_SHARE_READ, FILE_SHARE_WRITE, GetFileInformationByHandle,
 };
 
 use super::Capabilities;
@@ -43,15 +43,28 @@ pub fn probe_volume(_temporary_path: &Path) -> io::Result<Capabilities> {
     Ok(Capabilities::default())
 }
 
-pub fn count_hard_links(file: &File) -> io::Result<u64> {
+fn get_file_information(file: &File) -> io::Result<BY_HANDLE_FILE_INFORMATION> {
     // SAFETY: the handle is open, and `information` consists of integers, for which zero is valid.
     unsafe {
         let mut information = std::mem::zeroed();
         match GetFileInformationByHandle(file.as_raw_handle(), &mut information) {
             0 => Err(io::Error::last_os_error()),
-            _ => Ok(information.nNumberOfLinks.into()),
+            _ => Ok(information),
         }
     }
+}
+
+pub fn count_hard_links(file: &File) -> io::Result<u64> {
+    Ok(get_file_information(file)?.nNumberOfLinks.into())
+}
+
+/// Returns a value that a rename of `directory` keeps. It omits the creation time, which Windows passes
+/// on to a new directory with the same name.
+pub fn get_directory_id(directory: &Path) -> io::Result<u128> {
+    let file =
+        File::options().read(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(directory)?;
+    let information = get_file_information(&file)?;
+    Ok(u128::from(information.nFileIndexHigh) << 32 | u128::from(information.nFileIndexLow))
 }
 
 /// Returns whether a handle of `path` has access that `share_mode` does not permit.
