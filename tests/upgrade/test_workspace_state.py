@@ -62,9 +62,6 @@ def test_init_recovers_locks_of_the_release_only_in_their_directory(release, cur
     current.run_command("unlock", "replaced", cwd="moved")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=FileNotFoundError, reason="the release records cp and rm as it records mv"
-)
 def test_revert_keeps_an_edited_copy_of_the_release(release, current, tmp_path):
     release.run_command("clone", "game", "ann")
     (tmp_path / "ann/template").write_text("saved")
@@ -75,3 +72,8 @@ def test_revert_keeps_an_edited_copy_of_the_release(release, current, tmp_path):
     current.start_nodes()
     current.run_command("revert", "art", cwd="ann")
     assert (tmp_path / "ann/art/hero").read_text() == "unsaved"
+    assert (tmp_path / "ann/template").read_text() == "saved"
+    current.run_command("mv", "template", "renamed", cwd="ann")
+    (tmp_path / "ann/renamed").write_text("discarded")
+    current.run_command("revert", "renamed", cwd="ann")
+    assert not (tmp_path / "ann/renamed").exists()

@@ -20,7 +20,9 @@ use crate::paths::{join_path, list_directories};
 use crate::plan::ancestry::Ancestry;
 use crate::plan::pick::get_saved_value;
 use crate::plan::renames::{list_chained_renames, select_renames};
-use crate::plan::restore::{SavedValue, create_restore_write, create_reverted_state, plan_revert};
+use crate::plan::restore::{
+    SavedValue, create_restore_write, create_reverted_state, list_possible_copies, plan_revert,
+};
 use crate::plan::sync::ConflictPolicy;
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
@@ -65,9 +67,18 @@ pub async fn revert_files(
             Err((path, error)) => failures.push(Failure::new(&path, &error)),
         }
     }
-    let plan = plan_revert(&workspace.prefix, observed, &renames, named)?;
+    let has_unrecorded_copies = workspace.state.has_setting(setting::HAS_UNRECORDED_COPIES);
+    let copy_keys = list_possible_copies(&observed, &renames, has_unrecorded_copies);
+    let plan = plan_revert(&workspace.prefix, observed, &renames, &copy_keys, named)?;
+    renames.retain(|(_, new_key)| !copy_keys.contains(new_key));
     let mut applied = execute_plan(workspace, Some(depot), plan).await?;
     let mut report = SyncReport::default();
+    report.locks.warnings.extend(copy_keys.iter().map(|key| {
+        format!(
+            "path={key:?} is kept, because it may be an edited copy instead of a rename; to delete it, \
+             run `deltastore rm --force`"
+        )
+    }));
     if !applied.purged_keys.is_empty() {
         replace_purged_files(workspace, depot, &renames, &mut applied, &mut report.locks).await?;
     }

@@ -1,6 +1,6 @@
 //! The decisions of `revert` and `restore`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use deltastore_client::{Error, Result, VersionReference};
 
@@ -18,22 +18,36 @@ pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
     target.resume_stale_check()
 }
 
+/// Returns the keys of the edited new `files` that are a new path of one of `renames`, but may be copies:
+/// their source has several new paths, or the state `has_unrecorded_copies`.
+pub fn list_possible_copies(
+    files: &[WorkingFile],
+    renames: &[(String, String)],
+    has_unrecorded_copies: bool,
+) -> BTreeSet<String> {
+    let mut path_counts = HashMap::<_, usize>::new();
+    renames.iter().for_each(|(old_key, _)| *path_counts.entry(old_key).or_default() += 1);
+    let ambiguous = renames.iter().filter(|(key, _)| has_unrecorded_copies || path_counts[key] > 1);
+    let new_keys = BTreeSet::from_iter(ambiguous.map(|(_, new_key)| new_key));
+    let edited = files.iter().filter(|working| working.is_new() && working.has_unsaved_content());
+    edited.map(|working| &working.key).filter(|key| new_keys.contains(key)).cloned().collect()
+}
+
 /// Gives `files` the values of their parents. A file that was never saved is kept, unless it is an
-/// unchanged result of `cp`, or the only new path of one of `renames`.
+/// unchanged result of `cp`, or a new path of one of `renames` that is not in `copy_keys`.
 pub fn plan_revert(
     prefix: &Prefix,
     files: Vec<WorkingFile>,
     renames: &[(String, String)],
+    copy_keys: &BTreeSet<String>,
     named: &Selection,
 ) -> Result<Plan> {
     let old_keys: HashMap<_, _> = renames.iter().map(|(old, new)| (new, old)).collect();
     let new_keys: HashMap<_, _> = renames.iter().map(|(old, new)| (old, new)).collect();
-    let mut path_counts = HashMap::<_, usize>::new();
-    renames.iter().for_each(|(old_key, _)| *path_counts.entry(old_key).or_default() += 1);
     let mut plan = Plan::default();
     for working in files {
-        let (target, old_key) =
-            (create_reverted_state(prefix, &working.file), old_keys.get(&working.key));
+        let target = create_reverted_state(prefix, &working.file);
+        let old_key = old_keys.get(&working.key).filter(|_| !copy_keys.contains(&working.key));
         if let Some(old_key) =
             old_key.filter(|_| working.has_unsaved_content() && !named.contains(&working.key))
         {
@@ -53,9 +67,7 @@ pub fn plan_revert(
                 working.file.path
             )));
         }
-        let is_only_copy = working.is_new()
-            && working.has_unsaved_content()
-            && old_key.is_none_or(|key| path_counts[key] > 1);
+        let is_only_copy = working.is_new() && working.has_unsaved_content() && old_key.is_none();
         if working.has_unsaved_work() && !is_only_copy {
             plan.writes.push(working.create_write(target));
         } else if target != working.file {

@@ -7,7 +7,8 @@ use deltastore_model::VersionId;
 
 use crate::plan::Plan;
 use crate::plan::transfer::Transfer;
-use crate::state::{State, setting};
+use crate::selection::Selection;
+use crate::state::{State, Update, setting};
 
 /// Returns the entries of `setting::COPY_SOURCES` whose files still have those sources.
 pub fn list_unsaved_copies(state: &State) -> Result<BTreeMap<String, VersionId>> {
@@ -34,4 +35,22 @@ pub fn record_copies(state: &State, plan: &mut Plan, transfer: Transfer) -> Resu
         };
     }
     state.change_setting(&mut plan.update, setting::COPY_SOURCES, |known| *known = copies)
+}
+
+/// Sets `setting::HAS_UNRECORDED_COPIES` in a state without `setting::ROOT`, which an earlier release
+/// wrote, and removes it once no file has a source.
+pub fn update_unrecorded_copies(state: &mut State) -> Result<()> {
+    if state.has_setting(setting::ROOT) && !state.has_setting(setting::HAS_UNRECORDED_COPIES) {
+        return Ok(());
+    }
+    let marked = state.list_files(&Selection::select_all(), |summary| summary.is_marked)?;
+    let has_sources = marked.iter().any(|(_, file)| file.source.is_some())
+        || state.has_setting(setting::PENDING_WRITES);
+    let mut update = Update::default();
+    match (has_sources, state.has_setting(setting::HAS_UNRECORDED_COPIES)) {
+        (true, false) => update.put_setting(setting::HAS_UNRECORDED_COPIES, &true),
+        (false, true) => update.remove_setting(setting::HAS_UNRECORDED_COPIES),
+        _ => {}
+    }
+    state.commit_update(update)
 }
