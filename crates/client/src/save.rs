@@ -9,6 +9,7 @@ use deltastore_model::api::{
     CommitQuery, SaveQuery, StageHeader, StageReply, StageResult, header,
 };
 use deltastore_model::limits::CONTENT_BYTES_MAX;
+use deltastore_model::limits::PREDECESSOR_COUNT_MAX;
 use deltastore_model::{
     Change, ChangeHeader, ChangeId, ContentHash, CopySource, Entry, ErrorCode, FilePath,
     IdempotencyKey, LockRequestId, OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE,
@@ -72,8 +73,8 @@ impl SaveRequest {
 /// What a save states besides its versions. None of it is part of their ids.
 #[derive(Clone, Debug, Default)]
 pub struct CommitOptions {
-    /// The change gets a higher number than these: at most `limits::PREDECESSOR_COUNT_MAX` changes
-    /// of its depot. A retry must name the same ones.
+    /// The change gets a higher number than these: at most `limits::CHANGE_PREDECESSOR_COUNT_MAX`
+    /// changes of its depot. A retry must name the same ones.
     pub predecessors: Vec<ChangeId>,
     /// Saves files that other users have locked, instead of failing with `Error::Locked`. A
     /// repetition does not need it: a change that is stored already passes every lock.
@@ -85,6 +86,13 @@ pub struct CommitOptions {
     pub releases: HashMap<String, LockRequestId>,
     /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
     pub workspace: Option<String>,
+}
+
+impl CommitOptions {
+    /// Splits `predecessors` into those for the header, and those that need a JSON body.
+    fn split_predecessors(&self) -> (&[ChangeId], &[ChangeId]) {
+        self.predecessors.split_at(self.predecessors.len().min(PREDECESSOR_COUNT_MAX))
+    }
 }
 
 /// The state that the attempts to commit one change share.
@@ -316,7 +324,7 @@ fn has_one_short_upload(request: &SaveRequest) -> bool {
 
 fn add_save_headers(request: Request, commit: &Commit) -> Request {
     let request = request.with_header(header::IDEMPOTENCY_KEY, &commit.request.idempotency_key);
-    let predecessors = &commit.options.predecessors;
+    let predecessors = commit.options.split_predecessors().0;
     if predecessors.is_empty() {
         return request;
     }
@@ -363,6 +371,7 @@ fn create_commit_request(
         author: request.author.clone(),
         time: request.time,
         entries: request.entries.iter().enumerate().map(convert_entry).collect::<Result<_>>()?,
+        predecessors: commit.options.split_predecessors().1.into(),
     };
     let mut post_request = add_save_headers(Request::new(Method::POST, "/v1/changes"), commit);
     // Another site may lack the content of a copy.
@@ -419,6 +428,7 @@ impl Client {
         if let [upload] = &uploads[..]
             && !upload.transfer.names_base
             && fits_in_query(&request)
+            && options.split_predecessors().1.is_empty()
         {
             return Ok(vec![self.save_file(commit, upload, progress).await?]);
         }

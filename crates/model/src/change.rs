@@ -163,7 +163,11 @@ impl Change {
     }
 
     pub fn with_directives(self, directives: LogDirectives) -> Result<Self> {
-        check_limit("predecessor_count", directives.predecessors.len(), PREDECESSOR_COUNT_MAX)?;
+        check_limit(
+            "predecessor_count",
+            directives.predecessors.len(),
+            CHANGE_PREDECESSOR_COUNT_MAX,
+        )?;
         check_limit("release_count", directives.releases.len(), RELEASE_COUNT_MAX)?;
         match directives.releases.iter().find(|(path, _)| self.find_entry_index(path).is_none()) {
             None => Ok(Self { directives, ..self }),

@@ -12,7 +12,10 @@ pub const CHANGE_ENTRY_COUNT_MAX: usize = 100_000;
 /// The encoded size of the records of one change.
 pub const CHANGE_BYTES_MAX: usize = 48 << 20;
 pub const PAGE_ENTRY_COUNT_MAX: usize = 10_000;
+/// The predecessors in the headers of one request.
 pub const PREDECESSOR_COUNT_MAX: usize = 64;
+/// All predecessors of one change. They take as many bytes as the longest message.
+pub const CHANGE_PREDECESSOR_COUNT_MAX: usize = 1024;
 /// The locks that one change can release.
 pub const RELEASE_COUNT_MAX: usize = 256;
 /// The paths of one lock request.

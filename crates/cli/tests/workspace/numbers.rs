@@ -324,13 +324,11 @@ fn check_order_after_many_changes(can_read_numbers: bool) {
         }
     });
     let report = bob.use_proxy(&proxy).run_json(&["save", "-m", "dependent"], 0);
-    if can_read_numbers {
-        // By the time that a later save has its number, a save without the predecessor has one too.
-        ann.write_file("independent", "1");
-        let later = &ann.run_json(&["save", "-m", "independent"], 0)["changes"][0];
-        wait_for_number(later.as_str().unwrap());
-        cluster.restart_node("c1");
-    }
+    // By the time that a later save has its number, a save without the predecessor has one too.
+    ann.write_file("independent", "1");
+    let later = &ann.run_json(&["save", "-m", "independent"], 0)["changes"][0];
+    wait_for_number(later.as_str().unwrap());
+    cluster.restart_node("c1");
     let farm = User::new(&cluster, "a");
     let arguments = ["clone", "game", ".", "--change", report["changes"][0].as_str().unwrap()];
     crate::common::wait_until("the save has a number", || {
@@ -345,7 +343,6 @@ fn a_save_is_numbered_after_more_than_64_unnumbered_changes() {
 }
 
 #[test]
-#[should_panic(expected = "the tree of the save lacks a synced change")]
 fn a_save_is_numbered_after_more_than_64_unnumbered_changes_without_the_log() {
     check_order_after_many_changes(false);
 }

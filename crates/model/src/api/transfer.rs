@@ -129,6 +129,9 @@ pub struct ChangeRequest {
     /// Needs the import right.
     pub time: Option<Timestamp>,
     pub entries: Vec<ChangeEntry>,
+    /// Changes of the depot that get lower numbers, in addition to those of `Deltastore-Predecessors`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub predecessors: Vec<ChangeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -6,7 +6,7 @@ use deltastore_cluster::{
     EntryRequest, EntrySource, SavedVersion, SealedUpload, Upload, UploadPlan,
 };
 use deltastore_model::api::*;
-use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, PARENT_COUNT_MAX};
+use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, PARENT_COUNT_MAX, PREDECESSOR_COUNT_MAX};
 use deltastore_model::{
     ChangeHeader, ChangeId, ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey, Lock,
     LockRequestId, LogDirectives, Result, VersionId,
@@ -130,7 +130,9 @@ fn parse_predecessors(call: &Call) -> Result<Vec<ChangeId>> {
         let id = String::from_utf8_lossy(item).parse();
         id.map_err(|error| create_request_error(format!("Deltastore-Predecessors: {error}")))
     };
-    items.map(parse_id).collect()
+    let ids = items.map(parse_id).collect::<Result<Vec<_>>>()?;
+    check_limit("predecessor_count", ids.len() as u64, PREDECESSOR_COUNT_MAX as u64)?;
+    Ok(ids)
 }
 
 /// `grants` has each saved file with the lock that the save releases.
@@ -315,7 +317,8 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
     let paths = entries.iter().map(|entry| entry.path.clone());
     let lock_check = create_lock_check(call, force, workspace, paths.zip(grants));
     let releases = entries.iter().map(|entry| &entry.path).zip(releases);
-    let (node, directives) = (&call.service.node, parse_directives(call, &header, releases)?);
+    let (node, mut directives) = (&call.service.node, parse_directives(call, &header, releases)?);
+    directives.predecessors.extend(request.predecessors);
     let saved = match node.save_unless_locked(header, directives, entries, lock_check).await? {
         Ok(saved) => saved,
         Err(locks) => return Ok(create_locked_response(locks)),
