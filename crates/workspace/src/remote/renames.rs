@@ -7,6 +7,7 @@ use std::collections::HashSet;
 
 use deltastore_client::{Result, Version, ignore_error};
 use deltastore_model::{ChangeId, ErrorCode, FilePath, VersionId, fold_path};
+use tokio::sync::OnceCell;
 
 use crate::plan::ancestry::Ancestry;
 use crate::plan::history::{collect_ancestors, list_final_deletions};
@@ -125,7 +126,8 @@ impl Depot<'_> {
     /// Follows the file with the version `start` through the log of `key`. A later file at that path
     /// is another one, unless it has the content of this one or shares an ancestor with it.
     async fn trace_version(&self, key: &str, start: VersionId) -> Result<Continuation> {
-        let (log, mut ancestry) = (self.fetch_log(key, None).await?, None);
+        let (log, ancestry) = (self.fetch_log(key, None).await?, OnceCell::new());
+        let get_ancestry = || ancestry.get_or_try_init(|| self.fetch_ancestry(key));
         let merges = log.iter().filter(|version| !version.deleted && version.parents.len() > 1);
         let merged_ids: HashSet<_> = merges.flat_map(|version| &version.parents).collect();
         let (mut content_ids, mut deletion_ids, mut hashes) =
@@ -147,10 +149,7 @@ impl Depot<'_> {
                 }
                 false
             } else if let Some((_, source_id)) = self.find_other_source(key, version)? {
-                let ancestry = match &mut ancestry {
-                    Some(ancestry) => ancestry,
-                    None => ancestry.insert(self.fetch_ancestry(key).await?),
-                };
+                let ancestry = get_ancestry().await?;
                 if follows_content && !ancestry.collect_ancestors(parents).contains(&source_id) {
                     let successors = self.list_successors(*change, parents).await?;
                     if !successors.is_empty() {
@@ -158,6 +157,18 @@ impl Depot<'_> {
                     }
                 }
                 ancestry.are_related(source_id, start)
+            } else if let (Some(source_id), &[parent]) = (source_id, &parents[..])
+                && follows_content
+                && !content_ids.contains(&source_id)
+                && get_ancestry().await?.has_replaced(parent, source_id)
+            {
+                // The replaced file returns, as by `undo` of the move, so this one leaves the path.
+                let successors = self.list_successors(*change, parents).await?;
+                if !successors.is_empty() {
+                    return Ok(Continuation::Renamed(successors));
+                }
+                deletion_ids.insert(*id);
+                false
             } else {
                 follows_content
                     || hashes.contains(&version.hash)

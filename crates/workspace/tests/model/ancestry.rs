@@ -12,7 +12,7 @@ use crate::{Model, create_model};
 
 const NEW_PATH: &str = "xa.txt";
 
-async fn start_project() -> (Model, User, User) {
+pub async fn start_project() -> (Model, User, User) {
     let mut model = create_model(2);
     model.create_project().await;
     model.has_faults = false;
@@ -20,11 +20,11 @@ async fn start_project() -> (Model, User, User) {
     (model, ann, bob)
 }
 
-fn replace_text(user: &User, path: &str, old: &str, new: &str) {
+pub fn replace_text(user: &User, path: &str, old: &str, new: &str) {
     user.files.write_file(path, user.files.read_contents()[path].replace(old, new));
 }
 
-async fn save_all(model: &mut Model, user: &User) {
+pub async fn save_all(model: &mut Model, user: &User) {
     model.save_files(user, Selection::select_all(), false).await;
 }
 

@@ -37,6 +37,8 @@ pub struct Store {
     pub lists_unrecorded_saves: bool,
     /// Logs and listings lack this many of the last changes, as at a lagging site.
     pub lagging_change_count: usize,
+    /// Whether polls report no numbers, as during an outage of the log.
+    pub lacks_numbers: bool,
     /// By user, the folded paths and the hashes of the last delayed save.
     pub late_hashes: HashMap<String, Vec<(String, Option<ContentHash>)>>,
     /// By idempotency key.
@@ -274,11 +276,12 @@ impl Cluster for MemoryCluster<'_> {
             });
             Some(Changes { files, feed_cursor: store.get_last_number().to_string() })
         };
+        let numbered = store.changes.iter().filter(|_| !store.lacks_numbers);
         Ok(DepotState {
             identity,
             continuity: Continuity::Intact,
-            position: Some(create_position(store.get_last_number())),
-            numbered: store.changes.iter().map(|versions| versions[0].change).collect(),
+            position: (!store.lacks_numbers).then(|| create_position(store.get_last_number())),
+            numbered: numbered.map(|versions| versions[0].change).collect(),
             feeds: request.feeds.iter().map(read_feed).collect(),
             heads: Vec::new(),
         })
@@ -475,7 +478,11 @@ impl Cluster for MemoryCluster<'_> {
         options: &CommitOptions,
         _upload_bytes: u64,
     ) -> Result<Vec<SavedVersion>> {
-        assert!(!options.is_forced, "no user forces a save, and no outcome is unknown");
+        let needs_force = self.store.borrow().lacks_numbers;
+        assert!(
+            !options.is_forced || needs_force,
+            "no user forces a save, and no outcome is unknown"
+        );
         let (user, releases) = (self.user.to_owned(), options.releases.clone());
         let describe_entry = |entry: &SaveEntry| {
             let hash = match &entry.source {

@@ -12,6 +12,8 @@ mod cluster;
 mod faults;
 mod files;
 mod other_programs;
+mod predecessors;
+mod replacements;
 mod scenarios;
 mod steps;
 mod trace;
