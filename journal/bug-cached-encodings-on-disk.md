@@ -1,7 +1,8 @@
-# Computed encodings take more disk than `content_cache_bytes`
+# Computed encodings took more disk than `content_cache_bytes`
 
 - **Found by** a model's review of the limits.
-- **Symptom.** The temporary files of cached deltas can reach eight times that setting. They leave the disk's reserve.
-- **Cause.** The cache counts an eighth of such a file.
-- **Not fixed.** Each chunk of a download is a request of its own, so an encoding that leaves the cache is computed again for the next chunk. Counting files in full would cause that with an eighth as many concurrent downloads. A fix needs the holder to know when a download has ended, which it cannot while other nodes cache the chunks.
-- **Test.** The expected failure `test_cached_encodings_are_within_content_cache_bytes`.
+- **Symptom.** The temporary files of cached deltas could reach eight times that setting.
+- **Cause.** The cache counted an eighth of such a file, and at most 256 MiB. Each chunk of a download is a request of its own, so an encoding that left the cache was computed again for the next chunk.
+- **Fix.** The cache counts the whole file. The holder also keeps an encoding while it is being downloaded. It cannot know when each reader ends, so it counts the chunks that it sends to all of them, and releases the encoding after as many as it has, or after 60 to 75 s without a read. So an encoding is computed at most once for each copy that is sent.
+- **Cost.** A large delta displaces more of the cache. One that does not fit is computed again for a later download. Downloads in progress take disk outside the setting, but leave the reserve.
+- **Tests.** `test_cached_encodings_are_within_content_cache_bytes`, `encoding_above_the_cache_capacity_is_kept_only_during_its_download` and `download_expires_only_without_reads`.

@@ -3,15 +3,13 @@
 Only the assertion after `open_setup` may fail. When a bug is fixed, move its test to its area.
 """
 
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from random import Random
 
 import pytest
-from aiohttp import web
 
 from cluster import Client, build_target
 from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json
-from test_purge import open_intercepting_proxy
 
 
 def expect_failure(reason):
@@ -87,67 +85,6 @@ async def test_counters_do_not_show_a_restricted_token_the_holder_of_a_hidden_so
         await cluster.wait_until_converged()
         edit_holders = await list_nodes_above(user.token, MIB)
     assert set(edit_holders).isdisjoint(source_holders)
-
-
-def measure_temporary_bytes(node):
-    """Return the total size of the unlinked files that node has open."""
-    sizes = {}
-    for descriptor in (node.process.directory / "fd").iterdir():
-        with suppress(FileNotFoundError):
-            if (status := descriptor.stat()).st_nlink == 0:
-                sizes[status.st_ino] = status.st_size
-    return sum(sizes.values())
-
-
-@expect_failure("the cache counts an eighth of an encoding in a temporary file, or 4 MiB")
-async def test_cached_encodings_are_within_content_cache_bytes():
-    cache_bytes = 32 * MIB
-    async with open_setup(f"--set=content_cache_bytes={cache_bytes}") as cluster:
-        node = cluster.nodes[0]
-        content = Random(1).randbytes(32 * MIB)
-        version = await node.client.save_file("game/a", content)
-        prefixes = (content[: size_mib * MIB] for size_mib in (17, 18, 19, 20))
-        bases = [await node.client.save_file("game/a", prefix, [version]) for prefix in prefixes]
-        await cluster.wait_until_converged()
-        sizes = []
-        for base in bases:
-            target = build_target("delta", "game/a", version=version["id"], base=base["id"])
-            reply = await node.client.send_request("GET", target)
-            assert reply.status == 200, reply
-            sizes.append(measure_temporary_bytes(node))
-    assert max(sizes) <= cache_bytes, sizes
-
-
-@expect_failure("only the configuration directory has the selection of a purge that no site stored")
-async def test_purge_that_is_repeated_on_another_machine_keeps_a_later_version(tmp_path):
-    # The second failure ends the retries.
-    failures = iter([(504, "outcome_unknown"), (400, "invalid_request")])
-
-    async def fail_purge(request):
-        if (request.method, request.path) != ("POST", "/v1/purges"):
-            return None
-        status, code = next(failures)
-        return web.json_response({"error": code, "message": "injected"}, status=status)
-
-    async def run_purge(client, machine_name, expected_status):
-        await run_cli(
-            client,
-            *("purge", "game/config", "--yes"),
-            expected_status=expected_status,
-            DELTASTORE_CONFIG_DIR=str(tmp_path / machine_name),
-            DELTASTORE_DISCOVER_NODES="false",
-        )
-
-    async with open_setup() as cluster:
-        admin = cluster.nodes[0].client
-        leaked = await admin.save_file("game/config", b"secret")
-        async with open_intercepting_proxy(admin, fail_purge) as proxy:
-            await run_purge(proxy, "first", expected_status=4)
-        clean = await admin.save_file("game/config", b"clean", [leaked])
-        await run_purge(admin, "second", expected_status=0)
-        reply = await admin.read_file(clean["path"], clean["id"])
-        assert reply.status in (200, 410), reply
-    assert reply.body == b"clean"
 
 
 @expect_failure("init at the former path of a workspace looks like a rebuild of its state")

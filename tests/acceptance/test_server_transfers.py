@@ -4,7 +4,7 @@ import json
 import socket
 import struct
 import uuid
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 from itertools import cycle
 from random import Random
@@ -209,3 +209,31 @@ async def test_chain_of_reordering_deltas_is_within_the_read_work_limit():
 
         assert await count_snapshots("game/one-edit", [orders[0], orders[-1]]) == 2
         assert await count_snapshots("game/three-edits", orders) > 1
+
+
+def measure_temporary_bytes(node):
+    """Return the total size of the unlinked files that node has open."""
+    sizes = {}
+    for descriptor in (node.process.directory / "fd").iterdir():
+        with suppress(FileNotFoundError):
+            if (status := descriptor.stat()).st_nlink == 0:
+                sizes[status.st_ino] = status.st_size
+    return sum(sizes.values())
+
+
+async def test_cached_encodings_are_within_content_cache_bytes():
+    cache_bytes = 32 * MIB
+    async with open_dev(f"--set=content_cache_bytes={cache_bytes}") as cluster:
+        node = cluster.nodes[0]
+        content = Random(1).randbytes(32 * MIB)
+        version = await node.client.save_file("game/a", content)
+        prefixes = (content[: size_mib * MIB] for size_mib in (17, 18, 19, 20))
+        bases = [await node.client.save_file("game/a", prefix, [version]) for prefix in prefixes]
+        await cluster.wait_until_converged()
+        sizes = []
+        for base in bases:
+            target = build_target("delta", "game/a", version=version["id"], base=base["id"])
+            reply = await node.client.send_request("GET", target)
+            assert reply.status == 200, reply
+            sizes.append(measure_temporary_bytes(node))
+    assert max(sizes) <= cache_bytes, sizes

@@ -122,6 +122,11 @@ impl Blob {
         !matches!(self.backing, Backing::File { .. } | Backing::View(_))
     }
 
+    /// Returns whether each read computes its bytes.
+    pub(crate) fn is_view(&self) -> bool {
+        matches!(self.backing, Backing::View(_))
+    }
+
     /// Returns whether this starts with the bytes of `prefix`. Two files are not compared.
     pub fn starts_with(&self, prefix: &Self) -> Result<bool> {
         let length = prefix.get_length();

@@ -119,9 +119,12 @@ impl Request for ReadChunk {
             (Selection::Stored(Some(_)), None) => return Err(Failure::Absent),
             _ => return Ok(stored),
         };
-        let links = reader.compute_encoding(name, base, kinds).await?.into();
+        let encoded = reader.compute_encoding(name, base, kinds).await?;
         let read = move |reader: &ContentReader| {
-            reader.store.check_result(read_chunk(links, index, is_verified))
+            let key = get_encoding_key(name, base, kinds);
+            let chunk_count = encoded.blob.get_length().div_ceil(CHUNK_BYTES);
+            reader.cache.get_downloads().record_chunk_read(key, &encoded, chunk_count);
+            reader.store.check_result(read_chunk(encoded.into(), index, is_verified))
         };
         let chunk = reader.executor.run_job(reader, is_short, read).await;
         // The next request computes the encoding again, which finds any damage.
@@ -180,6 +183,10 @@ impl ReadChunk {
     }
 }
 
+fn get_encoding_key(name: ContentName, base: Option<ContentHash>, kinds: DeltaKinds) -> CacheKey {
+    (name.get_id(), base.map_or(CacheItem::Snapshot, |base| CacheItem::Delta(base, kinds)))
+}
+
 fn describe_links(links: &Links) -> Representation {
     let lengths = links.blobs.iter().map(Blob::get_length).collect();
     Representation { lengths, has_base: links.base.is_some() }
@@ -220,8 +227,11 @@ impl ContentReader {
             reader.store.access_content((key, hash), export)
         };
         let compute = self.executor.run_download_job(self, name.content.size, export);
-        let item = base.map_or(CacheItem::Snapshot, |base| CacheItem::Delta(base, kinds));
-        self.cache.get_or_fetch((name.get_id(), item), compute).await
+        let cache_key = get_encoding_key(name, base, kinds);
+        match self.cache.get_downloads().get_encoding(cache_key) {
+            Some(encoded) => Ok(encoded),
+            None => self.cache.get_or_fetch(cache_key, compute).await,
+        }
     }
 
     /// Returns chunk `index` of a representation of `version` for a client that has `base`. That is

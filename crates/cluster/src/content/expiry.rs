@@ -12,7 +12,9 @@ use crate::executor::Executor;
 use crate::rpc::Outcome;
 use crate::worker::{Worker, WorkerState};
 
-/// Removes the entries of every `Registry` after `IDLE_TIMEOUT`.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Removes the entries of every `Registry` after `IDLE_TIMEOUT`, and abandoned downloads.
 #[derive(new)]
 pub(crate) struct ExpiryWorker {
     executor: Arc<Executor>,
@@ -36,10 +38,12 @@ impl Worker for ExpiryWorker {
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         self.remove_idle_transfers(IDLE_TIMEOUT, &|_| true).await;
+        let cache = self.payloads.store.get_cache().clone();
+        self.executor.run_blocking(move || cache.get_downloads().expire_encodings()).await;
         Ok(WorkerState::Idle)
     }
 
     async fn wait_for_work(&mut self) {
-        tokio::time::sleep(IDLE_TIMEOUT / 4).await;
+        tokio::time::sleep(EXPIRY_INTERVAL).await;
     }
 }

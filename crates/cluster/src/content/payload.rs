@@ -149,7 +149,7 @@ impl Request for ReleasePayload {
 pub(crate) struct Payloads {
     executor: Arc<Executor>,
     rpc: Arc<Rpc>,
-    store: Arc<ContentDisks>,
+    pub(super) store: Arc<ContentDisks>,
     #[new(default)]
     published: Registry<watch::Sender<Prefix>>,
 }

@@ -43,7 +43,10 @@ struct Scenario {
 
 impl Scenario {
     async fn start(contents: &[&[u8]], recompresses: bool) -> Self {
-        let settings = Settings { recompresses, ..Settings::default() };
+        Self::start_with_settings(contents, Settings { recompresses, ..Settings::default() }).await
+    }
+
+    async fn start_with_settings(contents: &[&[u8]], settings: Settings) -> Self {
         let fixture = start_cluster_with_cache(&["a", "b"], settings).await;
         // The first scrub cycle ends meanwhile.
         sleep(Duration::from_secs(15)).await;
@@ -209,4 +212,20 @@ async fn encodings_are_served_without_free_space() {
     assert_eq!(ContentHash::compute(&snapshot), encoding.hash);
     assert!(read(3_000_000..7_000_000).await == snapshot[3_000_000..7_000_000]);
     assert!(decode_snapshot(snapshot) == content);
+}
+
+#[tokio::test(start_paused = true)]
+async fn encoding_above_the_cache_capacity_is_kept_only_during_its_download() {
+    let (first, mut second) = (create_content(0), create_content(0));
+    second[0] ^= 1;
+    let settings =
+        Settings { recompresses: false, content_cache_bytes: 16 << 20, ..Settings::default() };
+    let scenario = Scenario::start_with_settings(&[&first, &second], settings).await;
+    let (owner, version) = (scenario.fixture.get_node(&scenario.owner), &scenario.versions[1]);
+    let count_computations = async || {
+        let initial_bytes = owner.get_status().disk_read_bytes;
+        owner.export_delta(version, None, DeltaKinds::PlainOnly).await.unwrap();
+        (owner.get_status().disk_read_bytes - initial_bytes) / CONTENT_BYTES as u64
+    };
+    assert_eq!([count_computations().await, count_computations().await], [1, 1]);
 }

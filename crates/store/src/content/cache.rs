@@ -1,6 +1,8 @@
 //! A node's cache of everything that is derived from contents, and each store's cache of opened
 //! chains. Concurrent misses of one item compute it once.
 
+mod downloads;
+
 use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -10,6 +12,7 @@ use deltastore_delta::{Chain, Encoding, PART_BYTES, ReadAt, SignatureBuilder};
 use deltastore_model::{Content, ContentHash, StorageKey};
 use quick_cache::sync::GuardResult;
 
+use self::downloads::Downloads;
 use super::head::{BufferPool, ContentLoader};
 use super::record::{ContentId, Entry};
 use super::{DeltaKinds, Encoded};
@@ -19,8 +22,6 @@ use crate::{BLOB_MEMORY_BYTES_MAX, Result};
 /// An item must fit into the cold part of its shard, so a shard holds this many of the largest.
 const SHARD_ITEM_COUNT_MIN: u64 = 4;
 const ITEM_OVERHEAD_BYTES: u64 = 256;
-const FILE_WEIGHT_DIVISOR: u64 = 8;
-const FILE_WEIGHT_BYTES_MAX: u64 = 256 << 20;
 /// The rest is a queue of items that were read once. Its length is how far the readers of one
 /// large content can drift apart and still share each part.
 const HOT_FRACTION: f64 = 0.7;
@@ -94,6 +95,7 @@ impl CachedValue for AnyValue {
 pub struct ContentCache {
     items: Arc<MemoryCache<(u32, CacheKey), AnyValue>>,
     buffers: Arc<BufferPool>,
+    downloads: Arc<Downloads>,
     rebuild_count: Arc<AtomicU32>,
     scope_count: Arc<AtomicU32>,
     scope: u32,
@@ -117,6 +119,7 @@ impl ContentCache {
         Self {
             items: Arc::new(create_cache(capacity_bytes - pool_bytes, shard_bytes_min as usize)),
             buffers: BufferPool::new(pool_bytes),
+            downloads: Arc::default(),
             rebuild_count: Arc::default(),
             scope_count: Arc::default(),
             scope: 0,
@@ -133,6 +136,11 @@ impl ContentCache {
         let previous_count = self.rebuild_count.fetch_add(1, Ordering::Relaxed);
         let permit = RebuildPermit(self.rebuild_count.clone());
         (previous_count < INCOMING_REBUILD_COUNT_MAX).then_some(permit)
+    }
+
+    /// Returns the encodings that are kept regardless of the capacity. All scopes share them.
+    pub fn get_downloads(&self) -> &Downloads {
+        &self.downloads
     }
 
     pub fn is_enabled(&self) -> bool {
@@ -186,6 +194,7 @@ impl ContentCache {
     /// Removes the items of all contents under `key`, in every scope. It visits every item.
     pub fn remove_key(&self, key: StorageKey) {
         self.items.retain(|(_, ((other, _), _)), _| *other != key);
+        self.downloads.remove_key(key);
     }
 
     /// Removes the items of this scope.
@@ -250,12 +259,10 @@ impl CachedValue for Bytes {
 }
 
 impl CachedValue for Encoded {
-    /// A long encoding is in a temporary file, and counts in part. If it did not fit the cache, each
-    /// of its chunks would compute it again.
+    /// A long encoding is in a temporary file, which counts like memory.
     fn get_memory_bytes(&self) -> u64 {
         let length = self.blob.get_length();
-        let file_weight = (length / FILE_WEIGHT_DIVISOR).min(FILE_WEIGHT_BYTES_MAX);
-        length.min(BLOB_MEMORY_BYTES_MAX as u64).max(file_weight)
+        if self.blob.is_view() { length.min(BLOB_MEMORY_BYTES_MAX as u64) } else { length }
     }
 }
 
