@@ -394,3 +394,32 @@ async def test_mark_lost_without_a_majority_exits_with_4_and_can_be_cancelled_or
         for command, expected_state in [(("site", "rejoin", "c"), "active"), (arguments, "lost")]:
             await run_cli(admin, *command)
             assert (await wait_until_settled(admin))["sites"][2]["state"] == expected_state
+
+
+async def test_machine_that_was_removed_as_dead_does_not_become_the_new_node_of_its_name() -> None:
+    async with open_dev(nodes=3) as cluster:
+        admin, former = cluster.nodes[0].client, cluster.sites[0][2]
+        directory, former_directory = cluster.directory / "cluster", cluster.directory / "former"
+        await wait_until_settled(admin)
+        cluster.kill_nodes([former])
+        await run_cli(admin, "node", "remove", "a3", "--dead")
+        await wait_until_settled(admin)
+        (directory / "a3").rename(former_directory)
+        former.command[-1] = str(former_directory / "node.toml")
+        topology = directory / "topology.toml"
+        tables = topology.read_text().split("[[node]]")
+        topology.write_text("[[node]]".join(t for t in tables if 'name = "a3"' not in t))
+        writer = TopologyWriter()
+        await add_node(cluster, writer, "node", "a3")
+        epoch = (await wait_until_settled(admin))["epoch"]
+        for _ in range(2):
+            cluster.restart_nodes([former])
+
+            async def find_problem() -> str | None:
+                assert (await former.client.get_status())["epoch"] < epoch
+                reply = await former.client.send_once("GET", "/healthz")
+                return None if b"is not a member" in reply.body else repr(reply)
+
+            await wait_until(find_problem)
+            (await former.client.send_once("GET", "/v1/list")).check_error(503, "unavailable")
+            cluster.kill_nodes([former])

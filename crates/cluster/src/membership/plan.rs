@@ -333,6 +333,10 @@ pub(super) mod tests {
         assert_eq!(plan_epoch(&remove("a3"), &removed).unwrap(), None);
         assert!(plan_epoch(&remove("a9"), &removed).is_err());
         let added = apply_change(&removed, add.clone());
+        for (layout, expected) in [(&first, true), (&removed, true), (&added, false)] {
+            let view = crate::rpc::View::new(layout.clone().into(), &"a3".into(), "a", None);
+            assert_eq!(view.unwrap().is_replaced_in(&added), expected);
+        }
         for (layout, change) in [(removed, add), (added, remove("a3"))] {
             let proposal = plan_epoch(&change, &layout).unwrap().unwrap();
             assert!(check_seen_epoch(&layout, &proposal, first.epoch).is_err());

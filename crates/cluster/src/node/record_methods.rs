@@ -56,7 +56,9 @@ impl Node {
     /// Fails if the layout lacks this node, to which no purge or revocation is announced then.
     pub fn check_membership(&self) -> Result<()> {
         let view = self.rpc.get_view();
-        if view.get_site().nodes.iter().any(|node| node.name == view.name) {
+        if view.get_site().nodes.iter().any(|node| node.name == view.name)
+            && self.rpc.replacement_epoch.get().is_none()
+        {
             return Ok(());
         }
         let message =

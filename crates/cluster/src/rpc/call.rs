@@ -81,6 +81,9 @@ pub(crate) struct Rpc {
     pub site_name: Name,
     #[new(into)]
     view: RwLock<Arc<View>>,
+    /// An epoch in which another node has this one's name. This node then adopts no such layout.
+    #[new(default)]
+    pub replacement_epoch: OnceLock<u64>,
     #[new(default)]
     observers: OnceLock<Vec<Weak<dyn EpochObserver>>>,
     /// By request kind. They are weak, because each handler owns this component.
@@ -126,6 +129,19 @@ impl Rpc {
             .filter(|_| is_same_cluster)
             .map(Arc::new)
             .ok_or_else(|| Failure::Malformed("the layout is of another cluster".into()))?;
+        // Both nodes would count their own votes under one name.
+        if current.is_replaced_in(&next.layout) {
+            let message = format!(
+                "node={} was removed and added again after epoch={}; stop this machine, or install \
+                 the directory of `node add` if it is the new node",
+                self.name,
+                current.get_epoch()
+            );
+            if self.replacement_epoch.set(next.get_epoch()).is_ok() {
+                tracing::error!("{message}");
+            }
+            return Err(Failure::Malformed(message));
+        }
         tracing::info!(epoch = next.get_epoch(), "adopted a layout");
         for observer in self.observers.get().into_iter().flatten().filter_map(Weak::upgrade) {
             observer.enter_epoch(&current, &next);

@@ -81,6 +81,14 @@ impl View {
             && !previous.get_active_sites().any(was_lost)
     }
 
+    /// Returns whether the later `layout` has this node's name only because it was removed and a node
+    /// of that name was added. Earlier releases recorded no removal, but a member keeps its address.
+    pub fn is_replaced_in(&self, layout: &Layout) -> bool {
+        let Some((_, next)) = layout.find_node(&self.name) else { return false };
+        layout.removal_epochs.get(&self.name).is_some_and(|&epoch| epoch > self.get_epoch())
+            || self.find_peer(&self.name).is_none_or(|own| own.address != next.peer_address)
+    }
+
     pub fn get_site(&self) -> &Site {
         &self.layout.sites[self.site_index]
     }
