@@ -390,6 +390,29 @@ async def test_node_that_was_rebuilt_in_a_later_epoch_starts_with_a_new_secret(r
             await node.client.check_version(version)
 
 
+@pytest.mark.parametrize("replaces_secret", [False, True])
+async def test_node_starts_after_another_has_spread_the_layout_id_of_new_keys(replaces_secret):
+    async with open_dev() as cluster:
+        reinstalled, other = cluster.nodes
+        version = await other.client.save_file("game/a", b"content")
+        cluster.kill_nodes([reinstalled])
+        cluster.wipe_nodes([reinstalled])
+        path = cluster.directory / "cluster/a1/layout.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"random_id": 7}))
+        cluster.restart_nodes([reinstalled])
+        await cluster.wait_until_converged()
+        await run_cli(reinstalled.client, "site", "rejoin", "b")
+        await run_cli(reinstalled.client, "cluster", "status", "--wait", "90")
+        # This save syncs the new epoch.
+        await other.client.save_file("game/b", b"content")
+        if replaces_secret:
+            await replace_secret(cluster)
+        else:
+            cluster.kill_nodes([other])
+            cluster.restart_nodes([other])
+        await other.client.check_version(version)
+
+
 async def test_commands_name_a_silent_site_also_for_an_unlisted_token_and_when_it_is_lost():
     async with open_dev(sites=3) as cluster:
         admin = cluster.nodes[0].client

@@ -29,7 +29,8 @@ pub(super) fn claim_directory(
 ) -> Result<()> {
     let NodeOptions { name, initial_layout, .. } = options;
     let node_id = format!("{name}.{:08x}", initial_layout.random_id);
-    let own_name = format!("{node_id}.{:016x}{SUFFIX}", derive_cluster_id(options));
+    let keys_suffix = format!(".{:016x}{SUFFIX}", derive_cluster_id(options));
+    let own_name = format!("{node_id}{keys_suffix}");
     let result = match file_names.iter().find(|file_name| file_name.ends_with(SUFFIX)) {
         None => disk.open_file(&own_name).map(drop),
         Some(found) if *found == own_name => return Ok(()),
@@ -38,8 +39,15 @@ pub(super) fn claim_directory(
             // epoch can tell apart two clusters without a `random_id`.
             let stored =
                 StoredMembership::load(catalog, Layout { epoch: 1, ..initial_layout.clone() });
-            if found.rsplitn(3, '.').nth(2) != Some(&node_id)
-                || (initial_layout.random_id == 0 && stored.layout.epoch < initial_layout.epoch)
+            // A node from the directory of new keys can have brought another id in a later epoch.
+            let has_layout_id = found.rsplitn(3, '.').nth(2) == Some(&node_id)
+                || (stored.layout.epoch > 1
+                    && initial_layout.random_id != 0
+                    && stored.layout.random_id == initial_layout.random_id);
+            let has_layout = has_layout_id
+                && (initial_layout.random_id != 0 || stored.layout.epoch >= initial_layout.epoch);
+            if found.rsplitn(4, '.').nth(3) != Some(name)
+                || !(has_layout || found.ends_with(&keys_suffix))
             {
                 return Err(ErrorCode::InvalidRequest.with_message(format!(
                     "the data_directory of node={name} belongs to another node or cluster; mount \
