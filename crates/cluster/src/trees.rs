@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use deltastore_model::api::ChangeSelector;
 use deltastore_model::{
-    ChangeId, ChangeNumber, ErrorCode, NumberQuery, NumberedChange, Partition, PathRange, PathSet,
-    Result,
+    ChangeId, ChangeNumber, ErrorCode, NumberQuery, NumberedChange, PathRange, PathSet, Result,
 };
 use deltastore_store::{
     Catalog, ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery,
@@ -148,16 +147,23 @@ impl Request for SelectNumbered {
     }
 }
 
+/// Returns whether the partition of a depot has changes without a number, and the depot's last number.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct HasUnnumbered(Partition);
+pub(crate) struct HasUnnumbered(String);
 
 impl Request for HasUnnumbered {
     type Handler = Trees;
-    type Reply = bool;
+    type Reply = (bool, Option<NumberedChange>);
 
-    async fn serve(self, trees: &Arc<Trees>, view: &Arc<View>) -> Outcome<bool> {
-        trees.log.replica.check_ready(view, self.0)?;
-        Ok(trees.catalog.access_store(|catalog| catalog.count_unnumbered_changes(self.0))? > 0)
+    async fn serve(self, trees: &Arc<Trees>, view: &Arc<View>) -> Outcome<Self::Reply> {
+        let partition = view.layout.get_partition(&self.0);
+        let start_id = trees.log.replica.check_ready(view, partition)?;
+        // In this order, the number includes every change that is not counted.
+        let reply = trees.catalog.access_store(|catalog| {
+            let has_unnumbered = catalog.count_unnumbered_changes(partition)? > 0;
+            Ok((has_unnumbered, catalog.find_numbered_change(&self.0, NumberQuery::Last)?))
+        })?;
+        trees.log.replica.check_start(start_id).map(|()| reply)
     }
 }
 
@@ -166,15 +172,19 @@ impl Trees {
         let view = self.rpc.get_view();
         let partition = view.layout.get_partition(depot);
         let number_changes = async {
-            let ask = |peer: Arc<Peer>| self.rpc.call_peer(&view, &peer, HasUnnumbered(partition));
+            let ask =
+                |peer: Arc<Peer>| self.rpc.call_peer(&view, &peer, HasUnnumbered(depot.into()));
             let replies = self
                 .rpc
                 .gather_quorum(&view, (view.get_site(), partition), FanOut::Minimal, ask)
                 .await
                 .ok()?;
-            match replies.iter().any(|(_, has_unnumbered)| *has_unnumbered) {
+            match replies.iter().any(|(_, (has_unnumbered, _))| *has_unnumbered) {
                 true => self.log.number_saved_changes(depot).await.ok(),
-                false => Some(self.log.locate_number(depot, NumberQuery::Last).await.ok()?.1),
+                // Another quorum may lack the only replica that has numbered an acknowledged save.
+                false => {
+                    replies.iter().filter_map(|(_, (_, last))| *last).max_by_key(|last| last.number)
+                }
             }
         };
         match timeout(NUMBERING_TIMEOUT, number_changes).await {

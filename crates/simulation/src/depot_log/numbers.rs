@@ -127,8 +127,17 @@ impl World {
 
     /// Returns whether `machine` says that its last number may omit acknowledged saves.
     pub async fn is_numbering_behind(&self, machine: &Machine, depot: &str) -> Result<bool> {
+        Ok(self.find_recent_number(machine, depot).await?.1)
+    }
+
+    /// Returns the number at which a list of changes starts, and whether that may omit saves.
+    pub async fn find_recent_number(
+        &self,
+        machine: &Machine,
+        depot: &str,
+    ) -> Result<(NumberedChange, bool)> {
         let request = async |node: Arc<Node>| node.find_recent_number(depot).await;
-        Ok(machine.send_request(("recent number", 0), request).await?.1)
+        machine.send_request(("recent number", 0), request).await
     }
 
     /// Returns whether the change `id` has a number up to `number`.

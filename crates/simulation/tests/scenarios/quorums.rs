@@ -7,7 +7,7 @@ use deltastore_model::{ErrorCode, FilePath, Name, Partition};
 use deltastore_simulation::IntentEntry;
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
-    CAST_LOG_VOTE, COMMIT, COMPARE_RANGES, FETCH_CHANGES, GET_ROOTS, LEARN_LOG,
+    CAST_LOG_VOTE, COMMIT, COMPARE_RANGES, FETCH_CHANGES, FETCH_LOG_ENTRIES, GET_ROOTS, LEARN_LOG,
 };
 
 use crate::support::*;
@@ -100,5 +100,29 @@ fn unready_replica_says_nothing_about_unnumbered_changes() {
         drop((blocks, isolation));
         world.wait_until_repaired("a").await;
         world.mark_disk_fault();
+    });
+}
+
+/// Only a1 has numbered a save, a2 has it without a number, and a3 lacks it.
+#[test]
+fn list_of_changes_includes_an_acknowledged_save_or_says_that_it_may_not() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let _lag = world.block_messages(|message| {
+            let (names, kind) =
+                ([&*message.sender.name, &*message.receiver.name], message.request_kind);
+            let is_log = [CAST_LOG_VOTE, LEARN_LOG, FETCH_LOG_ENTRIES].contains(&kind);
+            (names.contains(&"a2") && is_log)
+                || (names.contains(&"a3") && (is_log || [COMMIT, FETCH_CHANGES].contains(&kind)))
+        });
+        save_history(world, "a1", 1).await;
+        while world.number_saved_changes(&world.get_machine("b1"), "depot").await.is_err() {
+            sleep_ms(300).await;
+        }
+        sleep_ms(5000).await;
+        for _ in 0..20 {
+            let reply = world.find_recent_number(&world.get_machine("a3"), "depot").await;
+            let (last, is_behind) = reply.unwrap();
+            assert!(is_behind || last.number == 1);
+        }
     });
 }
