@@ -4,7 +4,7 @@ import datetime
 
 from cluster import build_target
 from faults import pause_until_down, restart_with_clock_offset
-from operations import create_user, open_dev, send_json
+from operations import create_user, open_dev, save_change, send_json
 
 
 def format_time(offset_s=0):
@@ -107,3 +107,14 @@ async def test_break_of_a_shared_lock_without_the_shared_field_keeps_the_exclusi
         (await send_json(admin, "POST", "/v1/locks/break", shared_locks=[reference])).get_json()
         locks = (await admin.send_request("GET", "/v1/locks")).get_json()["locks"]
         assert [lock["grant"] for lock in locks] == [exclusive["grant"]]
+
+
+async def test_pages_show_the_top_level_files_in_one_state():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await save_change(admin, {"game/1": b"1", "game/2": b"2"})
+        page = (await admin.send_request("GET", "/v1/list?limit=1")).get_json()
+        await save_change(admin, {"a": b"first", "z": b"last"})
+        reply = await admin.send_request("GET", build_target("list", cursor=page["next_cursor"]))
+        files = page["files"] + reply.get_json()["files"]
+        assert [file["path"] for file in files] == ["game/1", "game/2"]

@@ -55,12 +55,12 @@ impl Request for ListFiles {
     }
 }
 
-/// Keeps the state of the depot within which the previous page ended.
+/// Keeps the state of the depot within which the previous page ended, and that of the top-level
+/// files, which lie between the other depots.
 #[derive(Serialize, Deserialize)]
 struct ListCursor {
     after: String,
-    partition: Partition,
-    pin: Pin,
+    pins: BTreeMap<Partition, Pin>,
 }
 
 fn get_folded_path(file: &FileHeads) -> &str {
@@ -202,9 +202,9 @@ impl CatalogReader {
             request.prefix.get_depot().map(|depot| view.layout.get_partition(depot));
         let mut partitions =
             only_partition.map_or_else(|| view.get_all_partitions(), |index| vec![index]);
-        partitions.retain(|&index| cursor.is_none_or(|cursor| cursor.partition != index));
+        partitions.retain(|index| cursor.is_none_or(|cursor| !cursor.pins.contains_key(index)));
         let mut pins = self.pin_partitions(view, site, &partitions, None).await?;
-        pins.extend(cursor.map(|cursor| (cursor.partition, cursor.pin.clone())));
+        pins.extend(cursor.into_iter().flat_map(|cursor| cursor.pins.clone()));
 
         let query = ListQuery {
             prefix: request.prefix.clone(),
@@ -220,7 +220,8 @@ impl CatalogReader {
         let mut calls = Vec::new();
         for (name, positions) in groups {
             let request = ListFiles { query: query.clone(), positions };
-            let is_in_cursor = cursor.is_some_and(|cursor| cursor.pin.node == *name);
+            let is_in_cursor =
+                cursor.is_some_and(|cursor| cursor.pins.values().any(|pin| pin.node == *name));
             calls.push(async move {
                 let outcome = self.call_pinned(view, name, request).await;
                 outcome.map_err(|failure| {
@@ -232,16 +233,15 @@ impl CatalogReader {
             merge_pages(try_join_all(calls).await?, query.limit);
         self.restore_heads(&mut files, &omitted).await?;
 
-        let next_cursor = files.last().filter(|_| has_more).map(|file| {
-            let partition = view.layout.get_partition(file.get_path().get_depot());
-            let (after, pin) = (get_folded_path(file).to_owned(), pins[&partition].clone());
-            self.encode_cursor(
-                ("listing", request.prefix.as_str()),
-                &ListCursor { after, partition, pin },
-            )
-        });
         let feed_cursor =
             only_partition.map(|index| self.create_feed_cursor(&request.prefix, &pins[&index]));
+        let next_cursor = files.last().filter(|_| has_more).map(|file| {
+            let depots = [file.get_path().get_depot(), ""];
+            let kept_partitions = depots.map(|depot| view.layout.get_partition(depot));
+            pins.retain(|partition, _| kept_partitions.contains(partition));
+            let after = get_folded_path(file).to_owned();
+            self.encode_cursor(("listing", request.prefix.as_str()), &ListCursor { after, pins })
+        });
         Ok(ListPage { files, next_cursor, feed_cursor })
     }
 }
