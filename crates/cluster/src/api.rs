@@ -1,6 +1,6 @@
 //! The arguments and results of a node's public methods.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_model::api::BodyFormat;
 use deltastore_model::{
@@ -148,6 +148,14 @@ pub struct HolderChains {
     pub site: Name,
     pub node: Name,
     pub contents: Vec<ContentInfo>,
+}
+
+/// What the nodes of all sites that are not lost store under some keys.
+#[derive(Clone, Debug, Default)]
+pub struct Inspection {
+    pub holders: Vec<HolderChains>,
+    /// The nodes that gave no list, and may store anything.
+    pub failed_nodes: BTreeSet<Name>,
 }
 
 #[derive(Clone, Debug)]

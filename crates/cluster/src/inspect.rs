@@ -10,7 +10,7 @@ use derive_new::new;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{HolderChains, SiteCheck};
+use crate::api::{HolderChains, Inspection, SiteCheck};
 use crate::catalog::CatalogReader;
 use crate::content::ContentName;
 use crate::disks::ContentDisks;
@@ -79,7 +79,7 @@ pub(crate) struct Inspector {
 
 impl Inspector {
     /// Returns what each reachable node stores under the storage keys of the heads of `path`.
-    pub async fn inspect_file(self: &Arc<Self>, path: &FilePath) -> Result<Vec<HolderChains>> {
+    pub async fn inspect_file(self: &Arc<Self>, path: &FilePath) -> Result<Inspection> {
         let heads = self.catalog_reader.get_heads(path).await?;
         Ok(self.inspect_keys(heads.iter().map(|head| head.entry.storage_key).collect()).await)
     }
@@ -90,7 +90,7 @@ impl Inspector {
         Ok(self.rpc.try_in_order(view.get_holders(view.get_site(), key), list).await?)
     }
 
-    pub async fn inspect_keys(&self, keys: BTreeSet<StorageKey>) -> Vec<HolderChains> {
+    pub async fn inspect_keys(&self, keys: BTreeSet<StorageKey>) -> Inspection {
         let view = self.rpc.get_view();
         let mut calls = Vec::new();
         for site in view.get_source_sites() {
@@ -98,16 +98,20 @@ impl Inspector {
                 for &key in &keys {
                     let (site, node) = (site.name.clone(), peer.name.clone());
                     let call = self.rpc.call_peer(&view, &peer, ListContents(key));
-                    calls.push(async move {
-                        HolderChains { site, node, contents: call.await.unwrap_or_default() }
-                    });
+                    calls.push(async move { (site, node, call.await) });
                 }
             }
         }
-        let mut chains = join_all(calls).await;
-        chains.retain(|chains| !chains.contents.is_empty());
-        chains.sort_by(|left, right| left.site.cmp(&right.site));
-        chains
+        let mut inspection = Inspection::default();
+        for (site, node, outcome) in join_all(calls).await {
+            match outcome {
+                Ok(contents) if contents.is_empty() => {}
+                Ok(contents) => inspection.holders.push(HolderChains { site, node, contents }),
+                Err(_) => _ = inspection.failed_nodes.insert(node),
+            }
+        }
+        inspection.holders.sort_by(|left, right| left.site.cmp(&right.site));
+        inspection
     }
 
     /// Rebuilds `version` from disk at each site that is not marked lost. A deletion has no checks.
@@ -129,7 +133,7 @@ impl Inspector {
         sources.retain(|peer| site.find_node(&peer.name).is_some());
         let outcome = self
             .rpc
-            .try_in_order(sources, |peer| {
+            .try_first_then_all(sources, |peer| {
                 self.rpc.call_peer(view, &peer, VerifyContent { name, evicts_key: false })
             })
             .await;

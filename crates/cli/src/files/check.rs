@@ -45,6 +45,9 @@ pub async fn inspect_file(path: &str, context: &Context) -> anyhow::Result<ExitS
     let reply = client.inspect_file(&locate_file(path, &client).await?).await?;
     context.print(&reply, |text| {
         reply.holders.iter().for_each(|holder| describe_holder(holder, text));
+        for name in &reply.failed_nodes {
+            *text += &(escape_text(&format!("node {name} did not answer")) + "\n");
+        }
     })?;
     Ok(ExitStatus::Done)
 }

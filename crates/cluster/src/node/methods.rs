@@ -14,8 +14,8 @@ use futures::Stream;
 
 use super::Node;
 use crate::api::{
-    EntryRequest, FeedPage, HolderChains, ListPage, ListRequest, LogPage, SaveOutcome,
-    SavedVersion, SiteCheck, StageRequest, StagedContent, UploadPlan,
+    EntryRequest, FeedPage, Inspection, ListPage, ListRequest, LogPage, SaveOutcome, SavedVersion,
+    SiteCheck, StageRequest, StagedContent, UploadPlan,
 };
 use crate::content::{Chunk, ContentStream, StreamedEncoding, UploadRelay, UploadStream};
 use crate::worker::WorkerStatus;
@@ -246,7 +246,7 @@ impl Node {
     }
 
     /// Returns what each reachable node stores under the storage keys of the heads of `path`.
-    pub async fn inspect_file(&self, path: &FilePath) -> Result<Vec<HolderChains>> {
+    pub async fn inspect_file(&self, path: &FilePath) -> Result<Inspection> {
         self.inspector.inspect_file(path).await
     }
 

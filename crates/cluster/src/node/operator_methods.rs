@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::Node;
 use crate::announcement::RecordObserver;
-use crate::api::HolderChains;
+use crate::api::Inspection;
 use crate::purge::PurgeTarget;
 
 impl Node {
@@ -76,7 +76,7 @@ impl Node {
     }
 
     /// Returns what each reachable node stores under `key`.
-    pub async fn inspect_key(&self, key: StorageKey) -> Vec<HolderChains> {
+    pub async fn inspect_key(&self, key: StorageKey) -> Inspection {
         self.inspector.inspect_keys([key].into()).await
     }
 

@@ -64,6 +64,27 @@ impl Rpc {
         self.try_with_grace(peers, Duration::ZERO, attempt).await
     }
 
+    /// Like `try_in_order`, but after the first peer all others are tried at once, so that it takes
+    /// two timeouts at most.
+    pub(crate) async fn try_first_then_all<T, F: Future<Output = Outcome<T>>>(
+        &self,
+        mut peers: Peers,
+        attempt: impl Fn(Arc<Peer>) -> F,
+    ) -> Outcome<T> {
+        peers.sort_by_cached_key(|peer| peer.get_health());
+        let (others, mut failure) = (peers.split_off(peers.len().min(1)), Failure::Absent);
+        for group in [peers, others] {
+            let mut attempts = FuturesUnordered::from_iter(group.into_iter().map(&attempt));
+            while let Some(outcome) = attempts.next().await {
+                match outcome {
+                    Err(next) if !next.is_final() => failure = select_failure(failure, next),
+                    outcome => return outcome,
+                }
+            }
+        }
+        Err(failure)
+    }
+
     /// Like `try_in_order`, for storing `size` bytes. A fallback holder lacks the bases, so the larger
     /// the content, the longer a suspected holder is awaited.
     pub(crate) async fn try_holders<T, F: Future<Output = Outcome<T>>>(

@@ -323,6 +323,9 @@ pub struct StoredContent {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct InspectReply {
     pub holders: Vec<HolderDocument>,
+    /// The nodes that did not answer, and may be holders too.
+    #[serde(default)]
+    pub failed_nodes: Vec<Name>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -1,7 +1,7 @@
 //! Status, membership, tokens, inspection and verification.
 
 use bytes::Bytes;
-use deltastore_cluster::{HolderChains, SiteCheck};
+use deltastore_cluster::{HolderChains, Inspection, SiteCheck};
 use deltastore_model::api::*;
 use deltastore_model::{ErrorCode, Layout, Result, Version};
 use futures::{StreamExt, stream};
@@ -77,7 +77,7 @@ pub async fn change_membership(call: &mut Call) -> HandlerResult {
 
 pub async fn inspect_file(call: &mut Call) -> HandlerResult {
     let path = call.get_readable_path()?;
-    let holders = call.service.node.inspect_file(&path).await?;
+    let Inspection { holders, failed_nodes } = call.service.node.inspect_file(&path).await?;
     let viewer = Viewer::new(call);
     let may_name = &viewer.create_content_filter(&path).await?;
     let names_holders = viewer.may_name_holders(&path).await?;
@@ -88,7 +88,10 @@ pub async fn inspect_file(call: &mut Call) -> HandlerResult {
             .map(|info| viewer.describe_content(info))
             .collect(),
     });
-    reply_json(&InspectReply { holders: holders.collect() })
+    reply_json(&InspectReply {
+        holders: holders.collect(),
+        failed_nodes: Vec::from_iter(failed_nodes),
+    })
 }
 
 fn describe_check(check: SiteCheck, viewer: &Viewer) -> SiteResult {

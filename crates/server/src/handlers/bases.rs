@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use deltastore_cluster::{StagedContent, StorageBase};
+use deltastore_cluster::{Inspection, StagedContent, StorageBase};
 use deltastore_model::api::{BATCH_ENTRY_COUNT_MAX, BaseReference, StageHeader};
 use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
 use futures::future::join_all;
@@ -80,8 +80,8 @@ pub async fn resolve_bases(
     references.iter().map(resolve_base).collect()
 }
 
-/// Returns the base of each of `headers`. One under a full storage key is refused, unless the key
-/// already has the content: the retry of a save must give the same version.
+/// Returns the base of each of `headers`. One under a full storage key is refused, unless a node
+/// may have the content: the retry of a save must give the same version.
 pub async fn resolve_staging_bases(
     call: &Call,
     headers: &[&StageHeader],
@@ -93,8 +93,14 @@ pub async fn resolve_staging_bases(
     let find_full_key = async |key| {
         // Without a holder, staging fails by itself.
         let infos = call.service.node.list_contents(key).await.ok()?;
-        let is_full = infos.iter().map(|info| info.stored_bytes).sum::<u64>() >= limit;
-        is_full.then(|| (key, HashSet::<_>::from_iter(infos.iter().map(|info| info.content.hash))))
+        if infos.iter().map(|info| info.stored_bytes).sum::<u64>() < limit {
+            return None;
+        }
+        // An earlier attempt may have stored the content at any node, also at a silent one.
+        let Inspection { holders, failed_nodes } = call.service.node.inspect_key(key).await;
+        let hashes =
+            holders.iter().flat_map(|holder| &holder.contents).map(|info| info.content.hash);
+        failed_nodes.is_empty().then(|| (key, HashSet::<_>::from_iter(hashes)))
     };
     let keys = BTreeSet::from_iter(bases.iter().flatten().map(|base| base.key));
     let full_keys = join_all(keys.into_iter().map(find_full_key)).await;

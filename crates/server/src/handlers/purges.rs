@@ -21,9 +21,11 @@ async fn find_contents(node: &Node, path: FilePath, hashes: &[ContentHash]) -> R
         heads => heads?,
     };
     let keys = heads.iter().map(|head| head.entry.storage_key).chain([path.compute_storage_key()]);
-    let mut ids = BTreeSet::new();
+    let (mut ids, mut failed_nodes) = (BTreeSet::new(), BTreeSet::new());
     for key in BTreeSet::from_iter(keys) {
-        let infos = node.inspect_key(key).await.into_iter().flat_map(|chains| chains.contents);
+        let inspection = node.inspect_key(key).await;
+        failed_nodes.extend(inspection.failed_nodes);
+        let infos = inspection.holders.into_iter().flat_map(|chains| chains.contents);
         let stored: HashSet<_> =
             infos.filter(|info| info.content.size > 0).map(|info| info.content.hash).collect();
         let is_known =
@@ -33,8 +35,12 @@ async fn find_contents(node: &Node, path: FilePath, hashes: &[ContentHash]) -> R
     let found = HashSet::<_>::from_iter(ids.iter().map(|&(_, hash)| hash));
     match hashes.iter().find(|hash| !found.contains(hash)) {
         None => Ok(PurgeTarget { path, ids }),
+        Some(hash) if !failed_nodes.is_empty() => Err(ErrorCode::Unavailable.with_message(format!(
+            "only nodes={} may store hash={hash} for path={path:?}, and they do not answer; retry",
+            Vec::from_iter(failed_nodes).join(",")
+        ))),
         Some(hash) => Err(ErrorCode::NotFound.with_message(format!(
-            "no reachable node stores hash={hash} for path={path:?}; see `deltastore inspect`, \
+            "no node stores hash={hash} for path={path:?}; see `deltastore inspect`, \
              also of the file that it was copied from"
         ))),
     }
