@@ -31,6 +31,8 @@ FIXED_BUGS = [
     "old_layout_file_splits_cluster",
     "old_layout_file_splits_cluster --heal",
     "paused_node_repeats_finished_command",
+    "rejoined_site_accepts_revoked_token",
+    "rejoined_site_accepts_revoked_token --unaware",
     "site_with_later_epoch_misses_restore",
     "replaced_machine_refuses_content_disk",
     "returning_site_stops_restored_cluster",

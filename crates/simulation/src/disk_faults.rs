@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use deltastore_cluster::Node;
-use deltastore_model::{Name, SiteState};
+use deltastore_model::{Name, Result, SiteState, Version};
 use deltastore_runtime::DiskSnapshot;
 use tokio::time::{Instant, sleep};
 
@@ -16,6 +16,15 @@ use crate::verdict::{Checker, count_event, report_violation};
 use crate::world::{Machine, World};
 
 pub(crate) type Backups = BTreeMap<Name, Vec<DiskSnapshot>>;
+
+impl Machine {
+    /// Returns the sites at which `version` was not verified.
+    pub async fn list_unverified_sites(&self, version: &Version) -> Result<Vec<Name>> {
+        let verify = async |node: Arc<Node>| Ok(node.verify_version(version).await);
+        let checks = self.send_request(("verify", 0), verify).await?.into_iter();
+        Ok(checks.filter(|check| check.result.is_err()).map(|check| check.site).collect())
+    }
+}
 
 impl World {
     /// With `script_probability`, a fault is one of `site_faults`, in which the operator takes part.

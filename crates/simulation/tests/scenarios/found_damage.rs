@@ -108,3 +108,15 @@ fn active_sites_are_pending_while_another_is_joining() {
         drop(isolation);
     });
 }
+
+#[test]
+fn verification_ends_in_time_although_no_node_of_a_site_answers_it() {
+    const VERIFY_CONTENT: u8 = 51;
+    check_scenario(&[1, 5], async |world| {
+        let (versions, _) = save_history(world, "a1", 1).await;
+        world.wait_until_settled().await;
+        let _stall = world.delay_messages(|message| message.request_kind == VERIFY_CONTENT);
+        let sites = world.get_machine("a1").list_unverified_sites(&versions[0]).await;
+        assert_eq!(sites.unwrap(), ["b".into()]);
+    });
+}
