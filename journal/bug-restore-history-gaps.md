@@ -16,3 +16,6 @@ tombstones, and a node of another history refuses it (`rejoined_node_keeps_tombs
 That also refused the disks of a node that started with a layout from before the restore, so it opens them again when it enters another history (`replaced_machine_refuses_content_disk`).
 A lost site with a higher epoch than the restored cluster never learned of the restore. The cluster now reads that site's layout, and skips to a later epoch (`site_with_later_epoch_misses_restore`).
 The restore also waited 60 s for a running node of a lost site, which is never ready (`test_restore_does_not_wait_for_a_running_node_of_a_lost_site`).
+
+A third tester found that 0.3.0 wrote neither flag file, so an upgraded node without a catalog record adopted the restored history with the tombstones of its data directory, and never stored
+the restored contents. A tombstone or a content in that store now implies the flag (`test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up`).

@@ -234,3 +234,22 @@ async def test_restore_continues_after_a_failed_sync(tmp_path, failed_text):
         await restore_in_place(cluster, backup)
         await node.client.check_version(version)
         assert "recovering a store" in (cluster.directory / "output.log").read_text()
+
+
+async def test_edit_of_a_version_that_was_restored_without_its_content_is_saved(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    content = Random(1).randbytes(6 << 20)
+    async with open_dev() as source, open_dev() as target:
+        admin, restored = source.nodes[0].client, target.nodes[0].client
+        await admin.save_file("game/level", content)
+        await run_cli(admin, "clone", "game", workspace)
+        # This save caches what the next one needs for a delta.
+        (workspace / "level").write_bytes(content + b"first")
+        await run_cli(admin, "save", "-m", "edit", cwd=workspace)
+        await run_cli(admin, "backup", "create", backup)
+        flip_byte(backup, content[1000:1032], "*")
+        await run_cli(restored, "backup", "restore", backup, "--allow-damage", expected_status=1)
+        (workspace / "level").write_bytes(content + b"second")
+        await run_cli(restored, "save", "-m", "edit", cwd=workspace)
+        for node in target.nodes:
+            assert (await node.client.read_file("game/level")).body == content + b"second"

@@ -62,17 +62,29 @@ async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(t
         refusal = await run_cli(admin, "site", "rejoin", lost.site, expected_status=1)
         assert "another history" in refusal["message"]
         (await lost.client.send_once("GET", "/v1/list")).check_error(503, "unavailable")
-        await run_cli(lost.client, "backup", "create", rescue)
+        refusal = await run_cli(lost.client, "backup", "create", backup, expected_status=1)
+        assert "is abandoned" in refusal["message"]
+        assert (await run_cli(lost.client, "backup", "create", rescue))["is_abandoned"]
         extract = ("backup", "get", rescue, "game/later", "--version", later["id"])
         await run_cli(None, *extract, "-o", tmp_path / "later")
         assert (tmp_path / "later").read_bytes() == b"only at the lost site"
 
         # Its tombstones keep it abandoned, like a node that holds no catalog.
-        cluster.kill_nodes([lost])
-        for path in lost.data_directory.glob("catalog*"):
-            path.unlink()
-        cluster.restart_nodes([lost])
-        await wait_until(lambda: cluster.find_status_problem([lost], is_abandoned=True))
+        # Releases up to 0.3.0 wrote no flag files.
+        for pattern in ("catalog*", "has-*"):
+            cluster.kill_nodes([lost])
+            for path in lost.data_directory.glob(pattern):
+                path.unlink()
+            cluster.restart_nodes([lost])
+            await wait_until(lambda: cluster.find_status_problem([lost], is_abandoned=True))
+
+        # Both histories now have one purged content.
+        await admin.save_file("game/secret", b"secret")
+        await run_cli(admin, "purge", "game/secret", "--yes")
+        environment = os.environ | {"DELTASTORE_URL": admin.url, "DELTASTORE_TOKEN": admin.token}
+        command = [find_binary(), "cluster", "status"]
+        output = await asyncio.to_thread(subprocess.check_output, command, env=environment)
+        assert b"not yet on c1" in output
 
         cluster.kill_nodes([lost])
         cluster.wipe_nodes([lost])

@@ -7,25 +7,12 @@ down and marked lost. Then c starts with its disks.
 Promise (backup.md): c is `abandoned`, answers no user, and the restored cluster keeps serving.
 """
 
-import shutil
 import sys
 
 from harness import wait_until
 from known_support import IS_CONTROL, Deployment, require_condition, require_reply, run_reproduction
 
 IS_RECOVERY = "--recovery" in sys.argv
-
-
-def reinstall_nodes(cluster, names):
-    for name in list(cluster.processes):
-        cluster.stop_node(name)
-    for name in names:
-        shutil.rmtree(cluster.get_machine_path(name))
-        cluster.install_node(name)
-        cluster.start_node(name)
-    require_condition(
-        wait_until(lambda: all(map(cluster.get_status, names))), "a node did not start"
-    )
 
 
 def find_faults():
@@ -48,14 +35,14 @@ def find_faults():
             cluster.start_node("c1")
             run_command("site", "rejoin", "c")
         else:
-            reinstall_nodes(cluster, ["a1", "b1", "c1"])
+            cluster.reinstall_nodes(["a1", "b1", "c1"])
             cluster.require_convergence()
             run_command("backup", "restore", "backup")
         run_command("cluster", "status", "--wait", "60")
         run_command("backup", "create", "backup")
         if IS_CONTROL:
             run_command("cluster", "refresh", "--dir", "cluster")
-        reinstall_nodes(cluster, ["a1"] if IS_RECOVERY else ["a1", "b1"])
+        cluster.reinstall_nodes(["a1"] if IS_RECOVERY else ["a1", "b1"])
         mark_lost()
         if IS_RECOVERY:
             cluster.append_to_topology("b1", "b")

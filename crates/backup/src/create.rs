@@ -44,6 +44,8 @@ pub struct CreateReport {
     pub time: Timestamp,
     /// The backup has every save that was acknowledged before `time`, unless only these sites hold it.
     pub missing_sites: BTreeSet<Name>,
+    /// Whether it is of a site that has missed a restore, and so lacks every save since that.
+    pub is_abandoned: bool,
     pub new_content_count: u64,
     pub content_count: u64,
     pub stored_bytes: u64,
@@ -72,6 +74,8 @@ struct Run<'a> {
     remote: Remote<'a>,
     /// Whether the contents of earlier runs' versions are checked too.
     repairs: bool,
+    /// Whether the directory is new, or its last run read an abandoned site.
+    accepts_abandoned_site: bool,
 }
 
 impl Run<'_> {
@@ -115,6 +119,12 @@ impl Run<'_> {
         loop {
             let page =
                 self.remote.fetch_log_page(partition, catalog.get_log_head(partition)?).await?;
+            ensure!(
+                !page.is_abandoned || self.accepts_abandoned_site,
+                "this site has missed a restore and is abandoned; use another site to continue the \
+                 backup in directory={:?}, or a new directory for this site's versions",
+                self.backup.path
+            );
             let numbered_ids = page.entries.iter().flat_map(|entry| entry.list_change_ids());
             self.copy_changes(partition, numbered_ids).await?;
             for entry in &page.entries {
@@ -295,7 +305,10 @@ impl Backup {
         if repairs {
             self.check_stores()?;
         }
-        let run = Run { backup: self, remote: Remote { client, backup: self }, repairs };
+        let previous = read_manifest(&self.path)?.snapshot;
+        let accepts_abandoned_site = previous.is_none_or(|snapshot| snapshot.is_abandoned);
+        let remote = Remote { client, backup: self };
+        let run = Run { backup: self, remote, repairs, accepts_abandoned_site };
         match self.complete_run(&run, report).await {
             Err(error) if needs_recovery(&error) => {
                 self.check_stores()?;
@@ -317,10 +330,12 @@ impl Backup {
         let mut closed_times = previous.map(|snapshot| snapshot.closed_times).unwrap_or_default();
         let (mut history_id, mut unreachable_sites) = (Default::default(), BTreeSet::new());
         let pages = run.copy_records().await?;
-        // An acknowledged save is at two sites.
+        let is_abandoned = pages.iter().any(|(_, page)| page.is_abandoned);
+        // An acknowledged save is at two sites, unless a restore has emptied the others.
         let site_lists = pages.iter().map(|(_, page)| &page.unreachable_sites);
-        let missing_sites =
-            BTreeSet::from_iter(site_lists.filter(|sites| sites.len() > 1).flatten().cloned());
+        let missing_sites = BTreeSet::from_iter(
+            site_lists.filter(|sites| sites.len() > 1 || is_abandoned).flatten().cloned(),
+        );
         for (partition, page) in pages {
             history_id = page.history_id;
             unreachable_sites.extend(page.unreachable_sites);
@@ -343,6 +358,7 @@ impl Backup {
             history_id,
             closed_times,
             missing_sites: missing_sites.clone(),
+            is_abandoned,
         };
         write_manifest(&*self.disk, Some(snapshot))?;
         self.disk.remove_if_present(SKIPPED_PAGE_MARK_NAME)?;
@@ -350,6 +366,7 @@ impl Backup {
         Ok(CreateReport {
             time,
             missing_sites,
+            is_abandoned,
             new_content_count,
             content_count: statistics.content_count,
             stored_bytes: statistics.content_bytes,

@@ -31,6 +31,9 @@ pub(crate) struct Snapshot {
     /// The run lacks the saves that only these sites hold. Empty if it has every acknowledged save.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub missing_sites: BTreeSet<Name>,
+    /// Whether the run read a site that has missed a restore.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_abandoned: bool,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use deltastore_model::{Error, ErrorCode, HistoryId, Layout, Name, Partition, Restore, SiteState};
 use deltastore_runtime::Disk;
-use deltastore_store::{Catalog, StoreError};
+use deltastore_store::{Catalog, ContentStore, StoreError};
 use parking_lot::RwLock;
 
 use crate::rpc::{EpochObserver, View};
@@ -61,6 +61,16 @@ pub(crate) fn is_catalog_empty(
         }
     }
     Ok(true)
+}
+
+/// Returns the names of the flag files that `store`, of the data directory, implies. Releases up to
+/// 0.3.0 wrote none.
+pub(crate) fn list_implied_file_names(store: &ContentStore) -> impl Iterator<Item = String> {
+    // A damaged index must not fail the start, since its recovery follows.
+    let has_purges = store.has_any_tombstone().unwrap_or(false);
+    let has_served = store.get_statistics().content_count > 0;
+    let flags = [(has_purges, PURGE_FILE_NAME), (has_served, SERVICE_FILE_NAME)];
+    flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, name)| name.into())
 }
 
 impl History {

@@ -106,6 +106,9 @@ fn describe_backup(report: &CreateReport, text: &mut String) {
         format_bytes(report.stored_bytes),
         format_bytes(report.logical_bytes),
     );
+    if report.is_abandoned {
+        *text += "This site is ABANDONED: it has missed a restore, and has no save since then.\n";
+    }
     if report.unerased_count > 0 {
         let contents = format_count(report.unerased_count, "content");
         *text += &format!("It holds {contents} that the cluster has purged; see `backup purge`.\n");

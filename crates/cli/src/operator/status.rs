@@ -260,6 +260,7 @@ fn describe_erasure(reply: &ClusterReply, site: &Site) -> Option<String> {
     let purged_count = Some(count_purged_contents(reply)).filter(|&count| count > 0)?;
     let is_done = |status: &StatusReply| {
         status.erased_count == purged_count
+            && !status.is_abandoned
             && status
                 .disks
                 .iter()

@@ -17,6 +17,9 @@ use crate::replica::GetGeneration;
 use crate::replication::{FetchChanges, LogState};
 use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
 
+/// A site, and the log and the votes that it gave, if it answered.
+type SiteRead = (Name, Option<(LogExport, Vec<LogState>)>);
+
 const PAGE_BYTES: usize = 256 << 10;
 const UNNUMBERED_COUNT_MAX: usize = 1 << 20;
 
@@ -105,6 +108,39 @@ impl CatalogReader {
         Ok((export, replies.into_iter().map(|(_, state)| state).collect()))
     }
 
+    async fn export_other_site_logs(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        request: LogExportRequest,
+    ) -> Vec<SiteRead> {
+        // A leaving site has acknowledged saves too.
+        let has_saves = |site: &&Site| matches!(site.state, SiteState::Active | SiteState::Leaving);
+        let mut reads = Vec::new();
+        for site in view.get_other_sites().filter(has_saves) {
+            reads.push(async move {
+                let read = pin!(self.export_site_log(view, site, request));
+                let outcome = run_until_stalled(REQUEST_TIMEOUT / 2, read).await;
+                (site.name.clone(), outcome.and_then(Outcome::ok))
+            });
+        }
+        join_all(reads).await
+    }
+
+    /// Reads every node of this abandoned site. No other site has its records, and the layout may name
+    /// replicas to which they were never moved.
+    async fn export_node_logs(&self, view: &Arc<View>, request: LogExportRequest) -> Vec<SiteRead> {
+        let read_node = |peer: Arc<Peer>| async move {
+            // Every catalog includes the empty one.
+            let request = ExportLog { request, position: Some(LogPosition::default()) };
+            let export = match self.rpc.call_peer(view, &peer, request).await {
+                Err(Failure::OtherHistory(_)) => Some(LogExport::default()),
+                outcome => outcome.ok().map(|(export, _)| export),
+            };
+            (view.get_site().name.clone(), export.map(|export| (export, Vec::new())))
+        };
+        join_all(view.get_site_peers(view.get_site()).into_iter().map(read_node)).await
+    }
+
     /// Returns the joining sites of which no quorum is known to be in the epoch of `view`. They may
     /// have acknowledged saves in a later one.
     async fn list_silent_joining_sites(&self, view: &Arc<View>, partition: Partition) -> Vec<Name> {
@@ -144,31 +180,23 @@ impl CatalogReader {
         };
         let (mut export, mut states) =
             retry_until(Instant::now() + REQUEST_TIMEOUT, read_locally).await?;
+        export.is_abandoned = self.rpc.history.is_abandoned();
         let start_index = request.start_index + export.entries.len() as u64;
         if start_index < export.head.length {
             return Ok(export);
         }
-        let (view, mut reads) = (self.rpc.get_view(), Vec::new());
-        // A leaving site has acknowledged saves too. No other site has those of an abandoned history.
-        let has_saves = |site: &&Site| {
-            matches!(site.state, SiteState::Active | SiteState::Leaving)
-                && !self.rpc.history.is_abandoned()
-        };
-        for site in view.get_other_sites().filter(has_saves) {
-            let read =
-                self.export_site_log(&view, site, LogExportRequest { start_index, ..request });
-            reads.push(
-                async move { (site, run_until_stalled(REQUEST_TIMEOUT / 2, pin!(read)).await) },
-            );
-        }
-        if !self.rpc.history.is_abandoned() {
+        let (view, request) = (&self.rpc.get_view(), LogExportRequest { start_index, ..request });
+        let reads = if export.is_abandoned {
+            self.export_node_logs(view, request).await
+        } else {
             export.unreachable_sites =
-                self.list_silent_joining_sites(&view, request.partition).await;
-        }
+                self.list_silent_joining_sites(view, request.partition).await;
+            self.export_other_site_logs(view, request).await
+        };
         let mut later_entries = Vec::new();
-        for (site, outcome) in join_all(reads).await {
-            let Some(Ok((remote, remote_states))) = outcome else {
-                export.unreachable_sites.push(site.name.clone());
+        for (site, outcome) in reads {
+            let Some((remote, remote_states)) = outcome else {
+                export.unreachable_sites.push(site);
                 continue;
             };
             export.unnumbered_ids.extend(remote.unnumbered_ids);
@@ -177,6 +205,7 @@ impl CatalogReader {
                 (export.head, later_entries) = (remote.head, remote.entries);
             }
         }
+        export.unreachable_sites.dedup();
         export.entries.extend(later_entries);
         for state in &states {
             export.closed_times.merge_times(&state.closed_times);
@@ -201,11 +230,15 @@ impl CatalogReader {
         let view = self.rpc.get_view();
         check_partition(&view, partition)?;
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
+        let sources = match self.rpc.history.is_abandoned() {
+            true => view.get_site_peers(view.get_site()),
+            false => replicas.collect(),
+        };
         let fetch = |peer| {
             let version_ids = version_ids.clone();
             let request = FetchChanges { version_ids, ancestor_count: 0, is_background: true };
             self.rpc.call_peer(&view, &peer, request)
         };
-        Ok(self.rpc.try_in_order(replicas.collect(), fetch).await?)
+        Ok(self.rpc.try_in_order(sources, fetch).await?)
     }
 }

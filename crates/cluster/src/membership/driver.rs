@@ -251,6 +251,16 @@ impl Membership {
                 let message = format!("site={name} has not heard that it is lost; retry");
                 return Err(ErrorCode::Unavailable.with_message(message));
             }
+            if other.get_history_id() != view.layout.get_history_id()
+                && !view.layout.may_succeed(&other)
+                && !other.may_succeed(&view.layout)
+            {
+                return Err(ErrorCode::InvalidRequest.with_message(format!(
+                    "node={} has a layout of another history, which this cluster's cannot replace; \
+                     install the node again with empty disks and this cluster's layout.json",
+                    peer.name
+                )));
+            }
             let call = self.rpc.call_peer(view, &peer, GetGeneration(None));
             match timeout_at(Instant::now() + TAKEOVER_DELAY, call).await {
                 Ok(Err(failure @ Failure::OtherHistory(_))) => Err(ErrorCode::InvalidRequest

@@ -39,6 +39,16 @@ fn list_omitted_restores(layout: &Layout, other: &Layout) -> Vec<Restore> {
     other.restores.iter().filter(is_omitted).copied().collect()
 }
 
+/// Returns, as lost, the sites of `other` that `layout` lacks because it was restored from an old layout.
+fn list_omitted_sites(layout: &Layout, other: &Layout) -> Vec<Site> {
+    let is_omitted = |site: &&Site| {
+        layout.get_history_id() != other.get_history_id() && layout.find_site(&site.name).is_none()
+    };
+    let convert_site =
+        |site: &Site| Site { state: SiteState::Lost, next_replicas: None, ..site.clone() };
+    other.sites.iter().filter(is_omitted).map(convert_site).collect()
+}
+
 /// Returns the epoch that must follow `layout`, if any, because a node of `site` has `other`.
 pub(super) fn plan_fork_response(layout: &Layout, site: &Name, other: &Layout) -> Option<Layout> {
     if is_split(layout, other) {
@@ -57,15 +67,18 @@ pub(super) fn plan_fork_response(layout: &Layout, site: &Name, other: &Layout) -
         return Some(next);
     }
     let omitted_restores = list_omitted_restores(layout, other);
-    if (other.epoch < layout.epoch && omitted_restores.is_empty()) || other.may_succeed(layout) {
+    let omitted_sites = list_omitted_sites(layout, other);
+    let has_omissions = !omitted_restores.is_empty() || !omitted_sites.is_empty();
+    if (other.epoch < layout.epoch && !has_omissions) || other.may_succeed(layout) {
         return None;
     }
     // The site adopts only a later epoch, and must not take it for the next of its own.
     let epoch = (other.epoch + 2).max(layout.epoch + 1);
     let mut next = Layout { epoch, ..finish_epoch(layout, layout.clone()) };
     next.restores.splice(..0, omitted_restores);
-    for site in layout.sites.iter().filter(|site| site.state != SiteState::Active) {
+    next.sites.extend(omitted_sites);
+    for site in next.sites.iter().filter(|site| site.state != SiteState::Active) {
         next.site_epochs.insert(site.name.clone(), next.epoch);
     }
-    next.may_succeed(other).then_some(next)
+    (next.may_succeed(other) && next.validate().is_ok()).then_some(next)
 }

@@ -108,15 +108,15 @@ impl Request for StoreContent {
         };
         match (self.store_upload(participant, view, start, create_upload()).await, parent) {
             (Err(Failure::MissingBase), Some(content)) => {
-                if let (true, Some(hash), ContentInput::Encoded(delta)) =
-                    (self.can_resend, expected_hash, &input)
-                {
-                    let name =
-                        ContentName { key, content: Content { hash, size }, parent: delta.base };
-                    Box::pin(participant.check_local_base(view, name, delta)).await?;
-                }
-                let name = ContentName { key, content, parent: None };
-                Box::pin(participant.fetcher.obtain_content(name, None, None)).await?;
+                let resendable = match (self.can_resend, expected_hash, &input) {
+                    (true, Some(hash), ContentInput::Encoded(delta)) => {
+                        let content = Content { hash, size };
+                        Some((ContentName { key, content, parent: delta.base }, delta))
+                    }
+                    _ => None,
+                };
+                let base = ContentName { key, content, parent: None };
+                Box::pin(participant.obtain_base(view, base, resendable)).await?;
                 Box::pin(self.store_upload(participant, view, start, create_upload())).await
             }
             (outcome, _) => outcome,
@@ -379,19 +379,26 @@ impl SaveParticipant {
         Ok(())
     }
 
-    /// Fails if the base of `delta` would have to cross the WAN. The client then sends the whole
-    /// content over the LAN, and the other sites get `delta`.
-    async fn check_local_base(
+    /// Makes this node hold `base`. If the upload is `resendable`, refuses its delta where `base` would
+    /// have to cross the WAN, or where no reachable node has it. The client then sends the whole content
+    /// over the LAN, and the other sites get that delta.
+    async fn obtain_base(
         &self,
         view: &Arc<View>,
-        name: ContentName,
-        delta: &Encoded,
+        base: ContentName,
+        resendable: Option<(ContentName, &Encoded)>,
     ) -> Outcome<()> {
+        let obtain = self.fetcher.obtain_content(base, None, None);
+        let Some((name, delta)) = resendable else { return obtain.await };
         if !self.fallback.needs_remote_snapshot(view, name).await {
-            return Ok(());
+            match obtain.await {
+                Err(Failure::Absent) => {}
+                outcome => return outcome,
+            }
         }
         self.exporter.keep_client_delta(name.get_id(), delta.clone());
-        let message = "the node that holds the base of this delta is down; send the whole content";
+        let message =
+            "no reachable node of this site holds the base of this delta; send the whole content";
         Err(deltastore_model::ErrorCode::InvalidRequest.with_message(message).into())
     }
 

@@ -28,6 +28,8 @@ pub struct LogExport {
     pub unnumbered_ids: Vec<ChangeId>,
     pub unreachable_sites: Vec<Name>,
     pub history_id: HistoryId,
+    /// Whether the site has missed a restore. It then counts as unreachable if one of its nodes is.
+    pub is_abandoned: bool,
     /// Only the last page has this field and the next.
     pub closed_times: ClosedTimes,
     /// The entries after `head` that replicas have accepted. One may have been acknowledged.
