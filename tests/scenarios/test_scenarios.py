@@ -34,6 +34,9 @@ FIXED_BUGS = [
     "rejoined_site_accepts_revoked_token",
     "rejoined_site_accepts_revoked_token --unaware",
     "site_with_later_epoch_misses_restore",
+    "site_with_forked_layout_misses_restore",
+    "site_with_forked_layout_misses_restore --lost-voter --rejoin",
+    "abandoned_site_backup_omits_unmoved_replicas",
     "replaced_machine_refuses_content_disk",
     "returning_site_stops_restored_cluster",
     "returning_site_stops_restored_cluster --recovery",
@@ -52,6 +55,7 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
+    "site_with_forked_layout_misses_restore --lost-voter",
     "merge_after_replacement_overlaps_whole_file",
     "undo_of_copy_deletes_original",
     "mapped_edit_on_overlayfs_is_lost",
