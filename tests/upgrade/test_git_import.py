@@ -97,3 +97,27 @@ def test_import_continues_a_branch_that_began_at_an_empty_commit(release, curren
     assert current.run_command(*arguments)["version_count"] == 1
     current.run_command("clone", "game-release", "workspace")
     assert read_tree(tmp_path / "workspace") == read_tree(repository)
+
+
+def test_repository_is_imported_to_a_directory_that_the_outer_one_deletes(
+    release, current, tmp_path
+):
+    outer, nested = tmp_path / "outer", tmp_path / "nested"
+    commit_file(nested, "tool")
+    for path in ("main", "early/tool", "late/tool"):
+        commit_file(outer, path)
+    run_git(outer, "rm", "-r", "early")
+    commit_file(outer, "second")
+    release.run_command("import", "git", outer, "game")
+    release.kill_nodes()
+    current.start_nodes()
+    current.run_command("import", "git", nested, "game/early")
+    current.run_command("import", "git", nested, "game/late", status=1)
+    run_git(outer, "rm", "-r", "late")
+    for path in ("third", "fourth"):
+        commit_file(outer, path)
+        current.run_command("import", "git", outer, "game")
+        current.run_command("import", "git", nested, "game/late")
+    current.run_command("clone", "game", "workspace")
+    expected = read_tree(outer) | {"early/tool": b"tool", "late/tool": b"tool"}
+    assert read_tree(tmp_path / "workspace") == expected

@@ -33,6 +33,7 @@ pub(super) struct ImportedCommit {
     pub has_merge_time: bool,
     /// Whether its last change is stored.
     pub is_complete: bool,
+    pub has_prefix_attribute: bool,
     /// Whether it lacks `PREFIX_ATTRIBUTE`, and an import to a subdirectory could have saved it.
     pub may_be_nested: bool,
     /// By folded path.
@@ -79,6 +80,24 @@ impl Imported {
             .await
     }
 
+    /// Takes the commits without `PREFIX_ATTRIBUTE` for those of an outer import, if all their
+    /// files are deleted and none of them `is_known` to git.
+    pub fn exclude_deleted_history(&mut self, is_known: impl Fn(&str) -> bool) {
+        let mut commits =
+            Vec::from_iter(self.commits.iter().filter(|(_, c)| !c.has_prefix_attribute));
+        commits.sort_by_key(|(_, commit)| commit.number);
+        let last_versions: HashMap<_, _> = commits.iter().flat_map(|(_, c)| &c.versions).collect();
+        if last_versions.iter().all(|(key, version)| {
+            version.reference.is_none() || self.foreign_deletions.contains_key(*key)
+        }) && !commits.iter().any(|(id, _)| is_known(id))
+        {
+            for (key, version) in last_versions {
+                self.foreign_deletions.entry(key.clone()).or_insert(version.id);
+            }
+            self.commits.retain(|_, commit| commit.has_prefix_attribute);
+        }
+    }
+
     pub fn list_purged_contents(&self) -> impl Iterator<Item = Content> {
         let versions = self.commits.values().flat_map(|commit| commit.versions.values());
         let references = versions.filter(|version| version.is_purged).flat_map(|v| &v.reference);
@@ -113,6 +132,7 @@ impl Imported {
                 number: change.number,
                 has_merge_time: version.attributes.contains_key(MERGE_TIME_ATTRIBUTE),
                 is_complete: false,
+                has_prefix_attribute: owner.is_some(),
                 may_be_nested: owner.is_none() && has_one_directory,
                 versions: HashMap::new(),
             });

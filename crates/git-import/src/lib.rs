@@ -211,6 +211,7 @@ impl Planner<'_> {
         let mut imported =
             Imported { tips, ..Imported::fetch(self.client, prefix, &changes).await? };
         self.purged_contents.extend(imported.list_purged_contents());
+        imported.exclude_deleted_history(|id| self.repository.resolve_commit(id).is_ok());
         let mut claimed_point = None;
         if imported.commits.is_empty()
             || (imported.branch_point.is_none() && !self.plans.is_empty())
