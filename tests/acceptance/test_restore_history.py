@@ -144,11 +144,13 @@ async def test_backup_of_an_abandoned_site_lists_absent_contents_and_keeps_the_r
 async def test_directory_with_an_undone_purge_without_a_number_is_refused(tmp_path):
     async with open_dev(sites=4) as source, open_dev() as target:
         admin, restored = source.nodes[0].client, target.nodes[0].client
-        await admin.save_file("game/hero", b"hero")
+        version = await admin.save_file("game/hero", b"hero")
         await run_cli(admin, "backup", "create", tmp_path)
         # Two of four sites store a change, and cannot number it.
         source.kill_nodes(source.nodes[2:])
-        await run_cli(admin, "purge", "game/hero", "--yes", expected_status=4)
+        await run_cli(
+            admin, "purge", "game/hero", "--version", version["id"], "--yes", expected_status=4
+        )
         report = await run_cli(admin, "backup", "create", tmp_path, expected_status=1)
         assert report["missing_sites"] == ["c", "d"]
         (purge,) = (await run_cli(None, "backup", "purge", tmp_path))["purges"]
