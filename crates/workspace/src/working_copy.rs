@@ -135,8 +135,9 @@ pub trait WorkingCopy: Send + Sync {
     fn create_upload_input(&self, location: &str) -> Result<UploadInput>;
 
     fn create_directory(&self, location: &str) -> Result<()>;
-    /// Gives the owner of the directory `location` all permissions. Returns whether any was missing.
-    fn grant_directory_access(&self, _location: &str) -> Result<bool> {
+    /// Gives the owner of the directory `location` all permissions, or lets that of a file read it. Returns
+    /// whether any was missing.
+    fn grant_entry_access(&self, _location: &str) -> Result<bool> {
         Ok(false)
     }
     /// Removes an empty directory.
@@ -144,6 +145,8 @@ pub trait WorkingCopy: Send + Sync {
     /// Gives all `locations`, which have one key and one kind, the spelling `name`. Directories that
     /// get the same location are merged.
     fn respell_entries(&self, locations: &[String], name: &str) -> Result<()>;
+    /// Sets the modification time of the file `location` to the present, if that is permitted.
+    fn touch_file(&self, location: &str);
     /// Renames `source` to `location`, which must not exist. Returns metadata as `install_files` does.
     fn move_file(&self, source: &LocalFile, location: &str) -> Result<Option<FileStat>>;
     /// Copies `source` to `location`, where there must be the file `expected`, or none.

@@ -198,3 +198,44 @@ fn a_forced_exact_sync_removes_outputs_in_read_only_and_unreadable_directories()
     assert_eq!(farm.take_snapshot(), ann.take_snapshot());
     assert!(!farm.root.join("out").exists());
 }
+
+#[test]
+fn a_forced_exact_sync_removes_unreadable_files_and_a_linked_ignore_file() {
+    let (_cluster, ann, farm) = start_pair(&[("code/main", "1"), ("code/library", "1")]);
+    ann.save_file("code/main", "2", 0);
+    farm.write_file("out/secret", "output");
+    for path in ["code/main", "code/library", "out/secret"] {
+        change_mode(&farm, "000", path);
+    }
+    std::os::unix::fs::symlink("../code/main", farm.root.join("out/.deltastoreignore")).unwrap();
+    assert!(!run_unprivileged(&farm, &["sync", "--exact"]).status.success());
+    assert!(farm.root.join("out/secret").exists());
+    let output = run_unprivileged(&farm, &["sync", "--exact", "--force"]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(farm.take_snapshot(), ann.take_snapshot());
+}
+
+#[test]
+fn sync_on_a_writeback_volume_frees_a_file_only_after_its_directory_is_synced() {
+    let (_cluster, ann, bob) = start_pair(&[("art/a", "1"), ("art/b", "1")]);
+    // The mounts make the workspace's volume look like ext4 with `data=writeback`.
+    let script = r#"mount -t tmpfs none /sys; mount -t tmpfs none /proc/fs
+        mkdir -p /sys/dev/block /proc/fs/ext4/disk
+        ln -s disk /sys/dev/block/$(stat -c %Hd:%Ld .)
+        echo data=writeback > /proc/fs/ext4/disk/options
+        exec strace -fy -e trace=fsync,renameat,renameat2,unlink,unlinkat "$0" "$@""#;
+    ann.write_file("art/a", "2");
+    for arguments in [["status", "art/a"], ["rm", "art/a"]] {
+        ann.run_json(&arguments, 0);
+        ann.run_json(&["save", "-m", "change"], 0);
+        let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script];
+        let output = run_wrapped(&bob, &wrapper, &["sync"]);
+        let trace = String::from_utf8_lossy(&output.stderr);
+        let is_move = |line: &&str| line.contains("rename") && line.contains("/art>, \"a\"");
+        let mut later_calls = trace.lines().skip_while(|line| !is_move(line));
+        let next_call = later_calls.find(|line| line.contains("fsync(") || line.contains("unlink"));
+        let is_synced =
+            next_call.is_some_and(|line| line.contains("fsync(") && line.contains("/art>"));
+        assert!(output.status.success() && is_synced, "{trace}");
+    }
+}

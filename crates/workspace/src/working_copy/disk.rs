@@ -141,7 +141,7 @@ impl WorkingCopy for Disk {
     }
 
     #[cfg(unix)]
-    fn grant_directory_access(&self, location: &str) -> Result<bool> {
+    fn grant_entry_access(&self, location: &str) -> Result<bool> {
         self.change_entry(location, Directory::grant_child_access)
     }
 
@@ -231,6 +231,10 @@ impl WorkingCopy for Disk {
 
     fn respell_entries(&self, locations: &[String], name: &str) -> Result<()> {
         self.rename_entries(locations, name)
+    }
+
+    fn touch_file(&self, location: &str) {
+        let _ = self.change_entry(location, Directory::touch_child);
     }
 
     fn move_file(&self, source: &LocalFile, location: &str) -> Result<Option<FileStat>> {

@@ -1,5 +1,6 @@
 //! The parallel walk that finds every file whose metadata or spelling differs from the state.
 
+use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -59,6 +60,8 @@ pub struct Unversioned {
     pub ignored: Vec<String>,
     /// The entries for `WorkingCopy::remove_entry`.
     pub unsupported: Vec<EntryName>,
+    /// The recorded keys with several files. They are no candidates until only one is left.
+    duplicated_keys: HashSet<String>,
 }
 
 struct DirectoryScope<'a> {
@@ -136,12 +139,40 @@ impl Scanner<'_> {
         })
     }
 
+    fn is_ignored_entry(&self, scope: &DirectoryScope, key: &str, kind: Kind) -> bool {
+        let is_directory = kind == Kind::Directory;
+        (scope.rules.is_some()
+            && is_ignored(scope.rules, &[&self.prefix, key].concat(), is_directory))
+            || self.is_ignored_by_pin(scope, key, is_directory)
+    }
+
+    /// Like `Locator::find_file`. For `scan_all_entries`, the files that differ only in case from the
+    /// recorded one are unsupported entries instead of an error.
+    fn find_only_file(
+        &self,
+        locator: &mut Locator,
+        key: &str,
+        is_ignored: impl Fn() -> bool,
+    ) -> Result<Option<String>> {
+        let mut locations = locator.find_locations(key, Kind::File)?;
+        let Some(unversioned) = self.unversioned.filter(|_| locations.len() > 1) else {
+            return locator.find_file(key);
+        };
+        let (path, mut unversioned) =
+            (self.workspace.state.find_tracked_path(key)?, unversioned.lock());
+        locations.sort_by_key(|location| Some(&**location) != path);
+        let is_first_visit = unversioned.duplicated_keys.insert(key.into());
+        for location in locations.split_off(1).into_iter().filter(|_| is_first_visit) {
+            let (directory, name) = split_path(&location);
+            unversioned.unsupported.push((directory.into(), name.into()));
+            unversioned.ignored.extend(is_ignored().then_some(location));
+        }
+        Ok(locations.pop())
+    }
+
     /// Returns whether the entry `name`, whose key is `key`, is ignored, and records it if so.
     fn skip_ignored(&self, scope: &DirectoryScope, name: &str, key: &str, kind: Kind) -> bool {
-        let is_directory = kind == Kind::Directory;
-        let is_ignored = (scope.rules.is_some()
-            && is_ignored(scope.rules, &[&self.prefix, key].concat(), is_directory))
-            || self.is_ignored_by_pin(scope, key, is_directory);
+        let is_ignored = self.is_ignored_entry(scope, key, kind);
         if let Some(unversioned) = self.unversioned.filter(|_| is_ignored) {
             unversioned.lock().ignored.push(join_path(scope.location, name));
         }
@@ -170,6 +201,14 @@ impl Scanner<'_> {
         let own_rules = ignore_file.map(|entry| {
             self.read_rules(&join_path(location, &entry.name.to_string_lossy()), &prefix, rules)
         });
+        if let (Some(entry), Some(Err(_)), Some(unversioned)) =
+            (ignore_file, &own_rules, self.unversioned)
+            && entry.is_link
+            && self.selection.contains(key)
+            && self.workspace.state.find_tracked_path(&join_path(key, IGNORE_FILE))?.is_none()
+        {
+            unversioned.lock().unsupported.push((location.into(), entry.name.clone()));
+        }
         let inherited_file = self.inherited_files.iter().find(|file| file.prefix == prefix);
         let own_rules =
             own_rules.or_else(|| Some(parse_inherited_file(inherited_file?, rules))).transpose()?;
@@ -269,7 +308,9 @@ impl Scanner<'_> {
             return Ok(());
         };
         if index.is_some_and(|index| self.is_seen[index].swap(true, Ordering::Relaxed)) {
-            return Locator::new(&*self.workspace.files).find_file(&key).map(drop);
+            let is_ignored = || self.is_ignored_entry(scope, &key, Kind::File);
+            let locator = &mut Locator::new(&*self.workspace.files);
+            return self.find_only_file(locator, &key, is_ignored).map(drop);
         }
         let is_unchanged = |summary: FileSummary| {
             !summary.is_marked
@@ -306,7 +347,11 @@ impl Scanner<'_> {
                 continue;
             }
             let file = state.get_file(index)?;
-            match if summary.is_tracked { locator.find_file(key) } else { Ok(None) } {
+            match if summary.is_tracked {
+                self.find_only_file(&mut locator, key, || true)
+            } else {
+                Ok(None)
+            } {
                 Ok(location) => {
                     let candidate = Candidate { key: key.into(), file, location, size: None };
                     self.scan.lock().candidates.push(candidate);
@@ -329,8 +374,10 @@ pub fn scan_all_entries(
     selection: &Selection,
 ) -> Result<(Scan, Unversioned)> {
     let unversioned = Mutex::default();
-    let scan = run_scanner(workspace, selection, Some(&unversioned))?;
-    Ok((scan, unversioned.into_inner()))
+    let mut scan = run_scanner(workspace, selection, Some(&unversioned))?;
+    let unversioned: Unversioned = unversioned.into_inner();
+    scan.candidates.retain(|candidate| !unversioned.duplicated_keys.contains(&candidate.key));
+    Ok((scan, unversioned))
 }
 
 fn run_scanner(

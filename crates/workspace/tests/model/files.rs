@@ -278,6 +278,8 @@ impl WorkingCopy for MemoryFiles {
         Ok(())
     }
 
+    fn touch_file(&self, _location: &str) {}
+
     fn move_file(&self, source: &LocalFile, location: &str) -> Result<Option<FileStat>> {
         self.injector.start_write()?;
         let mut tree = self.tree.lock();

@@ -62,14 +62,16 @@ pub fn list_colliding_files(
 }
 
 /// Gives the owner all permissions on the directories at and above the paths of `failures`, without
-/// the root. Returns whether that changed one. After an error, the failure stays.
+/// the root, and the read permission on their files. Returns whether that changed one.
+/// After an error, the failure stays.
 pub fn grant_access(workspace: &Workspace, failures: &[Failure]) -> bool {
     let keys = Vec::from_iter(failures.iter().map(|failure| fold_path(&failure.path)));
     let keys = keys.iter().flat_map(|key| list_directories(key).chain([key.as_str()]));
     let (mut locator, mut has_changed) = (Locator::new(&*workspace.files), false);
     for key in BTreeSet::from_iter(keys.filter(|key| !key.is_empty())) {
-        for location in locator.find_directories(key).unwrap_or_default() {
-            has_changed |= workspace.files.grant_directory_access(&location).unwrap_or_default();
+        let locations = [Kind::Directory, Kind::File].map(|kind| locator.find_locations(key, kind));
+        for location in locations.into_iter().flatten().flatten() {
+            has_changed |= workspace.files.grant_entry_access(&location).unwrap_or_default();
         }
     }
     has_changed

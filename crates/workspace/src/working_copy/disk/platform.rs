@@ -41,6 +41,11 @@ pub fn mark_unread(_file: &std::fs::File) {}
 pub fn start_writeback(_file: &std::fs::File) {}
 
 #[cfg(not(target_os = "linux"))]
+pub fn reuses_blocks_early(_path: &std::path::Path) -> bool {
+    false
+}
+
+#[cfg(not(target_os = "linux"))]
 pub fn get_boot_id() -> Option<String> {
     None
 }

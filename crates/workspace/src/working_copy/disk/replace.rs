@@ -141,6 +141,14 @@ fn verify_moved_file(path: &Path, expected: &LocalFile) -> io::Result<()> {
     stat.is_same_after_rename(&expected.stat).then_some(()).ok_or_else(create_change_error)
 }
 
+/// Makes the move of a file from `directory` to `moved_path` durable, if a power loss could otherwise bring
+/// it back with the bytes of another file. The final sync of `directory` reports any failure.
+fn prepare_unlink(directory: &Directory, moved_path: &Path) {
+    if platform::reuses_blocks_early(moved_path) {
+        let _ = directory.sync_entries();
+    }
+}
+
 fn replace_entry(
     (directory, name): (&Directory, &str),
     staged: &mut StagedFile,
@@ -149,6 +157,7 @@ fn replace_entry(
     if !directory.try_exchange_file(name, &staged.path)? {
         return directory.replace_file(name, &staged.path);
     }
+    prepare_unlink(directory, &staged.path);
     verify_moved_file(&staged.path, expected).or_else(|error| {
         directory.replace_file(name, &std::mem::take(&mut staged.path)).and(Err(error))
     })
@@ -244,6 +253,7 @@ impl Disk {
             let result =
                 self.write_log.record_removal(location, moved_path, expected.stat.inode, || {
                     directory.move_file_out(name, moved_path)?;
+                    prepare_unlink(directory, moved_path);
                     verify_moved_file(moved_path, expected)
                         .or_else(|error| directory.add_file(name, moved_path).and(Err(error)))
                 });

@@ -1,6 +1,6 @@
 //! The calls that only Linux has.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, DirEntry, File, FileTimes};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -27,6 +27,21 @@ const NETWORK_MAGICS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
 fn get_file_system_magic(file: &File) -> Option<u32> {
     Some(rustix::fs::fstatfs(file).ok()?.f_type as u32)
+}
+
+/// Returns whether the volume of `path` can overwrite the blocks of a removed file before its removal is
+/// durable, as ext4 does with `data=writeback`.
+pub fn reuses_blocks_early(path: &Path) -> bool {
+    static RESULTS: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
+    let Ok(device) = path.symlink_metadata().map(|metadata| metadata.dev()) else { return false };
+    let read_options = || {
+        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let target = fs::read_link(format!("/sys/dev/block/{major}:{minor}")).ok()?;
+        fs::read_to_string(Path::new("/proc/fs/ext4").join(target.file_name()?).join("options"))
+            .ok()
+    };
+    let has_option = || read_options().is_some_and(|options| options.contains("data=writeback"));
+    *RESULTS.lock().entry(device).or_insert_with(has_option)
 }
 
 fn list_entries(directory: PathBuf) -> impl Iterator<Item = DirEntry> {

@@ -9,7 +9,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, RenameFlags};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
 use super::Capabilities;
@@ -98,19 +98,30 @@ impl Directory {
         Ok(Self(rustix::fs::openat(&self.0, name, flags, Mode::empty())?))
     }
 
+    pub fn touch_child(&self, name: &str) -> io::Result<()> {
+        let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
+        let times = Timestamps { last_access: now, last_modification: now };
+        Ok(rustix::fs::utimensat(&self.0, name, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+    }
+
     pub fn create_child(&self, name: &str) -> io::Result<()> {
         Ok(rustix::fs::mkdirat(&self.0, name, Mode::from_raw_mode(0o777))?)
     }
 
-    /// Returns whether the owner of the directory `name` lacked a permission. An unreadable directory
+    /// Returns whether the owner of the entry `name` lacked a permission. An unreadable entry
     /// cannot be opened, so only a preceding check excludes a symbolic link.
     pub fn grant_child_access(&self, name: &str) -> io::Result<bool> {
         let raw_mode = rustix::fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW)?.st_mode;
         let mode = Mode::from_raw_mode(raw_mode);
-        if FileType::from_raw_mode(raw_mode) != FileType::Directory || mode.contains(Mode::RWXU) {
+        let required_mode = match FileType::from_raw_mode(raw_mode) {
+            FileType::Directory => Mode::RWXU,
+            FileType::RegularFile => Mode::RUSR,
+            _ => Mode::empty(),
+        };
+        if mode.contains(required_mode) {
             return Ok(false);
         }
-        rustix::fs::chmodat(&self.0, name, mode | Mode::RWXU, AtFlags::empty())?;
+        rustix::fs::chmodat(&self.0, name, mode | required_mode, AtFlags::empty())?;
         Ok(true)
     }
 

@@ -5,12 +5,13 @@ use std::io;
 use std::os::windows::fs::OpenOptionsExt;
 use std::os::windows::io::AsRawHandle;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use windows_sys::Win32::Foundation::{ERROR_ACCESS_DENIED, ERROR_SHARING_VIOLATION};
 use windows_sys::Win32::Storage::FileSystem::{
     BY_HANDLE_FILE_INFORMATION, FILE_FLAG_BACKUP_SEMANTICS, FILE_FLAG_OPEN_REPARSE_POINT,
-    FILE_SHARE_DELETE, FILE_SHARE_READ, FILE_SHARE_WRITE, GetFileInformationByHandle,
+    FILE_SHARE_DELETE, FILE_SHARE_READ, FILE_SHARE_WRITE, FILE_WRITE_ATTRIBUTES,
+    GetFileInformationByHandle,
 };
 
 use super::Capabilities;
@@ -123,6 +124,14 @@ impl Directory {
 
     pub fn open_child(&self, name: &str) -> io::Result<Self> {
         Self::open(&self.path.join(name))
+    }
+
+    pub fn touch_child(&self, name: &str) -> io::Result<()> {
+        File::options()
+            .access_mode(FILE_WRITE_ATTRIBUTES)
+            .custom_flags(FILE_FLAG_OPEN_REPARSE_POINT)
+            .open(self.path.join(name))?
+            .set_modified(SystemTime::now())
     }
 
     pub fn create_child(&self, name: &str) -> io::Result<()> {
