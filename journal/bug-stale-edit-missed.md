@@ -8,4 +8,5 @@ The [measurement](stale-editor-buffers.md) of the check showed this. It is fixed
 - **Cost.** False alarms rose from 118 to 122 of 1,253. Taking back a colleague's whole edit by hand needs `--trust-parents` or `undo`, however short it is.
 - **What remains.** If a stale edit changes every line that the colleague changed, an edit of the newer version can give the same bytes, metadata and history.
   No client can tell the two apart, except by making every edit after a sync a conflict. In exporters' binary formats, a small edit among random ids needs a parser for each format.
+  Parsers would not close it either: if both users add a mesh, the stale scene equals a synced one in which the colleague's mesh was reshaped.
 - **Tests.** `the_loss_of_one_short_line_is_found`, and the expected failure `a_stale_edit_of_the_only_changed_line_is_found`.
