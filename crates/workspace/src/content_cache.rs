@@ -1,13 +1,15 @@
-//! `.deltastore/cache/`: the large files that commands replaced, and what the client library keeps
-//! for later transfers. All of it is only a hint: it is checked before use, and may be removed.
+//! `.deltastore/cache/`: the large files that commands replaced, the unsaved texts that they wrote, and
+//! what the client library keeps for later transfers. All of it is only a hint: it is
+//! checked before use, and may be removed.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use deltastore_client::{LocalBase, VersionReference};
-use deltastore_model::VersionId;
+use deltastore_model::{Content, ContentHash, VersionId};
 use deltastore_system::{remove_oldest_files, run_blocking};
 
 use crate::state::file::EarlierBase;
@@ -76,13 +78,34 @@ impl ContentCache {
 
     /// Returns the retained file of `version`, if it is intact.
     pub async fn find_retained_file(&self, version: &VersionReference) -> Option<LocalBase> {
-        let (file, version) = (self.get_retained_path(version.id), version.clone());
-        let verify = move || {
-            let (input, content) = (File::open(&file).ok()?, version.content);
-            let is_intact = input.metadata().ok()?.len() == content.size
-                && hash_file(&input, content.size).ok()? == content.hash;
-            is_intact.then_some(LocalBase { file, version })
-        };
-        run_blocking(verify).await
+        let file = find_intact_file(self.get_retained_path(version.id), version.content).await?;
+        Some(LocalBase { file, version: version.clone() })
     }
+
+    fn get_written_path(&self, hash: ContentHash) -> PathBuf {
+        self.directory.join("written").join(hash.to_string())
+    }
+
+    /// Keeps a copy of `path`, to which a command has written the unsaved content `hash`.
+    pub fn copy_written_file(&self, path: &Path, hash: ContentHash) -> io::Result<()> {
+        let (mut input, copy_path) = (File::open(path)?, self.get_written_path(hash));
+        copy_path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        io::copy(&mut input, &mut File::create(copy_path)?).map(drop)
+    }
+
+    /// Returns the result of `copy_written_file`, if it is intact.
+    pub async fn find_written_file(&self, content: Content) -> Option<PathBuf> {
+        find_intact_file(self.get_written_path(content.hash), content).await
+    }
+}
+
+/// Returns `path` if it has `content`.
+async fn find_intact_file(path: PathBuf, content: Content) -> Option<PathBuf> {
+    let verify = move || {
+        let input = File::open(&path).ok()?;
+        let is_intact = input.metadata().ok()?.len() == content.size
+            && hash_file(&input, content.size).ok()? == content.hash;
+        is_intact.then_some(path)
+    };
+    run_blocking(verify).await
 }

@@ -52,6 +52,7 @@ impl Update {
         let is_empty = file.base.is_none()
             && file.source.is_none()
             && file.shown_heads.is_empty()
+            && file.list_loaded_bases().all(|base| base.value.is_none())
             && !file.is_open;
         self.0.put_value(key, &if is_empty { Vec::new() } else { encode_file(file) });
     }

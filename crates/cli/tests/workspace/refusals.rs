@@ -1,4 +1,4 @@
-//! Commands on files that are still being written, that cannot be locked, or whose parents are purged.
+//! Commands on files that are still being written, that cannot be locked, that are outdated, or whose parents are purged.
 
 use std::fs::File;
 use std::io::Write;
@@ -76,4 +76,38 @@ fn diff_and_revert_work_with_a_purged_parent() {
     assert!(bob.run_text(&["revert", "."], 0).contains("is purged"));
     assert_eq!(Vec::from_iter(bob.take_snapshot().into_keys()), ["outdated"]);
     assert_eq!((bob.read_text("outdated"), bob.list_unsaved()), ("clean".into(), Vec::new()));
+}
+
+#[test]
+fn restore_refuses_a_file_whose_newer_version_would_survive() {
+    let (_cluster, ann, bob) = start_pair(&[("level/map", "good"), ("level/script", "good")]);
+    let expected_snapshot = bob.take_snapshot();
+    for path in ["level/script", "level/added"] {
+        ann.run_json(&["sync"], 0);
+        ann.save_file("level/map", path, 0);
+        bob.run_json(&["sync"], 0);
+        ann.save_file(path, "bad", 0);
+        let arguments = ["restore", "level", "--change", "1"];
+        assert!(bob.run_text(&arguments, 1).contains(&format!("{path:?} is outdated")));
+        assert!(bob.list_unsaved().is_empty());
+        for arguments in [&["sync"][..], &arguments, &["save", "-m", "restore"], &["sync"]] {
+            bob.run_json(arguments, 0);
+        }
+        assert_eq!(bob.take_snapshot(), expected_snapshot);
+    }
+}
+
+#[test]
+fn undo_refuses_a_change_whose_version_is_not_merged() {
+    let (_cluster, ann, bob) = start_pair(&[("a", "1\n2\n3\n"), ("b", "good")]);
+    ann.write_file("b", "bad");
+    ann.write_file("a", "bad\n2\n3\n");
+    ann.run_json(&["save", "-m", "edit"], 0);
+    bob.save_file("a", "1\n2\nbob\n", 3);
+    bob.run_json(&["sync"], 3);
+    assert!(bob.run_text(&["undo", "2"], 1).contains("has a conflict"));
+    assert!(bob.list_unsaved().is_empty());
+    bob.run_json(&["resolve", "a"], 0);
+    bob.run_json(&["undo", "2"], 0);
+    assert_eq!([bob.read_text("a"), bob.read_text("b")], ["1\n2\nbob\n", "good"]);
 }

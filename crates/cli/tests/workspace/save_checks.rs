@@ -155,6 +155,66 @@ fn a_stale_edit_is_found_after_a_reverted_restore_or_undo() {
 }
 
 #[test]
+fn a_stale_edit_is_found_after_an_undo_or_a_restore() {
+    let paths = Vec::from_iter((0..8).map(|index| index.to_string()));
+    let text = create_long_text();
+    let (_cluster, ann, bob) =
+        start_pair(&Vec::from_iter(paths.iter().map(|path| (&**path, &*text))));
+    for (index, path) in paths.iter().enumerate() {
+        let [is_undo, is_saved, is_stale] = [1, 2, 4].map(|bit| index & bit != 0);
+        let get_head_field = |name: &str| bob.get_heads(path)[0][name].as_str().unwrap().to_owned();
+        let first_id = get_head_field("id");
+        save_line(&bob, path, 500, "undone", 0);
+        let (change_id, loaded_text) = (get_head_field("change"), bob.read_text(path));
+        ann.run_json(&["sync", path], 0);
+        save_line(&ann, path, 5, "ann", 0);
+        bob.run_json(&["sync", path], 0);
+        match is_undo {
+            true => bob.run_json(&["undo", &change_id], 0),
+            false => bob.run_json(&["restore", path, "--version", &first_id], 0),
+        };
+        if is_saved {
+            bob.run_json(&["save", "-m", "reverse"], 0);
+        }
+        if is_stale {
+            bob.write_file(path, &loaded_text);
+        }
+        save_line(&bob, path, 900, "bob", if is_stale { 3 } else { 0 });
+        if is_stale {
+            bob.run_json(&["resolve", path], 0);
+        }
+        let is_overwritten = is_stale && !is_saved;
+        let expected_text = if is_overwritten { &loaded_text } else { &text };
+        let expected_text = expected_text.replace("line 900\n", "bob\n");
+        let expected_line = if is_undo || is_overwritten { "ann\n" } else { "line 5\n" };
+        assert_eq!(bob.read_text(path), expected_text.replace("line 5\n", expected_line));
+    }
+}
+
+#[test]
+fn a_stale_edit_is_found_after_a_carried_edit_an_exclusion_or_a_change_of_case() {
+    for step in ["resolve", "exclude", "respell"] {
+        let (_cluster, ann, bob) = start_pair(&[("old", &create_long_text()), ("art/wall", "1")]);
+        save_rename(&bob, "old", if step == "respell" { "A" } else { "a" }, 0);
+        save_line(&ann, "old", 5, "ann", 3);
+        let resolver = if step == "resolve" { &bob } else { &ann };
+        resolver.run_json(&["sync"], 3);
+        resolver.run_json(&["resolve", "old", "--into", "a"], 0);
+        for directory in ["art", "."].into_iter().filter(|_| step == "exclude") {
+            bob.run_json(&["sync", "--include", directory], 0);
+        }
+        bob.run_json(&["sync"], 0);
+        if step == "respell" {
+            save_rename(&bob, "A", "a", 0);
+        }
+        write_stale_edit(&bob);
+        assert_eq!(bob.run_json(&["save", "-m", "edit"], 3)["stale"], json!(["a"]));
+        bob.run_json(&["resolve", "a"], 0);
+        assert_lines(&bob, "a", &["ann", "stale"]);
+    }
+}
+
+#[test]
 fn an_edited_copy_does_not_change_the_parent_of_its_source() {
     let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
     save_line(&ann, "a", 5, "ann", 0);
@@ -242,4 +302,30 @@ fn a_merged_line_can_be_changed_back() {
     bob.write_file("a", own_text);
     let output = bob.create_command(&["save", "-m", "reverse"]).output().unwrap();
     assert!(output.status.success(), "the reversal is taken for a stale edit");
+}
+
+/// Bob changes Ann's line back together with another edit, which is saved as a stale one.
+fn check_reversal_with_an_edit(takes_own_head: bool) {
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+    save_line(&ann, "a", 5, "ann", 0);
+    bob.run_json(&["sync"], 0);
+    write_stale_edit(&bob);
+    let expected_text = bob.read_text("a");
+    let report = bob.run_json(&["save", "-m", "reverse"], 3);
+    let arguments = ["resolve", "a", "--take", report["files"][0]["id"].as_str().unwrap()];
+    bob.run_json(if takes_own_head { &arguments } else { &arguments[..2] }, 0);
+    ann.run_json(&["sync"], 0);
+    assert!(ann.read_text("a") == expected_text, "the merge undid the reversal");
+}
+
+#[test]
+fn a_reversal_with_an_edit_survives_if_its_head_is_taken() {
+    check_reversal_with_an_edit(true);
+}
+
+/// The same commands must keep Ann's line if a stale editor buffer wrote those bytes.
+#[test]
+#[should_panic(expected = "the merge undid the reversal")]
+fn a_reversal_with_an_edit_survives_a_merge() {
+    check_reversal_with_an_edit(false);
 }

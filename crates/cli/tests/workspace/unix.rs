@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::{Command, Output};
+use std::time::{Duration, UNIX_EPOCH};
 
 use crate::directories::list_entries;
 use crate::holder::FileHolder;
@@ -401,4 +402,41 @@ fn a_partial_download_is_not_saved() {
     let (_cluster, ann, _) = start_pair(&[]);
     ann.write_file(".deltastore-0123.partial", "1");
     assert!(list_fields(&ann.run_json(&["save", "-m", "none"], 0)["files"], "path").is_empty());
+}
+
+#[test]
+fn a_synced_rename_gets_the_present_modification_time() {
+    let (_cluster, ann, bob) = start_pair(&[("drafts/hero", "1")]);
+    let old_time = UNIX_EPOCH + Duration::from_secs(1_000_000_000);
+    for user in [&ann, &bob] {
+        let file = File::open(user.root.join("drafts/hero")).unwrap();
+        file.set_modified(old_time).unwrap();
+    }
+    ann.run_json(&["mv", "drafts/hero", "hero"], 0);
+    ann.run_json(&["save", "-m", "rename"], 0);
+    bob.run_json(&["sync"], 0);
+    let get_time = |user: &User| user.root.join("hero").metadata().unwrap().modified().unwrap();
+    assert!(get_time(&ann) == old_time && get_time(&bob) > old_time);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_exact_sync_removes_an_output_that_differs_only_in_case_from_a_saved_file() {
+    let paths = ["Build/version", "Makefile", "lower", "Ignored/version"];
+    let (_cluster, ann, bob) = start_pair(&paths.map(|path| (path, "first")));
+    ann.save_file(".deltastoreignore", "ignored/", 0);
+    ann.save_file("Makefile", "second", 0);
+    for path in ["build/version", "makefile", "MAKEFILE", "Lower"] {
+        bob.write_file(path, "output");
+    }
+    bob.run_json(&["sync", "--exact"], 0);
+    assert_eq!(
+        (bob.take_snapshot(), list_entries(&bob.root)),
+        (ann.take_snapshot(), list_entries(&ann.root))
+    );
+    bob.write_file("ignored/version", "output");
+    bob.run_json(&["sync", "--exact"], 3);
+    assert_eq!(bob.read_text("ignored/version"), "output");
+    bob.run_json(&["sync", "--exact", "--force"], 0);
+    assert_eq!(bob.take_snapshot(), ann.take_snapshot());
 }

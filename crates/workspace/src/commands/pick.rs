@@ -18,6 +18,7 @@ use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::history::collect_ancestors;
 use crate::plan::pick::chains::{convert_sourceless_renames, plan_picks, remove_applied_renames};
 use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value};
+use crate::plan::restore::create_unsynced_error;
 use crate::plan::text::{MergedText, merge_modes, merge_texts};
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
@@ -295,18 +296,28 @@ pub async fn pick_change(
     apply_subjects(workspace, depot, &constraints, change, subjects, policy).await
 }
 
-/// An outdated working file could make an edit look as if it were already applied.
+/// A working file that is outdated, or that lacks the head with the version that `edit` undoes, could make
+/// `edit` look as if it were already applied.
 async fn check_synced(
     depot: &Depot<'_>,
+    edit: &Edit,
     WorkingFile { key, file, .. }: &WorkingFile,
 ) -> Result<()> {
     let heads = depot.fetch_heads(key).await?;
+    if let Some(undone) = edit.before.as_ref().filter(|_| is_conflict(&heads)) {
+        let ancestry = depot.fetch_ancestry(key).await?;
+        let head_ids = heads.iter().flat_map(|head| head.parents.iter().chain([&head.base.id]));
+        let has_undone = |ids: Vec<_>| ancestry.collect_ancestors(&ids).contains(&undone.id);
+        if has_undone(head_ids.copied().collect()) && !has_undone(file.get_parents()) {
+            return Err(create_unsynced_error(&file.path, &heads));
+        }
+    }
     if (!has_content(&heads) && file.base.is_none())
         || heads.iter().any(|head| head.base.value == file.get_base_value())
     {
         return Ok(());
     }
-    Err(Error::Workspace(format!("path={:?} is outdated; run `deltastore sync` first", file.path)))
+    Err(create_unsynced_error(&file.path, &heads))
 }
 
 /// Returns `None` unless the file is text on all three sides.
@@ -356,7 +367,7 @@ async fn create_subject(
         check_unpinned(&constraints.prefix, &constraints.pins, [key.as_str()].into_iter())?;
     }
     if current.get_value() != edit.get_values()[0] || destination.is_some() {
-        check_synced(depot, &current).await?;
+        check_synced(depot, &edit, &current).await?;
     }
     let is_lockable = [&current]
         .into_iter()

@@ -462,6 +462,7 @@ async fn move_edit(
         source: workspace.prefix.create_reference(&old.file.path, old.file.base)?,
         ..FileState::create_untracked(path)
     };
+    let target = target.succeed_state(&new.file.clone().forget_written_value(), false);
     let (mut plan, new_key, value) = (Plan::default(), new.key.clone(), old.get_value());
     workspace.state.record_moved_keys(&mut plan.update, [new_key.clone()])?;
     plan.add_rename(

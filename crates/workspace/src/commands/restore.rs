@@ -21,7 +21,8 @@ use crate::plan::ancestry::Ancestry;
 use crate::plan::pick::get_saved_value;
 use crate::plan::renames::{list_chained_renames, select_renames};
 use crate::plan::restore::{
-    SavedValue, create_restore_write, create_reverted_state, list_possible_copies, plan_revert,
+    SavedValue, create_restore_write, create_reverted_state, create_unsynced_error,
+    list_possible_copies, plan_revert,
 };
 use crate::plan::sync::ConflictPolicy;
 use crate::plan::{Plan, WorkingFile};
@@ -29,7 +30,7 @@ use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::report::{EditReport, Failure, LockNotices, SyncReport};
 use crate::selection::Selection;
-use crate::state::file::{FileState, Head, is_conflict};
+use crate::state::file::{FileState, Head, HeadsByKey, is_conflict};
 use crate::state::pins::Pin;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
@@ -160,7 +161,32 @@ pub async fn restore_file(
         return Err(Error::Workspace(format!("version={id} is a deletion; choose its parent")));
     };
     let files = vec![(observe_path(workspace, path)?, Some(saved))];
+    let key = fold_path(path);
+    check_unchanged_files(&files, &[(key.clone(), depot.fetch_heads(&key).await?)].into())?;
     restore_values(workspace, depot, &Selection::new(&[path]), files, is_forced).await
+}
+
+/// Fails if one of `heads` would survive the restore of `files`: its working file keeps the value of its
+/// parent, so the next save omits it. A key that `files` lacks stays absent.
+fn check_unchanged_files(
+    files: &[(WorkingFile, Option<SavedValue>)],
+    heads: &HeadsByKey,
+) -> Result<()> {
+    let files = BTreeMap::from_iter(files.iter().map(|(working, saved)| {
+        (&working.key, (working, saved.as_ref().map(|(_, value)| *value)))
+    }));
+    for (key, heads) in heads {
+        let value = files.get(key).and_then(|(_, value)| *value);
+        // In a conflict, restoring the parent prepares the content for `resolve`.
+        let is_omitted = files.get(key).is_none_or(|(working, _)| {
+            working.file.get_base_value() == value
+                && (working.get_value() == value || !is_conflict(heads))
+        });
+        if let Some(head) = heads.iter().find(|head| is_omitted && head.base.value != value) {
+            return Err(create_unsynced_error(&head.path, heads));
+        }
+    }
+    Ok(())
 }
 
 /// Fails if a selected directory has only a part of a branch or of a save in the tree at `number`.
@@ -303,6 +329,12 @@ pub async fn restore_tree(
     if !selection.is_all() {
         add_former_values(workspace, depot, selection, target, &mut files).await?;
     }
+    let included = &workspace.state.get_included()?;
+    let request =
+        TargetRequest { selection, included, target: &SyncTarget::Heads, needs_all_files: true };
+    let mut heads = fetch_target(&workspace.state, depot, &request).await?.heads;
+    heads.retain(|key, _| covered.contains(key));
+    check_unchanged_files(&files, &heads)?;
     restore_values(workspace, depot, selection, files, is_forced).await
 }
 

@@ -7,7 +7,7 @@ use deltastore_client::{Error, Result, VersionReference};
 use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::selection::Selection;
-use crate::state::file::{FileState, FileValue};
+use crate::state::file::{FileState, FileValue, Head, is_conflict};
 
 /// Returns `file` without its marks, and with the spelling of its parent.
 pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
@@ -15,7 +15,7 @@ pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
     if let Some(source) = file.source.as_ref().filter(|s| Some(s.id) == file.get_base_id()) {
         target.path = prefix.get_relative_path(&source.path).into();
     }
-    target.resume_stale_check()
+    target.forget_written_value()
 }
 
 /// Returns the keys of the edited new `files` that are a new path of one of `renames`, but may be copies:
@@ -77,6 +77,16 @@ pub fn plan_revert(
     Ok(plan)
 }
 
+/// Returns the refusal of the working file `path`, which does not derive from all of `heads`.
+pub fn create_unsynced_error(path: &str, heads: &[Head]) -> Error {
+    Error::Workspace(match is_conflict(heads) {
+        true => format!(
+            "path={path:?} has a conflict; run `deltastore sync` and `deltastore resolve` first"
+        ),
+        false => format!("path={path:?} is outdated; run `deltastore sync` first"),
+    })
+}
+
 /// A saved version with its value.
 pub type SavedValue = (VersionReference, FileValue);
 
@@ -92,8 +102,8 @@ pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> 
     let target = FileState { source, is_removed: false, ..working.file.clone() };
     // After a rename it has no source, and `save` must not take it for a stale edit.
     let target = match Some(value) == working.file.get_base_value() {
-        true => target.resume_stale_check(),
-        false => target.suspend_stale_check(),
+        true => target.forget_written_value(),
+        false => target.record_written_value(value),
     };
     working.create_write_from(target, Some(value), WriteSource::Version(version.into()))
 }

@@ -112,7 +112,7 @@ pub struct FileState {
     pub is_open: bool,
     /// Set by `rm`: the working file is missing on purpose.
     pub is_removed: bool,
-    /// The latest first. `suspend_stale_check` puts `base` itself before them.
+    /// The latest first. `record_written_value` puts an entry with the id of `base` before them.
     pub earlier_bases: Vec<EarlierBase>,
 }
 
@@ -168,12 +168,10 @@ impl FileState {
     /// Returns this state as the successor of `previous`. After an edit, no editor holds an earlier
     /// version.
     pub fn succeed_state(mut self, previous: &Self, is_edit: bool) -> Self {
-        if previous.is_stale_check_suspended() {
-            let previous = previous.clone().resume_stale_check();
-            return match self.base == previous.base && !is_edit {
-                true => self.succeed_state(&previous, false).suspend_stale_check(),
-                false => self.succeed_state(&previous, true),
-            };
+        if let Some(value) = previous.get_written_value() {
+            let state = self.succeed_state(&previous.clone().forget_written_value(), is_edit);
+            let is_unsaved = !is_edit && state.get_base_value() == previous.get_base_value();
+            return if is_unsaved { state.record_written_value(value) } else { state };
         }
         let replaced = previous.base.map(|base| EarlierBase { base, may_be_loaded: true });
         let earlier = replaced.into_iter().chain(previous.earlier_bases.iter().copied());
@@ -183,23 +181,23 @@ impl FileState {
         self
     }
 
-    fn is_stale_check_suspended(&self) -> bool {
-        let first = self.earlier_bases.first();
-        first.is_some_and(|first| Some(first.base) == self.base && !first.may_be_loaded)
+    /// Returns the argument of `record_written_value`.
+    pub fn get_written_value(&self) -> Option<FileValue> {
+        let first = self.earlier_bases.first().filter(|first| !first.may_be_loaded)?;
+        first.base.value.filter(|_| Some(first.base.id) == self.get_base_id())
     }
 
-    /// Returns the state of a working file that reverses a change on purpose, and so is no stale
-    /// edit. `resume_stale_check` is the inverse.
-    pub fn suspend_stale_check(mut self) -> Self {
+    /// Returns the state of a working file to which a command gives the unsaved `value`. That may reverse
+    /// a change on purpose, so the check for stale edits starts from it instead of the parent.
+    pub fn record_written_value(self, value: FileValue) -> Self {
         let Some(base) = self.base else { return self.clone().succeed_state(&self, true) };
-        if !self.is_stale_check_suspended() {
-            self.earlier_bases.insert(0, EarlierBase { base, may_be_loaded: false });
-        }
-        self
+        let (mut state, base) = (self.forget_written_value(), Base { value: Some(value), ..base });
+        state.earlier_bases.insert(0, EarlierBase { base, may_be_loaded: false });
+        state
     }
 
-    pub fn resume_stale_check(mut self) -> Self {
-        if self.is_stale_check_suspended() {
+    pub fn forget_written_value(mut self) -> Self {
+        if self.get_written_value().is_some() {
             self.earlier_bases.remove(0);
         }
         self
@@ -207,9 +205,7 @@ impl FileState {
 
     /// Returns the earlier versions that the check for stale edits compares, the latest first.
     pub fn list_loaded_bases(&self) -> impl Iterator<Item = Base> {
-        let is_checked = !self.is_stale_check_suspended();
-        let earlier = self.earlier_bases.iter();
-        earlier.filter(move |earlier| is_checked && earlier.may_be_loaded).map(|e| e.base)
+        self.earlier_bases.iter().filter(|earlier| earlier.may_be_loaded).map(|e| e.base)
     }
 }
 
@@ -235,10 +231,10 @@ impl RenameOrigin {
         (!origin.loaded_bases.is_empty()).then_some(origin)
     }
 
-    /// Returns whether `file` has had no saved edit and no deliberate reversal since the rename.
+    /// Returns whether `file` has had no saved edit since the rename.
     pub fn applies_to(&self, file: &FileState) -> bool {
         let mut bases = file.base.into_iter().chain(file.list_loaded_bases());
-        !file.is_stale_check_suspended() && bases.any(|base| base.id == self.renamed_id)
+        bases.any(|base| base.id == self.renamed_id)
     }
 }
 

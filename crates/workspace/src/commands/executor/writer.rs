@@ -84,7 +84,13 @@ impl Writer<'_> {
         };
         let (mut retained_path, moved) = (None, old.and_then(|old| old.local.as_ref()));
         let temporary_path = match (&write.source, moved) {
-            (WriteSource::Move, Some(moved)) => return files.move_file(moved, &location),
+            (WriteSource::Move, Some(moved)) => {
+                // A build tool must see a version as new at its path, as if it were downloaded.
+                if !write.target.has_unsaved_work(Some(value)) {
+                    files.touch_file(&moved.location);
+                }
+                return files.move_file(moved, &location);
+            }
             _ if write.creates_directory() || get_local_value(&write.local) == Some(value) => {
                 return Ok(None);
             }
@@ -203,6 +209,19 @@ fn plan_retention(
     workspace.cache.plan_retention(replaced.collect())
 }
 
+/// Keeps the written contents that the check for stale edits may need, and cannot download.
+fn copy_written_files(workspace: &Workspace, writes: &[Write], results: &[WriteResult]) {
+    for (Write { local, target, value, .. }, result) in writes.iter().zip(results) {
+        if let (Some(local), Some(value), Ok(_), None) = (local, value, result, &target.source)
+            && target.get_written_value() == Some(*value)
+            && value.mode != FileMode::SymbolicLink
+        {
+            let path = workspace.files.get_path(&local.location);
+            let _ = workspace.cache.copy_written_file(&path, value.content.hash);
+        }
+    }
+}
+
 fn remove_files(
     files: &dyn WorkingCopy,
     writes: &[Write],
@@ -292,6 +311,7 @@ pub async fn perform_writes(
     let removal = Some(obsolete_paths).filter(|paths| !paths.is_empty()).map(remove_obsolete);
     futures::join!(OptionFuture::from(removal), writer.install_files(depot, &mut results));
     finish_renames(files, writes, &mut results)?;
+    copy_written_files(workspace, writes, &results);
     if retains_files {
         workspace.cache.evict_files();
     }

@@ -113,6 +113,11 @@ pub async fn choose_parents(
         stale.into_iter().filter(|_| report.suspected.is_empty())
     {
         let origin = &mut unsaved[origin_index].file;
+        if origin.get_written_value().is_some() {
+            // The editor has overwritten what a command wrote.
+            origin.source.take_if(|_| origin_index == index);
+            *origin = origin.clone().forget_written_value();
+        }
         (origin.base, origin.stat, origin.equal_heads) = (Some(base), None, Vec::new());
         let file = &mut unsaved[index].file;
         if let Some(old_path) = old_path {

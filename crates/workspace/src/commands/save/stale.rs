@@ -1,10 +1,11 @@
 //! Finding the edits that an editor wrote from a version that `sync` has replaced since.
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use deltastore_client::{Download, Error, LocalBase, Result, VersionReference};
+use deltastore_model::Content;
 use deltastore_system::run_blocking;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -51,6 +52,22 @@ async fn download_version(
     }
 }
 
+/// Returns a file with `content`, which a command has written to `file`.
+async fn find_written_file(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    file: &FileState,
+    content: Content,
+    directory: &Path,
+) -> Result<Option<PathBuf>> {
+    Ok(match file.source.clone().filter(|source| source.content == content) {
+        Some(source) => {
+            download_version(depot, source, directory, None).await?.map(|copy| copy.file)
+        }
+        None => workspace.cache.find_written_file(content).await,
+    })
+}
+
 /// A working file whose bytes descend from an earlier version than the synced one.
 pub struct StaleEdit {
     pub index: usize,
@@ -89,7 +106,8 @@ pub async fn find_stale_edits(
             Some(source) => indexes_by_base
                 .get(&Some(source.id))
                 .copied()
-                .filter(|&other| other == index || !is_copy_source(&unsaved[other])),
+                .filter(|&other| other == index || !is_copy_source(&unsaved[other]))
+                .or(file.get_written_value().map(|_| index)),
             None => Some(index),
         };
         // A merge was compared before it was written, and may undo a change on purpose.
@@ -100,7 +118,7 @@ pub async fn find_stale_edits(
         };
         let origin = &unsaved[origin_index].file;
         let rename =
-            renames.get(key).filter(|rename| file.source.is_none() && rename.applies_to(file));
+            renames.get(key).filter(|rename| origin_index == index && rename.applies_to(file));
         let base = find_loaded_base(workspace, depot, origin, rename, local, &directory).await?;
         Ok(base.map(|base| StaleEdit {
             index,
@@ -132,12 +150,22 @@ async fn find_loaded_base(
         .and_then(|()| tempfile::tempdir_in(directory))
         .map_err(|error| Error::from_io(directory, error))?;
     let sizes = candidates.iter().chain(&file.base).filter_map(|base| base.value);
+    let sizes = sizes.chain(file.get_written_value());
     let size = sizes.fold(local.value.content.size, |size, value| size.max(value.content.size));
     let (path, directory) = (workspace.files.get_path(&local.location), directory.path());
     let convert_error = |error| Error::from_io(&path, error);
     let owned_path = path.clone();
     let parameters =
         run_blocking(move || Parameters::choose(&owned_path, size)).await.map_err(convert_error)?;
+    let written = match file.get_written_value() {
+        None => None,
+        Some(value) => {
+            match find_written_file(workspace, depot, file, value.content, directory).await? {
+                Some(path) => Some(start_reading(&path, parameters, directory).await?),
+                None => return Ok(None),
+            }
+        }
+    };
     let reading = start_reading(&path, parameters, directory);
     // The version that the sync replaced is usually retained, so all others arrive as deltas.
     let mut delta_base = None;
@@ -164,6 +192,17 @@ async fn find_loaded_base(
         }
     };
     let (edited, mut closest) = (reading.await?, None);
+    let descends_from_older = async |older: &Arc<ChunkedFile>, newer: &Arc<ChunkedFile>| {
+        let files = [&edited, older, newer].map(Arc::clone);
+        let compare = move || descends_from(&files[0], &files[1], &files[2]);
+        run_blocking(compare).await.map_err(convert_error)
+    };
+    if let Some(written) = written {
+        match &newer {
+            Some(parent) if descends_from_older(parent, &written).await? => {}
+            _ => newer = Some(written),
+        }
+    }
     for candidate in candidates {
         let reading = match first.take() {
             Some(reading) => reading,
@@ -176,9 +215,7 @@ async fn find_loaded_base(
             newer = Some(older);
             continue;
         };
-        let files = [&edited, &older, newer].map(Arc::clone);
-        let compare = move || descends_from(&files[0], &files[1], &files[2]);
-        if run_blocking(compare).await.map_err(convert_error)? {
+        if descends_from_older(&older, newer).await? {
             (closest, *newer) = (Some(candidate), older);
         }
     }

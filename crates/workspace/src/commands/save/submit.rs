@@ -17,7 +17,7 @@ use crate::commands::executor::aliases::record_aliases;
 use crate::commands::held_locks::{create_lock_refusal, renew_ending_locks};
 use crate::commands::save::predecessors::{select_predecessors, split_predecessors};
 use crate::plan::lost_versions::{list_origin_ids, mark_lost_edit};
-use crate::plan::save::{create_copy_source, list_saved_renames};
+use crate::plan::save::{create_copy_source, is_editor_write, list_saved_renames};
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
 use crate::report::{ChangeKind, Conflict, FileChange, SaveReport};
@@ -384,7 +384,7 @@ async fn record_versions(
         // No editor has loaded a merge that `resolve` wrote and saved.
         let is_written_merge =
             merge_sources.get(&key).is_some_and(|source| Some(source.merged_hash) == version.hash);
-        let is_edit = !is_written_merge && (!entry.is_copy || entry.parents.len() < 2);
+        let is_edit = !is_written_merge && is_editor_write(&workspace.prefix, &previous, &entry);
         let mut file =
             FileState::create_at_head(own_head, &heads).succeed_state(&previous, is_edit);
         if is_conflict(&heads) || is_unreadable {
