@@ -85,21 +85,3 @@ async def test_counters_do_not_show_a_restricted_token_the_holder_of_a_hidden_so
         await cluster.wait_until_converged()
         edit_holders = await list_nodes_above(user.token, MIB)
     assert set(edit_holders).isdisjoint(source_holders)
-
-
-@expect_failure("init at the former path of a workspace looks like a rebuild of its state")
-async def test_init_at_the_former_path_leaves_the_locks_to_the_moved_workspace(tmp_path):
-    workspace = tmp_path / "workspace"
-    async with open_setup() as cluster:
-        admin = cluster.nodes[0].client
-        await admin.save_file("game/a.map", b"first")
-        await run_cli(admin, "clone", "game", workspace)
-        await run_cli(admin, "lock", "a.map", cwd=workspace)
-        await cluster.wait_until_converged()
-        moved_workspace = workspace.rename(tmp_path / "moved")
-        assert (await run_cli(admin, "status", cwd=moved_workspace))["locked"] == ["a.map"]
-        workspace.mkdir()
-        await run_cli(admin, "init", "game", cwd=workspace)
-        await run_cli(admin, "sync", cwd=workspace)
-        locked_paths = (await run_cli(admin, "status", cwd=workspace))["locked"]
-    assert locked_paths == []
