@@ -6,8 +6,10 @@
 
 **Cause.** The release was appended at once, while the save still waited for its number. The next acquisition looks for releasing saves only on locks that the log still has.
 
-**Fix.** A release without `saved_change` runs the search of an acquisition, `collect_releases`, and is appended after what that finds. With four or more sites, of which two are silent, it goes on with the answers of a majority, because the manual promises locks with a majority. `saved_change` covers that case.
+The same tester then showed that `saved_change` is not enough either: after two saves of two locked files, with one link cut, the leader numbered only the last.
 
-**Cost.** Such a release of a held lock takes one more WAN round trip. It gets 503 while a releasing save cannot be numbered.
+**Fix.** Every release runs the search of an acquisition, `collect_releases`, and is appended after what that finds and after the heads of its files. Waiting for all unnumbered changes, as a break does, would let one blocked save stop all releases of its depot. With four or more sites, of which two are silent, it goes on with the answers of a majority, because the manual promises locks with a majority. `saved_change` covers that case.
 
-**Test.** `test_grant_includes_a_releasing_save_despite_a_late_release` in `tests/acceptance/test_server_numbers.py`.
+**Cost.** A separate release of a held lock takes one more WAN round trip; one within a save does not. It gets 503 while a save of one of its files cannot be numbered.
+
+**Test.** `test_grant_includes_a_releasing_save_despite_a_late_release` in `tests/acceptance/test_server_numbers.py`, and the scenario `release_of_two_files_omits_first_save`.

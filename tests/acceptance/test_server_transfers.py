@@ -128,6 +128,24 @@ async def test_delayed_save_does_not_seal_an_unfinished_upload(
     assert version["hash"] == compute_hash(b"complete")
 
 
+@pytest.mark.parametrize("size", [1000, 9 * MIB])
+async def test_delayed_creation_or_append_gives_no_other_content(
+    cluster: Cluster, size: int
+) -> None:
+    name, content = uuid.uuid4().hex, Random(1).randbytes(size)
+    client, relay = (cluster.sites[0][index].client for index in (0, -1))
+    target, path = f"/v1/uploads/{name}", f"{name}/file"
+    # The requests of `client` are those of an earlier upload, as a node gets them after a pause.
+    (await client.send_request("PUT", f"{target}?path={path}")).get_json()
+    (await relay.send_save("PUT", path, upload=name)).check_error(400, "invalid_request")
+    (await client.send_request("PATCH", f"{target}?offset=0", content + b"old")).get_json()
+    for sender in (client, relay):
+        reply = await sender.send_request("PATCH", f"{target}?offset=0", content + b"newer")
+        assert reply.get_json(reply.status)["error"] == "hash_mismatch"
+    reply = await relay.send_request("PATCH", f"{target}?offset=1", content[1:] + b"older")
+    assert reply.get_json()["offset"] == size + 5
+
+
 async def test_concurrent_creations_give_one_upload() -> None:
     async with open_dev(nodes=3) as cluster:
         clients = [node.client for node in cluster.sites[0]]

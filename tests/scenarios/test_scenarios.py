@@ -20,6 +20,9 @@ OPEN_BUG_RUN_COUNT = 5
 
 FIXED_BUGS = [
     "raw_upload_misses_compressed_member",
+    "release_of_two_files_omits_first_save",
+    "verify_skips_tags_and_records",
+    "verify_skips_tags_and_records --catalog",
     "dead_node_removal_saves_truncated_upload",
     "purge_ends_unrelated_stored_upload",
     "abandoned_site_cannot_be_backed_up",

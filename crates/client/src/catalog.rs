@@ -279,11 +279,26 @@ impl Client {
             path: version.path.to_string(),
             id: version.id,
         };
-        let body = VerifyRequest { versions: versions.iter().map(convert).collect() };
+        let body =
+            VerifyRequest { versions: versions.iter().map(convert).collect(), tags: Vec::new() };
         let route = versions.first().map_or(Route::Any, |first| Route::Content(first.storage_key));
+        self.request_verification(route, body).await
+    }
+
+    /// Rebuilds the stored list of files of the tag `name` at each site, and returns one result.
+    pub async fn verify_tag(&self, name: &str) -> Result<Vec<VerifyResult>> {
+        let body = VerifyRequest { versions: Vec::new(), tags: vec![name.into()] };
+        self.request_verification(Route::Any, body).await
+    }
+
+    async fn request_verification(
+        &self,
+        route: Route<'_>,
+        body: VerifyRequest,
+    ) -> Result<Vec<VerifyResult>> {
         let request = Request::new(Method::POST, "/v1/verify").with_json(&body)?;
         let reply: VerifyReply = self.request_json(route, request).await?;
-        check_result_count(reply.results.len(), versions.len())?;
+        check_result_count(reply.results.len(), body.versions.len() + body.tags.len())?;
         Ok(reply.results)
     }
 }

@@ -7,7 +7,7 @@ use deltastore_model::{Error, ErrorCode, FilePath, Result, Site, StorageKey, Ver
 use deltastore_runtime::Priority;
 use deltastore_store::ContentInfo;
 use derive_new::new;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{HolderChains, Inspection, SiteCheck};
@@ -114,13 +114,25 @@ impl Inspector {
         inspection
     }
 
-    /// Rebuilds `version` from disk at each site that is not marked lost. A deletion has no checks.
+    /// Rebuilds `version` from disk at each site that is not marked lost. Each site also reads its
+    /// record. A deletion has only the checks that failed.
     pub async fn verify_version(self: &Arc<Self>, version: &Version) -> Vec<SiteCheck> {
-        let Some(name) = ContentName::from_version(version) else { return Vec::new() };
-        let view = self.rpc.get_view();
-        let checks: Vec<_> =
-            view.get_source_sites().map(|site| self.verify_at_site(&view, site, name)).collect();
-        join_all(checks).await
+        let (view, name) = (&self.rpc.get_view(), ContentName::from_version(version));
+        let mut checks = Vec::new();
+        for site in view.get_source_sites() {
+            checks.push(async move {
+                let record = self.catalog_reader.verify_record(view, site, version);
+                let content =
+                    OptionFuture::from(name.map(|name| self.verify_at_site(view, site, name)));
+                match join(record, content).await {
+                    (Err(error), None | Some(SiteCheck { result: Ok(_), .. })) => {
+                        Some(SiteCheck { site: site.name.clone(), result: Err(error) })
+                    }
+                    (_, check) => check,
+                }
+            });
+        }
+        join_all(checks).await.into_iter().flatten().collect()
     }
 
     async fn verify_at_site(

@@ -5,6 +5,7 @@ mod search;
 mod site;
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -136,7 +137,7 @@ impl Upload {
         let mut lock_requests = self.lock_requests.subscribe();
         let mut state = self.state.lock().await;
         let length = self.offset.load(Relaxed);
-        let writer = match std::mem::replace(&mut *state, State::Lost) {
+        let mut writer = match std::mem::replace(&mut *state, State::Lost) {
             State::Open(writer) if offset <= length => writer,
             State::Lost => {
                 return Err(create_missing_error()).inspect_err(|error| self.record_loss(error));
@@ -146,15 +147,29 @@ impl Upload {
                 return Err(create_offset_error(offset, self.describe()));
             }
         };
-        let interruption = async {
+        let mut interruption = std::pin::pin!(async {
             let _ = lock_requests.changed().await;
             ErrorCode::Unavailable.with_message("a newer request took over this upload")
-        };
+        });
+        if offset < length {
+            // The stored bytes may be from a delayed append to an earlier upload with this id.
+            let flushed = run_blocking(move || writer.flush().map(|()| writer)).await;
+            writer =
+                flushed.map_err(convert_io_error).inspect_err(|error| self.record_loss(error))?;
+            let comparison = tokio::select! {
+                result = body.skip_overlap(writer.get_prefix(), offset) => result,
+                error = &mut interruption => Err(error),
+            };
+            if comparison.is_err() {
+                *state = State::Open(writer);
+                return comparison;
+            }
+        }
         let report_write = |writer: &BlobWriter| {
             self.offset.store(writer.get_length(), Relaxed);
             self.stream.iter().for_each(|stream| stream.extend_to(writer.get_prefix()));
         };
-        let spooled = body.spool_into(writer, length - offset, interruption, report_write).await;
+        let spooled = body.spool_into(writer, interruption, report_write).await;
         let (writer, result) = spooled.inspect_err(|error| self.record_loss(error))?;
         if writer.get_length() > length && Some(writer.get_length()) == self.stated_size {
             *self.start_time.lock() = Instant::now();

@@ -69,6 +69,8 @@ struct VerifyReport {
     /// The number of times that a site rebuilt a version and matched its hash.
     verified_count: usize,
     depth_max: u8,
+    /// The tags are checked if there is no prefix.
+    tag_count: usize,
     failures: Vec<Failure>,
 }
 
@@ -86,13 +88,25 @@ impl VerifyReport {
         }
     }
 
+    fn add_tag_result(&mut self, VerifyResult { path: name, id, sites, .. }: VerifyResult) {
+        self.tag_count += 1;
+        for check in sites {
+            let (path, site) = (format!("tag {name}"), Some(check.site));
+            self.failures.extend(check.failure.map(|cause| Failure { path, id, site, cause }));
+        }
+    }
+
     fn write_text(&self, text: &mut String) {
         for Failure { path, id, site, cause } in &self.failures {
             let site = site.as_deref().map_or(String::new(), |site| format!(" at site {site}"));
             *text += &escape_text(&format!("FAILED {path} {id}{site}: {}", cause.message));
             text.push('\n');
         }
-        let Self { file_count, version_count, verified_count, depth_max, failures } = self;
+        let Self { file_count, version_count, verified_count, depth_max, tag_count, failures } =
+            self;
+        if *tag_count > 0 {
+            *text += &format!("{tag_count} tags checked\n");
+        }
         *text += &format!(
             "{version_count} versions of {file_count} files: {verified_count} copies verified at \
              depth <= {depth_max}, {} failed\n",
@@ -130,6 +144,12 @@ pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<Ex
         bar.increment();
     }
     drop(bar);
+    let tags = if prefix.is_empty() { client.list_tags().await? } else { Vec::new() };
+    let mut checks =
+        stream::iter(&tags).map(|tag| client.verify_tag(&tag.name)).buffered(CONCURRENT_FILE_COUNT);
+    while let Some(results) = checks.try_next().await? {
+        results.into_iter().for_each(|result| report.add_tag_result(result));
+    }
     context.print(&report, |text| report.write_text(text))?;
     Ok(if report.failures.is_empty() { ExitStatus::Done } else { ExitStatus::Failed })
 }

@@ -74,6 +74,37 @@ fn list_required_sites(view: &View) -> Vec<&Site> {
 }
 
 impl CatalogReader {
+    /// Has the replicas of `site` read the record of `version`, which makes them notice damage.
+    /// Fails unless a majority of them has the record.
+    pub async fn verify_record(
+        &self,
+        view: &Arc<View>,
+        site: &Site,
+        version: &Version,
+    ) -> Result<()> {
+        let partition = view.layout.get_partition(version.entry.path.get_depot());
+        let replicas = view.get_replicas(site, partition);
+        let mut peers =
+            Vec::from_iter(replicas.iter().filter(|peer| peer.get_health() == Health::Healthy));
+        // A silent replica would delay each version, so it is asked only if the majority needs it.
+        if 2 * peers.len() <= replicas.len() {
+            peers = replicas.iter().collect();
+        }
+        let find = |peer| {
+            self.rpc.call_peer(view, peer, FindVersions { partition, ids: vec![version.id] })
+        };
+        let replies = futures::future::join_all(peers.into_iter().map(find)).await;
+        let count = replies.iter().flatten().filter(|reply| !reply.versions.is_empty()).count();
+        if 2 * count > replicas.len() {
+            return Ok(());
+        }
+        Err(ErrorCode::Unavailable.with_message(format!(
+            "only {count} of the {} replicas of site={} returned the record; see `cluster status`",
+            replicas.len(),
+            site.name
+        )))
+    }
+
     /// Like `get_current_version`, but the stamp may be one that a retried save has since lowered.
     pub async fn get_version(self: &Arc<Self>, path: &FilePath, id: VersionId) -> Result<Version> {
         match self.version_cache.get_version(id) {

@@ -1,11 +1,13 @@
 //! The leader's side of a request for locks. Its first outcome in the log is final, so it is
 //! appended only after every acknowledged save that releases one of those locks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltastore_model::{
     ChangeId, ClosedTimes, FilePath, Lock, LockAction, LockRequest, LogHead, Partition, Site,
 };
+use deltastore_store::Catalog;
 
 use super::state::DepotLog;
 use crate::consensus::VotingRule;
@@ -50,9 +52,31 @@ impl DepotLog {
         Err(Failure::Restarted)
     }
 
+    /// Stores and returns the changes that the next owner must get after the release `request`: those
+    /// that have released its locks already, and those of the heads of its locked files.
+    pub(super) async fn collect_locked_saves(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        partition: Partition,
+        request: &LockRequest,
+        site: &Site,
+    ) -> Outcome<Vec<ChangeId>> {
+        let (ids, _) = self.collect_releases(view, partition, request, site).await?;
+        let paths = Vec::from_iter(request.list_paths().into_iter().cloned());
+        let is_short = paths.len() <= SHORT_ENTRY_COUNT;
+        let add_heads = move |catalog: &Catalog| {
+            let mut ids = BTreeSet::from_iter(ids);
+            for (lock, _) in catalog.find_locks(&paths)? {
+                ids.extend(catalog.get_heads(&lock.path)?.iter().map(|head| head.change_id));
+            }
+            Ok(Vec::from_iter(ids))
+        };
+        self.catalog.run_job(is_short, add_heads).await
+    }
+
     /// Stores and returns the unnumbered changes that release locks on the paths of `request`.
     /// The path is that of a lock that refuses `request`, or that it ends, if too few sites answer.
-    pub(super) async fn collect_releases(
+    async fn collect_releases(
         self: &Arc<Self>,
         view: &Arc<View>,
         partition: Partition,

@@ -197,11 +197,7 @@ impl SubmitCommand {
                     .await?;
                 Ok(Vec::new())
             }
-            Command::NumberChange(id)
-            | Command::Lock(LockRequest {
-                action: LockAction::Release { saved_change: Some(id), .. },
-                ..
-            }) => {
+            Command::NumberChange(id) => {
                 log.obtain_versions(view, self.partition, &[id.get_version_id(0)]).await?;
                 Ok(vec![*id])
             }
@@ -220,9 +216,15 @@ impl SubmitCommand {
             Command::Lock(request @ LockRequest { action: LockAction::Break(_), .. }) => {
                 log.collect_unnumbered(view, request.validate()?, site).await
             }
-            // A save may have released these locks already, and the next owner must get it.
-            Command::Lock(request @ LockRequest { action: LockAction::Release { .. }, .. }) => {
-                Ok(log.collect_releases(view, self.partition, request, site).await?.0)
+            Command::Lock(
+                request @ LockRequest { action: LockAction::Release { saved_change, .. }, .. },
+            ) => {
+                let mut ids = log.collect_locked_saves(view, self.partition, request, site).await?;
+                if let Some(id) = saved_change {
+                    log.obtain_versions(view, self.partition, &[id.get_version_id(0)]).await?;
+                    ids.push(*id);
+                }
+                Ok(ids)
             }
             Command::Lock(_) => Ok(Vec::new()),
         }

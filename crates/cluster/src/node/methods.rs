@@ -250,8 +250,8 @@ impl Node {
         self.inspector.inspect_file(path).await
     }
 
-    /// Rebuilds `version` from disk at each site that is not marked lost. A deletion and a purged
-    /// version have no checks.
+    /// Rebuilds `version` from disk at each site that is not marked lost. A purged version has no
+    /// checks, and a deletion only those that failed.
     pub async fn verify_version(&self, version: &Version) -> Vec<SiteCheck> {
         if self.purged.contains_version(version) {
             return Vec::new();

@@ -341,9 +341,12 @@ pub struct HolderDocument {
 #[serde(deny_unknown_fields)]
 pub struct VerifyRequest {
     pub versions: Vec<VersionReference>,
+    /// The names of tags, whose stored lists of files are rebuilt. A restricted token gets no `sites`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tags: Vec<String>,
 }
 
-/// The reply of `POST /v1/verify`: one result for each version, in order.
+/// The reply of `POST /v1/verify`: one result for each version and then for each tag, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VerifyReply {
     pub results: Vec<VerifyResult>,
@@ -355,7 +358,7 @@ pub struct VerifyResult {
     pub id: VersionId,
     /// The reason why the version could not be looked up.
     pub failure: Option<ErrorReply>,
-    /// Empty for a deletion.
+    /// For a deletion, only the sites that failed.
     pub sites: Vec<SiteResult>,
 }
 

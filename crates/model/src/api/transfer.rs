@@ -200,7 +200,7 @@ pub struct CreateUploadQuery {
 #[serde(deny_unknown_fields)]
 pub struct AppendUploadQuery {
     /// The position of the body's first byte; at most the upload's offset. Bytes below the
-    /// upload's offset are skipped.
+    /// upload's offset must equal those that it has, or the error is `hash_mismatch`.
     pub offset: u64,
 }
 

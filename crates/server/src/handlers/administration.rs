@@ -11,6 +11,7 @@ use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size, look_up_versions};
 use super::disclosure::Viewer;
 use crate::http::*;
 use crate::service::{Call, Service};
+use crate::tags::TagName;
 
 pub const ADMINISTRATION_BODY_BYTES_MAX: usize = 1 << 20;
 const CONCURRENT_VERIFICATION_COUNT: usize = 16;
@@ -109,19 +110,36 @@ async fn verify_version(
     version: Result<Version>,
 ) -> VerifyResult {
     let checks = match &version {
-        Ok(version) if version.entry.content.is_some() => {
-            call.service.node.verify_version(version).await
-        }
-        _ => Vec::new(),
+        Ok(version) => call.service.node.verify_version(version).await,
+        Err(_) => Vec::new(),
     };
     let (failure, viewer) = (version.err().map(Into::into), Viewer::new(call));
     let sites = checks.into_iter().map(|check| describe_check(check, &viewer));
     VerifyResult { path: reference.path, id: reference.id, failure, sites: sites.collect() }
 }
 
+/// Verifies every stored manifest of the tag `name`.
+async fn verify_tag(call: &Call, name: &str) -> Result<VerifyResult> {
+    let (node, viewer, name) = (&call.service.node, Viewer::new(call), TagName::parse(name)?);
+    let mut candidates = name.list_candidates(node).await?;
+    let owner = name.select_owner(node, &candidates).await?;
+    owner.check_visible(node, &call.principal).await?;
+    let (id, mut sites) = (owner.0.id, Vec::new());
+    candidates.retain(|candidate| candidate.0.id != id);
+    candidates.push(owner);
+    // A manifest's hash and size depend on hidden files.
+    if viewer.is_unrestricted {
+        for tag in candidates {
+            let checks = node.verify_version(&tag.0).await;
+            sites.extend(checks.into_iter().map(|check| describe_check(check, &viewer)));
+        }
+    }
+    Ok(VerifyResult { path: name.as_str().into(), id, failure: None, sites })
+}
+
 pub async fn verify_versions(call: &mut Call) -> HandlerResult {
     let request: VerifyRequest = call.read_json(BATCH_JSON_BYTES_MAX).await?;
-    check_batch_size(request.versions.len())?;
+    check_batch_size(request.versions.len() + request.tags.len())?;
     let references: Vec<_> =
         request.versions.iter().map(|entry| (&*entry.path, entry.id)).collect();
     let versions = look_up_versions(call, references.into_iter()).await;
@@ -129,5 +147,9 @@ pub async fn verify_versions(call: &mut Call) -> HandlerResult {
         .map(|(reference, version)| verify_version(call, reference, version))
         .collect();
     let results = stream::iter(verifications).buffered(CONCURRENT_VERIFICATION_COUNT);
-    reply_json(&VerifyReply { results: results.collect().await })
+    let mut results: Vec<_> = results.collect().await;
+    for name in &request.tags {
+        results.push(verify_tag(call, name).await?);
+    }
+    reply_json(&VerifyReply { results })
 }

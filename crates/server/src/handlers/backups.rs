@@ -78,7 +78,7 @@ pub async fn restore_content(call: &mut Call) -> HandlerResult {
     let content: RestoredContent = call.parse_query()?;
     crate::uploads::prepare_spooling(call, 0)?;
     let writer = call.service.node.create_blob_writer(call.body.get_length());
-    let (writer, result) = call.body.spool_into(writer, 0, std::future::pending(), |_| ()).await?;
+    let (writer, result) = call.body.spool_into(writer, std::future::pending(), |_| ()).await?;
     result?;
     let encoding = run_blocking(|| writer.finish()).await.map_err(convert_io_error)?;
     call.service.node.restore_content(content, encoding).await?;

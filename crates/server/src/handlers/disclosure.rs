@@ -21,7 +21,7 @@ use crate::tags::StoredTag;
 #[derive(Clone)]
 pub struct Viewer {
     service: Arc<Service>,
-    is_unrestricted: bool,
+    pub(super) is_unrestricted: bool,
 }
 
 impl Viewer {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use deltastore_model::api::split_frame;
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::{Error, ErrorCode, Result};
-use deltastore_store::{BLOB_MEMORY_BYTES_MAX, BlobWriter};
+use deltastore_store::{BLOB_MEMORY_BYTES_MAX, Blob, BlobWriter};
 use hyper::body::{Body, Incoming};
 use hyper::header::{
     CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, HeaderMap, HeaderValue, TRANSFER_ENCODING,
@@ -184,31 +184,43 @@ impl RequestBody {
     }
 
     /// Adds about `bytes_min` to `batch`, and returns whether the body has ended.
-    pub async fn read_batch(
-        &mut self,
-        batch: &mut Vec<Bytes>,
-        bytes_min: usize,
-        skip_bytes: &mut u64,
-    ) -> Result<bool> {
+    pub async fn read_batch(&mut self, batch: &mut Vec<Bytes>, bytes_min: usize) -> Result<bool> {
         // The chunk limit bounds the receive buffers that very short chunks keep alive.
         let mut batch_bytes = 0;
         while batch_bytes < bytes_min && batch.len() < 256 {
             let Some(chunk) = self.read_chunk().await? else { return Ok(true) };
-            let skipped_bytes = (*skip_bytes).min(chunk.len() as u64);
-            *skip_bytes -= skipped_bytes;
             batch_bytes += chunk.len();
-            batch.push(chunk.slice(skipped_bytes as usize..));
+            batch.push(chunk);
         }
         Ok(false)
     }
 
-    /// Appends the body, without its first `skip_bytes`, to `writer`, until it ends or
+    /// Consumes the start of the body that repeats `stored` from `offset`, and fails if they differ.
+    pub async fn skip_overlap(&mut self, stored: Blob, mut offset: u64) -> Result<()> {
+        while offset < stored.get_length()
+            && let Some(mut chunk) = self.read_chunk().await?
+        {
+            let length = (stored.get_length() - offset).min(chunk.len() as u64) as usize;
+            self.received = Some(chunk.split_off(length)).filter(|rest| !rest.is_empty());
+            let stored = stored.clone();
+            let expected = run_blocking(move || stored.read_bytes(offset, length)).await;
+            if !expected.is_ok_and(|expected| expected == chunk) {
+                return Err(ErrorCode::HashMismatch.with_message(format!(
+                    "the upload already has other bytes after offset={offset}; \
+                     send the content under another id"
+                )));
+            }
+            offset += length as u64;
+        }
+        Ok(())
+    }
+
+    /// Appends the body to `writer`, until it ends or
     /// `interruption` completes. The outer error is the writer's, which is then lost. After the
     /// inner error, the writer holds every byte that arrived. `report_write` follows each write.
     pub async fn spool_into(
         &mut self,
         mut writer: BlobWriter,
-        mut skip_bytes: u64,
         interruption: impl Future<Output = Error>,
         report_write: impl Fn(&BlobWriter),
     ) -> Result<(BlobWriter, Result<()>)> {
@@ -220,7 +232,7 @@ impl RequestBody {
             let bytes_min = if is_in_memory { MEMORY_BATCH_BYTES } else { SPOOL_BATCH_BYTES };
             let read = async {
                 tokio::select! {
-                    result = self.read_batch(&mut next_batch, bytes_min, &mut skip_bytes) => result,
+                    result = self.read_batch(&mut next_batch, bytes_min) => result,
                     error = &mut interruption => Err(error),
                 }
             };

@@ -24,13 +24,18 @@ pub(super) struct FoundUpload {
 }
 
 impl FoundUpload {
-    /// Fails if the upload is shorter than its creation has stated.
+    /// Fails unless the upload has its stated size, or any bytes if none was stated.
     pub fn check_size(&self) -> Result<()> {
         let offset = self.state.offset;
-        let Some(size) = self.stated_size.filter(|&size| offset < size) else { return Ok(()) };
+        let cause = match self.stated_size {
+            Some(size) if offset != size => {
+                format!("has {offset} bytes, but was created with size={size}")
+            }
+            None if offset == 0 => "is empty".into(),
+            _ => return Ok(()),
+        };
         Err(ErrorCode::InvalidRequest.with_message(format!(
-            "the upload has {offset} bytes, but was created with size={size}; \
-             append the rest, or state the hash of the content"
+            "the upload {cause}; append any missing bytes, or state the hash of the content"
         )))
     }
 }

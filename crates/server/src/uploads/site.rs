@@ -155,7 +155,7 @@ impl SiteUpload {
         }
         loop {
             let mut batch = Vec::new();
-            let has_ended = body.read_batch(&mut batch, RELAYED_BYTES_MIN, &mut 0).await;
+            let has_ended = body.read_batch(&mut batch, RELAYED_BYTES_MIN).await;
             let bytes = bytes::Bytes::from(batch.concat());
             let length = bytes.len() as u64;
             let (status, _) =

@@ -355,7 +355,7 @@ impl Target {
         versions: &[VersionReference],
     ) -> Result<Vec<Event>, Failure> {
         let start_us = get_time_us();
-        let request = VerifyRequest { versions: versions.to_vec() };
+        let request = VerifyRequest { versions: versions.to_vec(), tags: Vec::new() };
         let reply: VerifyReply = self.post_json(node, "/v1/verify", &request).await?;
         let mut events = Vec::new();
         for version in reply.results {

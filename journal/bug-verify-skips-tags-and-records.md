@@ -1,0 +1,13 @@
+# `verify` checked neither tags nor other sites' records
+
+**Found by** tester 15, who followed the procedure for damaged data at two sites.
+
+**Symptom.** `verify` exits with 0 although one site's copy of a tag's list of files, or of a version's record, is damaged. Replacing a disk at the other site then loses it.
+
+**Cause.** `verify` listed only users' files, and looked each record up once, at any replica.
+
+**Fix.** The replicas of each site read the record, which starts their repair, and a majority must return it. Without a prefix, the command also rebuilds each tag's stored lists, through the new field `tags` of `POST /v1/verify`. The depot log and the records of tokens and purges are still checked only by the scrubber.
+
+**Cost.** One more call to each replica for each verified version. `verify` without a prefix needs upgraded nodes once a tag exists.
+
+**Test.** The scenario `verify_skips_tags_and_records`, also with `--catalog`.
