@@ -26,3 +26,10 @@ def test_purge_erases_shared_contents_and_keeps_the_history(cluster):
     with pytest.raises(PurgedError):
         client.save_file("game/key.pem", b"secret", parents=[reverted])
     assert client.read_bytes("game/key.pem", fixed) == b"public"
+
+
+def test_preview_keeps_the_missing_sites_of_its_first_page(monkeypatch):
+    client, page = Client("https://a1.test", "token"), {"versions": [], "other_copies": []}
+    pages = [page | {"next_cursor": "1", "missing_sites": ["b", "c"]}, page | {"next_cursor": None}]
+    monkeypatch.setattr(client, "_send_json", lambda *_: pages.pop(0))
+    assert client.preview_purge("game/key.pem", ["0" * 32]).missing_sites == ("b", "c")

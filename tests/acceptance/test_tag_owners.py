@@ -40,3 +40,15 @@ async def test_repeated_request_for_the_current_heads_gets_its_first_outcome():
         (await first.send_request("DELETE", target)).get_json(201)
         assert (await send_tag_request(second, "different")).status == 409
         assert (await send_tag_request(second, "new")).status == 201
+
+
+async def test_tag_of_several_depots_refuses_an_unfinished_save():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        for path in ("readme", "tools/compiler"):
+            await admin.save_file(path, b"complete")
+        target = "/v1/files/game/first?attribute=operation_part=save1"
+        headers = {"Idempotency-Key": "incomplete:1"}
+        (await admin.send_request("PUT", target, b"part", headers)).get_json(201)
+        assert (await send_tag_request(admin, "all", prefix="")).status == 409
+        assert (await send_tag_request(admin, "others", prefix="t")).status == 201

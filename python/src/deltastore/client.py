@@ -476,13 +476,15 @@ class Client:
         request: Json = {"path": path, "versions": records.get_parent_ids(versions)}
         erased: list[Version] = []
         other_copies: list[Version] = []
+        missing_sites: list[str] = []
         while True:
             page = self._send_json("POST", build_target("purges", "preview"), request)
             erased += map(records.parse_version, page["versions"])
             other_copies += map(records.parse_version, page["other_copies"])
+            missing_sites += page.get("missing_sites", ())
             request["cursor"] = page["next_cursor"]
             if request["cursor"] is None:
-                return PurgePreview(tuple(erased), tuple(other_copies))
+                return PurgePreview(tuple(erased), tuple(other_copies), tuple(missing_sites))
 
     def purge_versions(self, path: str, versions: Iterable[Version | str], *, reason: str) -> Purge:
         """Erase the contents of versions at every site, for good. It needs the admin right.

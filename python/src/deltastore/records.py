@@ -127,6 +127,8 @@ class PurgePreview:
     """The versions of any path that the purge would erase."""
     other_copies: tuple[Version, ...]
     """The versions with the same bytes in a separate copy, which it would not erase."""
+    missing_sites: tuple[str, ...] = ()
+    """The sites that did not answer, and so may have further versions and copies."""
 
 
 def get_parent_ids(parents: Iterable[Version | str]) -> list[str]:

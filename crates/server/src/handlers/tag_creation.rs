@@ -1,6 +1,6 @@
 //! The creation of a tag: its manifest is saved, and then the log decides who owns the name.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, Upload};
@@ -11,7 +11,7 @@ use deltastore_model::{
     VersionId,
 };
 use deltastore_store::{ContentInput, TreeHead};
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use parking_lot::Mutex;
 
@@ -22,6 +22,8 @@ use super::tags::TAG_MEMORY_BYTES;
 use crate::http::*;
 use crate::service::Call;
 use crate::tags::*;
+
+const DEPOT_CONCURRENCY: usize = 32;
 
 /// Returns `texts` as disjoint, ascending prefixes.
 fn parse_includes(prefix: &PathPrefix, texts: &[String]) -> Result<Vec<PathPrefix>> {
@@ -150,6 +152,36 @@ async fn append_heads(
     }
 }
 
+/// Returns the present number of each depot that has a file with `prefix`.
+async fn number_depots(node: &Node, prefix: &PathPrefix) -> Result<HashMap<String, u64>> {
+    let number_depot = |depot: String| async move {
+        node.number_saved_changes(&depot).await.map(|last| (depot, last.number))
+    };
+    let numbers = stream::iter(node.list_depots(prefix).await?).map(number_depot);
+    numbers.buffer_unordered(DEPOT_CONCURRENCY).try_collect().await
+}
+
+/// Fails if a listing of `prefix` that began at `first_numbers` may have a part of a branch or save.
+async fn check_listed_depots(
+    call: &Call,
+    prefix: &PathPrefix,
+    first_numbers: HashMap<String, u64>,
+) -> Result<()> {
+    let mut trees = Vec::new();
+    for (depot, last_number) in number_depots(&call.service.node, prefix).await? {
+        // Top-level files have no tree, and so no branch or workspace.
+        if depot.is_empty() {
+            continue;
+        }
+        let prefix = PathPrefix::from_folded(&format!("{depot}/"));
+        for number in first_numbers.get(&depot).copied().unwrap_or(0)..=last_number {
+            trees.push(Ok(BaseTree { prefix: prefix.clone(), number, includes: Vec::new() }));
+        }
+    }
+    let check_tree = |tree| async move { check_finished_operations(call, &tree).await };
+    stream::iter(trees).try_for_each_concurrent(DEPOT_CONCURRENCY, check_tree).await
+}
+
 /// A tag that is ready to be saved.
 struct PreparedTag {
     manifest_hash: ContentHash,
@@ -169,7 +201,11 @@ async fn write_manifest(
         if request.takes_newest { ConflictPolicy::TakeNewest } else { ConflictPolicy::Refuse };
     let mut writer = ManifestWriter::new(node.create_blob_writer(None), base.clone());
     let hasher = if base.prefix.get_depot().is_none() && request.entries.is_none() {
-        append_heads(node, base.prefix, policy, omitted_paths, &mut writer).await?
+        let first_numbers = number_depots(node, &base.prefix).await?;
+        let hasher =
+            append_heads(node, base.prefix.clone(), policy, omitted_paths, &mut writer).await?;
+        check_listed_depots(call, &base.prefix, first_numbers).await?;
+        hasher
     } else {
         let references =
             run_inline(true, || parse_references(call, &base.prefix, request, omitted_paths))?;
