@@ -55,12 +55,12 @@ FIXED_BUGS = [
     "lock_retry_after_503_names_former_holder",
     "cherry_pick_of_resolve_into_deletes_file",
     "undo_of_resolve_into_removes_later_edit",
+    "merge_after_replacement_overlaps_whole_file",
+    "undo_of_copy_deletes_original",
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
     "site_with_forked_layout_misses_restore --lost-voter",
-    "merge_after_replacement_overlaps_whole_file",
-    "undo_of_copy_deletes_original",
     "mapped_edit_on_overlayfs_is_lost",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",
