@@ -18,4 +18,5 @@ A lost site with a higher epoch than the restored cluster never learned of the r
 The restore also waited 60 s for a running node of a lost site, which is never ready (`test_restore_does_not_wait_for_a_running_node_of_a_lost_site`).
 
 A third tester found that 0.3.0 wrote neither flag file, so an upgraded node without a catalog record adopted the restored history with the tombstones of its data directory, and never stored
-the restored contents. A tombstone or a content in that store now implies the flag (`test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up`).
+the restored contents. A tombstone in that store now implies its flag (`test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up`).
+Such nodes without a tombstone left their site without a quorum for its backup. Counting stored contents missed those with content disks, so a directory with a catalog and no owner now counts as having served (`test_upgraded_node_without_a_record_stays_with_its_abandoned_site`).

@@ -63,14 +63,24 @@ pub(crate) fn is_catalog_empty(
     Ok(true)
 }
 
-/// Returns the names of the flag files that `store`, of the data directory, implies. Releases up to
-/// 0.3.0 wrote none.
-pub(crate) fn list_implied_file_names(store: &ContentStore) -> impl Iterator<Item = String> {
+/// Returns the names of the flag files that releases up to 0.3.0 did not write to `disk`, the data
+/// directory, which has `store`. `is_upgrade` tells that such a release was the last to use it. Only
+/// its flag is written, since the next start cannot derive that.
+pub(crate) fn derive_flag_files(
+    disk: &dyn Disk,
+    store: &ContentStore,
+    is_upgrade: bool,
+) -> Vec<String> {
+    // A node on a full disk must still start.
+    if is_upgrade
+        && let Err(error) = disk.open_file(SERVICE_FILE_NAME).and_then(|_| disk.sync_directory())
+    {
+        tracing::warn!(%error, "the data directory does not record its earlier service");
+    }
     // A damaged index must not fail the start, since its recovery follows.
     let has_purges = store.has_any_tombstone().unwrap_or(false);
-    let has_served = store.get_statistics().content_count > 0;
-    let flags = [(has_purges, PURGE_FILE_NAME), (has_served, SERVICE_FILE_NAME)];
-    flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, name)| name.into())
+    let flags = [(has_purges, PURGE_FILE_NAME), (is_upgrade, SERVICE_FILE_NAME)];
+    flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, name)| name.into()).collect()
 }
 
 impl History {

@@ -22,7 +22,7 @@ use crate::content::{
 use crate::depot_log::DepotLog;
 use crate::disks::{ContentDirectory, ContentDisk, ContentDisks, DiskSupervisor};
 use crate::executor::{Executor, JobQueues};
-use crate::history::{History, list_implied_file_names};
+use crate::history::{History, derive_flag_files};
 use crate::inspect::Inspector;
 use crate::membership::Membership;
 use crate::purge::{Eraser, Purges, UnnamedContents};
@@ -178,12 +178,13 @@ impl Stores {
             ErrorCode::InvalidRequest.with_message(message)
         };
         let site_name = initial_layout.find_node(name).ok_or_else(missing_node)?.0.name.clone();
-        let (catalog, content) = open_stores(options, host, disk)?;
         let mut file_names = disk.list_files().map_err(|error| {
             ErrorCode::Unavailable.with_message(format!("cannot list the data directory: {error}"))
         })?;
+        let (catalog, content) = open_stores(options, host, disk)?;
+        let is_upgrade = owner::has_unowned_catalog(&file_names);
+        file_names.extend(derive_flag_files(&**disk, &content, is_upgrade));
         claim_directory(options, &**disk, &file_names, &catalog)?;
-        file_names.extend(list_implied_file_names(&content));
         let membership = StoredMembership::load(&catalog, initial_layout.clone());
         let view = View::new(membership.layout.clone(), name, &site_name, None);
         let view = Arc::new(view.ok_or_else(missing_node)?);

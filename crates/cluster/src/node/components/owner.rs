@@ -20,6 +20,13 @@ fn record_former_keys(disk: &dyn Disk, owner_name: &str) -> std::io::Result<()> 
     disk.sync_directory()
 }
 
+/// Returns whether a release up to 0.3.0, which recorded no owner, was the last to use the directory
+/// that had `file_names` before its stores were opened.
+pub(super) fn has_unowned_catalog(file_names: &[String]) -> bool {
+    file_names.iter().any(|name| name.starts_with("catalog"))
+        && !file_names.iter().any(|name| name.ends_with(SUFFIX))
+}
+
 /// `file_names` are those of `disk`, which has `catalog`.
 pub(super) fn claim_directory(
     options: &NodeOptions,
