@@ -49,6 +49,8 @@ pub struct Upload {
     offset: AtomicU64,
     is_sealed: AtomicBool,
     stored_hash: Mutex<Option<ContentHash>>,
+    /// The content of a save with an unknown outcome, whose retry needs the upload.
+    submitted_hash: Mutex<Option<ContentHash>>,
     is_lost: AtomicBool,
     last_use_time: Mutex<Instant>,
     stated_size: Option<u64>,
@@ -87,6 +89,7 @@ impl Upload {
             offset: 0.into(),
             is_sealed: false.into(),
             stored_hash: None.into(),
+            submitted_hash: None.into(),
             is_lost: false.into(),
             last_use_time: Instant::now().into(),
             stated_size,
@@ -123,6 +126,17 @@ impl Upload {
     pub fn mark_stored(&self, hash: ContentHash) {
         self.record_use();
         *self.stored_hash.lock() = Some(hash);
+    }
+
+    async fn mark_submitted(self: &Arc<Self>, stated_hash: Option<ContentHash>) -> Result<()> {
+        let (blob, upload) = (self.seal().await?.blob, self.clone());
+        let record_hash = move || {
+            let hash =
+                stated_hash.or_else(|| deltastore_delta::compute_hash(&blob).ok().map(Into::into));
+            *upload.submitted_hash.lock() = hash;
+        };
+        run_blocking(record_hash).await;
+        Ok(())
     }
 
     /// Appends `body`, which starts at `offset`.
@@ -374,7 +388,7 @@ impl Uploads {
             let purged_hashes = HashSet::<_>::from_iter(purged_hashes);
             let mut entries = self.entries.lock();
             let expired = entries.extract_if(|_, upload| {
-                let hash = *upload.stored_hash.lock();
+                let hash = upload.stored_hash.lock().or(*upload.submitted_hash.lock());
                 self.is_expired(upload) || hash.is_some_and(|hash| purged_hashes.contains(&hash))
             });
             let expired = expired.inspect(|(key, _)| self.loss_log.lock().record_loss(key.clone()));

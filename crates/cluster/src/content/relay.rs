@@ -24,9 +24,14 @@ pub type UploadKey = (String, String);
 #[derive(Serialize, Deserialize)]
 pub enum UploadOperation {
     Describe,
-    Append { offset: u64, bytes: Bytes },
+    Append {
+        offset: u64,
+        bytes: Bytes,
+    },
     Seal,
     MarkStored(ContentHash),
+    /// A save with this stated hash, if any, has an unknown outcome.
+    MarkSubmitted(Option<ContentHash>),
     Delete,
 }
 

@@ -4,9 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltastore_model::{
-    ChangeId, ClosedTimes, FilePath, Lock, LockAction, LockRequest, LogHead, Partition, Site,
-};
+use deltastore_model::{ChangeId, ClosedTimes, FilePath, LockRequest, LogHead, Partition, Site};
 use deltastore_store::Catalog;
 
 use super::state::DepotLog;
@@ -75,7 +73,7 @@ impl DepotLog {
     }
 
     /// Stores and returns the unnumbered changes that release locks on the paths of `request`.
-    /// The path is that of a lock that refuses `request`, or that it ends, if too few sites answer.
+    /// The path is that of a lock about whose release too few sites answer.
     async fn collect_releases(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -94,12 +92,8 @@ impl DepotLog {
             self.collect_unnumbered(view, depot, site).await?;
             locks = find_locks().await?;
         }
-        let is_release = matches!(request.action, LockAction::Release { .. });
-        let is_affected = |(lock, id): &&(Lock, Option<ChangeId>)| {
-            id.is_none() && (is_release || lock.owner != request.owner)
-        };
         let mut unconfirmed_path = None;
-        if let Some((lock, _)) = locks.iter().find(is_affected)
+        if let Some((lock, _)) = locks.iter().find(|(_, id)| id.is_none())
             && let Some(rule) = VotingRule::create_save_cover(view, partition)
         {
             match self.collect_from_voters(view, depot, &[rule]).await {

@@ -41,6 +41,7 @@ impl UploadHandler for Service {
                 }
                 UploadOperation::Seal => sealed = Some(upload.seal().await?),
                 UploadOperation::MarkStored(hash) => upload.mark_stored(hash),
+                UploadOperation::MarkSubmitted(hash) => upload.mark_submitted(hash).await?,
                 UploadOperation::Delete => self.uploads.delete_upload(&key),
             }
             Ok((upload.get_status(), sealed))
@@ -182,6 +183,15 @@ impl SiteUpload {
             (Err(ErrorCode::Purged), _) => UploadOperation::Delete,
             (Err(_), _) => return,
         };
+        self.apply_in_background(operation);
+    }
+
+    /// Lets a purge end the upload, whose save with `stated_hash` may yet become a version.
+    pub fn mark_submitted(self, stated_hash: Option<ContentHash>) {
+        self.apply_in_background(UploadOperation::MarkSubmitted(stated_hash));
+    }
+
+    fn apply_in_background(self, operation: UploadOperation) {
         tokio::spawn(async move {
             let _ = self.apply_operation(operation).await;
             // The last close of a large temporary file blocks.
