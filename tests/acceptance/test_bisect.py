@@ -38,6 +38,26 @@ def create_repository(directory: Path) -> None:
         run_git("commit", "-m", f"commit {index}")
 
 
+async def test_bisect_ignores_an_unfinished_save_in_another_directory(tmp_path: Path) -> None:
+    async with open_dev() as cluster:
+        client, versions = cluster.nodes[0].client, []
+        target = "/v1/files/game/release/a?attribute=operation_part=branch1"
+        headers = {"Idempotency-Key": "incomplete:1"}
+        (await client.send_request("PUT", target, b"part", headers)).get_json(201)
+        (await client.send_request("GET", "/v1/position?prefix=game/")).get_json()
+        for content in (b"good", b"good", b"bad", b"bad"):
+            versions = [await client.save_file("game/main/result", content, versions)]
+        await run_cli(client, "clone", "game/main", tmp_path)
+        variables = {"DELTASTORE_URL": client.url, "DELTASTORE_TOKEN": client.token or ""}
+        output = await asyncio.to_thread(
+            subprocess.check_output,
+            [SCRIPT, "2", "5", "grep", "good", "result"],
+            cwd=tmp_path,
+            env=os.environ | variables | {"DELTASTORE_BIN": find_binary()},
+        )
+        assert [change["number"] for change in json.loads(output)["changes"]] == [4]
+
+
 async def test_bisect_finds_the_planted_commit(tmp_path: Path) -> None:
     create_repository(tmp_path / "repository")
     async with open_dev() as cluster:

@@ -121,3 +121,26 @@ def test_repository_is_imported_to_a_directory_that_the_outer_one_deletes(
     current.run_command("clone", "game", "workspace")
     expected = read_tree(outer) | {"early/tool": b"tool", "late/tool": b"tool"}
     assert read_tree(tmp_path / "workspace") == expected
+
+
+@pytest.mark.xfail(
+    RELEASE_VERSION == "0.1.0",
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="0.1.0 stored git's blobs without their conversion",
+)
+def test_continued_import_has_the_line_endings_of_a_checkout(release, current, tmp_path):
+    repository = tmp_path / "repository"
+    commit_file(repository, "first")
+    (repository / ".gitattributes").write_text("text eol=crlf\n")
+    (repository / "text").write_text("line\n")
+    run_git(repository, "add", "--all")
+    commit_file(repository, "second")
+    release.run_command("import", "git", repository, "game")
+    release.kill_nodes()
+    current.start_nodes()
+    commit_file(repository, "third")
+    current.run_command("import", "git", repository, "game")
+    current.run_command("clone", "game", "workspace")
+    if (content := (tmp_path / "workspace/text").read_bytes()) != b"line\r\n":
+        pytest.fail(f"{content=}")

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::history::StoredVersion;
 
-pub(super) const COMMIT_ATTRIBUTE: &str = "git_commit";
+pub(super) const COMMIT_ATTRIBUTE: &str = deltastore_model::GIT_COMMIT_ATTRIBUTE;
 /// The `hash_prefix` of the import that saved a version. Releases through 0.3.0 did not set it.
 pub(super) const PREFIX_ATTRIBUTE: &str = "git_prefix";
 /// Marks the copies with which a branch starts. The value is the branch's folded prefix, hashed.

@@ -12,6 +12,8 @@ use crate::{
 
 /// The attribute with the RFC 3339 time at which an imported commit of a side branch was merged.
 pub const MERGE_TIME_ATTRIBUTE: &str = "merge_time";
+/// The id of the git commit that an imported version belongs to.
+pub const GIT_COMMIT_ATTRIBUTE: &str = "git_commit";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Content {

@@ -77,6 +77,33 @@ async fn list_edits(
     Ok((details.change, map_concurrently(files, create_edit).await?))
 }
 
+async fn fetch_parents(depot: &Depot<'_>, version: &Version) -> Result<Vec<Version>> {
+    let get_parent = async |id: &VersionId| depot.cluster.get_version(&version.path, *id).await;
+    map_concurrently(&version.parents, get_parent).await
+}
+
+/// Fails for a merge of git, whose change lacks the files that only one side edited, and for a change
+/// that only merges differing heads, of which any could be meant.
+async fn refuse_merge(source: &Depot<'_>, number: u64, edits: &[Edit]) -> Result<()> {
+    let versions = edits.iter().flat_map(|edit| &edit.after);
+    let merges = Vec::from_iter(versions.filter(|version| version.parents.len() > 1));
+    for merge in &merges {
+        if merge.attributes.contains_key(deltastore_model::GIT_COMMIT_ATTRIBUTE)
+            || (merges.len() == edits.len()
+                && is_conflict(
+                    &source.prefix.convert_versions(&fetch_parents(source, merge).await?),
+                ))
+        {
+            return Err(Error::Workspace(format!(
+                "change={number} is a merge of path={:?}, so nothing was applied; cherry-pick the \
+                 changes that it merges, which `deltastore changes` lists before it",
+                merge.path
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// If `edit` merged heads that differ, returns the text that has the edits of all. Fails if there is
 /// none, or if the merge dropped nothing.
 async fn find_dropped_text(
@@ -87,10 +114,8 @@ async fn find_dropped_text(
     let Some(merge) = edit.after.as_ref().filter(|version| version.parents.len() > 1) else {
         return Ok(None);
     };
-    let (key, get_parent) = (fold_path(&edit.new_path), async |id: &VersionId| {
-        depot.cluster.get_version(&merge.path, *id).await
-    });
-    let heads = depot.prefix.convert_versions(&map_concurrently(&merge.parents, get_parent).await?);
+    let key = fold_path(&edit.new_path);
+    let heads = depot.prefix.convert_versions(&fetch_parents(depot, merge).await?);
     if !is_conflict(&heads) {
         return Ok(None);
     }
@@ -288,6 +313,7 @@ pub async fn pick_change(
     let (source, constraints) =
         (Depot::new(depot.cluster, Prefix::parse(source)?), load_constraints(workspace)?);
     let (change, edits) = list_edits(&source, change).await?;
+    refuse_merge(&source, change.number, &edits).await?;
     let prepare_edit = async |edit: Edit| {
         let current = locate_file(workspace, depot, &source, &edit).await?;
         create_subject(workspace, depot, &constraints, edit, current).await

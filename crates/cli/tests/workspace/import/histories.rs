@@ -394,6 +394,35 @@ fn a_tag_of_no_imported_commit_is_reported_with_the_option_that_imports_it() {
 }
 
 #[test]
+fn cherry_pick_refuses_a_merge_of_git_or_of_resolve() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    let format_text = |first, last| format!("{first}\n1\n2\n3\n4\n{last}\n");
+    git.commit_files(&[("caller", &format_text("old", "old"))]);
+    git.run_git("branch release");
+    git.run_git("checkout -b feature");
+    git.commit_files(&[("caller", &format_text("new", "old")), ("library", "new")]);
+    git.run_git("checkout main");
+    git.commit_files(&[("caller", &format_text("old", "new"))]);
+    git.run_git("merge --no-commit feature");
+    git.commit_files(&[("notes", "written during the merge")]);
+    git.files.run_json(&[git.get_arguments(), vec!["--branch", "release"]].concat(), 0);
+    let [ann, bob] = ["a", "a"].map(|site| User::create_clone(&cluster, site));
+    ann.save_file("caller", format_text("ann", "new"), 0);
+    bob.save_file("caller", format_text("new", "bob"), 3);
+    bob.run_json(&["resolve", "caller"], 0);
+    let release = User::new(&cluster, "a");
+    release.run_json(&["clone", "game-release", "."], 0);
+    for number in ["4", "7"] {
+        let refusal = release.run_json(&["cherry-pick", "game", number], 1);
+        assert!(refusal["message"].as_str().unwrap().contains("is a merge"), "{refusal}");
+    }
+    assert!(release.list_unsaved().is_empty());
+    release.run_json(&["cherry-pick", "game", "3"], 0);
+    assert_eq!(release.read_text("library"), "new");
+}
+
+#[test]
 fn a_truncated_message_or_author_is_reported() {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);
