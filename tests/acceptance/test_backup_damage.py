@@ -253,3 +253,31 @@ async def test_edit_of_a_version_that_was_restored_without_its_content_is_saved(
         await run_cli(restored, "save", "-m", "edit", cwd=workspace)
         for node in target.nodes:
             assert (await node.client.read_file("game/level")).body == content + b"second"
+
+
+async def test_intact_copy_sends_the_contents_that_a_refused_copy_lacked(tmp_path):
+    async with open_dev() as source, open_dev() as target:
+        admin, restored = source.nodes[0].client, target.nodes[0].client
+        versions = await save_files(admin, 5)
+        await run_cli(admin, "backup", "create", tmp_path / "intact")
+        damaged = shutil.copytree(tmp_path / "intact", tmp_path / "damaged")
+        os.truncate(next(damaged.glob("content-*.log")), 40)
+        refusal = await run_cli(restored, "backup", "restore", damaged, expected_status=1)
+        assert "is damaged in the backup" in refusal["message"]
+        await run_cli(restored, "backup", "restore", tmp_path / "intact")
+        for version in versions:
+            await restored.check_version(version)
+
+
+async def test_restore_needs_no_empty_content_of_the_backup(tmp_path):
+    backup = tmp_path / "backup"
+    async with open_dev() as source, open_dev() as target:
+        admin, restored = source.nodes[0].client, target.nodes[0].client
+        version = await admin.save_file("game/empty", b"")
+        await run_cli(admin, "token", "create", "--user", "ada")
+        await run_cli(admin, "backup", "create", backup)
+        os.truncate(next(backup.glob("content-*.log")), 40)
+        await run_cli(restored, "backup", "restore", backup)
+        await restored.check_version(version)
+        await target.wait_until_converged()
+        await run_cli(restored, "backup", "create", tmp_path / "next")

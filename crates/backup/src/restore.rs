@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
+use deltastore_delta::{EncodeOptions, encode_snapshot};
 use deltastore_model::api::{
     COMPLETE_PROGRESS, RestoreRequest, RestoreStatus, RestoreStep, RestoredContent, TAG_DIRECTORY,
     VersionReference, parse_purge_path,
 };
 use deltastore_model::{
-    ChangeId, ChangeRecord, LogEntry, LogHead, LogOperation, Name, Partition, PathPrefix,
-    RestoreId, StorageKey, Version,
+    ChangeId, ChangeRecord, ContentHash, LogEntry, LogHead, LogOperation, Name, Partition,
+    PathPrefix, RestoreId, StorageKey, Version,
 };
 use deltastore_store::StoreError;
 use deltastore_system::run_blocking;
@@ -68,6 +69,9 @@ struct Restore<'a> {
     purged_ids: BTreeSet<ContentId>,
     /// The contents that only the versions of an interrupted run name.
     later_ids: BTreeSet<ContentId>,
+    /// False if the backup lacks a record or a content. Another copy of it, which continues the same
+    /// restore, must then send everything.
+    stores_progress: bool,
     /// If set, nothing is sent, and the backup is read only to report its damage again.
     was_finished: bool,
 }
@@ -133,12 +137,36 @@ impl Restore<'_> {
                 key_count += 1;
                 report(format!("sent the histories of {key_count} files"));
             }
-            if damaged_ids.is_empty() {
+            if self.stores_progress && damaged_ids.is_empty() {
                 let progress = start.map_or(CHANGES_PROGRESS, |number| number >> 1);
                 self.send_records(Vec::new(), Vec::new(), progress).await?;
             }
         }
         Ok(damaged_ids)
+    }
+
+    /// Sends those of `ids` that are empty, and so need no bytes of the backup. The records of tokens
+    /// have such contents, which no user could save again or purge.
+    async fn send_empty_contents(&self, ids: &BTreeSet<ContentId>) -> Result<()> {
+        let (empty_hash, mut encoding) = (ContentHash::compute(&[]), Vec::new());
+        encode_snapshot(&Vec::new(), &EncodeOptions::default(), &mut encoding)?;
+        for &(storage_key, hash) in ids.iter().filter(|id| id.1 == empty_hash && !self.was_finished)
+        {
+            let content = RestoredContent { storage_key, hash, size: 0, base: None };
+            self.remote.send_content(content, encoding.clone().into()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns those of `versions` that are restored without their contents, and are not purged.
+    fn find_damaged_versions(
+        &self,
+        versions: &[Version],
+        damaged_ids: &BTreeSet<ContentId>,
+    ) -> Result<Vec<VersionReference>> {
+        let has_bytes = |version: &&Version| version.entry.content.is_some_and(|c| c.size > 0);
+        let versions = Vec::from_iter(versions.iter().filter(has_bytes).cloned());
+        self.backup.find_damaged_versions(&versions, damaged_ids, &self.purged_ids)
     }
 
     /// Sends the changes whose first versions are among `versions`.
@@ -207,8 +235,7 @@ impl Restore<'_> {
     /// Leaves out each tag whose manifest is damaged, because nothing could repair or purge it.
     fn omit_damaged_tags(&mut self, damaged_ids: &BTreeSet<ContentId>) -> Result<()> {
         for heads in self.backup.list_heads(PathPrefix::create_system_prefix(TAG_DIRECTORY)?)? {
-            if !self.backup.find_damaged_versions(&heads, damaged_ids, &self.purged_ids)?.is_empty()
-            {
+            if !self.find_damaged_versions(&heads, damaged_ids)?.is_empty() {
                 // With its other requests, so that a refused one does not come to own the name.
                 self.omitted_ids.extend(heads.iter().map(|head| head.change_id));
             }
@@ -257,6 +284,23 @@ impl Backup {
         Ok((purges, ids))
     }
 
+    /// Returns the contents of the versions before the sequence `end` that are neither stored nor purged.
+    fn list_absent_ids(
+        &self,
+        end: u64,
+        purged_ids: &BTreeSet<ContentId>,
+    ) -> Result<BTreeSet<ContentId>> {
+        let (mut sequences, mut ids) = (0..end, BTreeSet::new());
+        while let Some(versions) = self.take_versions(&mut sequences)? {
+            for id in versions.iter().filter_map(|version| get_content_id(&version.entry)) {
+                if !purged_ids.contains(&id) && !self.has_content(id)? {
+                    ids.insert(id);
+                }
+            }
+        }
+        Ok(ids)
+    }
+
     /// Restores the last complete run into the empty cluster of `client`, or continues to.
     pub async fn restore_cluster(
         self: &Arc<Self>,
@@ -279,6 +323,7 @@ impl Backup {
         let undone_ids = self.resolve_purges(&options.undone_purges)?;
         let (remote, end) = (Remote { client, backup: self }, snapshot.position.sequence);
         let (later_purges, later_ids) = self.scan_interrupted_run(end)?;
+        let absent_ids = self.list_absent_ids(end, &purged_ids)?;
         let mut restore = Restore {
             backup: self,
             remote,
@@ -287,6 +332,7 @@ impl Backup {
             id,
             purged_ids,
             later_ids,
+            stores_progress: is_whole && absent_ids.is_empty(),
             was_finished: false,
         };
         let keeps_tokens = options.keeps_tokens;
@@ -294,6 +340,7 @@ impl Backup {
             restore.run_step(RestoreStep::Begin { keeps_tokens }).await?;
         restore.was_finished = was_finished;
         let damaged_ids = restore.send_contents(progress, report).await?;
+        restore.send_empty_contents(&(&absent_ids | &damaged_ids)).await?;
         restore.omit_damaged_tags(&damaged_ids)?;
 
         let (mut version_count, mut damaged_versions) = (0, Vec::new());
@@ -308,20 +355,15 @@ impl Backup {
                     _ => expected.push(version.clone()),
                 }
             }
-            damaged_versions.extend(self.find_damaged_versions(
-                &expected,
-                &damaged_ids,
-                &restore.purged_ids,
-            )?);
+            damaged_versions.extend(restore.find_damaged_versions(&expected, &damaged_ids)?);
             if let Some(VersionReference { path, id }) = damaged_versions.first() {
                 ensure!(
                     options.allows_damage,
                     "version={id} of path={path:?} is damaged in the backup; {DAMAGE_REMEDY}, {DAMAGE_OPTION}"
                 );
             }
-            let is_intact = damaged_ids.is_empty()
-                && damaged_versions.is_empty()
-                && uncopied_versions.is_empty();
+            let is_intact =
+                restore.stores_progress && damaged_ids.is_empty() && damaged_versions.is_empty();
             let progress = if is_intact { CHANGES_PROGRESS + sequences.start } else { 0 };
             restore.send_changes(&versions, progress).await?;
             version_count += if was_finished { 0 } else { count_user_versions(&versions) };
