@@ -102,6 +102,8 @@ fn relay_connection(
         if let Verdict::Refuse(body) = verdict {
             let head = "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-length:";
             let _ = write!(&*client, "{head} {}\r\n\r\n{body}", body.len());
+            // Closing during the request's body could fail its write before the reply is read.
+            let _ = std::io::copy(&mut &*client, &mut std::io::sink());
             return false;
         }
         verdict != Verdict::DropRequest
