@@ -440,3 +440,16 @@ fn an_exact_sync_removes_an_output_that_differs_only_in_case_from_a_saved_file()
     bob.run_json(&["sync", "--exact", "--force"], 0);
     assert_eq!(bob.take_snapshot(), ann.take_snapshot());
 }
+
+#[test]
+fn resolve_combines_a_change_of_mode_with_the_edit_of_a_binary_file() {
+    let (_cluster, ann, bob) = start_pair(&[("unsaved", "old\0"), ("saved", "old\0")]);
+    for path in ["unsaved", "saved"] {
+        ann.save_file(path, "new\0", 0);
+        fs::set_permissions(bob.root.join(path), fs::Permissions::from_mode(0o755)).unwrap();
+        bob.run_json(if path == "saved" { &["save", "-m", "mode"] } else { &["sync"] }, 3);
+        bob.run_json(&["resolve", path], 0);
+        ann.run_json(&["sync"], 0);
+        assert_eq!(ann.take_snapshot()[path], (b"new\0".into(), true));
+    }
+}

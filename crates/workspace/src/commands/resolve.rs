@@ -9,8 +9,8 @@ pub(crate) mod unreported;
 
 use std::collections::BTreeSet;
 
-use deltastore_client::{Error, Result};
-use deltastore_model::fold_path;
+use deltastore_client::{Error, Result, ignore_error};
+use deltastore_model::{ErrorCode, fold_path};
 
 pub use self::merge::{MergeInputs, MergeTool};
 use crate::commands::executor::execute_plan;
@@ -33,15 +33,15 @@ use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::renames::list_chained_renames;
 use crate::plan::resolve::{
-    find_decided_heads, find_head, find_only_edit, find_uncarried_head, has_changed_value,
-    is_replaceable_merge, is_superseded, plan_merges,
+    find_decided_heads, find_head, find_mode_change, find_only_edit, find_uncarried_head,
+    has_changed_value, is_replaceable_merge, is_superseded, plan_merges,
 };
 use crate::plan::save::{check_message, plan_entry};
 use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
-use crate::state::file::{Base, FileState, Head, HeadsByKey, has_content};
+use crate::state::file::{Base, FileMode, FileState, FileValue, Head, HeadsByKey, has_content};
 use crate::state::pending::{PendingEntry, PendingSave};
 use crate::state::setting;
 use crate::workspace::Workspace;
@@ -261,7 +261,8 @@ async fn prepare_contents(
         let (key, head) = find_head(&shown, id_prefix)?;
         let colliding = list_opposing_keys(&collisions, key).cloned().collect();
         report.failures =
-            take_head(workspace, depot, key, (head, None), &colliding, options.is_forced).await?;
+            take_head(workspace, depot, key, (head, None, None), &colliding, options.is_forced)
+                .await?;
         return Ok(([key.into()].into(), colliding));
     }
     let colliding = find_displaced_keys(workspace, selection, &collisions, report)?;
@@ -281,7 +282,7 @@ async fn prepare_contents(
                     workspace,
                     depot,
                     &working.key,
-                    (head, None),
+                    (head, None, None),
                     &BTreeSet::new(),
                     options.is_forced,
                 )
@@ -296,24 +297,34 @@ async fn prepare_contents(
     Ok((shown.into_keys().collect(), colliding))
 }
 
-/// Removes the parent of the unchanged file `working` from its shown heads, if that version changed
-/// only the spelling and another head is an edit. Returns whether it did.
-async fn omit_respelled_parent(depot: &Depot<'_>, working: &mut WorkingFile) -> Result<bool> {
+/// Removes the parent of the unedited file `working` from its shown heads, if that version changed only
+/// the spelling or the mode, and another head is an edit. Returns the version before it, if it did.
+async fn omit_unedited_parent(
+    depot: &Depot<'_>,
+    working: &mut WorkingFile,
+) -> Result<Option<Head>> {
     let (value, file) = (working.get_value(), &mut working.file);
-    let is_parent = |head: &Head| Some(head.base) == file.base && head.base.value == value;
-    let Some(index) = file.shown_heads.iter().position(is_parent) else { return Ok(false) };
+    let has_same_content = |other| other == value || find_mode_change(other, value).is_some();
+    let is_parent = |head: &Head| Some(head.base) == file.base && has_same_content(head.base.value);
+    let Some(index) = file.shown_heads.iter().position(is_parent) else { return Ok(None) };
     let own = &file.shown_heads[index];
-    let is_edit = |head: &Head| head.base.value.is_some() && head.base.value != value;
-    let has_edit = file.shown_heads.iter().any(|head| is_edit(head) && head.path != own.path);
-    let (&[parent_id], true) = (&own.parents[..], has_edit) else { return Ok(false) };
+    let is_edit = |head: &&Head| head.base.value.is_some() && head.base.value != own.base.value;
+    let edits = Vec::from_iter(file.shown_heads.iter().filter(is_edit));
+    let (&[parent_id], Some(_), [_, ..]) = (&own.parents[..], value, &edits[..]) else {
+        return Ok(None);
+    };
     let path = depot.prefix.get_key_path(&working.key)?;
-    let parent = depot.cluster.get_version(&path, parent_id).await?;
-    let is_respelled = Base::from_version(&parent).value == value
-        && depot.prefix.get_relative_path(&parent.path) != own.path;
-    if is_respelled {
-        file.shown_heads.remove(index);
+    let parent =
+        ignore_error(depot.cluster.get_version(&path, parent_id).await, ErrorCode::NotFound)?;
+    let Some(parent) = parent else { return Ok(None) };
+    let parent_value = FileValue::from_version(&parent);
+    let is_respelled = depot.prefix.get_relative_path(&parent.path) != own.path
+        && edits.iter().any(|head| head.path != own.path);
+    if !has_same_content(parent_value) || (parent_value == own.base.value && !is_respelled) {
+        return Ok(None);
     }
-    Ok(is_respelled)
+    file.shown_heads.remove(index);
+    Ok(depot.prefix.convert_heads(&[parent]).pop())
 }
 
 /// Gives each superseded working file of `shown` that was not merged the only content among its heads.
@@ -329,20 +340,29 @@ async fn update_superseded_files(
     let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     let files = observe_keys(workspace, shown.keys().map(String::as_str))?;
     for mut working in files {
-        let is_respelled = omit_respelled_parent(depot, &mut working).await?;
-        if !is_superseded(&working) && !is_respelled {
-            continue;
-        }
-        let WorkingFile { key, file, local } = working;
+        let WorkingFile { key, file, local } = &working;
         // A merge may have the content of an earlier version.
         let is_merged =
-            report.merged.contains(&file.path) || find_decided_heads(&marked, &key).is_some();
-        if is_merged || (local.is_none() && colliding.contains(&key)) {
+            report.merged.contains(&file.path) || find_decided_heads(&marked, key).is_some();
+        if is_merged || (local.is_none() && colliding.contains(key)) {
             continue;
         }
-        if let Some(head) = find_only_edit(&file.shown_heads) {
+        let origin = omit_unedited_parent(depot, &mut working).await?;
+        if !is_superseded(&working) && origin.is_none() {
+            continue;
+        }
+        let origin_value =
+            origin.as_ref().map_or(working.file.get_base_value(), |head| head.base.value);
+        let mode = find_mode_change(origin_value, working.get_value());
+        let WorkingFile { key, file, .. } = working;
+        let is_respelled = origin.is_some_and(|origin| origin.path != file.path);
+        let is_link =
+            |head: &Head| head.base.value.is_some_and(|v| v.mode == FileMode::SymbolicLink);
+        let edit = find_only_edit(&file.shown_heads);
+        if let Some(head) = edit.filter(|head| mode.is_none() || !is_link(head)) {
             let is_respelled = (is_respelled || file.source.is_some()) && head.path != file.path;
-            let (choice, opposing) = ((head, is_respelled.then_some(&*file.path)), BTreeSet::new());
+            let (choice, opposing) =
+                ((head, is_respelled.then_some(&*file.path), mode), BTreeSet::new());
             let failures = take_head(workspace, depot, &key, choice, &opposing, options.is_forced);
             report.failures.extend(failures.await?);
         } else if file.base.is_some() {
@@ -372,21 +392,23 @@ async fn is_resolved(
 }
 
 /// Gives the working file `key` the value of `head`, and removes the files `opposing`. A `spelling`
-/// replaces that of `head`, as an unsaved rename.
+/// replaces that of `head`, as an unsaved rename. So does `mode`, the only change of the working file.
 async fn take_head(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     key: &str,
-    (head, spelling): (&Head, Option<&str>),
+    (head, spelling, mode): (&Head, Option<&str>, Option<FileMode>),
     opposing: &BTreeSet<String>,
     is_forced: bool,
 ) -> Result<Vec<Failure>> {
     let (mut plan, locks) = (Plan::default(), workspace.state.get_locks()?);
     let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
+    let head_value =
+        head.base.value.map(|value| FileValue { mode: mode.unwrap_or(value.mode), ..value });
     for working in observe_keys(workspace, opposing.iter().map(String::as_str).chain([key]))? {
         let file = &working.file;
         let (target, value) = match working.key == key {
-            true => (FileState::create_at_head(head, &file.shown_heads), head.base.value),
+            true => (FileState::create_at_head(head, &file.shown_heads), head_value),
             false => (FileState { is_removed: true, ..file.clone() }, None),
         };
         let mut target = target.succeed_state(file, false);
@@ -394,7 +416,7 @@ async fn take_head(
             target.source = workspace.prefix.create_reference(&head.path, Some(head.base))?;
             target.path = path.into();
         }
-        if spelling.is_some() || !opposing.is_empty() {
+        if spelling.is_some() || mode.is_some() || !opposing.is_empty() {
             // A repetition of an interrupted command must find the head again.
             target.shown_heads = file.shown_heads.clone();
         }
@@ -403,7 +425,8 @@ async fn take_head(
             continue;
         }
         if !is_forced && !is_replaceable_merge(&marked, &working) {
-            working.check_replaceable(&locks)?;
+            let local = working.local.clone().filter(|_| mode.is_none());
+            WorkingFile { local, ..working.clone() }.check_replaceable(&locks)?;
             depot.check_stored(&working.key, file).await?;
         }
         plan.writes.push(working.create_write_from(target, value, WriteSource::Base));

@@ -11,7 +11,9 @@ use crate::plan::text::MergedText;
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::state::State;
-use crate::state::file::{Base, FileMode, FileState, FileValue, Head, HeadsByKey, is_conflict};
+use crate::state::file::{
+    Base, FileMode, FileState, FileValue, Head, HeadsByKey, has_content, is_conflict,
+};
 use crate::state::pending::{MarkedMerge, PendingEntry};
 use crate::working_copy::LocalFile;
 
@@ -119,13 +121,21 @@ pub fn find_uncarried_head(working: &WorkingFile) -> Option<&Head> {
     edits.next().filter(|_| !holds_edit)
 }
 
-/// Returns whether `working` has the value of a version that its heads have replaced, and would be
-/// saved because they conflict or because its spelling changed. That would undo every one of them.
+/// Returns the mode of `value`, if it differs from `parent` only in the executable bit.
+pub fn find_mode_change(parent: Option<FileValue>, value: Option<FileValue>) -> Option<FileMode> {
+    let (parent, value) = parent.zip(value)?;
+    let is_regular = ![parent.mode, value.mode].contains(&FileMode::SymbolicLink);
+    (is_regular && parent.content == value.content && parent != value).then_some(value.mode)
+}
+
+/// Returns whether `working` has the content of a version that its heads have replaced, and would be saved
+/// because they conflict or because its spelling or mode changed. That would undo every one of them.
 pub fn is_superseded(working: &WorkingFile) -> bool {
     let heads = &working.file.shown_heads;
+    let values @ [parent, value] = [working.file.get_base_value(), working.get_value()];
     (is_conflict(heads) || working.has_unsaved_work())
-        && working.get_value() == working.file.get_base_value()
-        && heads.iter().all(|head| head.base.value != working.get_value())
+        && (value == parent || (find_mode_change(parent, value).is_some() && has_content(heads)))
+        && heads.iter().all(|head| !values.contains(&head.base.value))
 }
 
 /// Returns whether `working` would be saved as a deletion over a head with a content other than its parent's.
