@@ -2,7 +2,7 @@
 
 | check | now |
 |---|---|
-| The simulation accepted a missing tombstone in a store with any recorded loss | It needs every tombstone. The first check was wrong for a tombstone that is damaged in the log but still in the index, which it ignored. Such a node is now restarted without that index, and must write the tombstone again. |
+| The simulation accepted a missing tombstone in a store with any recorded loss | It needs every tombstone, without a restart. The scrub writes one again that is damaged in the log but still in the index (`bug-damaged-tombstone.md`). |
 | A retried save could have any time from its first attempt to its last | It needs the bounds of any other save, or a time within one of its attempts. The first check was wrong: the leader can receive a retry before the attempt that was acknowledged. |
 | The benchmarks accepted `receipt_expired` without a fault | It is a wrong answer, except in the periods that `day --fault-phases` names. |
 | The independent check exempted `mv` and `rm` from availability | It includes them. |

@@ -32,13 +32,6 @@ fn copy_disk(source: &MemoryDisk) -> MemoryDisk {
     disk
 }
 
-/// The indexes of the content disks are in the data directory, and `DurableStores` ignores them.
-fn restart_without_disk_indexes(machine: &Machine) {
-    let mut files = machine.disk.take_snapshot();
-    files.retain(|name, _| !name.starts_with("index"));
-    machine.disk.restore_snapshot(&files);
-}
-
 impl DurableStores {
     fn open(machine: &Machine, layout: &Layout) -> Self {
         let disk = copy_disk(&machine.disk);
@@ -74,14 +67,6 @@ impl DurableStores {
         self.contents.iter().all(|store| {
             store.has_record(key, hash).is_ok_and(|has_record| !has_record)
                 && store.has_tombstone(key, hash).unwrap_or(false)
-        })
-    }
-
-    /// Returns whether damage may have destroyed a tombstone of a content that no store has.
-    fn has_lost_tombstone(&self, (key, hash): ContentId) -> bool {
-        self.contents.iter().all(|store| {
-            store.has_record(key, hash).is_ok_and(|has_record| !has_record)
-                && (store.has_tombstone(key, hash).unwrap_or(false) || store.get_loss_count() > 0)
         })
     }
 
@@ -208,11 +193,7 @@ impl World {
         let purged_ids = history.purges.list_recorded_ids(versions.values());
         // One site alone numbers no record, and so erases nothing more.
         for (name, stores) in stores.iter().filter(|_| sites().count() > 1) {
-            if let Some(&(key, hash)) = purged_ids.iter().find(|&&id| !stores.has_erased(id)) {
-                // The node has it in its index, and must write it again when that is rebuilt.
-                if stores.has_lost_tombstone((key, hash)) {
-                    restart_without_disk_indexes(&self.get_machine(name));
-                }
+            if let Some(&(_, hash)) = purged_ids.iter().find(|&&id| !stores.has_erased(id)) {
                 return Err((Checker::Purges, format!("node={name} has not erased hash={hash}")));
             }
         }
