@@ -33,6 +33,7 @@ FIXED_BUGS = [
     "forced_mark_lost_splits_cluster --minority",
     "old_layout_file_splits_cluster",
     "old_layout_file_splits_cluster --heal",
+    "overlapping_purge_is_confirmed_without_record",
     "paused_node_repeats_finished_command",
     "rejoined_site_accepts_revoked_token",
     "rejoined_site_accepts_revoked_token --unaware",

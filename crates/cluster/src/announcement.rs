@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use deltastore_model::api::{UnconfirmedNodes, parse_purge_path};
-use deltastore_model::{FilePath, NodeState};
+use deltastore_model::{FilePath, NodeState, VersionId};
 use derive_new::new;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -27,9 +27,10 @@ const ANNOUNCEMENT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 /// Receives the path of each announced record that is no purge.
 pub type RecordObserver = Box<dyn Fn(&FilePath) + Send + Sync>;
 
-/// Names acknowledged files of the system depot. That of a purge has a number.
+/// Names acknowledged files of the system depot. That of a purge has a number. The receiver waits
+/// for the last file: for the given version, whose change has all the files, or else for any.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct AnnounceRecords(Vec<FilePath>);
+pub(crate) struct AnnounceRecords(Vec<FilePath>, Option<VersionId>);
 
 impl Request for AnnounceRecords {
     type Handler = Announcer;
@@ -45,7 +46,8 @@ impl Request for AnnounceRecords {
         let Some(path) = self.0.last() else { return Ok(time_us) };
         let find_record = async {
             let reader = &announcer.catalog_reader;
-            while !reader.get_head_ids(path).await.is_ok_and(|ids| !ids.is_empty()) {
+            let is_expected = |id: &VersionId| self.1.is_none_or(|expected| expected == *id);
+            while !reader.get_head_ids(path).await.is_ok_and(|ids| ids.iter().any(is_expected)) {
                 sleep(POLL_INTERVAL).await;
             }
         };
@@ -70,7 +72,7 @@ impl Announcer {
     pub async fn read_latest_time_us(&self) -> u64 {
         let (view, mut calls) = (&self.rpc.get_view(), Vec::new());
         for peer in view.get_source_sites().flat_map(|site| view.get_site_peers(site)) {
-            let call = self.rpc.call_peer(view, &peer, AnnounceRecords(Vec::new()));
+            let call = self.rpc.call_peer(view, &peer, AnnounceRecords(Vec::new(), None));
             calls.push(timeout(RECORD_TIMEOUT, call));
         }
         let mut times_us = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
@@ -83,11 +85,13 @@ impl Announcer {
     pub async fn announce_records(
         &self,
         paths: Vec<FilePath>,
+        last_version_id: Option<VersionId>,
         start_time: Instant,
     ) -> UnconfirmedNodes {
         let deadline =
             (start_time + REQUEST_TIMEOUT).max(Instant::now() + ANNOUNCEMENT_TIMEOUT_MIN);
-        let (view, request, mut calls) = (self.rpc.get_view(), AnnounceRecords(paths), Vec::new());
+        let (view, request, mut calls) =
+            (self.rpc.get_view(), AnnounceRecords(paths, last_version_id), Vec::new());
         for peer in view.get_all_peers() {
             let call = timeout_at(deadline, self.rpc.call_peer(&view, &peer, request.clone()));
             calls

@@ -97,7 +97,7 @@ impl Node {
         paths: Vec<FilePath>,
         start_time: Instant,
     ) -> UnconfirmedNodes {
-        self.announcer.announce_records(paths, start_time).await
+        self.announcer.announce_records(paths, None, start_time).await
     }
 
     /// Returns the latest clock of the nodes that answer, in microseconds.

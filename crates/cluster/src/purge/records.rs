@@ -124,8 +124,10 @@ impl Purges {
                  it ({failure}); run it again to check"
             )));
         }
-        let paths = ids.iter().copied().map(create_purge_path).collect();
-        let unconfirmed_nodes = self.announcer.announce_records(paths, start_time).await;
+        let paths = saved.iter().map(|saved| saved.version.entry.path.clone()).collect();
+        // An earlier purge may have stored the last path without the others.
+        let last_id = saved[1..].last().map(|saved| saved.version.id);
+        let unconfirmed_nodes = self.announcer.announce_records(paths, last_id, start_time).await;
         let purge = describe_purges(saved.into_iter().map(|saved| saved.version)).swap_remove(0);
         Ok(PurgeDocument { unconfirmed_nodes, ..purge })
     }
