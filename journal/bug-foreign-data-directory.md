@@ -3,6 +3,6 @@
 - **Found by** a model tester.
 - **Symptom.** A new node's volume held a pilot cluster's data, whose purge then erased a version at every site.
 - **Cause.** Only content disks had a label.
-- **Fix.** An empty file names the directory's node, a random id of its layout, and its keys. Without that id, a second tester passed the check with a node of the same name. Other keys are accepted only with the same node name and a stored epoch that is not behind `layout.json`, as after the replacement of all keys.
-- **Cost.** A directory that only an earlier release has written has no label, and is still accepted. Two clusters that earlier releases created have the same id.
+- **Fix.** An empty file names the directory's node, a random id of its layout, and its keys. Without that id, a second tester passed the check with a node of the same name. Other keys are accepted only with the same node name and layout id, as after the replacement of all keys. A third tester passed the check between two clusters of 0.3.0, whose ids were both 0. A node now derives such an id from the secret at its first start, and keeps it in `layout.json`.
+- **Cost.** A directory that only an earlier release has written has no label, and is still accepted.
 - **Test.** `test_node_refuses_the_data_directory_of_another`

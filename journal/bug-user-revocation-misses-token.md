@@ -17,6 +17,7 @@ If one of these is fast, it also revokes that user's next tokens of `--dir`. Wit
 A token that was ahead of all these clocks still passed. The earlier argument against a fix assumed that the signer talks to no node, but it only must not need one.
 `token create --dir` now asks every node of the topology for its clock and for the first time after the user's revocations (`GET /v1/issue-time`), and takes the earliest clock, but no time before that one.
 The next revocation covers that time too. It stores nothing, because a recorded token would make an empty cluster refuse a restore. It costs up to 5 s while a node is silent.
+A tester found that a restore missed such a token too, which this also fixes (`test_restore_revokes_the_tokens_of_a_node_with_a_fast_clock`).
 The tests are `test_revocation_covers_an_unrecorded_token_that_is_ahead_of_every_other_clock` and `test_unrecorded_token_is_valid_exactly_between_two_revocations_with_any_clocks`.
 
 **No fix** exists if no node answers the signer, or only nodes that are as far ahead: the token is byte for byte one that a correct clock signs after the revocation, which must be valid without any node.

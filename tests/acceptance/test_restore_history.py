@@ -1,6 +1,7 @@
 """A restore begins another history, and is unfinished at every node until it has ended."""
 
 import asyncio
+import json
 import os
 import shutil
 import signal
@@ -221,8 +222,16 @@ async def test_site_that_was_lost_during_a_restore_rejoins_and_serves(tmp_path):
         await user.check_version(version)
 
 
-async def test_node_refuses_the_data_directory_of_another():
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_node_refuses_the_data_directory_of_another(is_upgraded):
     async with open_dev() as cluster, open_dev() as pilot:
+        for upgraded in [cluster, pilot] * is_upgraded:
+            upgraded.kill_nodes(upgraded.nodes)
+            for path in upgraded.directory.glob("cluster/*/layout.json"):
+                path.write_text(json.dumps(json.loads(path.read_text()) | {"random_id": 0}))
+            upgraded.wipe_nodes(upgraded.nodes)
+            upgraded.restart_nodes(upgraded.nodes)
+            await upgraded.wait_until_ready()
         node, foreign = cluster.nodes[0], pilot.nodes[0]
         cluster.kill_nodes([node])
         pilot.kill_nodes([foreign])

@@ -126,8 +126,10 @@ async def test_restore_revokes_the_tokens_of_a_node_with_a_fast_clock(tmp_path):
         early = await create_user(fast.client, "early")
         await run_cli(admin, "backup", "create", tmp_path / "backup")
         late = await create_user(fast.client, "late")
+        unrecorded = await create_token_with_fast_clock(cluster)
         await wipe_cluster(cluster)
         await run_cli(admin, "backup", "restore", tmp_path / "backup")
+        assert await get_statuses(cluster, unrecorded) == {401}
         users = (early, late, admin, await create_user(admin, "late"))
         assert [await get_statuses(cluster, user) for user in users] == [{401}, {401}, {200}, {200}]
         tokens = (await admin.send_request("GET", "/v1/tokens")).get_json()["tokens"]

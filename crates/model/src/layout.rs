@@ -118,7 +118,7 @@ pub struct Layout {
     /// For each site, an epoch after which it has not changed. Layouts of earlier releases have none.
     #[serde(default)]
     pub site_epochs: BTreeMap<Name, u64>,
-    /// Tells clusters with equal names apart, also after new keys. Earlier releases' clusters have 0.
+    /// Tells clusters with equal names apart, also after new keys. Earlier releases' layouts have 0.
     #[serde(default)]
     pub random_id: u32,
     /// While a site is leaving, the nodes that the operator has allowed to be unready.

@@ -74,9 +74,14 @@ fn start_service(
 ) -> anyhow::Result<Arc<Service>> {
     let secret = ClusterSecret::load(&config.secret_file)?;
     let layout_file = config.layout_file.clone();
+    let mut initial_layout = config.load_layout()?;
+    if initial_layout.random_id == 0 {
+        // An earlier release created the cluster. The node stores this id, so it outlives the secret.
+        initial_layout.random_id = secret.derive_layout_id();
+    }
     let options = NodeOptions {
         name: config.name.clone(),
-        initial_layout: config.load_layout()?,
+        initial_layout,
         write_layout: Arc::new(move |layout| {
             update_layout_file(&layout_file, layout).map_err(|error| format!("{error:#}"))
         }),

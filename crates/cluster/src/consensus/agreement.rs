@@ -30,7 +30,7 @@ impl StoredMembership {
     /// Returns the later of the stored epoch and `initial_layout`. Catch-up replaces what is lost.
     pub fn load(catalog: &Catalog, initial_layout: Layout) -> Self {
         let read_value = |name| catalog.get_metadata(name).ok().flatten();
-        let stored = if let Some(bytes) = read_value(METADATA_NAME) {
+        let mut stored = if let Some(bytes) = read_value(METADATA_NAME) {
             decode_value::<Self>(&bytes).ok()
         } else if let Some(bytes) = read_value(format_1::FORMAT_2_METADATA_NAME) {
             decode_membership::<Site>(&bytes)
@@ -38,6 +38,9 @@ impl StoredMembership {
             read_value(format_1::METADATA_NAME)
                 .and_then(|bytes| decode_membership::<StoredSite>(&bytes))
         };
+        if let Some(stored) = stored.as_mut().filter(|stored| stored.layout.random_id == 0) {
+            Arc::make_mut(&mut stored.layout).random_id = initial_layout.random_id;
+        }
         stored
             .filter(|stored| {
                 stored.layout.epoch >= initial_layout.epoch && stored.layout.validate().is_ok()

@@ -139,6 +139,11 @@ impl ClusterSecret {
         format!("{:.32}", self.mask_value(b"restore").to_hex())
     }
 
+    pub(crate) fn derive_layout_id(&self) -> u32 {
+        let digest = blake3::derive_key("deltastore 1 layout id", &self.bytes);
+        u32::from_le_bytes(*digest.first_chunk().expect("a longer digest"))
+    }
+
     pub(crate) fn derive_node_secret(&self) -> [u8; 32] {
         blake3::derive_key("deltastore 1 node", &self.bytes)
     }
