@@ -206,3 +206,9 @@ def test_follower_fails_if_its_number_is_unknown_or_has_another_digest(client, d
     for changes in (client.follow_changes(depot, after=2), follower):
         with pytest.raises(NotFoundError):
             next(changes)
+
+
+def test_locks_of_a_name_include_the_top_level_file(client, depot):
+    for path in (depot, f"{depot}/a", f"{depot}.txt"):
+        client.lock_files(path, workspace="desk")
+    assert sorted(lock.path for lock in client.list_locks(depot)) == [depot, f"{depot}/a"]

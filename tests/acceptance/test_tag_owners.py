@@ -3,7 +3,7 @@
 import json
 
 from cluster import build_target
-from operations import open_dev
+from operations import open_dev, run_cli
 
 
 async def send_tag_request(client, key, **request):
@@ -52,3 +52,14 @@ async def test_tag_of_several_depots_refuses_an_unfinished_save():
         (await admin.send_request("PUT", target, b"part", headers)).get_json(201)
         assert (await send_tag_request(admin, "all", prefix="")).status == 409
         assert (await send_tag_request(admin, "others", prefix="t")).status == 201
+
+
+async def test_tag_of_a_workspace_refuses_a_file_that_a_conflict_has_left_out(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        for path, content in [("game/hero", b"1"), ("game/map", b"1"), ("game/map", b"2")]:
+            await admin.save_file(path, content)
+        await run_cli(admin, "clone", "game", tmp_path, expected_status=3)
+        await run_cli(admin, "tag", "create", "release", cwd=tmp_path, expected_status=3)
+        await run_cli(admin, "sync", "--on-conflict", "newest", cwd=tmp_path)
+        assert (await run_cli(admin, "tag", "create", "release", cwd=tmp_path))["entry_count"] == 2

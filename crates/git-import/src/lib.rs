@@ -23,7 +23,7 @@ use std::io;
 use std::path::Path;
 
 use deltastore_client::{Client, Error, ListOptions, Result, normalize_prefix};
-use deltastore_model::{Content, NestedPathFinder, fold_path, has_conflict};
+use deltastore_model::{Content, ErrorCode, NestedPathFinder, fold_path, has_conflict};
 use deltastore_workspace::{Failure, Remote};
 use serde::Serialize;
 
@@ -303,6 +303,14 @@ impl Planner<'_> {
         self.add_line(&options.revision, prefix, &options.tagged_revisions).await?;
         for (revision, prefix) in &options.branches {
             self.add_line(revision, prefix, &[]).await?;
+        }
+        // The first save would be refused only after the claims, which bind later runs.
+        if self.plans.iter().any(Plan::has_unsaved_versions)
+            && !self.client.get_identity().await?.grant.import
+        {
+            let message = "the token may not set author or time (the import right), so nothing was \
+                           imported; ask an operator for a token with that right";
+            return Err(ErrorCode::Forbidden.with_message(message).into());
         }
         if self.add_purged_blobs().await? {
             return Ok(false);

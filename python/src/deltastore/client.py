@@ -467,7 +467,7 @@ class Client:
 
     def list_locks(self, prefix: str) -> list[Lock]:
         """Return the locks under the directory prefix, or on the file of that name."""
-        locks = self._read_pages("locks", "locks", prefix=_build_path_query(prefix)["prefix"])
+        locks = self._read_pages("locks", "locks", prefix=prefix)
         locks = [lock for lock in locks if _has_whole_segments(prefix, lock["path"])]
         return list(map(records.parse_lock, locks))
 

@@ -72,6 +72,7 @@ async fn create_tag(client: &Client, arguments: CreateArguments) -> anyhow::Resu
     } else if let Some(mut workspace) = workspace {
         let unsaved_count =
             commands::get_status(&mut workspace, &Selection::select_all())?.files.len();
+        commands::check_omitted_files(&workspace)?;
         let tag = client
             .create_tag_from_tree(&name, request, &commands::list_versions(&workspace)?)
             .await?;

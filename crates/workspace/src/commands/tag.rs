@@ -1,10 +1,11 @@
 //! What a tag of a workspace consists of.
 
-use deltastore_client::Result;
+use deltastore_client::{Error, Result};
 use deltastore_model::api::TagRequest;
 use deltastore_model::{FilePath, VersionId};
 
 use crate::selection::Selection;
+use crate::state::file::is_conflict;
 use crate::workspace::Workspace;
 
 /// Returns the request for a tag of the included paths at the number of the last sync.
@@ -17,6 +18,21 @@ pub fn create_tag_request(workspace: &Workspace) -> Result<TagRequest> {
     let (prefix, known) = (workspace.prefix.as_str().to_owned(), workspace.state.get_numbering()?);
     let number = known.number.number.or(known.position.map(|position| position.number));
     Ok(TagRequest { prefix, number, includes, ..TagRequest::default() })
+}
+
+/// Fails if `sync` has written no version of a file because its heads differ.
+pub fn check_omitted_files(workspace: &Workspace) -> Result<()> {
+    let included = workspace.state.get_included()?;
+    for (_, file) in workspace.state.list_files(&included, |summary| !summary.is_tracked)? {
+        if file.base.is_none() && is_conflict(&file.shown_heads) {
+            return Err(Error::NeedsDecision(format!(
+                "the tag would lack path={:?}, which has unmerged heads; resolve them, or run \
+                 `deltastore sync --on-conflict newest`",
+                file.path
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the saved version that each working file derives from.

@@ -423,6 +423,16 @@ fn cherry_pick_refuses_a_merge_of_git_or_of_resolve() {
 }
 
 #[test]
+fn a_run_without_the_import_right_blocks_no_later_run() {
+    let cluster = DevCluster::start(2, 1);
+    let git = create_pulled_history(&cluster);
+    let writer = git.files.use_token(&git.files.create_token(&["--write=game/"]));
+    let refusal = writer.run_json(&["import", "git", ".", "game", "--revision", "pulled"], 1);
+    assert_eq!(refusal["error"], "forbidden");
+    git.files.run_json(&["import", "git", ".", "game", "--revision", "main"], 0);
+}
+
+#[test]
 fn a_truncated_message_or_author_is_reported() {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);

@@ -1,0 +1,8 @@
+# A tag of a fresh clone omitted a file with a conflict
+
+- **Found by** a model tester.
+- **Symptom.** `tag create` exited with 0, and the tag lacked the file for good.
+- **Cause.** `clone` writes no version of such a file, and the tag has the workspace's versions.
+- **Fix.** The command exits with 3 and names the file.
+- **Cost.** One more scan of the workspace's state.
+- **Test.** `test_tag_of_a_workspace_refuses_a_file_that_a_conflict_has_left_out`.
