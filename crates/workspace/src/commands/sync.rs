@@ -212,6 +212,7 @@ fn plan_files(
     let mut planner = SyncPlanner {
         policy: options.on_conflict,
         is_exact: options.is_exact,
+        is_pinned: !matches!(options.target, SyncTarget::Heads),
         protected: options.get_protected_paths(state)?,
         renamed_keys: Default::default(),
         merged_keys: list_merged_keys(state.get_or_default(setting::CONFLICT_MARKERS)?),

@@ -236,9 +236,17 @@ fn plan_merge(
     heads.sort_by_key(|head| (head.base.value.is_none(), Some(head.base) != file.base));
     let content = local.as_ref().map(|local| local.value.content);
     let equal = heads.iter().find(|head| head.base.value.map(|value| value.content) == content);
+    // Ancestry does not pass through a deletion, so an edit that succeeds only deletions needs its parent.
+    let edited =
+        file.base.filter(|base| base.value.is_some() && local.is_some() && !has_content(&heads));
     let merged = FileState {
         base: Some(heads[0].base),
-        equal_heads: heads[1..].iter().map(|head| head.base.id).collect(),
+        equal_heads: heads[1..]
+            .iter()
+            .map(|head| head.base)
+            .chain(edited)
+            .map(|base| base.id)
+            .collect(),
         source: prefix.create_reference(&file.path, equal.map(|head| head.base))?,
         ..FileState::create_untracked(&file.path)
     };

@@ -1,6 +1,6 @@
 //! Scripted histories in which a wrong parent or merge base drops an edit.
 
-use deltastore_workspace::commands::{self, ResolveOptions, SyncOptions};
+use deltastore_workspace::commands::{self, ResolveOptions, SyncOptions, SyncTarget};
 use deltastore_workspace::{Depot, PickPolicy, Selection, Workspace};
 
 use crate::faults::Fault;
@@ -274,4 +274,40 @@ async fn an_unsaved_deletion_does_not_succeed_an_equal_file_that_was_renamed_to_
     save_all(&mut model, &ann).await;
     model.check_convergence().await;
     assert!(bob.files.read_contents().values().any(|text| text.contains("edit")));
+}
+
+#[tokio::test]
+async fn an_unsaved_edit_that_is_resolved_over_a_deletion_keeps_its_parent() {
+    let (mut model, ann, bob) = start_project().await;
+    let read_head = |model: &Model| {
+        let store = model.store.borrow();
+        store.read_tree("", store.get_last_number())["game/main/a.txt"][0].clone()
+    };
+    let parent_id = read_head(&model).id;
+    move_file(&ann, PATH, NEW_PATH).await;
+    save_all(&mut model, &ann).await;
+    let deletion_id = read_head(&model).id;
+    replace_text(&bob, PATH, "3", "edit");
+    model.sync_files(&bob, SyncOptions::default()).await;
+    resolve_file(&bob, None).await;
+    assert_eq!(read_head(&model).parents, [deletion_id, parent_id]);
+}
+
+#[tokio::test]
+async fn an_unsaved_reversal_survives_a_sync_to_the_tree_that_equals_it() {
+    let (mut model, ann, _) = start_project().await;
+    let expected_contents = ann.files.read_contents();
+    for path in [PATH, NEW_PATH] {
+        ann.files.write_file(path, "debug".into());
+    }
+    save_all(&mut model, &ann).await;
+    ann.files.write_file(PATH, expected_contents[PATH].clone());
+    let removal = ann.run_command(Fault::None, async |workspace, depot| {
+        commands::remove_paths(workspace, Some(depot), &[NEW_PATH.into()], false).await
+    });
+    removal.await.unwrap().unwrap();
+    for target in [SyncTarget::Change(1.into()), SyncTarget::Heads] {
+        model.sync_files(&ann, SyncOptions { target, ..Default::default() }).await;
+    }
+    assert_eq!(ann.files.read_contents(), expected_contents);
 }

@@ -118,6 +118,15 @@ fn other_programs_and_reused_paths_lose_no_edit() {
     run_seeds(other_programs::create_model);
 }
 
+/// Known issue: a move with an edit that no save recorded has no link to an earlier undo.
+#[test]
+#[should_panic(expected = "the undone line is back")]
+fn an_undo_survives_an_unrecorded_move_and_a_kept_concurrent_edit() {
+    let seed = 6_119_644;
+    let result = run_seed(seed, other_programs::create_model(seed));
+    assert!(result.is_some(), "the undone line is back");
+}
+
 fn run_seeds(create_model: fn(u64) -> Model) {
     let seeds = std::env::var("DELTASTORE_MODEL_SEEDS").unwrap_or("0..2000".into());
     let (start, end) = seeds.split_once("..").expect("DELTASTORE_MODEL_SEEDS is START..END");
