@@ -20,7 +20,7 @@ use crate::purged_contents::PurgedContents;
 use crate::repair::{DamageRepair, Follower, Handoff, MissingContents};
 use crate::replica::Replica;
 use crate::replication::Replicator;
-use crate::rpc::{Outcome, Ping, Request, Rpc, View};
+use crate::rpc::{Health, Outcome, Ping, Request, Rpc, View};
 use crate::save::SaveCoordinator;
 use crate::storage::Storage;
 
@@ -60,6 +60,13 @@ pub(crate) struct StatusReporter {
     unnamed: Arc<UnnamedContents>,
     #[new(value = "Instant::now()")]
     start_time: Instant,
+}
+
+fn list_unreachable_sites(view: &View) -> Vec<Name> {
+    let sites = view.get_other_active_sites().filter(|site| {
+        view.get_site_peers(site).iter().all(|peer| peer.get_health() == Health::Down)
+    });
+    sites.map(|site| site.name.clone()).collect()
 }
 
 impl StatusReporter {
@@ -111,6 +118,7 @@ impl StatusReporter {
             release: env!("CARGO_PKG_VERSION").into(),
             blocked_on: if is_ready { Vec::new() } else { self.replicator.get_blocked_on() },
             diverged_from: self.replica.list_conflicting_peers(),
+            unreachable_sites: list_unreachable_sites(&view),
             layout_file_error: self.replicator.consensus.layout_file.get_error(),
             content_bytes: statistics.content_bytes,
             metadata_bytes: statistics.metadata_bytes + self.catalog.get_disk_bytes(),

@@ -98,6 +98,14 @@ fn list_status_problems(reply: &ClusterReply, status: &StatusReply) -> Vec<Strin
              layout_file"
         ));
     }
+    // A site that this command does not reach either has a line of its own.
+    let sites = status.unreachable_sites.iter().filter_map(|name| reply.layout.find_site(name));
+    for site in sites {
+        if site.nodes.iter().any(|node| reply.find_status(&node.name).is_some()) {
+            let name = &site.name;
+            problems.push(format!("cannot reach site {name}; check its network and certificates"));
+        }
+    }
     if !status.diverged_from.is_empty() {
         problems.push(describe_divergence(reply, status));
     } else if !status.blocked_on.is_empty() {

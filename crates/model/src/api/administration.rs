@@ -49,6 +49,9 @@ pub struct StatusReply {
     /// The nodes whose depot log contradicts this node's. It answers nothing from that log.
     #[serde(default)]
     pub diverged_from: Vec<Name>,
+    /// The other active sites of which no node answers this node's calls.
+    #[serde(default)]
+    pub unreachable_sites: Vec<Name>,
     /// Why the node cannot write its `layout_file`. Until it can, it votes on no membership change.
     #[serde(default)]
     pub layout_file_error: Option<String>,
