@@ -5,4 +5,4 @@
 - **Cause.** Small contents and records took the last byte. A drop, the follower's cursors and a vote each append to a log, and a compaction first copies up to 192 MiB.
 - **Fix.** Contents leave 32 MiB and records 16 MiB. A nearly full store punches holes into garbage records, whose frames stay valid. A node that 0.3.0 left without a byte first releases contents that their owner has confirmed, under a damage mark. Keys move from a full data directory to an added disk. The compaction for a purge no longer fills the disk. Truncating a segment from its end was rejected, because one live record there blocks it.
 - **Cost.** One `statvfs` for every 256 to 512 KiB of appends, and 32 MiB of each volume. The scenario `version_that_cannot_be_replicated_blocks_no_other` now sets a reserve below its capacity of 200 KB.
-- **Tests.** `crates/store/tests/content/full_disk.rs`, the scenarios in `disks/full.rs`, and 3% of the random seeds.
+- **Tests.** `crates/store/tests/content/full_disk.rs`, the scenarios in `disks/full.rs`, and 3% of the random seeds. `full_site_is_relieved.py` fills real volumes, and `test_site_without_a_free_byte_is_relieved_after_the_upgrade` runs it with 0.3.0 and each remedy.

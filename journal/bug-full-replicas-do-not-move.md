@@ -6,3 +6,11 @@
 - **Fix.** A step replaces or adds one replica, so the joiner and the rest of any old majority are a new majority. Only the joiner must copy, unless the partition loses a replica without a successor.
 - **Cost.** None.
 - **Tests.** `only_replica_moves_off_a_node_that_is_too_full_to_merge` and `three_replicas_move_off_nodes_that_are_too_full_to_merge`.
+
+## A full site could not shrink below three nodes
+
+- **Found by** reading, and then by a scenario in which one node replaces three.
+- **Cause.** The set went from three replicas to one through a set of two, whose full, draining member had to copy. A step toward a survivor also went on after that node was drained too.
+- **Fix.** The surplus replicas leave in one step, and only a majority of the new set copies. It copies from a quorum of the old set, so the old replicas need no copy. Such a step is aborted when its survivor is drained.
+- **Cost.** None. A site still cannot shrink to a node that is too full to hold its catalog.
+- **Test.** `one_node_replaces_three_that_are_too_full_to_merge`.

@@ -19,6 +19,8 @@ TIMEOUT_S = 600
 OPEN_BUG_RUN_COUNT = 5
 
 FIXED_BUGS = [
+    "full_site_is_relieved",
+    "status_hides_site_with_one_way_cut",
     "raw_upload_misses_compressed_member",
     "release_of_two_files_omits_first_save",
     "verify_skips_tags_and_records",

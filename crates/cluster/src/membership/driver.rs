@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::api::MembershipChange;
-use deltastore_model::{ErrorCode, Layout, Name, NodeState, Result, Site, SiteState, StorageKey};
+use deltastore_model::{
+    ErrorCode, Layout, Name, NodeState, Partition, Result, Site, SiteState, StorageKey,
+};
 use deltastore_runtime::watch;
 use deltastore_store::Catalog;
 use derive_new::new;
@@ -406,8 +408,9 @@ impl Membership {
     }
 
     /// Has a quorum of each partition at `site` copy from a quorum of every active site. With
-    /// `awaits_joiners`, each joining replica copies, and a quorum only if its partition shrinks:
-    /// a joiner and what remains of any old majority are a new majority, so full replicas can move.
+    /// `awaits_joiners`, each joining replica copies instead, or a majority of the next set if a
+    /// partition shrinks. A joiner and what remains of any old majority are a new majority, so full
+    /// replicas can move.
     async fn merge_catalogs(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -416,16 +419,18 @@ impl Membership {
     ) -> Outcome<()> {
         let partitions = view.get_all_partitions();
         let joiners = if awaits_joiners { list_joiners(site) } else { BTreeSet::new() };
-        let needs_quorum = |index: usize| match &site.next_replicas {
-            Some(next) if awaits_joiners => next[index].len() < site.replicas[index].len(),
-            _ => true,
-        };
         let is_sufficient = |replies: &Replies<()>| {
             let has_merged = |name: &Name| replies.iter().any(|(peer, ())| peer.name == *name);
-            joiners.iter().all(|name| has_merged(name))
-                && partitions.iter().all(|&partition| {
-                    !needs_quorum(partition.into()) || site.has_quorum(partition, has_merged)
-                })
+            let is_covered = |&partition: &Partition| match &site.next_replicas {
+                Some(next) if awaits_joiners => {
+                    let next = &next[usize::from(partition)];
+                    let names = next.iter().map(|&index| &site.nodes[usize::from(index)].name);
+                    next.len() >= site.replicas[usize::from(partition)].len()
+                        || 2 * names.filter(|name| has_merged(name)).count() > next.len()
+                }
+                _ => site.has_quorum(partition, has_merged),
+            };
+            joiners.iter().all(|name| has_merged(name)) && partitions.iter().all(is_covered)
         };
         let peers = view.get_peers(view.group_by_replica([site], &partitions).keys());
         let merge = |peer: Arc<Peer>| async move {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use deltastore_model::{Name, SiteState, StorageKey};
 use deltastore_runtime::Priority;
+use deltastore_store::ContentStore;
 use derive_new::new;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
@@ -26,7 +27,7 @@ const QUIET_DELAY: Duration = Duration::from_secs(1);
 const SLOT_CONCURRENCY: usize = 4;
 const BATCH_LENGTH_MAX: usize = 256;
 
-/// Succeeds once the owner has verified and synced `names`, all of one key.
+/// Succeeds once the owner has verified and synced `names`, all of one key, except those it has purged.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AcceptHandoff {
     source: Name,
@@ -50,7 +51,11 @@ impl Request for AcceptHandoff {
         let start = handoff.holder.begin_acknowledgement()?;
         let mut needed = Vec::new();
         for &name in &self.names {
-            if !handoff.holder.verify_own_copy(name, true).await {
+            // The sender may lack the space to erase a purged content before it drops the key.
+            let has_tombstone =
+                |store: &ContentStore| store.has_tombstone(name.key, name.content.hash);
+            let is_purged = handoff.store.access_content(name.get_id(), has_tombstone)?;
+            if !is_purged && !handoff.holder.verify_own_copy(name, true).await {
                 needed.push(name);
             }
         }

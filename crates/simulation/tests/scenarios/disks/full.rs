@@ -158,15 +158,33 @@ fn added_node_relieves_a_node_that_is_too_full_to_catch_up() {
     });
 }
 
-/// Replaces the nodes of site a, which lack a change and have no content whose handoff frees space.
+/// Leaves the nodes of site a without a change, and without content whose handoff frees space.
+async fn fill_lagging_nodes(world: &World) {
+    world.list_site_machines("a").iter().for_each(|machine| remove_free_space(machine));
+    sleep_ms(2000).await;
+    retry_save(world, "c1", &world.create_intent(create_deletions(300))).await;
+}
+
 fn replace_lagging_full_nodes(node_count: usize) {
     check_scenario(&[node_count, 1, 1], async |world| {
-        world.list_site_machines("a").iter().for_each(|machine| remove_free_space(machine));
-        sleep_ms(2000).await;
-        retry_save(world, "c1", &world.create_intent(create_deletions(300))).await;
+        fill_lagging_nodes(world).await;
         let timeout = std::time::Duration::from_secs(60);
         let replacement = tokio::time::timeout(timeout, world.replace_site_nodes("a"));
         replacement.await.expect("the replicas do not move");
+    });
+}
+
+#[test]
+fn one_node_replaces_three_that_are_too_full_to_merge() {
+    check_scenario(&[3, 1, 1], async |world| {
+        fill_lagging_nodes(world).await;
+        world.add_node("a").await;
+        for name in ["a1", "a2", "a3"] {
+            world.drain_node(name).await;
+        }
+        sleep_ms(100).await;
+        world.wait_until_settled().await;
+        assert_eq!(world.list_site_machines("a").len(), 1);
     });
 }
 
@@ -178,6 +196,27 @@ fn only_replica_moves_off_a_node_that_is_too_full_to_merge() {
 #[test]
 fn three_replicas_move_off_nodes_that_are_too_full_to_merge() {
     replace_lagging_full_nodes(3);
+}
+
+#[test]
+fn node_without_the_space_to_erase_a_purged_base_is_replaced() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let (versions, _) = save_history(world, "b1", 2).await;
+        sleep_ms(3000).await;
+        world.wait_until_settled().await;
+        let machine = world.get_machine("a1");
+        // The start removes the padding of the logs.
+        machine.disk.set_capacity(Some(0));
+        machine.disk.close_handles();
+        sleep_ms(1000).await;
+        machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 20_000));
+        world.purge_version(&world.get_machine("b1"), &versions[0]).await.unwrap();
+        world.add_node("a").await;
+        sleep_ms(10_000).await;
+        world.drain_node("a1").await;
+        sleep_ms(100).await;
+        world.wait_until_settled().await;
+    });
 }
 
 #[test]
