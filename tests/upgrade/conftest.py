@@ -7,8 +7,10 @@ import random
 import socket
 import ssl
 import subprocess
+import sys
 import time
 from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -126,6 +128,22 @@ def send_request(program, method, target, body, **headers):
         connection.request(method, target, body, headers)
         response = connection.getresponse()
         return response.status, response.read()
+
+
+def run_scenario(name, *options):
+    """Run a script of tests/scenarios in namespaces of its own."""
+    script = Path(__file__).parents[1] / f"scenarios/{name}.py"
+    command = ["timeout", "600", "unshare", "--net", "--mount"]
+    command += ["--map-root-user"] * (os.geteuid() != 0)
+    variables = {"PATH": f"{os.environ['PATH']}:/usr/sbin"}
+    result = subprocess.run(
+        [*command, sys.executable, script, *options],
+        env=os.environ | variables,
+        stdin=subprocess.DEVNULL,
+        check=False,
+    )
+    assert result.returncode != 1
+    result.check_returncode()
 
 
 @pytest.fixture

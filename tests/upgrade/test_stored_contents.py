@@ -2,7 +2,9 @@
 
 import json
 import shutil
+import subprocess
 import time
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -18,15 +20,36 @@ def wait_for_scrub(program):
         time.sleep(0.05)
 
 
-def test_range_has_no_bytes_of_another_content_before_the_first_scrub(release, current, tmp_path):
-    contents = [Random(seed).randbytes(20 << 20) for seed in range(2)]
+def save_large_files(release, contents):
+    """Return the files of node a1 that hold contents, after stopping the nodes."""
     wait_for_scrub(release)  # The next one is a day later.
     for index, content in enumerate(contents):
-        (tmp_path / "input").write_bytes(content)
+        (release.directory / "input").write_bytes(content)
         release.run_command("put", "input", f"game/{index}")
         release.run_command("cluster", "status", "--wait", "90")
     release.kill_nodes()
-    first_file, second_file = sorted((tmp_path / "cluster/a1").rglob("content-*.large"))
+    return sorted((release.directory / "cluster/a1").rglob("content-*.large"))
+
+
+def start_with_slow_reads(program):
+    library, source = program.directory / "slow_reads.so", Path(__file__).with_name("slow_reads.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    program.start_nodes(LD_PRELOAD=str(library))
+
+
+def test_range_has_no_bytes_of_another_content_before_the_first_scrub(release, current):
+    contents = [Random(seed).randbytes(20 << 20) for seed in range(2)]
+    first_file, second_file = save_large_files(release, contents)
     shutil.copyfile(second_file, first_file)
-    current.start_nodes()
+    start_with_slow_reads(current)
     assert send_get(current, "/v1/files/game/0", Range="bytes=0-999") == (206, contents[0][:1000])
+
+
+def test_range_of_a_damaged_file_on_a_slow_disk_is_served(release, current):
+    content = Random(0).randbytes(20 << 20)
+    (path,) = save_large_files(release, [content])
+    with path.open("r+b") as file:
+        file.seek(19 << 20)
+        file.write(b"damage")
+    start_with_slow_reads(current)
+    assert send_get(current, "/v1/files/game/0", Range="bytes=0-999") == (206, content[:1000])

@@ -6,7 +6,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import RELEASE_VERSION, Program, create_topology, send_request
+from conftest import RELEASE_VERSION, Program, create_topology, run_scenario, send_request
 
 pytestmark = pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release is enough")
 
@@ -107,3 +107,11 @@ def test_backlog_of_undecided_locks_is_decided_after_the_upgrade(release, curren
     check_recovery(release, current, dict.fromkeys(depots, 1))
     for depot in depots:
         assert request_json(current, "GET", f"/v1/locks?prefix={depot}/a")["locks"]
+
+
+def test_site_without_a_free_byte_is_relieved_after_the_upgrade():
+    def apply_remedy(options):
+        run_scenario("full_site_is_relieved", "--upgrade", *options)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(apply_remedy, [[], ["--add-node"], ["--add-disk"]]))

@@ -1,18 +1,16 @@
 //! Reading a content as a pipeline of parts, each of which may come from any holder.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_delta::{PART_BYTES, PartHasher, hash_part};
 use deltastore_model::{ContentHash, ErrorCode, Result, Version};
-use deltastore_runtime::progress::{PROGRESS_INTERVAL, report_progress};
+use deltastore_store::Blob;
 use deltastore_store::cache::{CacheItem, CachedValue, ContentCache};
-use deltastore_store::{Blob, ContentStore};
 use derive_new::new;
 use futures::stream::{self, BoxStream, StreamExt};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::chunks::Chunk;
 use super::export::GetSignature;
@@ -42,7 +40,7 @@ pub(crate) struct Part {
     depth: u8,
     /// The subtree hash, if the content has several parts.
     hash: [u8; 32],
-    /// Whether its holder has run `ContentStore::check_attachments`.
+    /// Whether its holder has shown that it is of this content; see `parts`.
     is_checked: bool,
 }
 
@@ -186,39 +184,6 @@ impl ContentReader {
             return Ok(part);
         }
         fetch().await.inspect(|part| self.cache.insert_item(key, part.clone()))
-    }
-
-    /// Returns one part of a content that this node holds.
-    pub(super) async fn rebuild_part(
-        self: &Arc<Self>,
-        name: ContentName,
-        index: u64,
-        is_partial: bool,
-    ) -> Outcome<Chunk> {
-        let ((key, hash), offset) = (name.get_id(), index * PART_BYTES);
-        let read = move |reader: &Self| {
-            let read = |store: &ContentStore| {
-                if is_partial {
-                    store.check_attachments(key, hash)?;
-                }
-                store.read_range(key, hash, offset, PART_BYTES as usize)
-            };
-            let (bytes, depth) = reader.store.access_content((key, hash), read)?;
-            Ok(Chunk { bytes, depth, ..Chunk::default() })
-        };
-        let is_short = self.executor.is_short_content(name.content.size);
-        let (mut job, mut checked_bytes) = (pin!(self.executor.run_job(self, is_short, read)), 0);
-        // The first partial read of a large file of an earlier release checks all of that file.
-        loop {
-            if let Ok(outcome) = timeout(PROGRESS_INTERVAL, &mut job).await {
-                return outcome;
-            }
-            let get_bytes = |store: &ContentStore| Ok(store.get_checked_attachment_bytes());
-            let byte_count = self.store.access_content((key, hash), get_bytes)?;
-            if std::mem::replace(&mut checked_bytes, byte_count) != byte_count {
-                report_progress();
-            }
-        }
     }
 
     /// Runs `attempt` on the nodes that may hold `name` until it succeeds on one.

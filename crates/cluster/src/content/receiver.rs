@@ -95,6 +95,7 @@ pub(crate) struct PushChunk {
 impl Request for PushChunk {
     type Handler = PushReceiver;
     type Reply = u64;
+    const IS_EPOCH_NEUTRAL: bool = true;
 
     fn get_priority(&self) -> Priority {
         let is_delta =

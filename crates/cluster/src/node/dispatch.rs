@@ -15,8 +15,8 @@ use crate::catalog::{
 };
 use crate::consensus::CastVote;
 use crate::content::{
-    CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature, PreloadBase,
-    PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
+    CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature, HashPart,
+    PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
 };
 use crate::depot_log::{
     ConfirmLocks, FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand,
@@ -52,7 +52,11 @@ macro_rules! define_request_kinds {
             }
 
             fn dispatch_request(&self, message: &[u8]) -> Outcome<BoxFuture<'static, Bytes>> {
-                let (kind, body, view) = self.rpc.accept_request(message)?;
+                let is_epoch_neutral = |kind| match kind {
+                    $($kind => $request::IS_EPOCH_NEUTRAL,)*
+                    _ => false,
+                };
+                let (kind, body, view) = self.rpc.accept_request(message, is_epoch_neutral)?;
                 match kind {
                     $($kind => serve_request::<$request>(body, &self.$field, view),)*
                     _ => Err(Failure::Malformed(format!("request kind={kind} is unknown"))),
@@ -117,6 +121,7 @@ define_request_kinds! {
     63 => CancelPush at push_receiver,
     64 => RelayUpload at upload_relay,
     65 => PreloadBase at holder,
+    66 => HashPart at content_reader,
     80 => CompareTrees at trees,
     81 => SearchChanges at trees,
     82 => ListChangeVersions at trees,

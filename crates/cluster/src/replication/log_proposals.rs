@@ -173,9 +173,7 @@ impl Replicator {
         };
         let ((chosen_head, entries), peer) = self.rpc.try_in_order(peers, fetch).await?;
         self.cache_proposal(partition, entries, head)?;
-        while self.get_log_head(partition)?.length < chosen_head.length {
-            self.extend_chosen_log(view, partition, chosen_head, &peer).await?;
-        }
+        while self.extend_chosen_log(view, (partition, chosen_head), &peer).await? {}
         Ok(())
     }
 }

@@ -142,30 +142,30 @@ impl Replicator {
         source: &Arc<Peer>,
     ) -> Outcome<()> {
         while self.get_log_head(partition)?.length < head.length {
-            let transfer = pin!(self.extend_chosen_log(view, partition, head, source));
+            let transfer = pin!(self.extend_chosen_log(view, (partition, head), source));
             self.logs.get_replica(partition)?.transfer_lock.run_locked(transfer).await?;
         }
         self.check_chosen_prefix(partition, head).await
     }
 
-    /// Applies at least one missing entry of the chosen log `head`. The caller holds `transfer_lock`.
+    /// Applies at least one missing entry of the chosen log `head`, or returns false if none is
+    /// missing. The caller holds `transfer_lock`.
     pub(super) async fn extend_chosen_log(
         self: &Arc<Self>,
         view: &Arc<View>,
-        partition: Partition,
-        head: LogHead,
+        (partition, head): (Partition, LogHead),
         source: &Arc<Peer>,
-    ) -> Outcome<()> {
+    ) -> Outcome<bool> {
         let base = self.get_log_head(partition)?;
         if base.length >= head.length {
-            return Ok(());
+            return Ok(false);
         }
         self.catalog.access_store(Catalog::check_reserve)?;
         let suffix = match self.find_proposal(partition, head)? {
             Some(suffix) => suffix,
             None => Box::pin(self.fetch_suffix(view, partition, base, source)).await?,
         };
-        self.apply_log_entries(partition, suffix.entries).await
+        self.apply_log_entries(partition, suffix.entries).await.map(|()| true)
     }
 
     /// Fails unless this replica's chosen log starts with the log `head`.

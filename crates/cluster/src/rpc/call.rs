@@ -60,6 +60,7 @@ pub(crate) struct InstallLayout(pub Arc<Layout>);
 impl Request for InstallLayout {
     type Handler = Rpc;
     type Reply = ();
+    const IS_EPOCH_NEUTRAL: bool = true;
     const IS_HISTORY_NEUTRAL: bool = true;
 
     async fn serve(self, rpc: &Arc<Rpc>, _: &Arc<View>) -> Outcome<()> {
@@ -166,7 +167,11 @@ impl Rpc {
     }
 
     /// Checks the header of `message`, and returns its kind, its body and the view of its epoch.
-    pub fn accept_request<'a>(&self, message: &'a [u8]) -> Outcome<(u8, &'a [u8], Arc<View>)> {
+    pub fn accept_request<'a>(
+        &self,
+        message: &'a [u8],
+        is_epoch_neutral: fn(u8) -> bool,
+    ) -> Outcome<(u8, &'a [u8], Arc<View>)> {
         let (header, body): (Header, _) = postcard::take_from_bytes(message)
             .map_err(|error| Failure::Malformed(error.to_string()))?;
         if header.version != PROTOCOL_VERSION {
@@ -181,7 +186,7 @@ impl Rpc {
             sender.record_request();
         }
         match header.epoch.cmp(&view.get_epoch()) {
-            _ if header.kind == <InstallLayout as RequestKind>::KIND => {}
+            _ if is_epoch_neutral(header.kind) => {}
             Ordering::Less => return Err(Failure::NewerLayout(view.layout.clone())),
             Ordering::Greater => return Err(Failure::OlderLayout),
             Ordering::Equal => {}

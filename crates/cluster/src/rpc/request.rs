@@ -41,6 +41,9 @@ pub(crate) trait Request:
     /// repeated in the newer epoch.
     const IS_EPOCH_BOUND: bool = false;
 
+    /// Whether a node of any epoch serves the request, so that a new epoch never repeats it.
+    const IS_EPOCH_NEUTRAL: bool = false;
+
     /// Whether the request carries no stored data, so that a node of another history serves it too.
     const IS_HISTORY_NEUTRAL: bool = false;
 
@@ -54,7 +57,8 @@ pub(crate) trait Request:
         0
     }
 
-    /// Serves the request. `view` is of the caller's epoch. The future must be safe to cancel.
+    /// Serves the request. `view` is of the caller's epoch, unless it `IS_EPOCH_NEUTRAL`. The future
+    /// must be safe to cancel.
     fn serve(
         self,
         handler: &Arc<Self::Handler>,

@@ -13,10 +13,11 @@ use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tokio::time::sleep;
 
-use crate::fixture::{Fixture, save_content, start_cluster_with_cache};
+use crate::fixture::{Fixture, RequestFault, save_content, start_cluster_with_cache};
 
 /// Too large for a holder to rebuild and hash it whole.
 const CONTENT_BYTES: usize = 17 << 20;
+const HASH_PART_KIND: u8 = 66;
 
 fn create_content(seed: u64) -> Vec<u8> {
     let mut content = vec![0; CONTENT_BYTES];
@@ -155,14 +156,19 @@ async fn file_with_another_valid_encoding_is_repaired() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_partial_read_waits_for_the_check_of_a_file_without_a_trailer() {
+async fn only_a_partial_read_at_a_cut_off_site_waits_for_the_check_of_a_file_without_a_trailer() {
     let content = create_content(0);
     let scenario = Scenario::start(&[&content], false).await;
     let disk = scenario.fixture.get_disk(&scenario.owner).mount();
     let file = disk.open_file(&scenario.list_attachments()[0]).unwrap();
     let length = file.get_length().unwrap();
     file.set_length(length - 8).unwrap();
-    for (read_bytes, expected_length) in [(CONTENT_BYTES, length - 8), (1000, length)] {
+    assert!(scenario.read_prefix(3 << 20).await.unwrap() == content[..3 << 20]);
+    assert_eq!(file.get_length().unwrap(), length - 8, "a range waited for the whole file");
+    let fault =
+        RequestFault { kind: HASH_PART_KIND, sites: &['b'], delay: Duration::from_secs(60) };
+    scenario.fixture.request_faults.lock().push(fault);
+    for (read_bytes, expected_length) in [(CONTENT_BYTES, length - 8), (4 << 20, length)] {
         assert!(scenario.read_prefix(read_bytes).await.unwrap() == content[..read_bytes]);
         assert_eq!(file.get_length().unwrap(), expected_length);
     }

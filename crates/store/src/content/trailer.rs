@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use deltastore_model::{ContentHash, StorageKey};
@@ -15,14 +15,13 @@ use parking_lot::Mutex;
 use super::damage::{compute_checksum, create_checksum_error, is_damage};
 use super::record::{Attachment, Entry};
 use super::{CacheItem, ContentStore};
-use crate::{Blob, Result, StoreError};
+use crate::{Result, StoreError};
 
 /// The checks of whole attachments that have no trailer.
 #[derive(Default)]
 pub struct AttachmentChecks {
     /// By attachment id, whether it has matched its checksum. A check holds the inner lock.
     results: Mutex<BTreeMap<u64, Arc<Mutex<bool>>>>,
-    read_bytes: Arc<AtomicU64>,
 }
 
 /// Returns whether `file` has its trailer after `stored_bytes`, and fails if it has another one.
@@ -49,17 +48,35 @@ pub fn check_trailer(
 }
 
 impl ContentStore {
+    /// Returns the links of a content whose files may hold other encodings.
+    fn list_unchecked_links(&self, key: StorageKey, hash: ContentHash) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        self.find_entries(key, hash, &mut entries)?;
+        let is_verified = self.caches.is_whole(entries[0].header.size)
+            || self.caches.items.get_item::<Bytes>(((key, hash), CacheItem::Verified)).is_some();
+        // `check_attachment` reports the errors.
+        entries.retain(|entry| !is_verified && !self.is_attachment_checked(entry).unwrap_or(false));
+        Ok(entries)
+    }
+
+    fn is_attachment_checked(&self, entry: &Entry) -> Result<bool> {
+        let Some(attachment) = entry.header.attachment else { return Ok(true) };
+        let file = self.storage.log.open_attachment(attachment.id)?;
+        let result = self.attachment_checks.results.lock().get(&attachment.id).cloned();
+        Ok(check_trailer(&*file, entry.header.stored_bytes, attachment)?
+            || result.is_some_and(|result| result.try_lock().is_some_and(|is_intact| *is_intact)))
+    }
+
+    /// Returns whether `check_attachments` would read a whole file.
+    pub fn has_unchecked_attachment(&self, key: StorageKey, hash: ContentHash) -> Result<bool> {
+        Ok(!self.list_unchecked_links(key, hash)?.is_empty())
+    }
+
     /// Fails if `read_range` may return the bytes of another content. A reader that checks the hash
     /// does not need that.
     pub fn check_attachments(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
-        let mut entries = Vec::new();
-        self.find_entries(key, hash, &mut entries)?;
+        let entries = self.list_unchecked_links(key, hash)?;
         let verified_key = ((key, hash), CacheItem::Verified);
-        if self.caches.is_whole(entries[0].header.size)
-            || self.caches.items.get_item::<Bytes>(verified_key).is_some()
-        {
-            return Ok(());
-        }
         match entries.iter().try_for_each(|entry| self.check_attachment(entry)) {
             // The content may need none of the damaged bytes of a base.
             Err(error) if is_damage(&error) => {
@@ -77,11 +94,11 @@ impl ContentStore {
         if check_trailer(&*file, entry.header.stored_bytes, attachment)? {
             return Ok(());
         }
-        let AttachmentChecks { results, read_bytes } = &self.attachment_checks;
+        let results = &self.attachment_checks.results;
         let result = results.lock().entry(attachment.id).or_default().clone();
         let mut is_intact = result.lock();
-        let blob = Blob::from_file(file, 0, entry.header.stored_bytes, Some(read_bytes.clone()));
-        if !*is_intact && compute_checksum(&blob)? != attachment.checksum {
+        if !*is_intact && compute_checksum(&self.storage.open_body(entry)?)? != attachment.checksum
+        {
             return Err(create_checksum_error(attachment));
         }
         *is_intact = true;
@@ -92,9 +109,9 @@ impl ContentStore {
         Ok(())
     }
 
-    /// Returns the bytes that calls of `check_attachments` have read.
-    pub fn get_checked_attachment_bytes(&self) -> u64 {
-        self.attachment_checks.read_bytes.load(Ordering::Relaxed)
+    /// Returns the bytes read from the disk, which include each step of `check_attachments`.
+    pub fn get_read_bytes(&self) -> u64 {
+        self.storage.read_bytes.load(Ordering::Relaxed)
     }
 
     /// Adds the trailer that releases before 0.3.1 did not write. The caller has checked the file.

@@ -374,13 +374,15 @@ fn a_range_of_a_file_without_a_trailer_is_read_after_one_check_of_the_file() {
     replace_file(&mut store, &own_bytes);
     store.disk.set_capacity(Some(0));
     store.read_range(KEY, hash, 0, 1000).unwrap();
-    assert_eq!(store.get_checked_attachment_bytes(), 0);
-    for offset in [0, SIZE / 2] {
+    assert!(store.get_read_bytes() < SIZE as u64 / 2);
+    for (offset, expected_bytes) in [(0, own_bytes.len() as u64 - 8), (SIZE / 2, 0)] {
         store.evict_key(KEY);
+        assert_eq!(store.has_unchecked_attachment(KEY, hash).unwrap(), expected_bytes > 0);
+        let initial_bytes = store.get_read_bytes();
         store.check_attachments(KEY, hash).unwrap();
+        assert_eq!(store.get_read_bytes() - initial_bytes, expected_bytes);
         let (bytes, _) = store.read_range(KEY, hash, offset as u64, 1000).unwrap();
         assert!(bytes == versions[0][offset..offset + 1000]);
-        assert_eq!(store.get_checked_attachment_bytes(), own_bytes.len() as u64 - 8);
     }
     store.disk.set_capacity(None);
     replace_file(&mut store, &other_bytes);
@@ -397,8 +399,9 @@ fn the_first_range_of_a_file_without_a_trailer_reads_only_a_part_of_it() {
     let file = store.disk.mount().open_file(&store.list_files(".large")[0]).unwrap();
     let stored_bytes = store.expect_info(&versions[0]).stored_bytes;
     file.set_length(stored_bytes).unwrap();
+    let initial_bytes = store.get_read_bytes();
     store.check_attachments(KEY, compute_hash(&versions[0])).unwrap();
-    let read_bytes = store.get_checked_attachment_bytes();
+    let read_bytes = store.get_read_bytes() - initial_bytes;
     assert!(read_bytes < stored_bytes / 2, "a range waits for the whole file");
 }
 
