@@ -35,6 +35,26 @@ RARE_BUGS: dict[str, tuple[int, list[Edit]]] = {
     "seeds-forget-epoch": (20_000, FORGET_EPOCH),
 }
 
+# With each of these fixes reverted, one of the given random seeds must fail to converge.
+BACKLOG_SEEDS = range(2_000_000_000_000, 2_000_000_000_016)
+STALLS: dict[str, tuple[range, list[Edit]]] = {
+    "seeds-unbounded-round": (
+        BACKLOG_SEEDS,
+        [("cluster/src/depot_log/leader.rs", "count >= ROUND_BYTES_MAX", "count == usize::MAX")],
+    ),
+    "seeds-unbounded-roots": (
+        BACKLOG_SEEDS,
+        [
+            ("cluster/src/replication/log_votes.rs", f"usize = {limit};", "usize = 1 << 40;")
+            for limit in ("256 << 10", "4 << 10")
+        ],
+    ),
+    "seeds-fixed-timeouts": (
+        range(1_000_000_000_000, 1_000_000_000_024),
+        [("runtime/src/progress.rs", "REPORT_COUNT.get() + 1", "0")],
+    ),
+}
+
 # Each bug has the checker that must catch it, and its edits.
 BUGS: dict[str, tuple[str, list[Edit]]] = {
     "check-locks-at-the-shortest-log": (
@@ -501,6 +521,20 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
             )
         ],
     ),
+    "export-votes-with-entries": (
+        ["log_is_exported_while_a_page_and_the_undecided_entries_together_exceed_a_message"],
+        [
+            (
+                "cluster/src/catalog/log_export.rs",
+                "Ok((export, None))",
+                "Ok((export, Some(reader.replicator.get_log_state(partition)?)))",
+            )
+        ],
+    ),
+    "repeat-chunks-in-each-epoch": (
+        ["new_epochs_do_not_repeat_the_chunks_of_a_push_over_a_slow_link"],
+        [("cluster/src/content/receiver.rs", "NEUTRAL: bool = true", "NEUTRAL: bool = false")],
+    ),
     "keep-blocked-on": (
         ["blocked_on_is_empty_during_the_transfer"],
         [
@@ -567,6 +601,18 @@ def check_rare_bug(name: str) -> bool:
     return bool(seeds)
 
 
+def check_stall(name: str) -> bool:
+    """Returns whether a random seed fails to converge without the fix."""
+    seeds, edits = STALLS[name]
+    copy_sources(edits)
+    arguments = ["--", "run", "--first-seed", str(seeds.start), "--seed-count", str(len(seeds))]
+    failures = count_matches("run", arguments, r"^seed \d+: (\w+)")
+    is_caught = "Convergence" in failures
+    verdict = "caught" if is_caught else "MISSED"
+    print(f"{name}: {verdict} in {len(seeds)} seeds: {dict(failures)}", flush=True)
+    return is_caught
+
+
 def check_reverted_fix(name: str) -> bool:
     """Returns whether every regression test of the fix fails without it."""
     test_names, edits = REVERTED_FIXES[name]
@@ -581,7 +627,7 @@ def check_reverted_fix(name: str) -> bool:
 
 def main() -> int:
     checks = dict.fromkeys(BUGS, check_bug) | dict.fromkeys(REVERTED_FIXES, check_reverted_fix)
-    checks |= dict.fromkeys(RARE_BUGS, check_rare_bug)
+    checks |= dict.fromkeys(RARE_BUGS, check_rare_bug) | dict.fromkeys(STALLS, check_stall)
     names = sys.argv[1:] or list(checks)
     for name in names:
         if name not in checks:

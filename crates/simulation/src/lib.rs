@@ -4,6 +4,7 @@
 //! One seed runs on one thread, on tokio's virtual clock.
 
 mod availability;
+mod backlogs;
 mod client;
 mod content_disks;
 mod depot_log;
@@ -25,6 +26,7 @@ mod verdict;
 mod workload;
 mod world;
 
+pub use backlogs::BACKLOG_FIRST_SEED;
 pub use content_disks::Volume;
 pub use history::{Intent, IntentEntry, IntentOptions, NamedBase, Saver};
 pub use network::{Block, Envelope, NetworkFaults, request_kind};

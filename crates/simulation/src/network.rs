@@ -243,8 +243,12 @@ impl Call {
         let (envelope, message) =
             (self.create_envelope(reply.is_some()), reply.unwrap_or(&self.request));
         let message_bytes_max = self.world.links.lock().message_bytes_max;
-        message.len() <= message_bytes_max.unwrap_or(MESSAGE_BYTES_MAX)
-            && (self.caller.site == self.callee.site || self.send_frames(&envelope, message).await)
+        if message.len() > message_bytes_max.unwrap_or(MESSAGE_BYTES_MAX) {
+            tracing::info!("kind={} exceeds the message limit", envelope.request_kind);
+            count_event("messages above the limit");
+            return false;
+        }
+        (self.caller.site == self.callee.site || self.send_frames(&envelope, message).await)
             && self.world.transmit_message(envelope).await
     }
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep};
 
+use crate::backlogs::BACKLOG_FIRST_SEED;
 use crate::depot_log::LogClient;
 use crate::process::describe_panic;
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms, set_seed};
@@ -76,12 +77,17 @@ pub fn run_scenario(
 pub fn run_seed(seed: u64) -> Report {
     set_seed(!seed);
     let site_count = draw_item(&[2, 2, 2, 2, 3, 3, 3, 3, 4, 5]);
-    let node_counts: Vec<_> =
-        (0..site_count).map(|_| draw_item(&[1, 1, 1, 2, 3, 3, 3, 4, 5])).collect();
+    // Each replica stores megabytes of a backlog.
+    let choices: &[usize] =
+        if seed < BACKLOG_FIRST_SEED { &[1, 1, 1, 2, 3, 3, 3, 4, 5] } else { &[1, 1, 1, 2, 3] };
+    let node_counts: Vec<_> = (0..site_count).map(|_| draw_item(choices)).collect();
     run_scenario(seed, &node_counts, async |world| run_random_scenario(world, seed).await)
 }
 
 async fn run_random_scenario(world: Arc<World>, seed: u64) {
+    if seed >= BACKLOG_FIRST_SEED {
+        world.prepare_backlogs().await;
+    }
     // These runs are longer, so that a fault can follow a site's loss and its replacement.
     let stresses_membership = draw_bool(0.25);
     let duration = draw_ms(if stresses_membership { 15_000..50_000 } else { 5000..20_000 });
@@ -94,7 +100,9 @@ async fn run_random_scenario(world: Arc<World>, seed: u64) {
         }
     }
     let mut actors = JoinSet::new();
-    if seed >= SLOW_LINK_FIRST_SEED {
+    if seed >= BACKLOG_FIRST_SEED {
+        actors.spawn_local(world.clone().build_backlog());
+    } else if seed >= SLOW_LINK_FIRST_SEED {
         world.limit_links();
         actors.spawn_local(world.clone().send_large_requests(end_time));
     }

@@ -1,8 +1,8 @@
-//! Large records on slow links, for the seeds from `SLOW_LINK_FIRST_SEED` on.
+//! Large records on slow links, for the seeds from `SLOW_LINK_FIRST_SEED` to `BACKLOG_FIRST_SEED`.
 
 use std::sync::Arc;
 
-use deltastore_model::{LockAction, LockOwner, LockRequest, LockRequestId};
+use deltastore_model::{FilePath, LockAction, LockOwner, LockRequest, LockRequestId};
 use tokio::time::{Instant, sleep};
 
 use crate::history::IntentEntry;
@@ -11,7 +11,17 @@ use crate::world::World;
 
 pub const SLOW_LINK_FIRST_SEED: u64 = 1_000_000_000_000;
 /// A little above the largest page of records.
-const MESSAGE_BYTES_MAX: usize = 6 << 20;
+pub(crate) const MESSAGE_BYTES_MAX: usize = 6 << 20;
+
+pub(crate) fn create_deletion(path: FilePath) -> IntentEntry {
+    IntentEntry { path, parents: Vec::new(), content: None, copied_from: None }
+}
+
+pub(crate) fn create_acquisition(paths: Vec<FilePath>) -> LockRequest {
+    let id = LockRequestId(draw_bytes(16).try_into().expect("an id has 16 bytes"));
+    let owner = LockOwner { user: "large".into(), workspace: "workspace".into() };
+    LockRequest { id, owner, action: LockAction::Acquire(paths) }
+}
 
 impl World {
     /// Limits the links for the rest of the run.
@@ -26,19 +36,10 @@ impl World {
             let machine = draw_item(&self.list_machines(|_| true));
             let paths = draw_long_paths("large", draw_in(50..300));
             if draw_bool(0.5) {
-                let create_deletion = |path| IntentEntry {
-                    path,
-                    parents: Vec::new(),
-                    content: None,
-                    copied_from: None,
-                };
                 let intent = self.create_intent(paths.into_iter().map(create_deletion).collect());
                 let _ = self.save_intent(&machine, &intent, false).await;
             } else {
-                let id = LockRequestId(draw_bytes(16).try_into().expect("an id has 16 bytes"));
-                let owner = LockOwner { user: "large".into(), workspace: "workspace".into() };
-                let request = LockRequest { id, owner, action: LockAction::Acquire(paths) };
-                let _ = self.send_lock_request(&machine, &request).await;
+                let _ = self.send_lock_request(&machine, &create_acquisition(paths)).await;
             }
         }
     }

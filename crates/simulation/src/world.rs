@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltastore_cluster::{Node, NodeOptions, Settings};
-use deltastore_model::api::StatusReply;
+use deltastore_model::api::{LogExport, LogExportRequest, StatusReply};
 use deltastore_model::{Layout, Name, NodeEntry, NodeState, Site, SiteState};
 use deltastore_runtime::MemoryDisk;
 use parking_lot::Mutex;
@@ -67,6 +67,12 @@ impl Machine {
         if let Some((process, node)) = self.get_process() {
             process.run_future(node.flush_stores()).await;
         }
+    }
+
+    /// Returns a page of a depot log as a backup reads it, if the node is running and succeeds.
+    pub async fn export_log(&self, request: LogExportRequest) -> Option<LogExport> {
+        let (process, node) = self.get_process()?;
+        process.run_future(node.export_log(request)).await?.ok()
     }
 
     /// Cuts the power, and leaves the machine off until `switch_on`.

@@ -1,6 +1,6 @@
 //! Random seeds.
 
-use deltastore_simulation::{SLOW_LINK_FIRST_SEED, run_seed, run_seeds};
+use deltastore_simulation::{BACKLOG_FIRST_SEED, SLOW_LINK_FIRST_SEED, run_seed, run_seeds};
 
 #[test]
 fn random_seeds_violate_no_promise() {
@@ -23,6 +23,20 @@ fn random_seeds_with_slow_links_violate_no_promise() {
     });
     assert_eq!(violations, [""; 0]);
     assert!(signal_count > 10, "signal_count={signal_count}: few transfers were slow");
+}
+
+#[test]
+fn random_seeds_with_backlogs_above_the_message_limit_violate_no_promise() {
+    let mut violations = Vec::new();
+    let mut counts = [("backlogs of releases", 0), ("backlogs of undecided locks", 0)];
+    run_seeds(BACKLOG_FIRST_SEED..BACKLOG_FIRST_SEED + 16, 4, |seed, report| {
+        violations.extend(report.violation.map(|violation| format!("seed {seed}: {violation}")));
+        for (name, count) in &mut counts {
+            *count += report.counters.get(name).unwrap_or(&0);
+        }
+    });
+    assert_eq!(violations, [""; 0]);
+    assert!(counts.iter().all(|&(_, count)| count > 0), "{counts:?}");
 }
 
 #[test]

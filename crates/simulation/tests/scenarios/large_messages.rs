@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_model::api::LogExportRequest;
 use deltastore_model::{
     ChangeId, ErrorCode, FilePath, LockAction, LockOutcome, LockOwner, LockRequest, LockRequestId,
     VersionId,
@@ -20,17 +21,7 @@ use crate::support::*;
 fn check_with_large_caches(node_counts: &[usize], scenario: impl AsyncFn(&World)) {
     for seed in 0..2 {
         let report = run_scenario(seed, node_counts, async |world| {
-            world.update_settings(|settings| {
-                (settings.catalog_cache_bytes, settings.memtable_bytes) = (64 << 20, 1 << 20);
-                settings.scrub_interval_s = 3600;
-            });
-            for site in &world.get_layout().sites {
-                world
-                    .list_site_machines(&site.name)
-                    .iter()
-                    .for_each(|machine| machine.disk.crash());
-            }
-            world.wait_until_settled().await;
+            world.restart_with_large_caches(3600).await;
             scenario(&world).await;
         });
         assert_eq!(report.violation, None, "seed={seed}");
@@ -214,6 +205,27 @@ fn large_site_repairs_its_contents_over_a_congested_link() {
 }
 
 #[test]
+fn new_epochs_do_not_repeat_the_chunks_of_a_push_over_a_slow_link() {
+    const CONTENT_BYTES: usize = 1_400_000;
+    check_with_large_caches(&[1, 1, 1], async |world| {
+        world.update_settings(|settings| settings.inline_bytes_max = 64 << 10);
+        world.restart_with_large_caches(3600).await;
+        world.set_wan_bytes_per_s(Some(250_000));
+        let intent = create_intent(world, None, draw_bytes(CONTENT_BYTES));
+        let add_nodes = async {
+            for _ in 0..3 {
+                sleep_ms(3000).await;
+                world.add_node("a").await;
+            }
+        };
+        let _ = tokio::join!(biased; attempt_save(world, "b1", &intent), add_nodes);
+        sleep_ms(60_000).await;
+        let sent_bytes = count_wan_bytes(world, &["b"]);
+        assert!(sent_bytes < 7 * CONTENT_BYTES, "sent_bytes={sent_bytes}");
+    });
+}
+
+#[test]
 fn read_waits_for_a_content_that_arrives_over_a_congested_link() {
     check_with_large_caches(&[3, 3, 3], async |world| {
         let partition = isolate_site(world, "c");
@@ -275,6 +287,23 @@ fn site_catches_up_while_the_undecided_entries_exceed_the_message_limit() {
         sleep_ms(5000).await;
         world.get_machine("b1").switch_on();
         save_history(world, "b1", 1).await;
+    });
+}
+
+#[test]
+fn log_is_exported_while_a_page_and_the_undecided_entries_together_exceed_a_message() {
+    check_with_large_caches(&[2, 1], async |world| {
+        world.set_message_bytes_max(1_500_000);
+        let machine = list_other_than_replicas(world, "a").remove(0);
+        world.send_lock_request(&machine, &create_lock_request("depot", 1000)).await.unwrap();
+        let _votes = world
+            .block_messages(|message| message.request_kind == CAST_LOG_VOTE && message.is_reply);
+        world.send_lock_request(&machine, &create_lock_request("depot", 1000)).await.unwrap_err();
+        let partition = world.get_layout().get_partition("depot");
+        let export = machine.export_log(LogExportRequest { partition, start_index: 0 }).await;
+        let export = export.expect("the export failed");
+        assert_eq!((export.entries.len(), export.undecided_entries.len()), (1, 1));
+        assert_eq!(export.unreachable_sites, []);
     });
 }
 
