@@ -311,3 +311,16 @@ async fn an_unsaved_reversal_survives_a_sync_to_the_tree_that_equals_it() {
     }
     assert_eq!(ann.files.read_contents(), expected_contents);
 }
+
+#[tokio::test]
+async fn a_new_file_that_passes_through_a_vacated_path_gets_no_source() {
+    let (mut model, ann, _) = start_project().await;
+    ann.files.write_file("xb.txt", "another file\n".into());
+    for (source, destination) in [(PATH, NEW_PATH), ("xb.txt", PATH), (PATH, "art/b.txt")] {
+        move_file(&ann, source, destination).await;
+    }
+    save_all(&mut model, &ann).await;
+    let store = model.store.borrow();
+    let copies = store.changes[2].iter().filter(|version| version.copied_from.is_some());
+    assert_eq!(Vec::from_iter(copies.map(|copy| copy.path.as_str())), ["game/main/xa.txt"]);
+}

@@ -1,0 +1,8 @@
+# A new file took the history of a vacated path
+
+- **Found by** seed 6305665 of `other_programs_and_reused_paths_lose_no_edit`.
+- **Symptom.** After `mv a b; mv new a; mv a c`, `save` stored both `b` and `c` as successors of `a`. When the two were merged later, the lines of `a` that `c` never had counted as deleted, and left the head.
+- **Cause.** `mv` and `cp` took the parent that was recorded at the source path, although its file had been moved away.
+- **Fix.** A file at a path that `rm` or `mv` has vacated has no source. `save` still matches equal content.
+- **Cost.** None.
+- **Test.** `a_new_file_that_passes_through_a_vacated_path_gets_no_source`.
