@@ -4,5 +4,6 @@
 - **Symptom.** After `node remove a3 --dead` and `node add a3`, the former machine booted and served as a3. One partition then gave an exclusive lock two holders, and the depot logs diverged.
 - **Cause.** A node's identity was its name alone, and each of the two counted its own vote, so their site had two disjoint quorums.
 - **Fix.** A node adopts no layout in which its name was added again: one that records a later removal, has another address for it, or follows a layout without it. It stays in its old epoch, in which no member answers it, also after a restart, and gives users 503.
-- **Cost.** A node that is added again must restart with the directory of `node add`, as the manual says.
+- **Regression.** That also refused an emptied machine that is added again with its old layout, as the fault runs do. Such a node now adopts the layout if its address is unchanged and a peer sends it there, which shows that the peers reach this machine under that name (`draining_and_adding_a_node_send_no_content_and_no_record_over_the_wan`).
+- **Cost.** A node that is added again must restart with the directory of `node add`, or with an empty data directory.
 - **Test.** `test_machine_that_was_removed_as_dead_does_not_become_the_new_node_of_its_name`. The tester's script waits for the former machine to adopt the epoch, so its set-up now fails.

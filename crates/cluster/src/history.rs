@@ -45,6 +45,8 @@ pub(crate) struct History {
     catalog: Arc<Storage<Catalog>>,
     disk: Arc<dyn Disk>,
     name: Name,
+    /// Whether the data directory had never served when this process started.
+    pub is_new_directory: bool,
     state: RwLock<State>,
 }
 
@@ -105,7 +107,8 @@ impl History {
             has_served,
             observed_split: None,
         };
-        let history = Self { catalog, disk, name, state: state.into() };
+        let history =
+            Self { catalog, disk, name, is_new_directory: !has_served, state: state.into() };
         // After an error, the recovery of the catalog tries again.
         let _ = history.catalog.check_result(history.restore_state());
         history

@@ -96,7 +96,8 @@ define_components! {
         catalog: Storage<Catalog> = [executor, name], stores.catalog;
         store: ContentDisks = [name], create_data_disk(&executor, options, &disk, stores.content);
         history: History = [catalog, disk, name], stores.view.layout.clone(), &stores.file_names;
-        rpc: Rpc = [executor, history], network, name.clone(), stores.site_name, stores.view.clone();
+        rpc: Rpc = [executor, history], network, name.clone(), stores.site_name,
+            stores.view.find_peer(name).map(|own| own.address.clone()), stores.view.clone();
         replica: Replica = [executor, catalog], stores.view;
         proposer: Proposer = [executor, rpc];
         file: LayoutFile = [executor], options.write_layout.clone();

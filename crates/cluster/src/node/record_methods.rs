@@ -57,7 +57,7 @@ impl Node {
     pub fn check_membership(&self) -> Result<()> {
         let view = self.rpc.get_view();
         if view.get_site().nodes.iter().any(|node| node.name == view.name)
-            && self.rpc.replacement_epoch.get().is_none()
+            && !self.rpc.may_be_replaced()
         {
             return Ok(());
         }

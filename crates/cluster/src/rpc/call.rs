@@ -4,6 +4,7 @@
 use std::any::Any;
 use std::cmp::Ordering;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -64,7 +65,7 @@ impl Request for InstallLayout {
     const IS_HISTORY_NEUTRAL: bool = true;
 
     async fn serve(self, rpc: &Arc<Rpc>, _: &Arc<View>) -> Outcome<()> {
-        rpc.adopt_layout(self.0)
+        rpc.switch_layout(self.0, true)
     }
 }
 
@@ -80,11 +81,13 @@ pub(crate) struct Rpc {
     network: Arc<dyn Network>,
     pub name: Name,
     pub site_name: Name,
+    /// This node's `peer_address` when it started, unless it had left the layout.
+    initial_address: Option<String>,
     #[new(into)]
     view: RwLock<Arc<View>>,
-    /// An epoch in which another node has this one's name. This node then adopts no such layout.
+    /// The latest epoch that this node has refused because another may have its name in it.
     #[new(default)]
-    pub replacement_epoch: OnceLock<u64>,
+    replacement_epoch: AtomicU64,
     #[new(default)]
     observers: OnceLock<Vec<Weak<dyn EpochObserver>>>,
     /// By request kind. They are weak, because each handler owns this component.
@@ -110,6 +113,15 @@ impl Rpc {
 
     /// Switches to `layout`, which has been agreed, unless this node has it or a later one.
     pub fn adopt_layout(&self, layout: Arc<Layout>) -> Outcome<()> {
+        self.switch_layout(layout, false)
+    }
+
+    pub fn may_be_replaced(&self) -> bool {
+        self.replacement_epoch.load(Relaxed) > self.view.read().get_epoch()
+    }
+
+    /// `is_pushed` says that a peer has sent `layout` to this node's address, not in a reply.
+    fn switch_layout(&self, layout: Arc<Layout>, is_pushed: bool) -> Outcome<()> {
         let mut current = self.view.write();
         if layout.epoch <= current.get_epoch() {
             return Ok(());
@@ -130,16 +142,20 @@ impl Rpc {
             .filter(|_| is_same_cluster)
             .map(Arc::new)
             .ok_or_else(|| Failure::Malformed("the layout is of another cluster".into()))?;
-        // Both nodes would count their own votes under one name.
-        if current.is_replaced_in(&next.layout) {
+        // An emptied machine is itself the added node if the peers reach it at that node's address.
+        let is_added_node = is_pushed
+            && self.history.is_new_directory
+            && next.find_peer(&self.name).map(|own| own.address.clone()) == self.initial_address;
+        // Otherwise both nodes would count their own votes under one name.
+        if current.is_replaced_in(&next.layout) && !is_added_node {
             let message = format!(
                 "node={} was removed and added again after epoch={}; stop this machine, or install \
                  the directory of `node add` if it is the new node",
                 self.name,
                 current.get_epoch()
             );
-            if self.replacement_epoch.set(next.get_epoch()).is_ok() {
-                tracing::error!("{message}");
+            if self.replacement_epoch.fetch_max(next.get_epoch(), Relaxed) < next.get_epoch() {
+                tracing::warn!("{message}");
             }
             return Err(Failure::Malformed(message));
         }
