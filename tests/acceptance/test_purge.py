@@ -248,6 +248,30 @@ async def test_purge_of_a_copy_that_is_already_purged_keeps_its_later_version():
         await admin.check_version(clean)
 
 
+async def test_repetitions_keep_the_ancestors_of_a_purged_version():
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
+        first = await admin.save_file("game/config", b"first")
+        leaked = await admin.save_file("game/config", SECRET, [first])
+        await run_cli(admin, *arguments, "--version", leaked["id"])
+        for _ in range(2):
+            await run_cli(admin, *arguments, expected_status=3)
+            await admin.check_version(first)
+
+
+async def test_repeated_purge_keeps_a_later_copy_of_another_file_with_equal_bytes():
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
+        template = await admin.save_file("game/template", b"defaults")
+        first = await admin.save_file("game/config", b"defaults")
+        leaked = await admin.save_file("game/config", SECRET, [first])
+        await run_cli(admin, *arguments)
+        query = {"copy_path": template["path"], "copy_version": template["id"]}
+        (await admin.send_save("PUT", "game/config", parent=leaked["id"], **query)).get_json(201)
+        await run_cli(admin, *arguments, expected_status=3)
+        await admin.check_version(template)
+
+
 @asynccontextmanager
 async def open_intercepting_proxy(client, intercept_request):
     """Forward each request for which intercept_request returns no response."""
@@ -301,7 +325,26 @@ async def test_repeated_purge_keeps_a_later_version_although_no_site_has_the_fir
         assert [version["id"] for version in repetition["kept"]] == [clean["id"]]
         await admin.check_version(clean)
         (await admin.read_file(leaked["path"], leaked["id"])).check_error(410, "purged")
-        assert list((tmp_path / second_machine / "pending").iterdir()) == []
+        assert list((tmp_path / second_machine / "pending").glob("*")) == []
+
+
+async def test_repeated_purge_of_a_version_ignores_an_earlier_run_that_purged_nothing(tmp_path):
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
+        variables = {"DELTASTORE_CONFIG_DIR": str(tmp_path), "DELTASTORE_DISCOVER_NODES": "false"}
+
+        async def fail_claim(request):
+            if request.path == "/v1/claims" and (await request.json()).get("value") is not None:
+                error = {"error": "invalid_request", "message": "injected"}
+                return web.json_response(error, status=400)
+
+        first = await admin.save_file("game/config", b"first")
+        leaked = await admin.save_file("game/config", SECRET, [first])
+        async with open_intercepting_proxy(admin, fail_claim) as proxy:
+            await run_cli(proxy, *arguments, expected_status=1, **variables)
+        await run_cli(admin, *arguments, "--version", leaked["id"], **variables)
+        await run_cli(admin, *arguments, expected_status=3, **variables)
+        await admin.check_version(first)
 
 
 async def test_purge_selects_a_version_that_arrives_with_its_preview():

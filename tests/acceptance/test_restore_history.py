@@ -40,6 +40,21 @@ async def interrupt_restore(admin, backup):
             assert process.returncode < 0
 
 
+async def test_repeated_purge_does_not_repeat_an_undone_purge(tmp_path):
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
+        first = await admin.save_file("game/config", b"first")
+        leaked = await admin.save_file("game/config", b"leaked key", [first])
+        await run_cli(admin, "backup", "create", tmp_path)
+        purge = (await run_cli(admin, *arguments))["purge"]
+        await run_cli(admin, "backup", "create", tmp_path)
+        await erase_nodes(cluster, cluster.nodes)
+        await run_cli(admin, "backup", "restore", tmp_path, "--undo-purge", purge["id"])
+        await run_cli(admin, *arguments, "--version", leaked["id"])
+        await run_cli(admin, *arguments, expected_status=3)
+        await admin.check_version(first)
+
+
 async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(tmp_path):
     backup, rescue = tmp_path / "backup", tmp_path / "rescue"
     async with open_dev(sites=3) as cluster:

@@ -4,7 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use deltastore_client::{Client, Purge, PurgePreview, Version};
 use deltastore_model::api::{PurgeRequest, UnconfirmedNodes};
-use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, SiteState, VersionId, fold_path};
+use deltastore_model::{
+    ContentHash, ErrorCode, FilePath, HistoryId, Layout, SiteState, VersionId, fold_path,
+};
 use serde_json::json;
 
 use crate::context::Context;
@@ -125,8 +127,8 @@ struct Selection {
     ids: Vec<VersionId>,
     /// The versions with a content that it keeps.
     kept: Vec<Version>,
-    /// The oldest version of the log. It names the local record of `ids`, and so the cluster too.
-    root_id: Option<VersionId>,
+    /// The name of the local record of `claim`. Only a first purge stores one.
+    command_id: Option<String>,
     /// The local record of an unconfirmed run.
     record: Option<PendingKey>,
     /// The result of `claim_selection` that `ids` assume.
@@ -134,30 +136,33 @@ struct Selection {
 }
 
 impl Selection {
-    /// Records `ids` on this machine, since this run may fail before it has claimed them.
+    /// Records `claim` on this machine, since this run may fail before any site has it.
     fn store_record(&mut self) {
         if let (None, Some(id), Some(directory)) =
-            (&self.record, self.root_id, get_pending_directory())
+            (&self.record, &self.command_id, get_pending_directory())
         {
-            let text = String::from_iter(self.ids.iter().map(|id| format!("{id}\n")));
             // An operator without a writable configuration directory can still purge.
-            self.record = PendingKey::create(&directory, &format_command_id(id), &text).ok();
+            self.record = PendingKey::create(&directory, id, &self.claim).ok();
         }
     }
 }
 
-fn format_command_id(root_id: VersionId) -> String {
-    format!("purge-{root_id}")
+/// `root_id` is the oldest version of a log, which identifies the cluster too.
+fn format_command_id(root_id: VersionId, history_id: HistoryId) -> String {
+    format!("purge-{history_id}-{root_id}")
 }
 
 /// Proposes `head_ids` as the newest versions that a purge of the whole log of `path` erases, and
-/// returns the first proposal of any run. Without `head_ids` it only reads.
+/// returns the first proposal of any run. Without `head_ids` it only reads. A claim holds only in
+/// `history_id`, because a restore may have undone its purge.
 async fn claim_selection(
     client: &Client,
     path: &FilePath,
+    history_id: HistoryId,
     head_ids: Option<&str>,
 ) -> anyhow::Result<Option<String>> {
-    match client.claim_value("", &format!("purge-{}", path.get_folded()), head_ids).await {
+    let name = format!("purge-{history_id}-{}", path.get_folded());
+    match client.claim_value("", &name, head_ids).await {
         Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {
             Err(anyhow::Error::from(ErrorCode::Unavailable.with_message(format!(
                 "nothing was purged, because no majority of sites confirmed the selection for \
@@ -175,18 +180,18 @@ fn format_head_ids(log: &[Version]) -> String {
     heads.take(CLAIMED_HEAD_COUNT_MAX).map(|head| format!("{}\n", head.id)).collect()
 }
 
-/// Returns the hashes of the versions of `log` that `head_ids` names, and of their ancestors.
-fn list_ancestor_hashes(log: &[Version], head_ids: &str) -> Vec<ContentHash> {
+/// Returns the versions of `log` that `head_ids` names, and their ancestors.
+fn list_ancestors<'a>(log: &'a [Version], head_ids: &str) -> Vec<&'a Version> {
     let mut unvisited = HashMap::<_, _>::from_iter(log.iter().map(|version| (version.id, version)));
     let mut pending_ids = Vec::from_iter(head_ids.lines().flat_map(str::parse::<VersionId>));
-    let mut hashes = Vec::new();
+    let mut ancestors = Vec::new();
     while let Some(id) = pending_ids.pop() {
         if let Some(version) = unvisited.remove(&id) {
-            hashes.extend(version.hash);
+            ancestors.push(version);
             pending_ids.extend(&version.parents);
         }
     }
-    hashes
+    ancestors
 }
 
 /// Selects the log of `path`. After an earlier purge of `path` the command may be a repetition, which
@@ -194,27 +199,45 @@ fn list_ancestor_hashes(log: &[Version], head_ids: &str) -> Vec<ContentHash> {
 async fn select_log(
     client: &Client,
     path: &FilePath,
+    history_id: HistoryId,
     claim: Option<&str>,
 ) -> anyhow::Result<Selection> {
     let (log, mut purges) = (client.get_log(path, None).await?, client.list_purges().await?);
     let recorded_path = fold_path(&format!("{path:.250}"));
     purges.retain(|purge| fold_path(&purge.path) == recorded_path);
-    let mut hashes = HashSet::<_>::from_iter(purges.into_iter().flat_map(|purge| purge.hashes));
+    // A node lists a purge before it marks the versions, but without their storage keys.
+    let hashes = HashSet::<_>::from_iter(purges.into_iter().flat_map(|purge| purge.hashes));
+    let mut listed_keys = HashMap::<_, HashSet<_>>::new();
+    for version in log.iter().filter(|v| v.hash.is_some_and(|hash| hashes.contains(&hash))) {
+        listed_keys.entry(version.hash).or_default().insert(version.storage_key);
+    }
     // The purge may have named a copy.
-    hashes.extend(log.iter().filter(|version| version.purged).filter_map(|version| version.hash));
+    let has_purge = !listed_keys.is_empty() || log.iter().any(|version| version.purged);
     let record = get_pending_directory().and_then(|directory| {
         let mut roots = log.iter().filter(|version| version.parents.is_empty());
-        roots.find_map(|root| PendingKey::find_abandoned(&directory, &format_command_id(root.id)))
+        roots.find_map(|root| {
+            PendingKey::find_abandoned(&directory, &format_command_id(root.id, history_id))
+        })
     });
-    let recorded_ids = HashSet::<_>::from_iter(record.iter().flat_map(|record| record.key.lines()));
-    let recorded = log.iter().filter(|version| recorded_ids.contains(&*version.id.to_string()));
-    match claim {
-        Some(head_ids) => hashes.extend(list_ancestor_hashes(&log, head_ids)),
-        None => hashes.extend(recorded.filter_map(|version| version.hash)),
-    }
-    let was_purged = |version: &Version| version.hash.is_some_and(|hash| hashes.contains(&hash));
-    let is_first = claim.is_none() && !log.iter().any(was_purged);
-    let root_id = log.last().map(|root| root.id);
+    let is_first = claim.is_none() && !has_purge && record.is_none();
+    let claim = match (claim, &record) {
+        (Some(head_ids), _) => head_ids.into(),
+        // That purge may have kept the ancestors of its versions, so those are no claimed heads.
+        _ if has_purge => String::new(),
+        (_, Some(record)) => record.key.clone(),
+        _ => format_head_ids(&log),
+    };
+    // Equal bytes under another storage key are another content, which other files may share.
+    let get_content_id = |version: &Version| (version.storage_key, version.hash);
+    let claimed_ids =
+        HashSet::<_>::from_iter(list_ancestors(&log, &claim).into_iter().map(get_content_id));
+    let was_purged = |version: &Version| {
+        version.purged
+            || version.size > 0 && claimed_ids.contains(&get_content_id(version))
+            || listed_keys.get(&version.hash).is_some_and(|keys| keys.len() == 1)
+    };
+    let command_id =
+        log.last().filter(|_| is_first).map(|root| format_command_id(root.id, history_id));
     let (selected, mut kept): (Vec<_>, Vec<_>) =
         log.into_iter().partition(|version| is_first || was_purged(version));
     kept.retain(|version| version.size > 0 && !version.purged);
@@ -227,10 +250,10 @@ async fn select_log(
         ErrorCode::InvalidRequest.with_message(message)
     );
     Ok(Selection {
-        claim: claim.map_or_else(|| format_head_ids(&selected), Into::into),
+        claim,
         ids: selected.iter().map(|version| version.id).collect(),
         kept,
-        root_id,
+        command_id,
         record,
     })
 }
@@ -251,26 +274,27 @@ async fn purge_path(
 ) -> anyhow::Result<ExitStatus> {
     let (client, path) = (context.create_client()?, parse_path(path)?);
     let is_whole_log = arguments.hashes.is_empty() && arguments.versions.is_empty();
+    let layout = client.get_layout().await?.layout;
+    let history_id = layout.get_history_id();
     let versions = match is_whole_log {
-        true => select_log(&client, &path, None).await?.ids,
+        true => select_log(&client, &path, history_id, None).await?.ids,
         false => select_versions(&client, &path, &arguments.versions).await?,
     };
     let (hashes, reason) = (arguments.hashes.clone(), arguments.reason.clone());
     let mut request = PurgeRequest { path: path.to_string(), versions, hashes, reason };
-    let (mut preview, layout) =
-        (client.preview_purge(&request).await?, client.get_layout().await?.layout);
+    let mut preview = client.preview_purge(&request).await?;
     let mut selection = Selection::default();
     if is_whole_log {
         // The preview has made the site pull the versions and the purges of the other sites.
-        let claim = claim_selection(&client, &path, None).await?;
-        selection = select_log(&client, &path, claim.as_deref()).await?;
+        let claim = claim_selection(&client, &path, history_id, None).await?;
+        selection = select_log(&client, &path, history_id, claim.as_deref()).await?;
         if arguments.yes {
             // No purge is sent before a repetition on any machine would find its selection.
             selection.store_record();
-            let claim = claim_selection(&client, &path, Some(&selection.claim)).await?;
+            let claim = claim_selection(&client, &path, history_id, Some(&selection.claim)).await?;
             if claim.as_ref() != Some(&selection.claim) {
                 selection.record.take().into_iter().for_each(PendingKey::remove);
-                selection = select_log(&client, &path, claim.as_deref()).await?;
+                selection = select_log(&client, &path, history_id, claim.as_deref()).await?;
             }
         }
         if selection.ids != request.versions {

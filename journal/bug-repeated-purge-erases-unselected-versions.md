@@ -1,0 +1,8 @@
+# Repeating a purge erased versions that it had never selected
+
+- **Found by** a model tester (1, 2), and by rereading the selection (3, 4). The fixes of `bug-repeated-purge-erases-later-versions.md` had these defects.
+- **Symptom.** `purge PATH --yes` erased (1) the ancestors of a version that `--version` had purged, at its second run; (2) the versions that `--undo-purge` had recovered; (3) another file with equal bytes, which was copied to `PATH` after the purge; (4) after a purge with `--version`, the selection of an earlier run that had failed with status 1.
+- **Cause.** (1) A repetition claimed its versions as heads, which include their ancestors. (2) The claim and the local record outlived a restore. (3) Versions were selected by hash without the storage key. (4) The local record was added to the selection of any other purge.
+- **Fix.** (1) A repetition claims no heads. (2) Both names contain the history id. (3) Contents are compared by storage key and hash. (4) The record counts only while the file has no purge.
+- **Cost.** After a restore that lacks the purge, the command is a first purge.
+- **Test.** `test_repetitions_keep_the_ancestors_of_a_purged_version`, `test_repeated_purge_does_not_repeat_an_undone_purge`, `test_repeated_purge_keeps_a_later_copy_of_another_file_with_equal_bytes`, `test_repeated_purge_of_a_version_ignores_an_earlier_run_that_purged_nothing`
