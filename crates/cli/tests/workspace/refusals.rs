@@ -111,3 +111,31 @@ fn undo_refuses_a_change_whose_version_is_not_merged() {
     bob.run_json(&["undo", "2"], 0);
     assert_eq!([bob.read_text("a"), bob.read_text("b")], ["1\n2\nbob\n", "good"]);
 }
+
+#[test]
+fn restore_names_a_purged_head_and_restores_the_other_files() {
+    let (cluster, ann, bob) = start_pair(&[("level", "good")]);
+    let bob = bob.use_site(&cluster, "a");
+    ann.save_file("level", "bad", 0);
+    ann.save_file("secret", "password", 0);
+    ann.run_json(&["purge", "game/secret", "--yes"], 0);
+    bob.run_json(&["sync"], 1);
+    let report = bob.run_json(&["restore", ".", "--change", "1"], 1);
+    assert_eq!(report["failures"][0]["path"], "secret");
+    assert_eq!(bob.read_text("level"), "good");
+}
+
+#[test]
+fn a_rebuilt_state_recovers_its_locks_after_a_failed_lock_request() {
+    let (cluster, ann, _) = start_pair(&[("held", "1"), ("other", "1")]);
+    ann.run_json(&["lock", "held"], 0);
+    std::fs::remove_dir_all(ann.root.join(".deltastore")).unwrap();
+    ann.run_json(&["init", "game"], 0);
+    let proxy = Proxy::start(&cluster.get_urls("a"), |line| match line.contains("/v1/locks") {
+        true => Verdict::DropRequest,
+        false => Verdict::Forward,
+    });
+    ann.use_failing_proxy(&proxy).run_json(&["lock", "other"], 4);
+    ann.run_json(&["sync"], 0);
+    ann.save_file("held", "2", 0);
+}

@@ -329,3 +329,50 @@ fn a_reversal_with_an_edit_survives_if_its_head_is_taken() {
 fn a_reversal_with_an_edit_survives_a_merge() {
     check_reversal_with_an_edit(false);
 }
+
+#[test]
+fn a_stale_edit_is_found_after_an_unsaved_restore_and_rename() {
+    for (move_index, is_stale) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (_cluster, ann, bob) = start_pair(&[("old", &create_long_text())]);
+        save_line(&ann, "old", 5, "ann", 0);
+        save_line(&ann, "old", 500, "mistake", 0);
+        bob.run_json(&["sync"], 0);
+        let mut commands = vec![vec!["restore", ["a", "old"][move_index], "--change", "2"]];
+        commands.insert(move_index, vec!["mv", "old", "a"]);
+        commands.iter().for_each(|arguments| drop(bob.run_json(arguments, 0)));
+        if is_stale {
+            bob.write_file("a", create_long_text());
+        }
+        save_line(&bob, "a", 900, "bob", if is_stale { 3 } else { 0 });
+    }
+}
+
+/// Overwrites an unsaved `undo` that either wrote conflict markers or has lost its copy in the cache.
+fn check_stale_edit_over_unchecked_undo(has_markers: bool) {
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+    save_line(&ann, "a", 500, "mistake", 0);
+    save_line(&ann, "a", 5, "ann", 0);
+    if has_markers {
+        ann.save_file("a", ann.read_text("a").replace("mistake", "overlap"), 0);
+    }
+    bob.run_json(&["sync"], 0);
+    bob.run_json(&["undo", "2"], if has_markers { 3 } else { 0 });
+    if !has_markers {
+        fs::remove_dir_all(bob.root.join(".deltastore/cache")).unwrap();
+    }
+    write_stale_edit(&bob);
+    let output = bob.create_command(&["save", "-m", "edit"]).output().unwrap();
+    assert!(!output.status.success(), "the stale edit is missed");
+}
+
+#[test]
+#[should_panic(expected = "the stale edit is missed")]
+fn a_stale_edit_over_the_conflict_markers_of_an_undo_is_found() {
+    check_stale_edit_over_unchecked_undo(true);
+}
+
+#[test]
+#[should_panic(expected = "the stale edit is missed")]
+fn a_stale_edit_over_an_undo_is_found_without_the_cache() {
+    check_stale_edit_over_unchecked_undo(false);
+}

@@ -332,9 +332,11 @@ pub fn adopt_locks(workspace: &mut Workspace, locks: &[Lock]) -> Result<()> {
 pub async fn recover_locks(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
     let _ = limit_wait(identify_holder(workspace, depot)).await;
     let has_suffix = !workspace.holder.suffix.is_empty();
-    let is_recovered = has_suffix && workspace.state.has_setting(setting::LOCKS);
-    if !is_recovered
-        && !has_recorded_locks(&workspace.state)?
+    let keeps_holder = match has_suffix {
+        true => workspace.state.has_setting(setting::LOCKS),
+        false => has_recorded_locks(&workspace.state)?,
+    };
+    if !keeps_holder
         && let Ok(mut listed) =
             limit_wait(depot.cluster.list_locks(depot.prefix.as_str(), false)).await
     {

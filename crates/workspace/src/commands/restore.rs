@@ -162,16 +162,19 @@ pub async fn restore_file(
     };
     let files = vec![(observe_path(workspace, path)?, Some(saved))];
     let key = fold_path(path);
-    check_unchanged_files(&files, &[(key.clone(), depot.fetch_heads(&key).await?)].into())?;
-    restore_values(workspace, depot, &Selection::new(&[path]), files, is_forced).await
+    let heads = [(key.clone(), depot.fetch_heads(&key).await?)].into();
+    restore_values(workspace, depot, &Selection::new(&[path]), files, &heads, is_forced).await
 }
 
 /// Fails if one of `heads` would survive the restore of `files`: its working file keeps the value of its
-/// parent, so the next save omits it. A key that `files` lacks stays absent.
+/// parent, so the next save omits it. A key that `files` lacks stays absent. If `sync` has already
+/// failed to write that head, it is only returned as a failure.
 fn check_unchanged_files(
+    workspace: &Workspace,
     files: &[(WorkingFile, Option<SavedValue>)],
     heads: &HeadsByKey,
-) -> Result<()> {
+) -> Result<Vec<Failure>> {
+    let mut failures = Vec::new();
     let files = BTreeMap::from_iter(files.iter().map(|(working, saved)| {
         (&working.key, (working, saved.as_ref().map(|(_, value)| *value)))
     }));
@@ -183,10 +186,21 @@ fn check_unchanged_files(
                 && (working.get_value() == value || !is_conflict(heads))
         });
         if let Some(head) = heads.iter().find(|head| is_omitted && head.base.value != value) {
-            return Err(create_unsynced_error(&head.path, heads));
+            let file = workspace.state.find_file(key, "")?;
+            let is_kept = file.is_open
+                || files.get(key).is_some_and(|(working, _)| working.has_unsaved_work());
+            if is_kept
+                || is_conflict(heads)
+                || file.shown_heads.iter().all(|shown| shown.base != head.base)
+            {
+                return Err(create_unsynced_error(&head.path, heads));
+            }
+            let message =
+                "it is not restored, because `deltastore sync` has not written its newer version";
+            failures.push(Failure { path: head.path.clone(), message: message.into() });
         }
     }
-    Ok(())
+    Ok(failures)
 }
 
 /// Fails if a selected directory has only a part of a branch or of a save in the tree at `number`.
@@ -334,8 +348,7 @@ pub async fn restore_tree(
         TargetRequest { selection, included, target: &SyncTarget::Heads, needs_all_files: true };
     let mut heads = fetch_target(&workspace.state, depot, &request).await?.heads;
     heads.retain(|key, _| covered.contains(key));
-    check_unchanged_files(&files, &heads)?;
-    restore_values(workspace, depot, selection, files, is_forced).await
+    restore_values(workspace, depot, selection, files, &heads, is_forced).await
 }
 
 /// Returns the working file outside `selection` to which the absent file `working` was renamed since
@@ -371,8 +384,10 @@ async fn restore_values(
     depot: &Depot<'_>,
     selection: &Selection,
     mut files: Vec<(WorkingFile, Option<SavedValue>)>,
+    heads: &HeadsByKey,
     is_forced: bool,
 ) -> Result<EditReport> {
+    let failures = check_unchanged_files(workspace, &files, heads)?;
     files.retain(|(working, saved)| working.get_value() != saved.as_ref().map(|(_, value)| *value));
     let (locks, renames) = (workspace.state.get_locks()?, find_unsaved_renames(workspace)?);
     let prepare_file = async |(working, saved): &(WorkingFile, Option<SavedValue>)| {
@@ -392,5 +407,7 @@ async fn restore_values(
             (None, write) => plan.writes.push(write),
         }
     }
-    execute_edit(workspace, Some(depot), plan).await
+    let mut report = execute_edit(workspace, Some(depot), plan).await?;
+    report.failures.extend(failures);
+    Ok(report)
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use deltastore_client::{Download, Error, FileStat, LocalBase, Result, VersionReference};
+use deltastore_client::{
+    Download, Error, FileStat, LocalBase, Result, TEXT_BYTES_MAX, VersionReference,
+};
 use deltastore_model::VersionId;
 use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
 use deltastore_system::run_blocking;
@@ -209,10 +211,14 @@ fn plan_retention(
     workspace.cache.plan_retention(replaced.collect())
 }
 
-/// Keeps the written contents that the check for stale edits may need, and cannot download.
+/// Keeps the written contents that the check for stale edits may need, and that their files' logs lack.
 fn copy_written_files(workspace: &Workspace, writes: &[Write], results: &[WriteResult]) {
-    for (Write { local, target, value, .. }, result) in writes.iter().zip(results) {
-        if let (Some(local), Some(value), Ok(_), None) = (local, value, result, &target.source)
+    for (Write { key, local, target, value, .. }, result) in writes.iter().zip(results) {
+        if let (Some(local), Some(value), Ok(_)) = (local, value, result)
+            && target.source.as_ref().is_none_or(|source| {
+                workspace.prefix.find_key(&source.path).as_ref() != Some(key)
+                    && source.content.size <= TEXT_BYTES_MAX
+            })
             && target.get_written_value() == Some(*value)
             && value.mode != FileMode::SymbolicLink
         {

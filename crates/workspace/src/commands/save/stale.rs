@@ -1,11 +1,12 @@
 //! Finding the edits that an editor wrote from a version that `sync` has replaced since.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use deltastore_client::{Download, Error, LocalBase, Result, VersionReference};
-use deltastore_model::Content;
+use deltastore_client::{Download, Error, LocalBase, Result, VersionReference, ignore_error};
+use deltastore_model::{Content, ErrorCode, fold_path};
 use deltastore_system::run_blocking;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -14,7 +15,7 @@ use crate::names::STATE_DIRECTORY;
 use crate::plan::WorkingFile;
 use crate::plan::save::list_loaded_versions;
 use crate::remote::depot::Depot;
-use crate::state::file::{Base, FileState, RenameOrigin};
+use crate::state::file::{Base, FileState, FileValue, RenameOrigin};
 use crate::state::setting;
 use crate::working_copy::LocalFile;
 use crate::workspace::Workspace;
@@ -60,12 +61,19 @@ async fn find_written_file(
     content: Content,
     directory: &Path,
 ) -> Result<Option<PathBuf>> {
-    Ok(match file.source.clone().filter(|source| source.content == content) {
-        Some(source) => {
-            download_version(depot, source, directory, None).await?.map(|copy| copy.file)
-        }
-        None => workspace.cache.find_written_file(content).await,
-    })
+    if let Some(path) = workspace.cache.find_written_file(content).await {
+        return Ok(Some(path));
+    }
+    let has_content = |version: &VersionReference| version.content == content;
+    let mut version = file.source.clone().filter(has_content);
+    if version.is_none() {
+        // A rename drops the source of a restored file.
+        let log = depot.fetch_log(&fold_path(&file.path), None).await;
+        let log = ignore_error(log, ErrorCode::Forbidden)?.unwrap_or_default();
+        version = log.iter().filter_map(VersionReference::from_version).find(has_content);
+    }
+    let Some(version) = version else { return Ok(None) };
+    Ok(download_version(depot, version, directory, None).await?.map(|copy| copy.file))
 }
 
 /// A working file whose bytes descend from an earlier version than the synced one.
@@ -101,13 +109,19 @@ pub async fn find_stale_edits(
     let renames = workspace.state.get_or_default(setting::RENAME_ORIGINS)?;
     let indexes_by_base: HashMap<_, _> =
         unsaved.iter().map(|working| working.file.get_base_id()).zip(0..).collect();
+    let removed = unsaved.iter().zip(0..).filter(|(working, _)| working.file.is_removed);
+    let removed_indexes: HashMap<_, _> =
+        removed.map(|(working, index)| (&working.key, index)).collect();
     let check_file = async |(index, WorkingFile { key, file, local }): (usize, &WorkingFile)| {
         let origin_index = match &file.source {
             Some(source) => indexes_by_base
                 .get(&Some(source.id))
                 .copied()
                 .filter(|&other| other == index || !is_copy_source(&unsaved[other]))
-                .or(file.get_written_value().map(|_| index)),
+                .or(file.get_written_value().map(|_| index))
+                .or_else(|| {
+                    removed_indexes.get(&workspace.prefix.find_key(&source.path)?).copied()
+                }),
             None => Some(index),
         };
         // A merge was compared before it was written, and may undo a change on purpose.
@@ -116,10 +130,19 @@ pub async fn find_stale_edits(
         else {
             return Result::Ok(None);
         };
-        let origin = &unsaved[origin_index].file;
+        let mut origin = Cow::Borrowed(&unsaved[origin_index].file);
+        if let Some(source) = &file.source
+            && origin_index != index
+            && Some(source.id) != origin.get_base_id()
+        {
+            // `restore` has given the renamed file an earlier version of its old path.
+            let value = FileValue { content: source.content, mode: local.value.mode };
+            let restored = FileState { source: Some(source.clone()), ..origin.into_owned() };
+            origin = Cow::Owned(restored.record_written_value(value));
+        }
         let rename =
             renames.get(key).filter(|rename| origin_index == index && rename.applies_to(file));
-        let base = find_loaded_base(workspace, depot, origin, rename, local, &directory).await?;
+        let base = find_loaded_base(workspace, depot, &origin, rename, local, &directory).await?;
         Ok(base.map(|base| StaleEdit {
             index,
             origin_index,
