@@ -15,3 +15,13 @@
 - **Fix.** The workspace records the substituted parents, and the save gives the version the attribute `lost_edit_of`. If both sides of a merge have such a version, the base is empty, in any workspace. A lost edit that is still unsaved merges from an empty base too. One that is saved again still merges with a plain edit.
 - **Cost.** 44 bytes in such a version, and a decision also where the two lost edits were concurrent. Clients of 0.3.0 neither write nor read the attribute.
 - **Test.** `test_resolve_keeps_an_undo_after_two_workspaces_saved_lost_versions`
+
+## A lost merge, and a file from `.deltastore/removed/`
+
+- **Found by** a model tester.
+- **Symptom.** `resolve` brought back a line that a lost version had removed, if that version followed a lost merge, or was moved back after an offline `rm`.
+- **Cause.** The check for skipped versions sees only successors of the stored parent, so not the other side of a merge. It also omits a removed file, because a deletion needs its parent.
+- **Fix.** The base is empty whenever the other side has a version from before the save of the lost one. The comparison uses the sites' clocks, which must differ by less than the time from the backup to that save.
+- **Cost.** A decision also against an edit that was made between the restore and that save.
+- **Test.** `test_retained_file_keeps_its_undo_of_a_skipped_version`, `test_successor_of_a_lost_merge_keeps_its_undo_of_the_other_head`
+- **Open.** A file that is moved back and equals its stored parent counts as unmodified, so `save` stores nothing for the merge to see. Without a parent, `sync` would drop the unsaved deletion instead. The case `undo` of the first test is the expected failure.

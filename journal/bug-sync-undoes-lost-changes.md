@@ -6,3 +6,12 @@
 - **Fix.** A lost change of case becomes a rename of the stored version. A lost deletion without a known ancestor becomes a deletion of the file's first version, so it conflicts with every later one. That version must be no newer than the workspace's oldest sentinel, or the deletion would remove a file that was created after the restore. Keeping more versions in the state would not help a workspace that was cloned after the backup.
 - **Cost.** One log for each lost deletion. The comparison uses the sites' clocks: if they differ by more than the restore took, such a new file can be listed as `lost` and deleted by the next save.
 - **Test.** `test_sync_keeps_a_lost_change_of_case`, `test_sync_keeps_a_lost_deletion_after_several_lost_edits`
+
+## A lost undo of a skipped deletion
+
+- **Found by** a model tester.
+- **Symptom.** A workspace skipped a rename, and the restore lost the rename back. `sync` deleted the file, and `save` deleted its other path.
+- **Cause.** The check for skipped versions ignored a deleted head. The file equalled its stored parent, so it counted as unmodified.
+- **Fix.** Such a file gets no parent. One that differs keeps its parent, so that it still conflicts with the deletion.
+- **Cost.** Such a file is also added again over a deletion that followed the restore.
+- **Test.** `test_sync_keeps_a_lost_undo_of_a_skipped_deletion`

@@ -133,3 +133,88 @@ async def test_offline_rm_keeps_the_only_copy_of_a_lost_version(tmp_path, comman
         report = await run_cli(admin, "save", "-m", "again", cwd=workspace)
         assert report["locks"]["warnings"] == []
         assert (await admin.read_file("game/found")).body == b"lost"
+
+
+async def check_merge_needs_decision(admin, workspace, lost_text):
+    await run_cli(admin, "save", "-m", "again", cwd=workspace, expected_status=3)
+    heads = await admin.get_heads("game/a.txt")
+    await run_cli(admin, "resolve", "a.txt", cwd=workspace, expected_status=3)
+    assert await admin.get_heads("game/a.txt") == heads
+    assert b"<<<<<<< ours\n" + lost_text in (workspace / "a.txt").read_bytes()
+
+
+@pytest.mark.parametrize(
+    "lost_text",
+    [
+        b"1\n2\n3\nnew\n",
+        pytest.param(
+            b"1\n2\n3\n",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it equals the deletion's parent"
+            ),
+        ),
+    ],
+    ids=["edit", "undo"],
+)
+async def test_retained_file_keeps_its_undo_of_a_skipped_version(tmp_path, lost_text):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        first = await admin.save_file("game/a.txt", b"1\n2\n3\n")
+        await run_cli(admin, "clone", "game", workspace)
+        skipped = await admin.save_file("game/a.txt", b"undone\n1\n2\n3\n", [first])
+        await run_cli(admin, "backup", "create", backup)
+        await admin.save_file("game/a.txt", lost_text, [skipped])
+        await run_cli(admin, "sync", cwd=workspace)
+        cluster.kill_nodes(cluster.nodes)
+        await run_cli(admin, "rm", "a.txt", cwd=workspace)
+        cluster.restart_nodes(cluster.nodes)
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        (retained_file,) = workspace.glob(".deltastore/removed/*/a.txt")
+        retained_file.rename(workspace / "a.txt")
+        await check_merge_needs_decision(admin, workspace, lost_text)
+
+
+async def test_successor_of_a_lost_merge_keeps_its_undo_of_the_other_head(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin, lost_text = cluster.nodes[0].client, b"1\n2\n3\n4\nnew\n"
+        first = await admin.save_file("game/a.txt", b"1\n2\n3\n")
+        await run_cli(admin, "clone", "game", workspace)
+        await admin.save_file("game/a.txt", b"undone\n1\n2\n3\n", [first])
+        (workspace / "a.txt").write_bytes(b"1\n2\n3\n4\n")
+        await run_cli(admin, "save", "-m", "edit", cwd=workspace, expected_status=3)
+        await run_cli(admin, "backup", "create", backup)
+        await run_cli(admin, "resolve", "a.txt", cwd=workspace)
+        (workspace / "a.txt").write_bytes(lost_text)
+        await run_cli(admin, "save", "-m", "undo", "--trust-parents", cwd=workspace)
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        await check_merge_needs_decision(admin, workspace, lost_text)
+
+
+@pytest.mark.parametrize("is_rename", [True, False])
+async def test_sync_keeps_a_lost_undo_of_a_skipped_deletion(tmp_path, is_rename):
+    backup, author, reader = tmp_path / "backup", tmp_path / "author", tmp_path / "reader"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await save_change(admin, {"game/old": b"content", "game/other": b"other"})
+        for workspace in (author, reader):
+            await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, *(["mv", "old", "new"] if is_rename else ["rm", "old"]), cwd=author)
+        await run_cli(admin, "save", "-m", "deletion", cwd=author)
+        await run_cli(admin, "backup", "create", backup)
+        if is_rename:
+            await run_cli(admin, "mv", "new", "old", cwd=author)
+        else:
+            (author / "old").write_bytes(b"content")
+        await run_cli(admin, "save", "-m", "undo", cwd=author)
+        await run_cli(admin, "sync", cwd=reader)
+        await restore_in_place(cluster, backup)
+        for expected_status in (3, 0):
+            await run_cli(admin, "sync", cwd=reader, expected_status=expected_status)
+            assert (reader / "old").exists()
+        await run_cli(admin, "save", "-m", "again", cwd=reader)
+        assert sorted(await admin.list_head_ids("game/")) == ["game/old", "game/other"]
+        assert (await admin.read_file("game/old")).body == b"content"

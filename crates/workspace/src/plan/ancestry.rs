@@ -144,13 +144,18 @@ impl Ancestry {
         versions.filter(|version| !earlier.contains(&version.id)).collect()
     }
 
-    /// Returns whether `ours` and `theirs` each have a lost version that was saved again and that the
-    /// other lacks. Their latest common ancestor may then be lost too.
+    /// Returns whether a restore may have lost the latest common ancestor of `ours` and `theirs`, or the
+    /// link to it. A lost version that was saved again may descend from any version that precedes that
+    /// save, and from any other lost one.
     pub fn may_have_lost_base(&self, ours: &[VersionId], theirs: VersionId) -> bool {
         let (ours, theirs) = (self.collect_ancestors(ours), self.collect_ancestors(&[theirs]));
-        let ids = self.history.iter().filter(|version| is_lost_edit(version)).map(|v| &v.id);
-        ids.clone().any(|id| ours.contains(id) && !theirs.contains(id))
-            && ids.clone().any(|id| theirs.contains(id) && !ours.contains(id))
+        let [ours, theirs] = [&ours - &theirs, &theirs - &ours]
+            .map(|ids| Vec::from_iter(self.history.iter().filter(|v| ids.contains(&v.id))));
+        let may_descend = |versions: &[&Version], others: &[&Version]| {
+            let mut edits = versions.iter().filter(|version| is_lost_edit(version));
+            edits.any(|edit| others.iter().any(|v| v.time < edit.time || is_lost_edit(v)))
+        };
+        may_descend(&ours, &theirs) || may_descend(&theirs, &ours)
     }
 
     /// Returns the versions that have no edit which `merged` and the parents of `file` lack: their ancestors,

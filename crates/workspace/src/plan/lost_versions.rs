@@ -53,7 +53,9 @@ pub fn create_lost_state(
     let (head, stored_id) = (log.first(), stored.map(|base| base.id));
     let head_value = head.and_then(FileValue::from_version);
     let is_successor = |v: &Version| stored_id.is_some_and(|id| v.parents.contains(&id));
-    if head_value.is_some_and(|value| value != lost_value)
+    // An edit of `stored` conflicts with a deletion, but `sync` would delete a file with its value.
+    let is_unmodified = stored.and_then(|base| base.value) == Some(lost_value);
+    if head_value.map_or(is_unmodified, |value| value != lost_value)
         && log.iter().any(|version| is_successor(version) && !was_concurrent(version))
     {
         // The lost version may have undone the edits of versions that this workspace skipped.
