@@ -144,3 +144,24 @@ def test_continued_import_has_the_line_endings_of_a_checkout(release, current, t
     current.run_command("clone", "game", "workspace")
     if (content := (tmp_path / "workspace/text").read_bytes()) != b"line\r\n":
         pytest.fail(f"{content=}")
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.3.0 did not mark merges")
+def test_cherry_pick_refuses_a_merge_that_a_release_imported(release, current, tmp_path):
+    repository = tmp_path / "repository"
+    commit_file(repository, "first")
+    release.run_command("import", "git", repository, "release")
+    run_git(repository, "checkout", "-b", "side")
+    commit_file(repository, "library")
+    run_git(repository, "checkout", "-")
+    run_git(repository, "merge", "--no-ff", "--no-commit", "side")
+    commit_file(repository, "caller")
+    release.run_command("import", "git", repository, "game")
+    release.kill_nodes()
+    current.start_nodes()
+    current.run_command("clone", "release", "workspace")
+    result = current.run_process("cherry-pick", "game", "3", cwd="workspace")
+    if result.returncode == 0 and not (tmp_path / "workspace/library").exists():
+        pytest.fail("cherry-pick applied the merge without the file `library`")
+    assert result.returncode == 1, result

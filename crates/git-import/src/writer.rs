@@ -11,7 +11,9 @@ use deltastore_client::{
 };
 use deltastore_model::api::TagRequest;
 use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
-use deltastore_model::{ChangeId, ContentHash, MERGE_TIME_ATTRIBUTE, OperationMark};
+use deltastore_model::{
+    ChangeId, ContentHash, GIT_MERGE_ATTRIBUTE, MERGE_TIME_ATTRIBUTE, OperationMark,
+};
 use deltastore_system::run_blocking;
 use deltastore_workspace::{Failure, FileMode, create_copy_source};
 use futures::{StreamExt, stream};
@@ -172,6 +174,9 @@ impl Writer<'_> {
         ]);
         if step.is_branch_point {
             attributes.insert(BRANCH_POINT_ATTRIBUTE.into(), prefix_hash.clone());
+        }
+        if commit.parents.len() > 1 {
+            attributes.insert(GIT_MERGE_ATTRIBUTE.into(), commit.id.clone());
         }
         if let Some(time_s) = step.merge_time_s {
             attributes.insert(MERGE_TIME_ATTRIBUTE.into(), convert_time(time_s).to_string());

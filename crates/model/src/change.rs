@@ -14,6 +14,8 @@ use crate::{
 pub const MERGE_TIME_ATTRIBUTE: &str = "merge_time";
 /// The id of the git commit that an imported version belongs to.
 pub const GIT_COMMIT_ATTRIBUTE: &str = "git_commit";
+/// Repeats `GIT_COMMIT_ATTRIBUTE` if that commit has several imported parents.
+pub const GIT_MERGE_ATTRIBUTE: &str = "git_merge";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Content {

@@ -43,9 +43,10 @@ _FOLLOW_WAIT_MS = 5000
 _READ_WORK_BYTES = (0, 32 << 20, 256 << 20, 2 << 30)
 _STAGING_RESTART_COUNT_MAX = 3
 _LISTING_RESTART_COUNT_MAX = 8
-# `import git` marks single versions with the first three, and new content is no link's target.
+# `import git` marks single versions with the first five, and new content is no link's target.
 _UNINHERITED_ATTRIBUTES = (
     "git_commit",
+    "git_merge",
     "git_prefix",
     "git_branch_point",
     "merge_time",

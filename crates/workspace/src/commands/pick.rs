@@ -86,7 +86,13 @@ async fn fetch_parents(depot: &Depot<'_>, version: &Version) -> Result<Vec<Versi
 /// that only merges differing heads, of which any could be meant.
 async fn refuse_merge(source: &Depot<'_>, number: u64, edits: &[Edit]) -> Result<()> {
     let versions = edits.iter().flat_map(|edit| &edit.after);
-    let merges = Vec::from_iter(versions.filter(|version| version.parents.len() > 1));
+    // A copy keeps the attributes of its source, so one marked version does not identify a merge.
+    let is_git_merge = versions.clone().all(|Version { attributes, .. }| {
+        let commit_id = attributes.get(deltastore_model::GIT_COMMIT_ATTRIBUTE);
+        commit_id.is_some() && commit_id == attributes.get(deltastore_model::GIT_MERGE_ATTRIBUTE)
+    });
+    let merges =
+        Vec::from_iter(versions.filter(|version| is_git_merge || version.parents.len() > 1));
     for merge in &merges {
         if merge.attributes.contains_key(deltastore_model::GIT_COMMIT_ATTRIBUTE)
             || (merges.len() == edits.len()

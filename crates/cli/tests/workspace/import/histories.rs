@@ -423,6 +423,26 @@ fn cherry_pick_refuses_a_merge_of_git_or_of_resolve() {
 }
 
 #[test]
+fn cherry_pick_refuses_a_merge_of_git_whose_sides_edit_different_files() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("caller", "old")]);
+    git.run_git("branch release");
+    git.run_git("checkout -b feature");
+    git.commit_files(&[("library", "new")]);
+    git.run_git("checkout main");
+    git.commit_files(&[("other", "unrelated")]);
+    git.run_git("merge --no-commit feature");
+    git.commit_files(&[("caller", "edited during the merge")]);
+    git.files.run_json(&[git.get_arguments(), vec!["--branch", "release"]].concat(), 0);
+    let release = User::new(&cluster, "a");
+    release.run_json(&["clone", "game-release", "."], 0);
+    let refusal = release.run_json(&["cherry-pick", "game", "4"], 1);
+    assert!(refusal["message"].as_str().unwrap().contains("is a merge"), "{refusal}");
+    assert!(release.list_unsaved().is_empty());
+}
+
+#[test]
 fn a_run_without_the_import_right_blocks_no_later_run() {
     let cluster = DevCluster::start(2, 1);
     let git = create_pulled_history(&cluster);
