@@ -8,7 +8,7 @@
 
 The same tester then showed that `saved_change` is not enough either: after two saves of two locked files, with one link cut, the leader numbered only the last.
 
-**Fix.** Every release runs the search of an acquisition, `collect_releases`, and is appended after what that finds and after the heads of its files. Waiting for all unnumbered changes, as a break does, would let one blocked save stop all releases of its depot. With four or more sites, of which two are silent, it goes on with the answers of a majority, because the manual promises locks with a majority. `saved_change` covers that case.
+**Fix.** Every release runs the search of an acquisition, `collect_releases`, and is appended after what that finds and after the owner's heads of its files. At first it waited for all heads, and tester 16 showed that another user's blocked save then stopped it (`release_fails_during_site_outage`). Waiting for all unnumbered changes, as a break does, would let one blocked save stop all releases of its depot. With four or more sites, of which two are silent, it goes on with the answers of a majority, because the manual promises locks with a majority. `saved_change` covers that case.
 
 With five sites, the holder's own second request for the lock hid the save in the same way. It now asks the same sites as another user's; the scenario is `relock_at_other_site_omits_releasing_save`.
 

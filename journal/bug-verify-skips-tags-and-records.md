@@ -6,8 +6,10 @@
 
 **Cause.** `verify` listed only users' files, and looked each record up once, at any replica.
 
-**Fix.** The replicas of each site read the record, which starts their repair, and a majority must return it. Without a prefix, the command also rebuilds each tag's stored lists, through the new field `tags` of `POST /v1/verify`. The depot log and the records of tokens and purges are still checked only by the scrubber.
+**Fix.** The replicas of each site read the record, which starts their repair, and a majority must return it. Without a prefix, the command also rebuilds each tag's stored lists, through the new field `tags` of `POST /v1/verify`. Tester 16 then found that purged versions were skipped, whose lost record drops its descendants; their records are read too.
+
+**Still open.** The depot log and the records of tokens and purges are checked only by the scrubber. A fix would have `verify` run `Catalog::scrub` at each node, in pages; it was not tried.
 
 **Cost.** One more call to each replica for each verified version. `verify` without a prefix needs upgraded nodes once a tag exists.
 
-**Test.** The scenario `verify_skips_tags_and_records`, also with `--catalog`.
+**Test.** The scenario `verify_skips_tags_and_records`, also with `--catalog`, and `verify_skips_purged_and_system_records`, whose `--revocation` is an expected failure.

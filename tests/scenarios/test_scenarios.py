@@ -23,6 +23,8 @@ FIXED_BUGS = [
     "status_hides_site_with_one_way_cut",
     "raw_upload_misses_compressed_member",
     "release_of_two_files_omits_first_save",
+    "release_fails_during_site_outage",
+    "verify_skips_purged_and_system_records",
     "relock_at_other_site_omits_releasing_save",
     "purge_keeps_upload_of_unknown_outcome",
     "verify_skips_tags_and_records",
@@ -65,6 +67,7 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
+    "verify_skips_purged_and_system_records --revocation",
     "released_lock_counts_behind_backlog",
     "site_with_forked_layout_misses_restore --lost-voter",
     "mapped_edit_on_overlayfs_is_lost",

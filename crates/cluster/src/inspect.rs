@@ -115,9 +115,14 @@ impl Inspector {
     }
 
     /// Rebuilds `version` from disk at each site that is not marked lost. Each site also reads its
-    /// record. A deletion has only the checks that failed.
-    pub async fn verify_version(self: &Arc<Self>, version: &Version) -> Vec<SiteCheck> {
-        let (view, name) = (&self.rpc.get_view(), ContentName::from_version(version));
+    /// record. A deletion, or a version that `is_purged`, has only the checks that failed.
+    pub async fn verify_version(
+        self: &Arc<Self>,
+        version: &Version,
+        is_purged: bool,
+    ) -> Vec<SiteCheck> {
+        let view = &self.rpc.get_view();
+        let name = ContentName::from_version(version).filter(|_| !is_purged);
         let mut checks = Vec::new();
         for site in view.get_source_sites() {
             checks.push(async move {

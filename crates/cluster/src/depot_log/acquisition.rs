@@ -51,7 +51,7 @@ impl DepotLog {
     }
 
     /// Stores and returns the changes that the next owner must get after the release `request`: those
-    /// that have released its locks already, and those of the heads of its locked files.
+    /// that have released its locks already, and the owner's heads of the locked files.
     pub(super) async fn collect_locked_saves(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -62,10 +62,12 @@ impl DepotLog {
         let (ids, _) = self.collect_releases(view, partition, request, site).await?;
         let paths = Vec::from_iter(request.list_paths().into_iter().cloned());
         let is_short = paths.len() <= SHORT_ENTRY_COUNT;
+        let user = request.owner.user.clone();
         let add_heads = move |catalog: &Catalog| {
             let mut ids = BTreeSet::from_iter(ids);
             for (lock, _) in catalog.find_locks(&paths)? {
-                ids.extend(catalog.get_heads(&lock.path)?.iter().map(|head| head.change_id));
+                let heads = catalog.get_heads(&lock.path)?.into_iter();
+                ids.extend(heads.filter(|head| *head.author == *user).map(|head| head.change_id));
             }
             Ok(Vec::from_iter(ids))
         };

@@ -250,13 +250,10 @@ impl Node {
         self.inspector.inspect_file(path).await
     }
 
-    /// Rebuilds `version` from disk at each site that is not marked lost. A purged version has no
-    /// checks, and a deletion only those that failed.
+    /// Rebuilds `version` from disk at each site that is not marked lost. A purged version and a
+    /// deletion have only the checks that failed.
     pub async fn verify_version(&self, version: &Version) -> Vec<SiteCheck> {
-        if self.purged.contains_version(version) {
-            return Vec::new();
-        }
-        self.inspector.verify_version(version).await
+        self.inspector.verify_version(version, self.purged.contains_version(version)).await
     }
 
     pub fn get_status(&self) -> StatusReply {
