@@ -7,7 +7,7 @@ use std::sync::Arc;
 use deltastore_model::{
     ContentHash, ErrorCode, FilePath, Partition, Result, Site, SiteState, Version, VersionId,
 };
-use futures::stream::{self, FuturesUnordered, StreamExt};
+use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -151,7 +151,8 @@ impl CatalogReader {
             });
         }
         let mut results = Vec::with_capacity(requests.len());
-        let mut batches = stream::iter(batches).buffer_unordered(REQUEST_CONCURRENCY);
+        // In series, the timeouts of the partitions would add up.
+        let mut batches = FuturesUnordered::from_iter(batches);
         while let Some((indexes, (found, outcome))) = batches.next().await {
             for &index in indexes {
                 let (path, id) = &requests[index];

@@ -241,6 +241,14 @@ pub async fn start_configured_cluster(site_names: &[&str], settings: Settings) -
 }
 
 pub async fn start_cluster_with_cache(site_names: &[&str], settings: Settings) -> Arc<Fixture> {
+    start_cluster_with_partitions(site_names, settings, 4).await
+}
+
+pub async fn start_cluster_with_partitions(
+    site_names: &[&str],
+    settings: Settings,
+    partition_count: usize,
+) -> Arc<Fixture> {
     let fixture = Arc::new(Fixture {
         rng: StdRng::seed_from_u64(1).into(),
         nodes: Default::default(),
@@ -259,7 +267,7 @@ pub async fn start_cluster_with_cache(site_names: &[&str], settings: Settings) -
     });
     let create_site = |&site: &&str| {
         let nodes = (1..=5).map(|number| create_node_entry(format!("{site}{number}")));
-        Site::new(site.into(), nodes.collect(), 4)
+        Site::new(site.into(), nodes.collect(), partition_count)
     };
     let layout = Layout::new(site_names.iter().map(create_site).collect()).unwrap();
     for entry in layout.sites.iter().flat_map(|site| &site.nodes) {

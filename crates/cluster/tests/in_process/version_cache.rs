@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_cluster::Node;
-use deltastore_model::{ErrorCode, FilePath, Version};
-use tokio::time::sleep;
+use deltastore_model::{ErrorCode, FilePath, Version, VersionId};
+use tokio::time::{Instant, sleep};
 
-use crate::fixture::{Fixture, RequestFault, save_content, start_cluster};
+use crate::fixture::{
+    Fixture, RequestFault, save_content, start_cluster, start_cluster_with_partitions,
+};
 
 const FAILED_LOOKUP: RequestFault =
     RequestFault { kind: 12, sites: &['a', 'b'], delay: Duration::ZERO };
@@ -73,4 +75,18 @@ async fn failed_save_evicts_its_parents() {
         origin.get_version(path, version.id).await.unwrap_err().code,
         ErrorCode::Unavailable
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_in_many_partitions_fail_within_one_timeout() {
+    let fixture = start_cluster_with_partitions(&["a", "b"], Default::default(), 128).await;
+    sleep(Duration::from_secs(3)).await;
+    fixture.request_faults.lock().push(RequestFault { sites: &['b'], ..FAILED_LOOKUP });
+    let create_request =
+        |index| (FilePath::parse(&format!("depot{index}/a")).unwrap(), VersionId([1; 16]));
+    let (requests, start_time) = (Vec::from_iter((0..1000).map(create_request)), Instant::now());
+    for result in fixture.get_node("a1").get_versions(&requests).await {
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+    }
+    assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
 }
