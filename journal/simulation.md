@@ -141,3 +141,9 @@ Three scenarios in `deadlines.rs` fail without these fixes. Reading the code fou
 comparison, `find_recent_number` (3 s and then 8 s), `select_numbered` and the search by id prefix. An HTTP handler that calls the node several times, and the search for purged hashes, still have one timeout for each step.
 
 With the fixes, 15,000 seeds from 5,000,000 had no violation.
+
+## Seeds that reach the message limit
+
+The seeds with slow links had a limit of 6 MiB, but sent at most 1 MB of requests. Those from 2,000,000,000,000 on block the replies to votes while a larger backlog forms.
+With the bound on a round reverted, 2 of the first 6 did not converge. With 15 changes instead of 30 none had failed. With the bounds on `GetRoots` reverted, 2 of 6 did not
+converge, and the run was stopped after 12 minutes. Without reports of progress, 1 of the 24 seeds with slow links did not. `plant_bugs.py` has the three as `STALLS`.

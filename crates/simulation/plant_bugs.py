@@ -606,11 +606,13 @@ def check_stall(name: str) -> bool:
     seeds, edits = STALLS[name]
     copy_sources(edits)
     arguments = ["--", "run", "--first-seed", str(seeds.start), "--seed-count", str(len(seeds))]
-    failures = count_matches("run", arguments, r"^seed \d+: (\w+)")
-    is_caught = "Convergence" in failures
-    verdict = "caught" if is_caught else "MISSED"
-    print(f"{name}: {verdict} in {len(seeds)} seeds: {dict(failures)}", flush=True)
-    return is_caught
+    command = ["cargo", "run", "--package", "deltastore-simulation", *arguments]
+    # A stuck cluster can be very slow to simulate, so the first such seed ends the run.
+    with subprocess.Popen(command, cwd=COPY, stdout=subprocess.PIPE, text=True) as process:
+        failure = next((line for line in process.stdout or () if ": Convergence" in line), "")
+        process.kill()
+    print(f"{name}: caught by {failure.strip()}" if failure else f"{name}: MISSED", flush=True)
+    return bool(failure)
 
 
 def check_reverted_fix(name: str) -> bool:
