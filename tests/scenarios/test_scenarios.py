@@ -34,6 +34,7 @@ FIXED_BUGS = [
     "abandoned_site_cannot_be_backed_up",
     "interrupted_discard_saves_truncated_upload",
     "purge_fails_unrelated_upload",
+    "purge_keeps_relayed_upload",
     "forced_mark_lost_splits_cluster",
     "forced_mark_lost_splits_cluster --heal",
     "forced_mark_lost_splits_cluster --minority",

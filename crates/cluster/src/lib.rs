@@ -36,7 +36,7 @@ mod worker;
 pub use announcement::RecordObserver;
 pub use api::*;
 pub use content::{
-    Chunk, ContentStream, SealedUpload, StreamedEncoding, UploadHandler, UploadKey,
+    Chunk, ContentStream, SealedUpload, StreamedEncoding, UploadHandler, UploadKey, UploadLeases,
     UploadOperation, UploadRelay, UploadResult, UploadStatus, UploadStream,
 };
 pub use deltastore_model::api::MembershipChange;

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use deltastore_cluster::{Node, SealedUpload, UploadKey, UploadStatus, UploadStream};
+use deltastore_cluster::{Node, SealedUpload, UploadKey, UploadLeases, UploadStatus, UploadStream};
 use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UPLOAD_OFFSET_MESSAGE, UploadReply};
 use deltastore_model::{ContentHash, Error, ErrorCode, Name, NodeState, Result};
 use deltastore_store::{Blob, BlobWriter};
@@ -46,6 +46,7 @@ pub struct Upload {
     lock_requests: watch::Sender<()>,
     instance: u64,
     stream: Option<UploadStream>,
+    leases: UploadLeases,
     offset: AtomicU64,
     is_sealed: AtomicBool,
     stored_hash: Mutex<Option<ContentHash>>,
@@ -84,6 +85,7 @@ impl Upload {
         Self {
             instance: rand::random(),
             stream,
+            leases: UploadLeases::default(),
             state: State::Open(writer).into(),
             lock_requests: watch::Sender::new(()),
             offset: 0.into(),
@@ -209,7 +211,7 @@ impl Upload {
         let blob = blob.inspect_err(|error| self.record_loss(error))?;
         *state = State::Sealed(blob.clone());
         self.is_sealed.store(true, Relaxed);
-        Ok(SealedUpload { blob, stream: self.stream.clone() })
+        Ok(SealedUpload { blob, stream: self.stream.clone(), leases: Some(self.leases.clone()) })
     }
 }
 

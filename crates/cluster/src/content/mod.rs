@@ -35,7 +35,7 @@ pub use read::ContentStream;
 pub(crate) use receiver::{CancelPush, PushChunk, PushReceiver, ReceivedPush};
 pub(crate) use relay::RelayUpload;
 pub use relay::{
-    SealedUpload, UploadHandler, UploadKey, UploadOperation, UploadRelay, UploadResult,
-    UploadStatus,
+    SealedUpload, UploadHandler, UploadKey, UploadLeases, UploadOperation, UploadRelay,
+    UploadResult, UploadStatus,
 };
 pub use single_encoding::StreamedEncoding;

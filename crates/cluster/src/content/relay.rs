@@ -12,6 +12,7 @@ use deltastore_store::Blob;
 use derive_new::new;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, Stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::payload::{Payload, PayloadLease, Payloads};
@@ -35,9 +36,16 @@ pub enum UploadOperation {
     Delete,
 }
 
+/// The payloads that an upload has published for saves at other nodes. They are released with the
+/// upload at the latest, because such a node may crash, and no purge knows their storage key.
+#[derive(Clone, Default)]
+pub struct UploadLeases(Arc<Mutex<Vec<PayloadLease>>>);
+
 pub struct SealedUpload {
     pub blob: Blob,
     pub stream: Option<UploadStream>,
+    /// Set if this node has the upload.
+    pub leases: Option<UploadLeases>,
 }
 
 /// What one node knows of an upload id.
@@ -86,8 +94,11 @@ impl Request for RelayUpload {
     async fn serve(self, relay: &Arc<UploadRelay>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let handler = relay.handler.get().and_then(Weak::upgrade).ok_or(Failure::Absent)?;
         let (reply, sealed) = handler.apply_operation(self.0, self.1, self.2).await?;
-        let Some(SealedUpload { blob, stream }) = sealed else { return Ok((reply, None)) };
+        let Some(SealedUpload { blob, stream, leases }) = sealed else { return Ok((reply, None)) };
         let payload = relay.payloads.publish_blob(blob.clone())?;
+        if let (Some(leases), Payload::Published { .. }) = (leases, &payload) {
+            leases.0.lock().push(relay.payloads.lease_payload(&payload));
+        }
         let (pushed, lease) = stream.and_then(|stream| stream.finish_upload(&blob)).unzip();
         lease.into_iter().for_each(PayloadLease::hand_over);
         Ok((reply, Some((payload, pushed))))
@@ -155,6 +166,6 @@ impl UploadRelay {
             UploadStream::from_finished(pushed, lease)
         });
         let blob = self.payloads.take_payload(payload, false).await?;
-        Ok((reply, Some(SealedUpload { blob, stream })))
+        Ok((reply, Some(SealedUpload { blob, stream, leases: None })))
     }
 }

@@ -87,9 +87,14 @@ async fn parse_frame(
             return Err(create_request_error("a frame with `upload` takes no payload"));
         }
         // A slice in the content cache would keep the whole request body in memory.
-        None if get_upload_offset(call)?.is_none() => {
-            (SealedUpload { blob: Bytes::copy_from_slice(&payload).into(), stream: None }, None)
-        }
+        None if get_upload_offset(call)?.is_none() => (
+            SealedUpload {
+                blob: Bytes::copy_from_slice(&payload).into(),
+                stream: None,
+                leases: None,
+            },
+            None,
+        ),
         id => receive_content(call, id, plan.clone()).await?,
     };
     let (path, content) = (plan.path.clone(), create_upload(call, plan, sealed));

@@ -29,7 +29,7 @@ const INLINE_ENTRY_COUNT_MAX: usize = 256;
 
 pub fn create_upload(call: &Call, plan: UploadPlan, sealed: SealedUpload) -> Upload {
     let UploadPlan { format, expected_hash, copied_from, .. } = plan;
-    let SealedUpload { blob, stream } = sealed;
+    let SealedUpload { blob, stream, .. } = sealed;
     let input = match format {
         BodyFormat::Raw => ContentInput::Raw(blob),
         BodyFormat::Snapshot => ContentInput::Encoded(Encoded { base: None, blob }),

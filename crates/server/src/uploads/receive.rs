@@ -54,7 +54,7 @@ pub async fn receive_content(
     {
         let body =
             call.body.read_all(BLOB_MEMORY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
-        return Ok((SealedUpload { blob: body.await?.into(), stream: None }, None));
+        return Ok((SealedUpload { blob: body.await?.into(), stream: None, leases: None }, None));
     }
     // The box keeps the future of a small save small.
     Box::pin(receive_upload(call, id, offset, plan)).await
