@@ -11,6 +11,17 @@ use crate::scenarios::PATH;
 
 #[tokio::test(start_paused = true)]
 async fn a_save_omits_no_unnumbered_change_unless_it_is_forced() {
+    check_saves_after_backlog(Some(ErrorCode::Unavailable)).await;
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the error of the unforced save")]
+async fn a_save_needs_no_number_after_any_backlog() {
+    check_saves_after_backlog(None).await;
+}
+
+async fn check_saves_after_backlog(expected_code: Option<ErrorCode>) {
     for is_forced in [false, true] {
         let (model, ann, _) = start_project().await;
         for index in 0..=CHANGE_PREDECESSOR_COUNT_MAX {
@@ -37,7 +48,8 @@ async fn a_save_omits_no_unnumbered_change_unless_it_is_forced() {
             save.await.unwrap()
         };
         let change_count = model.store.borrow().changes.len();
-        assert_eq!(save_edit(false).await.err().unwrap().get_code(), Some(ErrorCode::Unavailable));
+        let code = save_edit(false).await.err().map(|error| error.get_code().unwrap());
+        assert_eq!(code, expected_code, "the error of the unforced save");
         assert_eq!(model.store.borrow().changes.len(), change_count);
         model.store.borrow_mut().lacks_numbers = is_forced;
         let report = save_edit(is_forced).await.unwrap();
