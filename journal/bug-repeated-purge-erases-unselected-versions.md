@@ -6,3 +6,5 @@
 - **Fix.** (1) A repetition claims no heads. (2) Both names contain the history id. (3) Contents are compared by storage key and hash. (4) The record counts only while the file has no purge.
 - **Cost.** After a restore that lacks the purge, the command is a first purge.
 - **Test.** `test_repetitions_keep_the_ancestors_of_a_purged_version`, `test_repeated_purge_does_not_repeat_an_undone_purge`, `test_repeated_purge_keeps_a_later_copy_of_another_file_with_equal_bytes`, `test_repeated_purge_of_a_version_ignores_an_earlier_run_that_purged_nothing`
+
+A tester's lead: a user who may write every path could store a purge's claim, and so extend a repetition. That claim now needs the admin right (`test_claim_of_a_purge_needs_the_admin_right`).

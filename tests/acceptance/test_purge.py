@@ -347,6 +347,13 @@ async def test_repeated_purge_of_a_version_ignores_an_earlier_run_that_purged_no
         await admin.check_version(first)
 
 
+async def test_claim_of_a_purge_needs_the_admin_right():
+    async with open_dev() as cluster:
+        writer = await create_user(cluster.nodes[0].client, write=[""])
+        reply = await send_json(writer, "POST", "/v1/claims", prefix="", name="purge-a", value="")
+        reply.check_error(403, "forbidden")
+
+
 async def test_purge_selects_a_version_that_arrives_with_its_preview():
     async with open_dev() as cluster:
         admin = cluster.nodes[0].client

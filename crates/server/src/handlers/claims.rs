@@ -28,8 +28,10 @@ pub async fn claim_value(call: &mut Call) -> HandlerResult {
     call.principal.check_write_any()?;
     let request: ClaimRequest = call.read_json(BODY_BYTES_MAX).await?;
     let (node, prefix) = (&call.service.node, PathPrefix::parse(&request.prefix)?);
-    // A purge claims its selection under the empty prefix, and needs only the admin right.
-    if !(prefix.as_str().is_empty() && call.principal.check_admin().is_ok()) {
+    // The claim of a purge selects what it erases, so it needs the same right.
+    if prefix.as_str().is_empty() && request.name.starts_with("purge-") {
+        call.principal.check_admin()?;
+    } else {
         call.principal.check_write_all(&prefix)?;
     }
     let hash = ContentHash::compute(format!("{}\0{}", prefix.as_str(), request.name).as_bytes());
