@@ -11,6 +11,6 @@
 
 - **Found by** reading, and then by a scenario in which one node replaces three.
 - **Cause.** The set went from three replicas to one through a set of two, whose full, draining member had to copy. A step toward a survivor also went on after that node was drained too.
-- **Fix.** The surplus replicas leave in one step, and only a majority of the new set copies. It copies from a quorum of the old set, so the old replicas need no copy. Such a step is aborted when its survivor is drained.
+- **Fix.** Only one member of a set of two copies. Every quorum of that set has both, and a restarted member catches up from the other sites, as a single replica does. A step is aborted once its set has no planned replica. Removing both surplus replicas in one step was tried first, but broke the rule that an epoch changes one replica.
 - **Cost.** None. A site still cannot shrink to a node that is too full to hold its catalog.
 - **Test.** `one_node_replaces_three_that_are_too_full_to_merge`.

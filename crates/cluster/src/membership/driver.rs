@@ -408,9 +408,9 @@ impl Membership {
     }
 
     /// Has a quorum of each partition at `site` copy from a quorum of every active site. With
-    /// `awaits_joiners`, each joining replica copies instead, or a majority of the next set if a
-    /// partition shrinks. A joiner and what remains of any old majority are a new majority, so full
-    /// replicas can move.
+    /// `awaits_joiners`, each joining replica copies instead, or half of a set that has shrunk, which
+    /// each of its quorums intersects. A joiner and what remains of any old majority are a new
+    /// majority, so full replicas can move.
     async fn merge_catalogs(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -426,7 +426,7 @@ impl Membership {
                     let next = &next[usize::from(partition)];
                     let names = next.iter().map(|&index| &site.nodes[usize::from(index)].name);
                     next.len() >= site.replicas[usize::from(partition)].len()
-                        || 2 * names.filter(|name| has_merged(name)).count() > next.len()
+                        || 2 * names.filter(|name| has_merged(name)).count() >= next.len()
                 }
                 _ => site.has_quorum(partition, has_merged),
             };

@@ -138,18 +138,15 @@ pub(super) fn check_seen_epoch(layout: &Layout, proposal: &Layout, seen_epoch: u
     }
 }
 
-/// Returns `current` with one replica replaced or added, or `target` once that lacks none.
+/// Returns `current` with one replica replaced, added or removed, so that it is nearer to `target`.
 fn step_replicas(site: &Site, current: &[u16], target: &[u16]) -> Vec<u16> {
-    // An intermediate set would need a copy by a replica that is leaving, and may be full.
-    let Some(missing) = target.iter().find(|index| !current.contains(index)) else {
-        return current.iter().copied().filter(|index| target.contains(index)).collect();
-    };
+    let missing = target.iter().find(|index| !current.contains(index));
     let surplus = current.iter().filter(|index| !target.contains(index));
     let surplus =
         surplus.min_by_key(|&&index| site.nodes[usize::from(index)].state != NodeState::Dead);
     let mut next = current.to_vec();
     next.retain(|index| Some(index) != surplus);
-    next.push(*missing);
+    next.extend(missing);
     next
 }
 
@@ -163,13 +160,14 @@ pub(super) fn finish_epoch(previous: &Layout, mut layout: Layout) -> Layout {
             (site.replicas, site.next_replicas) = (target, None);
         } else if let Some(next) = &site.next_replicas {
             let can_finish = |((current, next), target): ((&Vec<u16>, &Vec<u16>), &Vec<u16>)| {
-                next.iter().all(|index| match site.nodes[usize::from(*index)].state {
-                    NodeState::Active => true,
-                    // The survivor of a shrinking set must copy, which a full node cannot.
-                    NodeState::Draining if next.len() < current.len() => target.contains(index),
-                    NodeState::Draining => current.contains(index),
-                    NodeState::Dead => false,
-                })
+                // A step toward a survivor that is no longer planned may wait for a full node.
+                let has_survivor = next.iter().any(|index| target.contains(index));
+                (has_survivor || next.len() >= current.len())
+                    && next.iter().all(|index| match site.nodes[usize::from(*index)].state {
+                        NodeState::Active => true,
+                        NodeState::Draining => current.contains(index),
+                        NodeState::Dead => false,
+                    })
             };
             if !site.replicas.iter().zip(next).zip(&target).all(can_finish) {
                 site.next_replicas = None;
