@@ -99,8 +99,12 @@ async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(t
         await run_cli(admin, "purge", "game/secret", "--yes")
         environment = os.environ | {"DELTASTORE_URL": admin.url, "DELTASTORE_TOKEN": admin.token}
         command = [find_binary(), "cluster", "status"]
-        output = await asyncio.to_thread(subprocess.check_output, command, env=environment)
-        assert b"not yet on c1" in output
+
+        async def find_erasure_problem():
+            output = await asyncio.to_thread(subprocess.check_output, command, env=environment)
+            return None if b"not yet on c1" in output else output.decode()
+
+        await wait_until(find_erasure_problem)
 
         cluster.kill_nodes([lost])
         cluster.wipe_nodes([lost])

@@ -300,7 +300,9 @@ async def test_unrecorded_token_is_valid_exactly_between_two_revocations_with_an
             assert await get_statuses(cluster, user) == {401}
 
 
-@pytest.mark.xfail(strict=True, reason="it equals a token that a correct clock signs later")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it equals a token that a correct clock signs later"
+)
 async def test_revocation_covers_a_token_that_a_fast_clock_signed_without_any_node():
     async with open_dev() as cluster:
         cluster.kill_nodes(cluster.nodes)

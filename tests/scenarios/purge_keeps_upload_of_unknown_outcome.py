@@ -22,14 +22,19 @@ def find_faults():
         require_reply(send_request("a1", "PUT", f"/v1/uploads/u1?path={PATH}"), 200)
         require_reply(send_request("a1", "PATCH", "/v1/uploads/u1?offset=0", CONTENT), 200)
         processes = [] if IS_CONTROL else [deployment.processes[name] for name in ("b1", "c1")]
-        for process in processes:
-            process.send_signal(signal.SIGSTOP)
-        time.sleep(0.05)
-        require_reply(
-            deployment.save_file("a1", PATH, None, "?upload=u1"), 201 if IS_CONTROL else 504
-        )
-        for process in processes:
-            process.send_signal(signal.SIGCONT)
+
+        def is_save_begun():
+            """A node that has already noticed the pause refuses the save with 503."""
+            for process in processes:
+                process.send_signal(signal.SIGSTOP)
+                os.waitpid(process.pid, os.WUNTRACED)
+            status, _ = deployment.save_file("a1", PATH, None, "?upload=u1")
+            for process in processes:
+                process.send_signal(signal.SIGCONT)
+            require_condition(status in (503, 201 if IS_CONTROL else 504), f"status={status}")
+            return status != 503
+
+        require_condition(wait_until(is_save_begun, 60, 3), "every save got 503")
         is_stored = wait_until(lambda: send_request("a1", "GET", f"/v1/files/{PATH}")[0] == 200, 20)
         require_condition(is_stored, "the save did not become a version")
         time.sleep(2)

@@ -28,7 +28,7 @@ def find_faults():
         ]
         headers = create_key_header() | {"Deltastore-Predecessors": "ab" * 16}
         target = f"/v1/files/{path}?force=true&parent={head['id']}"
-        require_reply(cluster.send_request("a1", "PUT", target, b"4", headers=headers), 201)
+        require_reply(cluster.repeat_request("a1", "PUT", target, b"4", headers=headers), 201)
         time.sleep(5)
         start_time, variables = time.time(), {"DELTASTORE_RETRY_TIMEOUT_S": "15"}
         cluster.run_logged(

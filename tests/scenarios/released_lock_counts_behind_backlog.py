@@ -11,12 +11,12 @@ PATH = "game/hero.psd"
 
 def find_faults():
     with Deployment(dict.fromkeys("abcd", 1)) as deployment:
-        send_request, ann = deployment.send_request, deployment.create_token("ann")
+        send_request, ann = deployment.repeat_request, deployment.create_token("ann")
         request = {"paths": [PATH], "workspace": "w"}
         grant = require_reply(send_request("a1", "POST", "/v1/locks", request, ann), 201)["grant"]
         deployment.cut_links(["a1", "b1"], ["c1", "d1"])
         for index in range(100 if IS_CONTROL else 1030):
-            require_reply(deployment.save_file("a1", f"game/file{index}", b"content"), 201)
+            require_reply(send_request("a1", "PUT", f"/v1/files/game/file{index}", b"content"), 201)
         require_reply(
             send_request("a1", "PUT", f"/v1/files/{PATH}?release={grant}", b"edit", ann), 201
         )

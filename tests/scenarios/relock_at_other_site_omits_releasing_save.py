@@ -28,7 +28,7 @@ def find_faults():
         time.sleep(1)
         deployment.cut_links(["a1", "b1"], ["c1", "d1", "e1"])
         target = f"/v1/files/{PATH}?release={grant}"
-        require_reply(send_request("a1", "PUT", target, b"edit", ann), 201)
+        require_reply(deployment.repeat_request("a1", "PUT", target, b"edit", ann), 201)
         if not IS_CONTROL and (reply := request_lock(ann, "second"))[0] == 201:
             release = {"locks": [{"path": PATH, "grant": reply[1]["grant"]}]}
             require_reply(send_request("c1", "POST", "/v1/locks/release", release, ann), 200)

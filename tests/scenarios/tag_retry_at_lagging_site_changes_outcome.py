@@ -18,7 +18,7 @@ def find_faults():
         for index in range(ATTEMPT_COUNT):
             path, headers = f"game{index}/level", create_key_header()
             request = {"prefix": f"game{index}/"}
-            create_tag = lambda name: deployment.send_request(
+            create_tag = lambda name, send=deployment.send_request: send(
                 name, "PUT", f"/v1/tags/release{index}", request, headers=headers
             )
             version = require_reply(deployment.save_file("a1", path, b"first"), 201)
@@ -27,9 +27,14 @@ def find_faults():
                 deployment.cut_links(["c1"], ["a1", "b1"])
                 # These requests make a1 and b1 close their connections to c1.
                 for name in ("a1", "b1"):
-                    require_reply(deployment.save_file(name, f"other/{name}", b"content"), 201)
+                    require_reply(
+                        deployment.repeat_request(
+                            name, "PUT", f"/v1/files/other/{name}", b"content"
+                        ),
+                        201,
+                    )
                 time.sleep(4)
-            require_reply(create_tag("a1"), 201)
+            require_reply(create_tag("a1", deployment.repeat_request), 201)
             if "--deletion" in sys.argv:
                 target = f"/v1/files/{path}?parent={version['id']}"
                 require_reply(deployment.send_request("a1", "DELETE", target), 201)

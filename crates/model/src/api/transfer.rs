@@ -185,7 +185,7 @@ pub struct CreateUploadQuery {
     pub path: String,
     /// The size of a raw content. With it, the node encodes the bytes and sends them to the other
     /// sites while they arrive. That work is discarded if the save has another size, first parent
-    /// or copy source, or names a base.
+    /// or copy source, or names a base. A save of another size must state its hash.
     pub size: Option<u64>,
     /// The first parent of the save.
     pub parent: Option<VersionId>,

@@ -87,7 +87,7 @@ fn create_model(seed: u64) -> Model {
     }
 }
 
-fn run_seed(seed: u64, mut model: Model) -> Option<BTreeMap<String, usize>> {
+fn run_seed(seed: u64, mut model: Model) -> std::thread::Result<BTreeMap<String, usize>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let run = async {
         model.create_project().await;
@@ -104,8 +104,8 @@ fn run_seed(seed: u64, mut model: Model) -> Option<BTreeMap<String, usize>> {
         model.check_convergence().await;
     };
     let result = catch_unwind(AssertUnwindSafe(|| runtime.block_on(run)));
-    result.inspect_err(|_| println!("seed={seed}\n{}", model.steps.join("\n"))).ok()?;
-    Some(std::mem::take(&mut model.success_counts))
+    result.inspect_err(|_| println!("seed={seed}\n{}", model.steps.join("\n")))?;
+    Ok(std::mem::take(&mut model.success_counts))
 }
 
 #[test]
@@ -120,11 +120,12 @@ fn other_programs_and_reused_paths_lose_no_edit() {
 
 /// Known issue: a move with an edit that no save recorded has no link to an earlier undo.
 #[test]
-#[should_panic(expected = "the undone line is back")]
+#[should_panic(expected = "the undone line=")]
 fn an_undo_survives_an_unrecorded_move_and_a_kept_concurrent_edit() {
     let seed = 6_119_644;
-    let result = run_seed(seed, other_programs::create_model(seed));
-    assert!(result.is_some(), "the undone line is back");
+    if let Err(panic) = run_seed(seed, other_programs::create_model(seed)) {
+        std::panic::resume_unwind(panic);
+    }
 }
 
 fn run_seeds(create_model: fn(u64) -> Model) {
@@ -140,7 +141,7 @@ fn run_seeds(create_model: fn(u64) -> Model) {
                 seeds
                     .clone()
                     .filter(|seed| seed % THREAD_COUNT == part)
-                    .map(|seed| (seed, run_seed(seed, create_model(seed)))),
+                    .map(|seed| (seed, run_seed(seed, create_model(seed)).ok())),
             )
         })
     };
