@@ -8,8 +8,8 @@ from random import Random
 
 import pytest
 
-from cluster import Client, build_target
-from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json
+from cluster import Client, build_target, compute_hash
+from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json, stage_contents
 
 
 def expect_failure(reason):
@@ -85,3 +85,18 @@ async def test_counters_do_not_show_a_restricted_token_the_holder_of_a_hidden_so
         await cluster.wait_until_converged()
         edit_holders = await list_nodes_above(user.token, MIB)
     assert set(edit_holders).isdisjoint(source_holders)
+
+
+@expect_failure("the silent node may have the content from an earlier attempt")
+async def test_full_storage_key_refuses_a_content_while_a_node_is_silent():
+    async with open_setup("--set", f"limits.storage_key_bytes_max={MIB}", sites=3) as cluster:
+        client = cluster.nodes[0].client
+        base = await client.save_file("game/base", Random(1).randbytes(MIB + 1000))
+        await cluster.wait_until_converged()
+        content = Random(2).randbytes(30_000)
+        header = {"path": "game/new", "base": {"version": get_reference(base)}}
+        frames = [(header | {"hash": compute_hash(content)}, content)]
+        assert (await stage_contents(client, frames))[0]["failure"]["error"] == "too_large"
+        cluster.kill_nodes(cluster.nodes[2:])
+        (result,) = await stage_contents(client, frames)
+    assert "receipt" not in result
