@@ -13,6 +13,7 @@ import hashlib
 import os
 import subprocess
 import sys
+import time
 
 import known_support
 from harness import wait_until, write_file
@@ -20,6 +21,7 @@ from known_support import Deployment, require_condition, require_reply, run_repr
 
 IS_UPGRADE = "--upgrade" in sys.argv
 RECOVERY_TIMEOUT_S = 90
+ATTEMPT_COUNT_MAX = 30
 DEPOT_COUNT = 5
 OLD_NAMES = ["a1", "a2", "a3"]
 NEW_NAMES = ["a4", "a5", "a6"]
@@ -32,6 +34,17 @@ def get_free_bytes(cluster, name):
     return statistics.f_bavail * statistics.f_frsize
 
 
+def retry_save(cluster, target, content):
+    """Repeats a save at site b after a transient error, as a client does."""
+    headers = known_support.create_key_header()
+    for _ in range(ATTEMPT_COUNT_MAX):
+        reply = cluster.send_request("b1", "PUT", target, content, headers=headers)
+        if reply[0] not in (0, 503, 504):
+            break
+        time.sleep(1)
+    require_reply(reply, 201)
+
+
 def fill_site(cluster):
     """Returns the SHA-256 of each saved content, by path."""
     digests = {}
@@ -39,8 +52,7 @@ def fill_site(cluster):
     def save_files(file_count, size, message_length=0):
         for _ in range(file_count):
             path, content = f"depot{len(digests) % DEPOT_COUNT}/{len(digests)}", os.urandom(size)
-            query = f"?message={'m' * message_length}"
-            require_reply(cluster.save_file("b1", path, content, query), 201)
+            retry_save(cluster, f"/v1/files/{path}?message={'m' * message_length}", content)
             digests[path] = hashlib.sha256(content).digest()
 
     def save_records():
