@@ -65,6 +65,10 @@ FIXED_BUGS = [
     "undo_of_resolve_into_removes_later_edit",
     "merge_after_replacement_overlaps_whole_file",
     "undo_of_copy_deletes_original",
+    "restore_of_old_path_counts_as_stale",
+    "restore_of_old_path_counts_as_stale --unedited",
+    "copy_of_old_version_cancels_undo",
+    "stale_edit_passes_after_saved_undo_and_move",
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
@@ -72,6 +76,8 @@ OPEN_BUGS = [
     "released_lock_counts_behind_backlog",
     "site_with_forked_layout_misses_restore --lost-voter",
     "mapped_edit_on_overlayfs_is_lost",
+    "stale_edit_passes_after_undo_of_rename",
+    "stale_edit_passes_after_undo_of_rename --move",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",
     "cut_off_site_misses_purge_or_revocation",

@@ -403,7 +403,17 @@ async fn restore_values(
     let (renamed, mut plan) = (map_concurrently(&files, prepare_file).await?, Plan::default());
     for ((working, saved), renamed) in files.into_iter().zip(renamed) {
         match (renamed, create_restore_write(working, saved)) {
-            (Some(renamed), write) => plan.add_rename(renamed.create_removal(), write),
+            (Some(renamed), write) => {
+                // The check for stale edits reads the state of the path that the rename removes.
+                let mut removal = renamed.create_removal();
+                removal.target = match (removal.target.get_base_value(), write.value) {
+                    (Some(base), Some(value)) if value != base => {
+                        removal.target.record_written_value(value)
+                    }
+                    _ => removal.target.forget_written_value(),
+                };
+                plan.add_rename(removal, write);
+            }
             (None, write) => plan.writes.push(write),
         }
     }

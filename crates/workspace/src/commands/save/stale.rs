@@ -107,17 +107,25 @@ pub async fn find_stale_edits(
     workspace.files.remove_temporary_directory(&directory);
     let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     let renames = workspace.state.get_or_default(setting::RENAME_ORIGINS)?;
+    let copies = workspace.state.get_or_default(setting::COPY_SOURCES)?;
     let indexes_by_base: HashMap<_, _> =
         unsaved.iter().map(|working| working.file.get_base_id()).zip(0..).collect();
     let removed = unsaved.iter().zip(0..).filter(|(working, _)| working.file.is_removed);
     let removed_indexes: HashMap<_, _> =
         removed.map(|(working, index)| (&working.key, index)).collect();
     let check_file = async |(index, WorkingFile { key, file, local }): (usize, &WorkingFile)| {
+        // `undo`, `cherry-pick` and `restore` may give the original of a `cp` another source.
+        let is_copy_of = |original: &WorkingFile| {
+            is_copy_source(original)
+                || (copies.get(key).copied() == original.file.get_base_id()
+                    && original.local.is_some()
+                    && !original.file.is_removed)
+        };
         let origin_index = match &file.source {
             Some(source) => indexes_by_base
                 .get(&Some(source.id))
                 .copied()
-                .filter(|&other| other == index || !is_copy_source(&unsaved[other]))
+                .filter(|&other| other == index || !is_copy_of(&unsaved[other]))
                 .or(file.get_written_value().map(|_| index))
                 .or_else(|| {
                     removed_indexes.get(&workspace.prefix.find_key(&source.path)?).copied()

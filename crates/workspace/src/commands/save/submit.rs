@@ -424,10 +424,14 @@ fn record_rename_origins(
     for (entry, SavedVersion { version, .. }) in save.entries.iter().zip(versions) {
         let key = fold_path(&entry.path);
         let Some(old_key) = old_keys.get(&key) else { continue };
-        let old = workspace.state.find_file(old_key, old_key)?;
+        let (mut old, renamed) =
+            (workspace.state.find_file(old_key, old_key)?, Base::from_version(version));
+        if old.get_written_value().is_some_and(|value| Some(value) == entry.value) {
+            // A command wrote `entry.value`, so an editor may also hold the parent.
+            old = FileState { base: Some(renamed), ..old.clone() }.succeed_state(&old, false);
+        }
         if old.get_base_value() == entry.value {
-            let origin =
-                RenameOrigin::from_state(&old, origins.get(old_key), Base::from_version(version));
+            let origin = RenameOrigin::from_state(&old, origins.get(old_key), renamed);
             added.extend(origin.map(|origin| (key, origin)));
         }
     }
