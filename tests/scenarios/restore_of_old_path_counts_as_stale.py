@@ -1,6 +1,7 @@
 """Restores and edits the old path of a file that was renamed and then edited. The control omits the rename.
 
 With `--unedited`, it saves the result of `restore` as it is.
+With `--move`, an unsaved rename precedes `restore`.
 """
 
 from workspace_support import *
@@ -19,6 +20,8 @@ def has_bug(cluster):
     ann.run_command("sync", expected=0)
     bob.save_text(path, EDITED_BY_BOB)
     ann.run_command("sync", expected=0)
+    if "--move" in sys.argv:
+        ann.run_command("mv", path, "newer", expected=0)
     ann.run_command("restore", "old", "--change", 1, expected=0)
     assert ann.read_text("old") == INITIAL
     if "--unedited" not in sys.argv:

@@ -67,6 +67,7 @@ FIXED_BUGS = [
     "undo_of_copy_deletes_original",
     "restore_of_old_path_counts_as_stale",
     "restore_of_old_path_counts_as_stale --unedited",
+    "restore_of_old_path_counts_as_stale --move",
     "copy_of_old_version_cancels_undo",
     "stale_edit_passes_after_saved_undo_and_move",
 ]
