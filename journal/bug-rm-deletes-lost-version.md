@@ -6,3 +6,16 @@
 - **Fix.** `rm` always asks. Unless all sentinels are confirmed, it looks up each file's version, and fails if a node answers but cannot confirm one. If no node answers, it goes on, since it must work offline, but renames the files into `.deltastore/removed/`. The next `sync` or `save` looks their versions up, deletes the stored ones and names the lost ones. Putting a lost file back was rejected, because that `save` would then store a file that the user has removed.
 - **Cost.** `rm --no-lock` waits up to 5 seconds for a silent cluster. With a refused token, or for a version that only unreachable sites have, `rm` needs `--force`. An offline `rm` and `rm --no-lock` free their space only at the next `sync` or `save`, which sends one lookup for each file; a file on another volume is copied.
 - **Test.** `test_rm_keeps_the_only_copy_of_a_version_that_a_restore_lost`, `test_offline_rm_keeps_the_only_copy_of_a_lost_version`.
+
+## A workspace whose sentinels all follow the restore
+
+- **Found by** a model tester.
+- **Symptom.** In a workspace of 0.3.0, or after two restores, `sync PATH` and `rm` deleted the only copy of a lost version.
+- **Cause.** The workspace had no sentinel, the sync added one of the new history, and `rm` took that for a confirmation of every version.
+- **Fix.** `rm` always looks up the selected files.
+- **Cost.** One lookup for each file, also in the other caller of `confirm_versions`.
+- **Test.** `test_rm_refuses_a_lost_version_although_every_sentinel_is_stored`
+
+## Open: a version that was restored without its content
+
+A model tester found that `rm` confirms the record, so after `--allow-damage` it can delete the last copy of the content. No fix was tried: it needs a check of each content. The expected failure is `test_rm_refuses_a_version_that_was_restored_without_its_content`.

@@ -15,3 +15,11 @@
 - **Fix.** Such a file gets no parent. One that differs keeps its parent, so that it still conflicts with the deletion.
 - **Cost.** Such a file is also added again over a deletion that followed the restore.
 - **Test.** `test_sync_keeps_a_lost_undo_of_a_skipped_deletion`
+
+## A lost deletion of a skipped addition
+
+- **Found by** a model tester.
+- **Symptom.** `sync` wrote the file again.
+- **Cause.** The workspace's latest stored version was a deletion too, so the missing file was no unsaved work.
+- **Fix.** The parent becomes the first content after that deletion, under the same condition and at the same cost as a file's first version above.
+- **Test.** `test_sync_keeps_a_lost_deletion_of_a_skipped_addition`

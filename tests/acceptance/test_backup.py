@@ -443,3 +443,26 @@ async def test_backup_counts_a_joining_site_that_does_not_answer(tmp_path):
 
         await wait_until(find_problem)
         assert (await run_cli(admin, "backup", "create", tmp_path))["unreachable_sites"] == ["c"]
+
+
+async def test_purge_of_an_older_copy_erases_the_contents_of_later_purges(tmp_path):
+    async with open_dev() as cluster, open_dev() as other_cluster:
+        admin, other = cluster.nodes[0].client, other_cluster.nodes[0].client
+        for client in (admin, other):
+            await save_change(client, {"game/leak": SECRET, "game/kept": b"kept"})
+        await run_cli(admin, "backup", "create", tmp_path)
+        await admin.save_file("game/later", b"later")
+        for client in (admin, other):
+            await run_cli(client, "purge", "game/leak", "--yes")
+        await run_cli(other, "backup", "purge", tmp_path, "--yes", expected_status=1)
+        assert len((await run_cli(admin, "backup", "purge", tmp_path))["purges"]) == 1
+        assert (await run_cli(None, "backup", "purge", tmp_path))["purges"] == []
+        assert list_files_with(SECRET[100:200], tmp_path)
+
+        await run_cli(admin, "backup", "purge", tmp_path, "--yes")
+        assert list_files_with(SECRET[100:200], tmp_path) == []
+        await run_cli(None, "backup", "verify", tmp_path)
+        await restore_in_place(cluster, tmp_path)
+        for name, status in {"leak": 410, "kept": 200, "later": 404}.items():
+            assert (await admin.send_request("GET", f"/v1/files/game/{name}")).status == status
+        await run_cli(admin, "backup", "create", tmp_path)

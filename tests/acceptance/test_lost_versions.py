@@ -3,7 +3,8 @@
 import pytest
 
 from operations import open_dev, run_cli, save_change
-from test_backup import restore_in_place
+from test_backup import SECRET, restore_in_place
+from test_restore_history import erase_nodes
 
 
 @pytest.mark.parametrize("has_stored_version", [True, False])
@@ -218,3 +219,67 @@ async def test_sync_keeps_a_lost_undo_of_a_skipped_deletion(tmp_path, is_rename)
         await run_cli(admin, "save", "-m", "again", cwd=reader)
         assert sorted(await admin.list_head_ids("game/")) == ["game/old", "game/other"]
         assert (await admin.read_file("game/old")).body == b"content"
+
+
+async def test_sync_keeps_a_lost_deletion_of_a_skipped_addition(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a", b"first")
+
+        async def delete_file(directory):
+            await run_cli(admin, "clone", "game", directory)
+            await run_cli(admin, "rm", "a", cwd=directory)
+            await run_cli(admin, "save", "-m", "deletion", cwd=directory)
+
+        await delete_file(workspace)
+        await admin.save_file("game/a", b"skipped", await admin.get_heads("game/a"))
+        await run_cli(admin, "backup", "create", backup)
+        await delete_file(tmp_path / "colleague")
+        await run_cli(admin, "sync", cwd=workspace)
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        assert not (workspace / "a").exists()
+        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        assert [head["deleted"] for head in await admin.get_heads("game/a")] == [True]
+
+
+async def test_rm_refuses_a_lost_version_although_every_sentinel_is_stored(tmp_path):
+    older, newer, workspace = tmp_path / "older", tmp_path / "newer", tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/first", b"first")
+        await run_cli(admin, "backup", "create", older)
+        await admin.save_file("game/lost", b"lost")
+        await run_cli(admin, "backup", "create", newer)
+        await cluster.wait_until_converged()
+        await run_cli(admin, "clone", "game", workspace)
+        await admin.save_file("game/sentinel", b"sentinel")
+        await cluster.wait_until_converged()
+        await run_cli(admin, "sync", cwd=workspace)
+        await restore_in_place(cluster, newer)
+        # This leaves the workspace without a sentinel, like one of 0.3.0.
+        await run_cli(admin, "status", "--remote", cwd=workspace)
+        await restore_in_place(cluster, older)
+        await admin.save_file("game/other", b"other")
+        await cluster.wait_until_converged()
+        await run_cli(admin, "sync", "other", cwd=workspace)
+        await run_cli(admin, "rm", "lost", cwd=workspace, expected_status=1)
+        assert (workspace / "lost").read_bytes() == b"lost"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`rm` confirms only the record")
+async def test_rm_refuses_a_version_that_was_restored_without_its_content(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a", SECRET)
+        await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, "backup", "create", backup)
+        (log_path,) = backup.glob("content-*.log")
+        data = bytearray(log_path.read_bytes())
+        data[data.index(SECRET[100:200])] ^= 1
+        log_path.write_bytes(data)
+        await erase_nodes(cluster, cluster.nodes)
+        await run_cli(admin, "backup", "restore", backup, "--allow-damage", expected_status=1)
+        await run_cli(admin, "rm", "a", cwd=workspace, expected_status=1)

@@ -318,6 +318,20 @@ impl Backup {
         }
     }
 
+    /// Copies the records of the purges `ids`, as an interrupted run does. The last complete run stays
+    /// the one that a restore uses.
+    pub async fn copy_purge_records(
+        self: &Arc<Self>,
+        client: &Client,
+        ids: &[ChangeId],
+    ) -> Result<()> {
+        let remote = Remote { client, backup: self };
+        let run = Run { backup: self, remote, repairs: false, accepts_abandoned_site: false };
+        run.check_history(read_manifest(&self.path)?.snapshot.as_ref()).await?;
+        run.copy_changes(get_system_partition(), ids.iter().copied()).await?;
+        Ok(self.catalog.sync()?)
+    }
+
     async fn complete_run(
         &self,
         run: &Run<'_>,

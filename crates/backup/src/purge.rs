@@ -57,6 +57,23 @@ impl Backup {
         Ok(describe_purges(records))
     }
 
+    /// Returns those of `purges` of which the backup has no record, but a version with a purged hash.
+    pub fn select_uncopied_purges(&self, purges: &[PurgeDocument]) -> Result<Vec<PurgeDocument>> {
+        let records = self.list_purge_records()?;
+        let copied_ids = BTreeSet::from_iter(records.iter().map(|(_, record)| record.change_id));
+        let purges = purges.iter().filter(|purge| !copied_ids.contains(&purge.id));
+        let mut absent = BTreeSet::from_iter(purges.clone().flat_map(|purge| &purge.hashes));
+        let mut sequences = 0..self.catalog.get_position().sequence;
+        while !absent.is_empty()
+            && let Some(versions) = self.take_versions(&mut sequences)?
+        {
+            for content in versions.iter().filter_map(|version| version.entry.content) {
+                absent.remove(&content.hash);
+            }
+        }
+        Ok(purges.filter(|p| p.hashes.iter().any(|hash| !absent.contains(hash))).cloned().collect())
+    }
+
     /// Erases the contents of the purges `ids` from every file of the backup, and finishes an
     /// earlier erasure that was interrupted.
     pub fn erase_purges(&self, ids: &[ChangeId]) -> Result<()> {

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use deltastore_backup::{Backup, CreateReport, RestoreOptions};
 use deltastore_client::Client;
-use deltastore_model::api::{ClusterReply, VersionDocument, VersionReference};
+use deltastore_model::api::{ClusterReply, PurgeDocument, VersionDocument, VersionReference};
 use deltastore_model::{ChangeId, Name};
 use serde_json::json;
 
@@ -219,6 +219,31 @@ async fn restore_backup(
     Ok(report_completeness(is_intact, &report.missing_sites))
 }
 
+/// Returns the cluster's purges that `backup` needs and lacks, only those of `ids` unless that is empty.
+/// With `copies_records`, it adds them to `backup`.
+async fn fetch_later_purges(
+    backup: &Arc<Backup>,
+    ids: &[ChangeId],
+    copies_records: bool,
+    context: &Context,
+) -> anyhow::Result<Vec<PurgeDocument>> {
+    if !crate::login::has_cluster()? {
+        print_warning(
+            "DELTASTORE_URL is not set, so purges after this directory's last `backup create` are \
+             not included; set it or run `deltastore login URL`",
+        );
+        return Ok(Vec::new());
+    }
+    let client = context.create_client()?;
+    let mut purges = client.list_purges().await?;
+    purges.retain(|purge| ids.is_empty() || ids.contains(&purge.id));
+    let purges = backup.run_with_recovery(|| backup.select_uncopied_purges(&purges))?;
+    if copies_records && !purges.is_empty() {
+        backup.copy_purge_records(&client, &Vec::from_iter(purges.iter().map(|p| p.id))).await?;
+    }
+    Ok(purges)
+}
+
 fn purge_backup(
     directory: &Path,
     mut ids: Vec<ChangeId>,
@@ -226,7 +251,15 @@ fn purge_backup(
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
     let backup = Backup::open(directory, false)?;
+    let later_purges = context.block_on(fetch_later_purges(&backup, &ids, erases, context));
+    if let Err(error) = &later_purges {
+        print_warning(&format!(
+            "purges after this directory's last `backup create` are not included: {error:#}"
+        ));
+    }
+    let is_incomplete = later_purges.is_err() && erases && ids.is_empty();
     let mut purges = backup.run_with_recovery(|| backup.list_unerased_purges())?;
+    purges.extend(later_purges.into_iter().flatten().filter(|_| !erases));
     if ids.is_empty() {
         ids.extend(purges.iter().map(|purge| purge.id));
     }
@@ -237,12 +270,14 @@ fn purge_backup(
     context.print(&json!({"purges": purges, "erased": erases}), |text| {
         write_purges(&purges, text);
         *text += match (purges.is_empty(), erases) {
-            (true, _) => "The backup holds no content of a purge that it knows. `backup create` copies later ones.\n",
+            (true, _) => "The backup holds no content of a purge that it knows.\n",
             (false, true) => "Their contents are erased from the backup.\n",
-            (false, false) => "Nothing was erased. Add --yes to erase their contents from the backup, for good.\n",
+            (false, false) => {
+                "Nothing was erased. Add --yes to erase their contents from the backup, for good.\n"
+            }
         };
     })?;
-    Ok(ExitStatus::Done)
+    Ok(if is_incomplete { ExitStatus::Failed } else { ExitStatus::Done })
 }
 
 fn extract_version(

@@ -101,15 +101,14 @@ pub async fn confirm_versions(
     depot: &Depot<'_>,
     selection: &Selection,
 ) -> Result<bool> {
-    let sentinels = workspace.state.get_or_default(setting::SENTINELS)?;
     let probe = probe_history(&workspace.state, depot)?;
     let (probe, rights) = futures::join!(probe, limit_wait(depot.fetch_rights()));
     find_lost_versions(workspace, depot, &probe).await?;
     let readable = match rights {
-        _ if !sentinels.is_empty() && probe.stored_sentinels == sentinels => return Ok(true),
         Err(error) if error.is_transient() => return Ok(false),
         rights => rights?.readable,
     };
+    // Stored sentinels confirm no other version: all of them may follow a restore.
     let files =
         workspace.state.list_files(&selection.intersect(&readable), |file| file.is_tracked)?;
     map_concurrently(files, async |(key, file)| depot.check_stored(&key, &file).await)

@@ -47,7 +47,14 @@ pub fn create_lost_state(
         let is_deleted = |version: &&Version| {
             Some(version.time.as_microsecond()) <= sentinel_time_us && !was_concurrent(version)
         };
-        let base = stored.or(log.last().filter(is_deleted).map(Base::from_version));
+        let first = match stored {
+            None => log.last(),
+            Some(Base { id, value: None, .. }) => {
+                log.iter().rfind(|v| !v.deleted && v.parents.contains(&id))
+            }
+            Some(_) => None,
+        };
+        let base = first.filter(is_deleted).map(Base::from_version).or(stored);
         return Ok(FileState { base, is_removed: true, ..state });
     };
     let (head, stored_id) = (log.first(), stored.map(|base| base.id));
