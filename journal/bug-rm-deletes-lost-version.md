@@ -14,7 +14,7 @@
 - **Cause.** The workspace had no sentinel, the sync added one of the new history, and `rm` took that for a confirmation of every version.
 - **Fix.** `rm` always looks up the selected files.
 - **Cost.** One lookup for each file, also in the other caller of `confirm_versions`.
-- **Test.** `test_rm_refuses_a_lost_version_although_every_sentinel_is_stored`
+- **Test.** `tests/upgrade/test_lost_versions.py`. `status --remote` still misses the version in that state, which is an expected failure there.
 
 ## Open: a version that was restored without its content
 

@@ -244,30 +244,6 @@ async def test_sync_keeps_a_lost_deletion_of_a_skipped_addition(tmp_path):
         assert [head["deleted"] for head in await admin.get_heads("game/a")] == [True]
 
 
-async def test_rm_refuses_a_lost_version_although_every_sentinel_is_stored(tmp_path):
-    older, newer, workspace = tmp_path / "older", tmp_path / "newer", tmp_path / "workspace"
-    async with open_dev() as cluster:
-        admin = cluster.nodes[0].client
-        await admin.save_file("game/first", b"first")
-        await run_cli(admin, "backup", "create", older)
-        await admin.save_file("game/lost", b"lost")
-        await run_cli(admin, "backup", "create", newer)
-        await cluster.wait_until_converged()
-        await run_cli(admin, "clone", "game", workspace)
-        await admin.save_file("game/sentinel", b"sentinel")
-        await cluster.wait_until_converged()
-        await run_cli(admin, "sync", cwd=workspace)
-        await restore_in_place(cluster, newer)
-        # This leaves the workspace without a sentinel, like one of 0.3.0.
-        await run_cli(admin, "status", "--remote", cwd=workspace)
-        await restore_in_place(cluster, older)
-        await admin.save_file("game/other", b"other")
-        await cluster.wait_until_converged()
-        await run_cli(admin, "sync", "other", cwd=workspace)
-        await run_cli(admin, "rm", "lost", cwd=workspace, expected_status=1)
-        assert (workspace / "lost").read_bytes() == b"lost"
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="`rm` confirms only the record")
 async def test_rm_refuses_a_version_that_was_restored_without_its_content(tmp_path):
     backup, workspace = tmp_path / "backup", tmp_path / "workspace"

@@ -1,0 +1,17 @@
+"""A release's workspace after a restore that has lost one of its versions."""
+
+import pytest
+from conftest import RELEASE_VERSION, run_scenario
+
+pytestmark = pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release suffices")
+
+
+def test_rm_keeps_the_only_copy_of_a_lost_version():
+    run_scenario("upgraded_workspace_removes_lost_version")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_status_names_a_lost_version_after_a_partial_sync():
+    # The bug depends on a race, so it counts as gone only if no run shows it.
+    for _ in range(5):
+        run_scenario("upgraded_workspace_removes_lost_version", "--status")
