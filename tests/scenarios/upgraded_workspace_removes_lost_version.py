@@ -33,7 +33,7 @@ def find_faults():
         deployment.run_setup("a1", "backup", "create", "older")
         (ann / "castle").write_text("the only copy")
         deployment.run_setup("a1", "save", "-m", "Add it", cwd=ann, wrapper=wrapper)
-        deployment.run_setup("a1", "sync", cwd=ann, wrapper=wrapper)
+        # A `sync` here could record the save's number, by which the workspace notices the restore.
         restore_backup("older")
 
         require_reply(deployment.save_file("a1", "game/other", b"other"), 201)

@@ -345,17 +345,26 @@ impl Layout {
 
     /// Returns whether both layouts have two active sites, and no voter in common.
     pub fn is_independent_of(&self, other: &Self) -> bool {
+        !self.shares_voter_with(other)
+            && self.has_two_active_sites()
+            && other.has_two_active_sites()
+    }
+
+    fn shares_voter_with(&self, other: &Self) -> bool {
         let mut voters = self.sites.iter().filter(|site| site.is_voter());
-        !voters.any(|site| other.find_site(&site.name).is_some_and(Site::is_voter))
-            && [self, other].iter().all(|layout| {
-                layout.sites.iter().filter(|site| site.state == SiteState::Active).count() > 1
-            })
+        voters.any(|site| other.find_site(&site.name).is_some_and(Site::is_voter))
+    }
+
+    fn has_two_active_sites(&self) -> bool {
+        self.sites.iter().filter(|site| site.state == SiteState::Active).count() > 1
     }
 
     /// Returns whether `earlier` may have a recovery that this layout lacks, and that is not in its
     /// `recovery_ids` because an earlier release made it. Such a recovery leaves a site lost.
     pub fn may_lack_unrecorded_recovery(&self, earlier: &Self) -> bool {
-        self.is_independent_of(earlier)
+        // A delayed message can carry a second cluster's layout from when it had one active site.
+        !self.shares_voter_with(earlier)
+            && earlier.has_two_active_sites()
             && self.get_history_id() == earlier.get_history_id()
             && earlier.sites.iter().any(|site| !site.is_voter())
             && self.compute_origin_id() != earlier.compute_origin_id()
