@@ -1,11 +1,8 @@
-# A released lock counts behind 1,024 unnumbered changes
+# A released lock counted behind 1,024 unnumbered changes
 
-**Found by** tester 13, with four sites split into two pairs.
-
-**Symptom.** After a releasing save, its site still lists the lock and gives other users 423. Nothing is lost, and it ends once the changes have numbers.
-
-**Cause.** `read_pending_releases` reads only the first `PENDING_CHANGE_COUNT_MAX` unnumbered changes.
-
-**Open.** Without the limit, each check of a locked file would read the whole backlog of an outage. A fix needs an index of the unnumbered releases, which was not tried.
-
-**Test.** The scenario `released_lock_counts_behind_backlog` is an expected failure.
+- **Found by** a model tester, with four sites split into two pairs.
+- **Symptom.** After a releasing save, its site still listed the lock and gave other users 423, until the changes had numbers.
+- **Cause.** Each check of a lock read only the first 1,024 unnumbered changes, because it read them anew every time.
+- **Fix.** A replica keeps an index in memory of the releases in its queue, and reads only the changes that have entered it since the last check.
+- **Cost.** About 100 bytes for each unnumbered release. The first check of a locked file after a restart reads the whole queue. A save without a blocking lock costs the same.
+- **Tests.** `release_ends_its_lock_behind_any_backlog_and_after_a_restart`, and the scenario `released_lock_counts_behind_backlog`.

@@ -58,6 +58,7 @@ FIXED_BUGS = [
     "large_inline_limit_refuses_saves",
     "forced_exact_sync_fails_on_ignored_directory",
     "past_listing_gains_top_level_file",
+    "released_lock_counts_behind_backlog",
     "import_restores_content_purged_in_branch",
     "tag_retry_at_lagging_site_changes_outcome",
     "lock_retry_after_503_names_former_holder",
@@ -74,7 +75,6 @@ FIXED_BUGS = [
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
     "verify_skips_purged_and_system_records --revocation",
-    "released_lock_counts_behind_backlog",
     "site_with_forked_layout_misses_restore --lost-voter",
     "mapped_edit_on_overlayfs_is_lost",
     "stale_edit_passes_after_undo_of_rename",

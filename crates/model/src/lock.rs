@@ -91,14 +91,6 @@ impl Lock {
         let file = text.strip_suffix(SHARED_INFIX).or(text.strip_suffix(TOP_LEVEL_SHARED_INFIX))?;
         FilePath::parse(file).ok()
     }
-
-    pub fn is_released_by(&self, request: &LockRequest) -> bool {
-        let LockAction::Release { grants, .. } = &request.action else { return false };
-        let names_lock = |(path, grant): &(FilePath, _)| {
-            *grant == self.grant && path.get_folded() == self.path.get_folded()
-        };
-        request.owner.user == self.owner.user && grants.iter().any(names_lock)
-    }
 }
 
 impl LockRequest {

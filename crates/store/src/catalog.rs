@@ -12,6 +12,7 @@ mod listing;
 mod locks;
 mod numbering_order;
 mod numbers;
+mod pending_releases;
 mod record;
 mod recovery;
 mod restamps;
@@ -44,6 +45,7 @@ pub use depot_log::AppliedEntry;
 pub use listing::{ContentReference, ListQuery};
 pub use locks::{LockCheck, LockQuery};
 pub use numbering_order::{Dependency, NumberingPlan, NumberingQuery};
+use pending_releases::ReleaseIndex;
 use record::Payload;
 use restamps::RecentRestamps;
 use tables::{StoredVersion, Tables};
@@ -97,6 +99,8 @@ pub struct Catalog {
     unlogged_session: Mutex<Option<u64>>,
     timelines: Vec<Mutex<Timeline>>,
     recent_restamps: Mutex<RecentRestamps>,
+    /// By partition.
+    release_indexes: Vec<Mutex<ReleaseIndex>>,
     tables: Tables,
     closed_times: ClosedTimeFile,
     reserve: CatalogReserve,
@@ -135,6 +139,7 @@ impl Catalog {
                 .map(|partition| Mutex::new(Timeline::new(partition)))
                 .collect(),
             recent_restamps: Mutex::default(),
+            release_indexes: (0..partition_count).map(|_| Mutex::default()).collect(),
             reserve: CatalogReserve::new(disk.clone()),
             closed_times: ClosedTimeFile::open(disk)?,
             head_ids: create_cache(cache_bytes / 8, 1 << 20),

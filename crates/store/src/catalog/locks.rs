@@ -1,7 +1,6 @@
 //! The lock table, and the outcome of each lock request.
 
 use std::collections::BTreeSet;
-use std::collections::btree_map::{BTreeMap, Entry};
 
 use deltastore_model::limits::OUTCOME_LOCK_COUNT_MAX;
 use deltastore_model::{
@@ -11,14 +10,13 @@ use deltastore_model::{
 use serde::{Deserialize, Serialize};
 
 use super::depot_log::Transaction;
+use super::pending_releases::PendingReleases;
 use super::tables::StoredVersion;
 use super::{Catalog, keys};
 use crate::Result;
 use crate::index::{IndexBytes, compute_prefix_end};
 
 const SCAN_LENGTH: usize = 1024;
-/// The releases of later unnumbered changes show only once they are in the log.
-const PENDING_CHANGE_COUNT_MAX: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LockQuery {
@@ -162,47 +160,15 @@ impl LockQuery {
     }
 }
 
-/// The releases of the stored changes that await their numbers, read once for each partition. They
-/// are certain to reach the log, so their locks already count as ended.
-#[derive(Default)]
-struct PendingReleases(BTreeMap<Partition, Vec<(ChangeId, LockRequest)>>);
-
-impl PendingReleases {
-    fn find_change(&mut self, catalog: &Catalog, lock: &Lock) -> Result<Option<ChangeId>> {
-        let partition = catalog.get_partition(lock.path.get_depot());
-        let releases = match self.0.entry(partition) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(catalog.read_pending_releases(partition)?),
-        };
-        Ok(releases.iter().find(|(_, request)| lock.is_released_by(request)).map(|(id, _)| *id))
-    }
-
-    /// Returns whether `lock`, which was read from the table, has not ended. The table is read again,
-    /// because the change may have left the queue in between.
-    fn is_held(&mut self, catalog: &Catalog, lock: &Lock) -> Result<bool> {
-        Ok(self.find_change(catalog, lock)?.is_none() && catalog.read_lock(&lock.path)?.is_some())
-    }
-}
-
 impl Catalog {
-    fn read_lock(&self, path: &FilePath) -> Result<Option<Lock>> {
+    pub(super) fn read_lock(&self, path: &FilePath) -> Result<Option<Lock>> {
         self.tables.get_value(&keys::create_lock_key(path.get_folded()))
     }
 
-    fn read_release(&self, version: &StoredVersion) -> Result<Option<LockRequest>> {
+    pub(super) fn read_release(&self, version: &StoredVersion) -> Result<Option<LockRequest>> {
         let record =
             version.header.has_releases().then(|| self.read_change(version)).transpose()?;
         Ok(record.map(|record| LockRequest::from_releases(&record.change)))
-    }
-
-    fn read_pending_releases(&self, partition: Partition) -> Result<Vec<(ChangeId, LockRequest)>> {
-        let mut releases = Vec::new();
-        for address in self.tables.list_unnumbered(partition, PENDING_CHANGE_COUNT_MAX)? {
-            releases.extend(self.tables.visit_version(address, |version| {
-                Ok(self.read_release(&version)?.map(|request| (version.header.id, request)))
-            })?);
-        }
-        Ok(releases)
     }
 
     /// Returns the request that must follow the number of the change `id`. It leaves out broken
@@ -230,10 +196,11 @@ impl Catalog {
 
     /// Returns the locks that the log has on `paths`, each with the unnumbered change that releases it.
     pub fn find_locks(&self, paths: &[FilePath]) -> Result<Vec<(Lock, Option<ChangeId>)>> {
-        let (_session, mut pending) = (self.enter_session()?, PendingReleases::default());
+        let session_start = self.enter_session()?;
+        let mut pending = PendingReleases::new(self, session_start.session);
         let locks = paths.iter().filter_map(|path| self.read_lock(path).transpose());
         locks
-            .map(|lock| lock.and_then(|lock| pending.find_change(self, &lock).map(|id| (lock, id))))
+            .map(|lock| lock.and_then(|lock| pending.find_change(&lock).map(|id| (lock, id))))
             .collect()
     }
 
@@ -246,11 +213,12 @@ impl Catalog {
     /// Returns the indexes of those of `locks`, all granted in this log, whose owners no longer hold
     /// their paths.
     pub fn find_ended_locks(&self, locks: &[Lock]) -> Result<Vec<usize>> {
-        let (_session, mut pending) = (self.enter_session()?, PendingReleases::default());
+        let session_start = self.enter_session()?;
+        let mut pending = PendingReleases::new(self, session_start.session);
         let mut indexes = Vec::new();
         for (index, lock) in locks.iter().enumerate() {
             match self.read_lock(&lock.path)? {
-                Some(held) if held.owner == lock.owner && pending.is_held(self, &held)? => {}
+                Some(held) if held.owner == lock.owner && pending.is_held(&held)? => {}
                 _ => indexes.push(index),
             }
         }
@@ -260,12 +228,13 @@ impl Catalog {
     /// Returns the first locks of other holders on `check.files`, and whether one of their files
     /// names a grant that no applied entry holds.
     pub fn find_blocking_locks(&self, check: &LockCheck) -> Result<(Vec<Lock>, bool)> {
-        let (_session, mut pending) = (self.enter_session()?, PendingReleases::default());
+        let session_start = self.enter_session()?;
+        let mut pending = PendingReleases::new(self, session_start.session);
         let (mut locks, mut has_unknown_grant) = (Vec::new(), false);
         for (path, grant) in &check.files {
             if let Some(lock) = self.read_lock(path)?
                 && check.is_blocked_by(&lock.owner, lock.grant, *grant)
-                && pending.is_held(self, &lock)?
+                && pending.is_held(&lock)?
             {
                 if let Some(grant) = grant {
                     let outcome_key = keys::create_outcome_key(path.get_depot(), *grant);
@@ -282,7 +251,7 @@ impl Catalog {
 
     /// Returns the locks of `partitions` in order of their folded paths, then of their grants.
     pub fn list_locks(&self, query: &LockQuery, partitions: &[Partition]) -> Result<Vec<Lock>> {
-        let _session = self.enter_session()?;
+        let session_start = self.enter_session()?;
         let mut start = match query.lists_broken {
             true => keys::create_broken_lock_prefix(query.prefix.as_str()),
             false => keys::create_lock_key(query.prefix.as_str()),
@@ -291,14 +260,15 @@ impl Catalog {
         if let Some((path, grant)) = &query.after {
             start = start.max(query.create_next_key(path, *grant));
         }
-        let (mut locks, mut pending) = (Vec::new(), PendingReleases::default());
+        let (mut locks, mut pending) =
+            (Vec::new(), PendingReleases::new(self, session_start.session));
         loop {
             let rows = self.tables.index.scan(&start, end.as_deref(), SCAN_LENGTH)?;
             for (_, value) in &rows {
                 let lock: Lock = self.tables.decode_value(value)?;
                 start = query.create_next_key(&lock.path, lock.grant);
                 if partitions.contains(&self.get_partition(lock.path.get_depot()))
-                    && (query.lists_broken || pending.is_held(self, &lock)?)
+                    && (query.lists_broken || pending.is_held(&lock)?)
                 {
                     locks.push(lock);
                 }

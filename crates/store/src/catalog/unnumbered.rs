@@ -93,6 +93,21 @@ impl Tables {
         rows.iter().map(|(key, _)| self.require(keys::parse_trailing_address(key))).collect()
     }
 
+    /// Returns the first `limit` addresses in the queue that are at least `address`.
+    pub(super) fn list_queue_from(
+        &self,
+        partition: Partition,
+        address: u64,
+        limit: usize,
+    ) -> Result<Vec<u64>> {
+        let cursor = self.get_partition_state(partition)?.cursor;
+        self.list_queue(
+            partition,
+            QueueCursor { address: address.max(cursor.address), ..cursor },
+            limit,
+        )
+    }
+
     /// Moves `cursor` to the first unnumbered change. The caller holds the writer's lock.
     pub(super) fn advance_cursor(
         &self,

@@ -246,6 +246,33 @@ fn locks_are_taken_together_and_a_repeated_request_gets_its_first_outcome() {
 }
 
 #[test]
+fn release_ends_its_lock_behind_any_backlog_and_after_a_restart() {
+    let disk = MemoryDisk::new(0);
+    let catalog = open_catalog(&disk, 1);
+    let paths = parse_paths(&["d/a", "d/b"]);
+    let save_release = |catalog: &Catalog, time_us, path: &FilePath, grant| {
+        let mut record = create_record(time_us, vec![create_entry(path.as_str(), &[])]);
+        let releases = vec![(path.clone(), LockRequestId([grant; 16]))];
+        let directives = LogDirectives { releases, ..Default::default() };
+        record.change =
+            Arc::new(Change::clone(&record.change).with_directives(directives).unwrap());
+        catalog.apply_change(&record).unwrap();
+    };
+    let user = create_record(0, vec![create_entry("d/a", &[])]).change.get_header().author.clone();
+    let [lock_a, lock_b] = ["d/a", "d/b"].map(|path| format!("{path} {user}"));
+    apply_action(&catalog, 1, &user, LockAction::Acquire(paths.clone()));
+    for time_us in 1..2100 {
+        save_release(&catalog, time_us, &paths[1], 2);
+    }
+    assert_eq!(list_locks(&catalog, false), [&*lock_a, &lock_b]);
+    save_release(&catalog, 3000, &paths[0], 1);
+    assert_eq!(list_locks(&catalog, false), [&*lock_b]);
+    catalog.sync().unwrap();
+    disk.close_handles();
+    assert_eq!(list_locks(&open_catalog(&disk, 2), false), [lock_b]);
+}
+
+#[test]
 fn broken_lock_is_listed_until_its_owner_releases_it() {
     let catalog = open_catalog(&MemoryDisk::new(0), 1);
     let create_path = |index| FilePath::parse(&format!("d/{index:01000}")).unwrap();
