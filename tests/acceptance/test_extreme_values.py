@@ -1,4 +1,4 @@
-"""Requests at the ends of the documented ranges that are still refused."""
+"""Requests at the ends of the documented ranges."""
 
 import pytest
 
@@ -6,13 +6,16 @@ from cluster import build_target
 from operations import open_dev, send_json
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tag's prefix is an attribute")
 async def test_tag_of_the_longest_prefix_is_created():
     async with open_dev() as cluster:
         admin, prefix = cluster.nodes[0].client, "game/" + ("d" * 200 + "/") * 5 + "d" * 12 + "/"
         await admin.save_file(prefix + "f", b"content")
         reply = await send_json(admin, "PUT", "/v1/tags/release", prefix=prefix)
         assert reply.status == 201
+        for node in cluster.nodes:
+            tag = (await node.client.send_request("GET", "/v1/tags/release")).get_json()
+            paths = [entry["path"] for entry in tag["entries"]]
+            assert (tag["tag"]["prefix"], paths) == (prefix, [prefix + "f"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the time type ends a day earlier")

@@ -16,6 +16,8 @@ pub const MERGE_TIME_ATTRIBUTE: &str = "merge_time";
 pub const GIT_COMMIT_ATTRIBUTE: &str = "git_commit";
 /// Repeats `GIT_COMMIT_ATTRIBUTE` if that commit has several imported parents.
 pub const GIT_MERGE_ATTRIBUTE: &str = "git_merge";
+/// A hash of the import's prefix. Releases through 0.3.0 set neither it nor `GIT_MERGE_ATTRIBUTE`.
+pub const GIT_PREFIX_ATTRIBUTE: &str = "git_prefix";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Content {
@@ -111,6 +113,8 @@ impl ChangeHeader {
 impl Entry {
     pub fn check_limits(&self) -> Result<()> {
         check_limit("parent_count", self.parents.len(), PARENT_COUNT_MAX)?;
+        // The attributes of a tag include its prefix.
+        let prefix_bytes = self.path.get_system_name().map_or(0, |_| PATH_BYTES_MAX);
         // The ids of operations count separately, so that any version has room for them.
         for is_operation in [false, true] {
             let attributes = self
@@ -118,7 +122,11 @@ impl Entry {
                 .iter()
                 .filter(|(name, _)| crate::is_operation_attribute(name) == is_operation);
             let attribute_bytes = attributes.map(|(name, value)| name.len() + value.len());
-            check_limit("attribute_bytes", attribute_bytes.sum(), ATTRIBUTE_BYTES_MAX)?;
+            check_limit(
+                "attribute_bytes",
+                attribute_bytes.sum(),
+                ATTRIBUTE_BYTES_MAX + prefix_bytes,
+            )?;
         }
         match (1..self.parents.len()).find(|&end| self.parents[..end].contains(&self.parents[end]))
         {
