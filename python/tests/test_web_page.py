@@ -349,12 +349,14 @@ def test_purged_version_is_marked_and_offers_no_content(page, client, url, token
 
 def test_search_takes_paths_wildcards_and_pasted_text(page, client, token, depot):
     wall, level = f"{depot}/env/wall.png", f"{depot}/maps/Castle.umap"
-    names = (wall, level, f"{level}.bak", f"{depot}/env/floor.png")
+    crate = f"{depot}/props/wood/crate.png"
+    names = (wall, level, crate, f"{level}.bak", f"{depot}/env/floor.png")
     client.save_change(ChangeEntry(path, b"", []) for path in names)
     sign_in(page, token)
     for directory, text, expected in [
         (depot, "env/wall", wall),
         (depot, "*.UMAP", level),
+        (depot, "Props", crate),
         (f" {depot} ", "wall ", wall),
         (depot, "maps/c?stle*p", level),
         (depot, '"D:\\work\\env\\wall.png"', wall),

@@ -54,19 +54,25 @@ async function findFile(path) {
   return attachLocks(heads.slice(0, 1).map((head) => ({ path: head.path, heads })), path);
 }
 
-/** `firstFiles` come first, and are not repeated. `listItems` gives the items to show for a file. */
-function createSearchTable(view, query, { listItems = (file) => [file], ...options }, firstFiles = []) {
+/**
+ * `firstFiles` come first, and are not repeated. `listItems` gives the items to show for a file.
+ * If `query` finds no file, it is repeated with `fallbackName`.
+ */
+function createSearchTable(view, query, { listItems = (file) => [file], fallbackName, ...options }, firstFiles = []) {
   const isNew = ({ path }) => firstFiles.every((file) => foldPath(file.path) !== foldPath(path));
   return createPagedTable(view, {
     ...options,
     headings: HEADINGS,
     stepLength: STEP_LENGTH,
-    loadPage: async (cursor) => {
-      const page = await requestJson("list", null, { ...query, limit: PAGE_LENGTH_MAX, cursor });
+    loadPage: async (position) => {
+      const { cursor, overrides, needsFallback } = position ?? { cursor: null, needsFallback: Boolean(fallbackName) };
+      const page = await requestJson("list", null, { ...query, ...overrides, limit: PAGE_LENGTH_MAX, cursor });
       const files = await attachLocks(page.files.filter(isNew), query.prefix);
       const items = [];
       for (const file of files) items.push(...(await listItems(file)));
-      return [[...(cursor === null ? firstFiles : []), ...(page.collisions ?? []), ...items], page.next_cursor];
+      let next = { cursor: page.next_cursor, overrides, needsFallback: needsFallback && files.length === 0 };
+      if (next.cursor === null) next = next.needsFallback ? { cursor: null, overrides: { name: fallbackName } } : null;
+      return [[...(position === null ? firstFiles : []), ...(page.collisions ?? []), ...items], next];
     },
     createItemRow: (item) => (item.heads ? createFileRow(item) : item.newPaths ? createRenameRow(item) : createCollisionRow(item)),
   });
@@ -78,7 +84,8 @@ async function searchFiles(view, prefix, text) {
   const note = name === text ? null : createElement("p", {}, "Searching for the last name of that path, ", createText(name), ".");
   const options = { noun: "file", emptyText: "No file that you may read has such a name." };
   const firstFiles = text.includes("/") ? await findFile(text.replace(/^\//, "")) : [];
-  return [note, ...(await createSearchTable(view, { prefix, name, deleted: true }, options, firstFiles))];
+  const fallbackName = name.includes("/") ? null : `${prefix}*${name}*/*`;
+  return [note, ...(await createSearchTable(view, { prefix, name, deleted: true }, { ...options, fallbackName }, firstFiles))];
 }
 
 function createDirectoryTable(view, prefix, deleted) {
