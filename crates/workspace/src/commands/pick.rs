@@ -2,6 +2,8 @@
 //!
 //! All files are planned before any is written, so a refusal leaves the workspace as it was.
 
+mod git_merges;
+
 use std::collections::BTreeSet;
 
 use deltastore_client::{ChangeDocument, ChangeSelector, Error, FileDifference, Result, Version};
@@ -85,14 +87,10 @@ async fn fetch_parents(depot: &Depot<'_>, version: &Version) -> Result<Vec<Versi
 /// Fails for a merge of git, whose change lacks the files that only one side edited, and for a change
 /// that only merges differing heads, of which any could be meant.
 async fn refuse_merge(source: &Depot<'_>, number: u64, edits: &[Edit]) -> Result<()> {
-    let versions = edits.iter().flat_map(|edit| &edit.after);
-    // A copy keeps the attributes of its source, so one marked version does not identify a merge.
-    let is_git_merge = versions.clone().all(|Version { attributes, .. }| {
-        let commit_id = attributes.get(deltastore_model::GIT_COMMIT_ATTRIBUTE);
-        commit_id.is_some() && commit_id == attributes.get(deltastore_model::GIT_MERGE_ATTRIBUTE)
-    });
-    let merges =
-        Vec::from_iter(versions.filter(|version| is_git_merge || version.parents.len() > 1));
+    let mut merges = Vec::from_iter(edits.iter().flat_map(|edit| &edit.after));
+    if !git_merges::is_git_merge(source, number, &merges).await? {
+        merges.retain(|version| version.parents.len() > 1);
+    }
     for merge in &merges {
         if merge.attributes.contains_key(deltastore_model::GIT_COMMIT_ATTRIBUTE)
             || (merges.len() == edits.len()
