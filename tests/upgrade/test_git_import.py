@@ -6,6 +6,10 @@ import pytest
 from conftest import RELEASE_VERSION
 
 
+def create_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
 def run_git(repository, *arguments):
     command = ["git", "-c", "user.name=a", "-c", "user.email=a@example.invalid", *arguments]
     subprocess.run(command, cwd=repository, check=True)
@@ -123,12 +127,6 @@ def test_repository_is_imported_to_a_directory_that_the_outer_one_deletes(
     assert read_tree(tmp_path / "workspace") == expected
 
 
-@pytest.mark.xfail(
-    RELEASE_VERSION == "0.1.0",
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="0.1.0 stored git's blobs without their conversion",
-)
 def test_continued_import_has_the_line_endings_of_a_checkout(release, current, tmp_path):
     repository = tmp_path / "repository"
     commit_file(repository, "first")
@@ -139,24 +137,44 @@ def test_continued_import_has_the_line_endings_of_a_checkout(release, current, t
     release.run_command("import", "git", repository, "game")
     release.kill_nodes()
     current.start_nodes()
-    commit_file(repository, "third")
-    current.run_command("import", "git", repository, "game")
+    for path, version_count in [("third", 1 + (RELEASE_VERSION == "0.1.0")), ("fourth", 1)]:
+        commit_file(repository, path)
+        report = current.run_command("import", "git", repository, "game")
+        assert report["version_count"] == version_count
     current.run_command("clone", "game", "workspace")
-    if (content := (tmp_path / "workspace/text").read_bytes()) != b"line\r\n":
-        pytest.fail(f"{content=}")
+    assert (tmp_path / "workspace/text").read_bytes() == b"line\r\n"
 
 
-@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.3.0 did not mark merges")
-def test_cherry_pick_refuses_a_merge_that_a_release_imported(release, current, tmp_path):
-    repository = tmp_path / "repository"
-    commit_file(repository, "first")
-    release.run_command("import", "git", repository, "release")
+def merge_library(repository, message):
+    """Merge a branch that adds `library`, in a commit that also adds `caller`."""
     run_git(repository, "checkout", "-b", "side")
     commit_file(repository, "library")
     run_git(repository, "checkout", "-")
     run_git(repository, "merge", "--no-ff", "--no-commit", "side")
     commit_file(repository, "caller")
+    run_git(repository, "commit", "--amend", "-m", message)
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
+@pytest.mark.parametrize(
+    ("is_nested", "message"),
+    [
+        (False, "Use the library"),
+        (True, "Merge branch 'side'"),
+        pytest.param(True, "Use the library", marks=create_known_issue("nothing marks this merge")),
+    ],
+)
+def test_cherry_pick_refuses_a_merge_that_a_release_imported(
+    release, current, tmp_path, is_nested, message
+):
+    repository = tmp_path / "repository"
+    commit_file(repository, "first")
+    release.run_command("import", "git", repository, "release")
+    run_git(repository, "branch", "outer")
+    merge_library(repository, message)
+    if is_nested:
+        run_git(repository, "checkout", "outer")
+        run_git(repository, "merge", "--no-ff", "--no-edit", "-")
     release.run_command("import", "git", repository, "game")
     release.kill_nodes()
     current.start_nodes()
@@ -164,4 +182,35 @@ def test_cherry_pick_refuses_a_merge_that_a_release_imported(release, current, t
     result = current.run_process("cherry-pick", "game", "3", cwd="workspace")
     if result.returncode == 0 and not (tmp_path / "workspace/library").exists():
         pytest.fail("cherry-pick applied the merge without the file `library`")
-    assert result.returncode == 1, result
+    assert result.returncode == 1 and "is a merge" in result.stderr, result
+    current.run_command("cherry-pick", "game", "2", cwd="workspace")
+    assert read_tree(tmp_path / "workspace").keys() == {"first", "library"}
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
+@pytest.mark.parametrize(
+    "prefix",
+    ["game-side", pytest.param("other", marks=create_known_issue("nothing names this branch"))],
+)
+def test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release(
+    release, current, tmp_path, prefix
+):
+    repository, unrelated = tmp_path / "repository", tmp_path / "unrelated"
+    commit_file(repository, "first")
+    merge_library(repository, "Use the library")
+    commit_file(unrelated, "tool")
+    merge_library(unrelated, "Use the library")
+    options = ("--revision", "HEAD~", "--branch", f"side={prefix}")
+    release.run_command("import", "git", repository, "game", *options)
+    release.run_command(
+        "import", "git", unrelated, "tools", "--revision", "HEAD~", "--branch", "HEAD=game-tools"
+    )
+    release.kill_nodes()
+    current.start_nodes()
+    for path in (f"{prefix}/library", "game-tools/caller"):
+        current.run_command("purge", path, "--yes")
+    result = current.run_process("import", "git", repository, "game")
+    paths = {file["path"] for file in current.run_command("ls", "game/")["files"]}
+    if "game/library" in paths:
+        pytest.fail("the import stored the purged content")
+    assert (result.returncode, paths) == (1, {"game/first", "game/caller"}), result

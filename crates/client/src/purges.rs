@@ -1,8 +1,8 @@
 //! Purges and revocations, which need the admin right.
 
 use deltastore_model::api::{
-    PurgeListReply, PurgePreviewRequest, PurgeRequest, REPRESENTATION_PREFERENCE, RevocationReply,
-    RevocationTimeReply, UnconfirmedNodes, header,
+    PurgeExistenceReply, PurgeListReply, PurgePreviewRequest, PurgeRequest,
+    REPRESENTATION_PREFERENCE, RevocationReply, RevocationTimeReply, UnconfirmedNodes, header,
 };
 use hyper::Method;
 use jiff::Timestamp;
@@ -66,6 +66,12 @@ impl Client {
         let reply: RevocationReply = self.request_json(Route::Any, request).await?;
         unconfirmed_nodes.extend(reply.unconfirmed_nodes);
         Ok(unconfirmed_nodes)
+    }
+
+    /// Returns whether any content is purged. The import right suffices for this.
+    pub async fn has_purges(&self) -> Result<bool> {
+        let reply: PurgeExistenceReply = self.get_json("/v1/purges/existence").await?;
+        Ok(reply.has_purges)
     }
 
     /// Returns every purge with its author and reason, oldest first.

@@ -42,6 +42,11 @@ impl PurgedContents {
         state.durable.contains(&id) || state.requested.contains(&id)
     }
 
+    pub fn is_empty(&self) -> bool {
+        let state = self.state.read();
+        state.durable.is_empty() && state.requested.is_empty()
+    }
+
     pub fn contains_version(&self, version: &Version) -> bool {
         let entry = &version.entry;
         entry.content.is_some_and(|content| self.contains((entry.storage_key, content.hash)))

@@ -49,7 +49,7 @@ impl Node {
         reference.path.as_str().rsplit('/').next() != self.path.as_str().rsplit('/').next()
             || match &blob.derived_content {
                 Some(content) => ContentHash::compute(content) != reference.content.hash,
-                None => self.stored.is_none(),
+                None => self.stored.is_none() || head.is_unconverted,
             }
     }
 }
@@ -61,12 +61,20 @@ pub(super) struct StoredVersion {
     /// `None` for a deletion.
     pub reference: Option<VersionReference>,
     pub is_purged: bool,
+    /// Whether it is a result of `find_unconverted_versions`.
+    pub is_unconverted: bool,
 }
 
 impl StoredVersion {
     pub fn from_version(version: &Version) -> Self {
         let reference = VersionReference::from_version(version);
-        Self { id: version.id, change: version.change, reference, is_purged: version.purged }
+        Self {
+            id: version.id,
+            change: version.change,
+            reference,
+            is_purged: version.purged,
+            is_unconverted: false,
+        }
     }
 
     pub fn from_tree_version(version: &TreeVersion) -> Self {
@@ -77,7 +85,7 @@ impl StoredVersion {
             content: Content { hash, size },
             storage_key,
         });
-        Self { id, change, reference, is_purged: version.purged }
+        Self { id, change, reference, is_purged: version.purged, is_unconverted: false }
     }
 }
 

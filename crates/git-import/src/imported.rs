@@ -3,7 +3,7 @@
 //! The changes through one number are one state, and are durable. A run saves a change without a
 //! number again, which gives the same versions.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use deltastore_client::{ChangeDetails, ChangesQuery, Client, Result, strip_directory};
 use deltastore_model::api::ChangeDocument;
@@ -15,7 +15,7 @@ use crate::history::StoredVersion;
 
 pub(super) const COMMIT_ATTRIBUTE: &str = deltastore_model::GIT_COMMIT_ATTRIBUTE;
 /// The `hash_prefix` of the import that saved a version. Releases through 0.3.0 did not set it.
-pub(super) const PREFIX_ATTRIBUTE: &str = "git_prefix";
+pub(super) const PREFIX_ATTRIBUTE: &str = deltastore_model::GIT_PREFIX_ATTRIBUTE;
 /// Marks the copies with which a branch starts. The value is the branch's folded prefix, hashed.
 pub(super) const BRANCH_POINT_ATTRIBUTE: &str = "git_branch_point";
 
@@ -95,6 +95,12 @@ impl Imported {
                 self.foreign_deletions.entry(key.clone()).or_insert(version.id);
             }
             self.commits.retain(|_, commit| commit.has_prefix_attribute);
+        }
+    }
+
+    pub fn mark_unconverted_versions(&mut self, ids: &HashSet<VersionId>) {
+        for version in self.commits.values_mut().flat_map(|commit| commit.versions.values_mut()) {
+            version.is_unconverted = ids.contains(&version.id);
         }
     }
 

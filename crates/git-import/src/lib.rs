@@ -16,6 +16,7 @@ mod plan;
 mod purges;
 mod settings;
 mod tips;
+mod unconverted;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -33,8 +34,9 @@ use self::history::History;
 use self::imported::{Imported, list_changes};
 use self::ownership::identify_unmarked_commits;
 use self::plan::Plan;
-use self::purges::{claim_branch_prefixes, fetch_purged_contents, find_purged_blobs};
+use self::purges::{claim_branch_prefixes, fetch_branch_purges, find_purged_blobs};
 use self::tips::{TipClaims, claim_branch_point, claim_merged_commits, fetch_tip_claims};
+use self::unconverted::find_unconverted_versions;
 use self::writer::{Writer, list_copy_sources};
 
 #[derive(Clone, Debug)]
@@ -190,6 +192,26 @@ impl Planner<'_> {
         Plan::create(&self.repository, history, commits, branch_point.as_deref(), &tags, imported)
     }
 
+    /// Like `create_plan`, but the plan also replaces the versions that lack their conversion.
+    fn create_converted_plan(
+        &mut self,
+        revision: &str,
+        tip: &str,
+        prefix: &str,
+        tagged_revisions: &[String],
+        imported: &mut Imported,
+    ) -> io::Result<Plan> {
+        let failure_count = self.report.failures.len();
+        let plan = self.create_plan(revision, tip, prefix, tagged_revisions, imported)?;
+        let unconverted_ids = find_unconverted_versions(&self.repository, &plan, imported)?;
+        if unconverted_ids.is_empty() {
+            return Ok(plan);
+        }
+        self.report.failures.truncate(failure_count);
+        imported.mark_unconverted_versions(&unconverted_ids);
+        self.create_plan(revision, tip, prefix, tagged_revisions, imported)
+    }
+
     async fn add_line(&mut self, revision: &str, prefix: &str, tagged: &[String]) -> Result<()> {
         let prefix = &normalize_prefix(prefix)?;
         for other in self.plans.iter().map(|plan| &plan.history.prefix) {
@@ -220,7 +242,7 @@ impl Planner<'_> {
             imported.branch_point = claimed_point.clone();
         }
         let plan = self
-            .create_plan(revision, tip, prefix, tagged, &imported)
+            .create_converted_plan(revision, tip, prefix, tagged, &mut imported)
             .map_err(describe_git_error)?;
         self.report.commit_count += plan.steps.len();
         self.report.existing_version_count +=
@@ -262,12 +284,7 @@ impl Planner<'_> {
 
     /// Extends `purged_blob_ids`, and returns whether the plans have a blob that it lacked.
     async fn add_purged_blobs(&mut self) -> Result<bool> {
-        for prefix in claim_branch_prefixes(self.client, &self.plans[0].history.prefix, &[]).await?
-        {
-            if self.plans.iter().all(|plan| plan.history.prefix != prefix) {
-                self.purged_contents.extend(fetch_purged_contents(self.client, &prefix).await?);
-            }
-        }
+        self.purged_contents.extend(fetch_branch_purges(self.client, &self.plans).await?);
         let known_count = self.purged_blob_ids.len();
         let blob_ids = self.plans.iter().flat_map(|plan| &plan.history.purged_blob_ids).collect();
         for plan in self.plans.iter().filter(|_| !self.purged_contents.is_empty()) {

@@ -7,11 +7,13 @@ use std::collections::{BTreeSet, HashSet};
 use std::io;
 
 use deltastore_client::{Client, Result};
-use deltastore_model::api::{ChangeFilesQuery, ChangeFilesReply};
-use deltastore_model::{Content, ErrorCode};
+use deltastore_model::api::{
+    ChangeFilesQuery, ChangeFilesReply, ChangesQuery, Grant, ListQuery, ListReply,
+};
+use deltastore_model::{Content, ErrorCode, fold_path};
 
 use crate::git::Blob;
-use crate::imported::{BRANCH_POINT_ATTRIBUTE, Imported, list_changes};
+use crate::imported::{BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, list_changes};
 use crate::plan::{Plan, Step};
 use crate::writer::hash_file;
 
@@ -32,27 +34,98 @@ pub(super) async fn claim_branch_prefixes(
     Ok(prefixes)
 }
 
-async fn is_branch_point(client: &Client, prefix: &str, number: u64) -> Result<bool> {
+/// Returns the id of the commit if the change `number` is a part of a branch point.
+async fn find_branch_point(client: &Client, prefix: &str, number: u64) -> Result<Option<String>> {
     let query = ChangeFilesQuery { prefix: prefix.into(), limit: Some(1), cursor: None };
-    let page: ChangeFilesReply =
+    let mut page: ChangeFilesReply =
         client.query_depot(&format!("/v1/changes/{number}"), prefix, &query).await?;
-    Ok(page.versions.iter().any(|version| version.attributes.contains_key(BRANCH_POINT_ATTRIBUTE)))
+    let version = page.versions.pop().filter(|v| v.attributes.contains_key(BRANCH_POINT_ATTRIBUTE));
+    Ok(version.and_then(|version| version.attributes.get(COMMIT_ATTRIBUTE).cloned()))
 }
 
-/// Returns the purged contents of the branch at `prefix` that the token may read. It skips the branch
-/// point, which is large, and shares its contents with the main line.
-pub(super) async fn fetch_purged_contents(client: &Client, prefix: &str) -> Result<Vec<Content>> {
-    let changes = match list_changes(client, prefix, 0).await {
-        Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => return Ok(Vec::new()),
-        changes => changes?,
-    };
-    let mut changes = &changes[..];
+/// Returns the readable directories whose names are that of `main_prefix`, a `-`, and any text.
+async fn list_default_prefixes(client: &Client, main_prefix: &str) -> Result<BTreeSet<String>> {
+    let prefix = format!("{}-", main_prefix.trim_end_matches('/'));
+    let mut query =
+        ListQuery { prefix: prefix.clone(), deleted: true, shallow: true, ..Default::default() };
+    let mut directories = BTreeSet::new();
+    loop {
+        let page: ListReply = match client.query_depot("/v1/list", &prefix, &query).await {
+            Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => return Ok(directories),
+            page => page?,
+        };
+        for path in page.files.iter().map(|file| file.path.as_str()) {
+            let end = path.match_indices('/').nth(prefix.matches('/').count());
+            directories.extend(end.map(|(index, _)| path[..=index].into()));
+        }
+        query.cursor = page.next_cursor;
+        if query.cursor.is_none() {
+            return Ok(directories);
+        }
+    }
+}
+
+/// Returns the prefixes of the branches of `main`: the claimed ones and, because releases through
+/// 0.3.0 claimed none, the default prefixes that start with a branch point in `main`.
+async fn list_branch_prefixes(client: &Client, main: &Plan) -> Result<BTreeSet<String>> {
+    let mut prefixes = claim_branch_prefixes(client, &main.history.prefix, &[]).await?;
+    for prefix in &list_default_prefixes(client, &main.history.prefix).await? - &prefixes {
+        let query = ChangesQuery {
+            prefix: prefix.clone(),
+            limit: Some(1),
+            oldest_first: true,
+            ..Default::default()
+        };
+        if let Some(first) = client.find_changes(query).await?.first()
+            && let Some(point) = find_branch_point(client, &prefix, first.number).await?
+            && main.find_step(&point).is_some()
+        {
+            prefixes.insert(prefix);
+        }
+    }
+    Ok(prefixes)
+}
+
+/// Returns the purged contents of the branch at `prefix`. It skips the branch point, which is large,
+/// and shares its contents with the main line.
+async fn fetch_purged_contents(client: &Client, prefix: &str) -> Result<Vec<Content>> {
+    let mut changes = &list_changes(client, prefix, 0).await?[..];
     while let [first, rest @ ..] = changes
-        && is_branch_point(client, prefix, first.number).await?
+        && find_branch_point(client, prefix, first.number).await?.is_some()
     {
         changes = rest;
     }
     Ok(Imported::fetch(client, prefix, changes).await?.list_purged_contents().collect())
+}
+
+/// Returns the purged contents of the branches that `plans` lack. Fails if the plans would save a
+/// version although the token hides some of those.
+pub(super) async fn fetch_branch_purges(client: &Client, plans: &[Plan]) -> Result<Vec<Content>> {
+    let mut contents = Vec::new();
+    let Grant { read, write, import, .. } = client.get_identity().await?.grant;
+    // A run without the import right saves nothing.
+    if !import || !client.has_purges().await? {
+        return Ok(contents);
+    }
+    for prefix in list_branch_prefixes(client, &plans[0]).await? {
+        let covers_prefix = |right: &String| {
+            let directory = format!("{}/", right.trim_end_matches('/'));
+            right.is_empty() || fold_path(&prefix).starts_with(&*fold_path(&directory))
+        };
+        if plans.iter().any(|plan| plan.history.prefix == prefix) {
+            continue;
+        } else if read.iter().chain(&write).any(covers_prefix) {
+            contents.extend(fetch_purged_contents(client, &prefix).await?);
+        } else if plans.iter().any(Plan::has_unsaved_versions) {
+            let message = format!(
+                "the token may not read the branch at prefix={prefix:?}, whose purged contents the \
+                 import must leave out, so nothing was imported; ask an operator for a token that \
+                 also has `--read {prefix}`"
+            );
+            return Err(ErrorCode::Forbidden.with_message(message).into());
+        }
+    }
+    Ok(contents)
 }
 
 /// Returns the ids of the blobs that `plan` has not stored, and that are among `blob_ids` or are

@@ -40,6 +40,10 @@ impl Node {
         self.history.check_current()
     }
 
+    pub async fn has_purges(&self) -> Result<bool> {
+        self.purged.wait_until_loaded().await.map(|()| !self.purged.is_empty())
+    }
+
     /// Returns the hashes of the purged contents that this node learned after the first `start_index`.
     pub fn list_purged_hashes(&self, start_index: usize) -> Vec<ContentHash> {
         self.purged.list_durable(start_index).into_iter().map(|(_, hash)| hash).collect()

@@ -87,6 +87,12 @@ pub struct PurgeDocument {
     pub unconfirmed_nodes: UnconfirmedNodes,
 }
 
+/// The reply of `GET /v1/purges/existence`, which needs the import right.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PurgeExistenceReply {
+    pub has_purges: bool,
+}
+
 /// The reply of `GET /v1/purges`, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PurgeListReply {

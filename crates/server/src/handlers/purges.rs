@@ -3,7 +3,9 @@
 use std::collections::{BTreeSet, HashSet};
 
 use deltastore_cluster::{Node, PurgeTarget};
-use deltastore_model::api::{PurgeListReply, PurgePreview, PurgePreviewRequest, PurgeRequest};
+use deltastore_model::api::{
+    PurgeExistenceReply, PurgeListReply, PurgePreview, PurgePreviewRequest, PurgeRequest,
+};
 use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
 use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, VersionId};
 use hyper::StatusCode;
@@ -86,4 +88,9 @@ pub async fn create_purge(call: &mut Call) -> HandlerResult {
 
 pub async fn list_purges(call: &mut Call) -> HandlerResult {
     reply_json(&PurgeListReply { purges: call.service.node.list_purges().await? })
+}
+
+pub async fn check_purge_existence(call: &mut Call) -> HandlerResult {
+    call.principal.check_import()?;
+    reply_json(&PurgeExistenceReply { has_purges: call.service.node.has_purges().await? })
 }

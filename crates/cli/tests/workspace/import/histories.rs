@@ -316,15 +316,22 @@ fn an_import_omits_purged_contents_and_continues() {
     assert_eq!(reader.take_snapshot(), expected);
 }
 
-#[test]
-fn a_squash_of_a_deleted_branch_omits_the_contents_that_were_purged_there() {
-    let cluster = DevCluster::start(2, 1);
-    let (git, secret) = (Repository::create(&cluster), "a leaked key");
+/// Imports the branch `release`, and returns the content of its file `key`.
+fn import_leaked_branch(git: &Repository) -> &'static str {
+    let secret = "a leaked key";
     git.commit_files(&[("main", "1")]);
     git.run_git("checkout -b release");
     git.commit_files(&[("key", secret)]);
     git.run_git("checkout main");
     git.files.run_json(&[git.get_arguments(), vec!["--branch", "release"]].concat(), 0);
+    secret
+}
+
+#[test]
+fn a_squash_of_a_deleted_branch_omits_the_contents_that_were_purged_there() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    let secret = import_leaked_branch(&git);
     git.files.run_json(&["purge", "game-release/key", "--yes"], 0);
     git.run_git("branch -D release");
     git.run_git("reflog expire --expire=all --all");
@@ -337,6 +344,33 @@ fn a_squash_of_a_deleted_branch_omits_the_contents_that_were_purged_there() {
     assert_eq!(User::create_clone(&cluster, "a").take_snapshot(), expected);
     git.commit_files(&[("main", "3")]);
     assert_eq!(git.files.run_json(&git.get_arguments(), 0)["version_count"], 1);
+}
+
+#[test]
+fn a_token_that_hides_a_branch_imports_nothing_once_a_content_is_purged() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    import_leaked_branch(&git);
+    let arguments = git.get_arguments();
+    let run_with_rights = |rights: &[&str], status| {
+        let token = git.files.create_token(&[&["--import", "--write=game"], rights].concat());
+        git.files.use_token(&token).run_json(&arguments, status)
+    };
+    git.commit_files(&[("main", "2")]);
+    assert_eq!(run_with_rights(&[], 0)["version_count"], 1);
+    git.files.run_json(&["purge", "game-release/key", "--yes"], 0);
+    assert_eq!(run_with_rights(&[], 0)["version_count"], 0);
+    git.run_git("merge --no-edit release");
+    for rights in [&[][..], &["--read=game-release/art"]] {
+        let refusal = run_with_rights(rights, 1);
+        assert!(refusal["message"].as_str().unwrap().contains("`--read game-release/`"));
+    }
+    let report = run_with_rights(&["--read=game-release/"], 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["key"]);
+    assert_eq!(
+        list_fields(&git.files.run_json(&["ls", "game/"], 0)["files"], "path"),
+        ["game/main"]
+    );
 }
 
 #[test]
