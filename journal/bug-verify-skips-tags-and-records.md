@@ -8,8 +8,8 @@
 
 **Fix.** The replicas of each site read the record, which starts their repair, and a majority must return it. Without a prefix, the command also rebuilds each tag's stored lists, through the new field `tags` of `POST /v1/verify`. Tester 16 then found that purged versions were skipped, whose lost record drops its descendants; their records are read too.
 
-**Still open.** The depot log and the records of tokens and purges are checked only by the scrubber. A fix would have `verify` run `Catalog::scrub` at each node, in pages; it was not tried.
+No user's path names the depot log or the records of tokens and purges, so a damaged revocation was still lost. With an admin token and no prefix, `verify` now first runs `Catalog::scrub` at every node, in pages of 4 MiB, through `POST /v1/verify/catalogs`. A page fails until the node has caught up, because a scrub skips what a recovery has discarded.
 
-**Cost.** One more call to each replica for each verified version. `verify` without a prefix needs upgraded nodes once a tag exists.
+**Cost.** One more call to each replica for each verified version. `verify` without a prefix needs upgraded nodes. With an admin token it reads every catalog once, and fails if any node is silent or catching up.
 
-**Test.** The scenario `verify_skips_tags_and_records`, also with `--catalog`, and `verify_skips_purged_and_system_records`, whose `--revocation` is an expected failure.
+**Test.** The scenario `verify_skips_tags_and_records`, also with `--catalog`, and `verify_skips_purged_and_system_records`, also with `--revocation`; `test_catalogs_are_verified_in_pages`.

@@ -25,6 +25,7 @@ FIXED_BUGS = [
     "release_of_two_files_omits_first_save",
     "release_fails_during_site_outage",
     "verify_skips_purged_and_system_records",
+    "verify_skips_purged_and_system_records --revocation",
     "relock_at_other_site_omits_releasing_save",
     "purge_keeps_upload_of_unknown_outcome",
     "verify_skips_tags_and_records",
@@ -74,7 +75,6 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
-    "verify_skips_purged_and_system_records --revocation",
     "site_with_forked_layout_misses_restore --lost-voter",
     "mapped_edit_on_overlayfs_is_lost",
     "stale_edit_passes_after_undo_of_rename",

@@ -12,7 +12,6 @@ another site". With --control the damaged version is not purged.
 import os
 import signal
 import sys
-import time
 
 from harness import wait_until
 from known_support import IS_CONTROL, Deployment, require_condition, run_reproduction
@@ -52,7 +51,11 @@ def find_faults():
             cluster.stop_node("a1", signal.SIGTERM)
             cluster.start_node("a1")
             wait_for_cluster()
-        time.sleep(3)
+        # Numbering reads the records, and so would find the damage without `verify`.
+        require_condition(
+            wait_until(lambda: cluster.get_status("a1")["unnumbered_count"] == 0),
+            "changes have no numbers",
+        )
         marker = b"revocations/" if IS_REVOCATION else b"game/config.ini"
         damage_record(cluster.get_machine_path("a1") / "data", marker)
         wait_for_cluster()

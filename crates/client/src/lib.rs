@@ -5,6 +5,7 @@ mod batch;
 mod binary;
 mod branch;
 mod catalog;
+mod catalog_check;
 mod changes;
 mod claims;
 mod client;

@@ -8,6 +8,7 @@ mod announcement;
 mod api;
 mod audit;
 mod catalog;
+mod catalog_check;
 mod consensus;
 mod content;
 mod depot_log;

@@ -343,6 +343,10 @@ fn list_administration_routes() -> Vec<Route> {
             .with_summary("Rebuild versions from disk at each site")
             .with_request(describe_json::<VerifyRequest>())
             .with_reply(describe_json::<VerifyReply>()),
+        route!(POST "/v1/verify/catalogs", Admin, administration::verify_catalogs)
+            .with_summary("Check the stored records of every node, in pages")
+            .with_request(describe_json::<VerifyCatalogsRequest>())
+            .with_reply(describe_json::<VerifyCatalogsReply>()),
         route!(POST "/v1/tokens", Admin, tokens::create_token)
             .with_summary("Create a token")
             .with_request(describe_json::<Grant>())

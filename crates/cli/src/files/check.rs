@@ -1,7 +1,7 @@
 //! `deltastore inspect` and `verify`.
 
 use deltastore_client::{Client, ListOptions, Version};
-use deltastore_model::api::{ErrorReply, HolderDocument, VerifyResult};
+use deltastore_model::api::{CatalogResult, ErrorReply, HolderDocument, VerifyResult};
 use deltastore_model::{FilePath, Name, VersionId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -55,7 +55,8 @@ pub async fn inspect_file(path: &str, context: &Context) -> anyhow::Result<ExitS
 #[derive(Serialize)]
 struct Failure {
     path: String,
-    id: VersionId,
+    /// `None` for the catalog of a node.
+    id: Option<VersionId>,
     /// `None` if the version could not be looked up.
     site: Option<Name>,
     #[serde(flatten)]
@@ -71,13 +72,16 @@ struct VerifyReport {
     depth_max: u8,
     /// The tags are checked if there is no prefix.
     tag_count: usize,
+    /// The nodes, whose catalogs are checked if there is no prefix and the token is an admin's.
+    catalog_count: usize,
     failures: Vec<Failure>,
 }
 
 impl VerifyReport {
     fn add_result(&mut self, result: VerifyResult) {
         let VerifyResult { path, id, failure, sites } = result;
-        let create_failure = |site, cause| Failure { path: path.clone(), id, site, cause };
+        let create_failure =
+            |site, cause| Failure { path: path.clone(), id: Some(id), site, cause };
         self.version_count += 1;
         self.failures.extend(failure.map(|cause| create_failure(None, cause)));
         for check in sites {
@@ -91,19 +95,29 @@ impl VerifyReport {
     fn add_tag_result(&mut self, VerifyResult { path: name, id, sites, .. }: VerifyResult) {
         self.tag_count += 1;
         for check in sites {
-            let (path, site) = (format!("tag {name}"), Some(check.site));
+            let (path, id, site) = (format!("tag {name}"), Some(id), Some(check.site));
             self.failures.extend(check.failure.map(|cause| Failure { path, id, site, cause }));
         }
+    }
+
+    fn add_catalog_result(&mut self, CatalogResult { site, node, failure, .. }: CatalogResult) {
+        self.catalog_count += 1;
+        let (path, site) = (format!("catalog of node {node}"), Some(site));
+        self.failures.extend(failure.map(|cause| Failure { path, id: None, site, cause }));
     }
 
     fn write_text(&self, text: &mut String) {
         for Failure { path, id, site, cause } in &self.failures {
             let site = site.as_deref().map_or(String::new(), |site| format!(" at site {site}"));
-            *text += &escape_text(&format!("FAILED {path} {id}{site}: {}", cause.message));
+            let id = id.map_or(String::new(), |id| format!(" {id}"));
+            *text += &escape_text(&format!("FAILED {path}{id}{site}: {}", cause.message));
             text.push('\n');
         }
-        let Self { file_count, version_count, verified_count, depth_max, tag_count, failures } =
-            self;
+        let Self { file_count, version_count, verified_count, depth_max, failures, .. } = self;
+        let Self { tag_count, catalog_count, .. } = self;
+        if *catalog_count > 0 {
+            *text += &format!("the catalogs of {catalog_count} nodes checked\n");
+        }
         if *tag_count > 0 {
             *text += &format!("{tag_count} tags checked\n");
         }
@@ -130,11 +144,17 @@ pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<Ex
     let client = context.create_client()?;
     let options = ListOptions { includes_deleted: true, at: None };
     let prefix = locate_path(prefix, &client).await?;
+    let mut report = VerifyReport::default();
+    // This comes first, because a damaged catalog would fail the other checks until its repair.
+    if prefix.is_empty() && client.get_identity().await?.grant.admin {
+        let results = client.verify_catalogs().await?;
+        results.into_iter().for_each(|result| report.add_catalog_result(result));
+    }
     let files = client.list_files(&prefix, &options).await?.files;
     if files.is_empty() && !prefix.is_empty() {
         check_matched(&client, &prefix).await?;
     }
-    let mut report = VerifyReport { file_count: files.len(), ..VerifyReport::default() };
+    report.file_count = files.len();
     let bar = ProgressBar::for_count("verifying", files.len() as u64);
     let mut checks = stream::iter(&files)
         .map(|file| verify_file(&client, &file.path))

@@ -14,6 +14,7 @@ use super::disks::{create_disk_starter, derive_cluster_id};
 use crate::announcement::Announcer;
 use crate::audit::Audit;
 use crate::catalog::CatalogReader;
+use crate::catalog_check::CatalogChecker;
 use crate::consensus::{Consensus, LayoutFile, Proposer, StoredMembership, WriteLayout};
 use crate::content::{
     ContentReader, ExpiryWorker, Exporter, Fallback, Fetcher, ForeignSlots, Holder, Payloads,
@@ -144,6 +145,7 @@ define_components! {
             settings.get_inline_bytes_max(), blake3::derive_key("deltastore change id 1", &options.secret);
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];
+        catalog_checker: CatalogChecker = [rpc, catalog, replica];
         announcer: Announcer = [executor, rpc, purged, catalog_reader];
         purges: Purges = [executor, history, purged, catalog_reader, depot_log, coordinator, announcer];
         eraser: Eraser = [executor, store, purged, holder, history],

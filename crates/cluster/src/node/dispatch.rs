@@ -13,6 +13,7 @@ use crate::catalog::{
     ExportLog, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListFiles, RepairFrom,
     SearchHashes,
 };
+use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
 use crate::content::{
     CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature, HashPart,
@@ -114,6 +115,7 @@ define_request_kinds! {
     50 => ListContents at inspector,
     51 => VerifyContent at inspector,
     52 => MeasureLoad at membership,
+    56 => ScrubCatalog at catalog_checker,
     57 => ConfirmLocks at depot_log,
     58 => GetLogState at replicator,
     59 => FetchProposal at replicator,

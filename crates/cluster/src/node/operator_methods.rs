@@ -1,10 +1,11 @@
 //! The public methods of a node for purges, revocations, backups and restores.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_model::api::{
-    ChangeExportRequest, LogExport, LogExportRequest, MembershipChange, PurgeDocument,
-    PurgePreview, RestoreRequest, RestoreStatus, RestoredContent, UnconfirmedNodes,
+    CatalogResult, ChangeExportRequest, LogExport, LogExportRequest, MembershipChange,
+    PurgeDocument, PurgePreview, RestoreRequest, RestoreStatus, RestoredContent, UnconfirmedNodes,
 };
 use deltastore_model::{ChangeRecord, ContentHash, FilePath, Layout, Name, Result, StorageKey};
 use deltastore_store::{Blob, ContentInfo};
@@ -82,6 +83,14 @@ impl Node {
     /// Returns what each reachable node stores under `key`.
     pub async fn inspect_key(&self, key: StorageKey) -> Inspection {
         self.inspector.inspect_keys([key].into()).await
+    }
+
+    /// Checks the next page of the catalog of each node in `cursors`, or the first at all nodes.
+    pub async fn verify_catalogs(
+        &self,
+        cursors: BTreeMap<Name, String>,
+    ) -> Result<Vec<CatalogResult>> {
+        self.catalog_checker.verify_catalogs(cursors).await
     }
 
     /// Returns what the first holder of this site that answers stores under `key`.

@@ -372,3 +372,27 @@ pub struct SiteResult {
     pub content: Option<StoredContent>,
     pub failure: Option<ErrorReply>,
 }
+
+/// The body of `POST /v1/verify/catalogs`, which checks one page of the catalog of each node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VerifyCatalogsRequest {
+    /// By node, each `next_cursor` of the previous reply. Without any, all nodes begin.
+    #[serde(default)]
+    pub cursors: std::collections::BTreeMap<Name, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct VerifyCatalogsReply {
+    pub results: Vec<CatalogResult>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct CatalogResult {
+    pub site: Name,
+    pub node: Name,
+    /// Null at the end of the catalog, and after a failure.
+    pub next_cursor: Option<String>,
+    /// Set if the node did not answer, or has yet to repair damage or to catch up.
+    pub failure: Option<ErrorReply>,
+}

@@ -153,3 +153,9 @@ pub async fn verify_versions(call: &mut Call) -> HandlerResult {
     }
     reply_json(&VerifyReply { results })
 }
+
+pub async fn verify_catalogs(call: &mut Call) -> HandlerResult {
+    let request: VerifyCatalogsRequest = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
+    let results = call.service.node.verify_catalogs(request.cursors).await?;
+    reply_json(&VerifyCatalogsReply { results })
+}
