@@ -272,6 +272,19 @@ async def test_repeated_purge_keeps_a_later_copy_of_another_file_with_equal_byte
         await admin.check_version(template)
 
 
+async def test_purge_of_a_path_after_one_of_a_hash_keeps_a_copy_of_another_file():
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
+        template = await admin.save_file("game/template", b"defaults")
+        await stage_contents(admin, [({"path": "game/config"}, b"defaults")])
+        await run_cli(admin, *arguments, "--hash", template["hash"])
+        query = {"copy_path": template["path"], "copy_version": template["id"]}
+        copy = (await admin.send_save("PUT", "game/config", **query)).get_json(201)
+        refusal = await run_cli(admin, *arguments, expected_status=3)
+        assert refusal["message"].endswith(f"add --version {copy['id']}")
+        await admin.check_version(template)
+
+
 @asynccontextmanager
 async def open_intercepting_proxy(client, intercept_request):
     """Forward each request for which intercept_request returns no response."""
@@ -290,9 +303,17 @@ async def open_intercepting_proxy(client, intercept_request):
         yield Client(client.session, f"http://127.0.0.1:{server.port}", client.token)
 
 
+NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a first purge")
+
+
 @pytest.mark.parametrize(
     ("failed_path", "first_status", "second_machine"),
-    [("/v1/purges", 4, "first"), ("/v1/purges", 4, "second"), ("/v1/claims", 1, "first")],
+    [
+        ("/v1/purges", 4, "first"),
+        ("/v1/purges", 4, "second"),
+        ("/v1/claims", 1, "first"),
+        pytest.param("/v1/claims", 1, "second", marks=NO_RECORD),
+    ],
 )
 async def test_repeated_purge_keeps_a_later_version_although_no_site_has_the_first_run(
     tmp_path, failed_path, first_status, second_machine

@@ -148,21 +148,19 @@ impl Selection {
 }
 
 /// `root_id` is the oldest version of a log, which identifies the cluster too.
-fn format_command_id(root_id: VersionId, history_id: HistoryId) -> String {
-    format!("purge-{history_id}-{root_id}")
+fn format_command_id(root_id: VersionId) -> String {
+    format!("purge-{root_id}")
 }
 
-/// Proposes `head_ids` as the newest versions that a purge of the whole log of `path` erases, and
-/// returns the first proposal of any run. Without `head_ids` it only reads. A claim holds only in
-/// `history_id`, because a restore may have undone its purge.
+/// Proposes `claim`, from `format_claim` or empty, for a purge of the whole log of `path`, and returns
+/// the first proposal of any run, also of one before a restore. Without `claim` it only reads.
 async fn claim_selection(
     client: &Client,
     path: &FilePath,
-    history_id: HistoryId,
-    head_ids: Option<&str>,
+    claim: Option<&str>,
 ) -> anyhow::Result<Option<String>> {
-    let name = format!("purge-{history_id}-{}", path.get_folded());
-    match client.claim_value("", &name, head_ids).await {
+    let name = format!("purge-{}", path.get_folded());
+    match client.claim_value("", &name, claim).await {
         Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {
             Err(anyhow::Error::from(ErrorCode::Unavailable.with_message(format!(
                 "nothing was purged, because no majority of sites confirmed the selection for \
@@ -173,11 +171,12 @@ async fn claim_selection(
     }
 }
 
-/// Returns the ids of the heads of `log`, one on each line.
-fn format_head_ids(log: &[Version]) -> String {
+/// Returns `history_id` and the ids of the heads of `log`, one on each line.
+fn format_claim(history_id: HistoryId, log: &[Version]) -> String {
     let parent_ids = HashSet::<_>::from_iter(log.iter().flat_map(|version| &version.parents));
     let heads = log.iter().filter(|version| !parent_ids.contains(&version.id));
-    heads.take(CLAIMED_HEAD_COUNT_MAX).map(|head| format!("{}\n", head.id)).collect()
+    let lines = heads.take(CLAIMED_HEAD_COUNT_MAX).map(|head| format!("{}\n", head.id));
+    format!("{history_id}\n{}", String::from_iter(lines))
 }
 
 /// Returns the versions of `log` that `head_ids` names, and their ancestors.
@@ -205,50 +204,45 @@ async fn select_log(
     let (log, mut purges) = (client.get_log(path, None).await?, client.list_purges().await?);
     let recorded_path = fold_path(&format!("{path:.250}"));
     purges.retain(|purge| fold_path(&purge.path) == recorded_path);
-    // A node lists a purge before it marks the versions, but without their storage keys.
+    // A node lists a purge before it marks the versions. The list has no storage keys, so it selects
+    // nothing: equal bytes may be a copy of another file.
     let hashes = HashSet::<_>::from_iter(purges.into_iter().flat_map(|purge| purge.hashes));
-    let mut listed_keys = HashMap::<_, HashSet<_>>::new();
-    for version in log.iter().filter(|v| v.hash.is_some_and(|hash| hashes.contains(&hash))) {
-        listed_keys.entry(version.hash).or_default().insert(version.storage_key);
-    }
+    let is_listed = |version: &Version| version.hash.is_some_and(|hash| hashes.contains(&hash));
     // The purge may have named a copy.
-    let has_purge = !listed_keys.is_empty() || log.iter().any(|version| version.purged);
+    let has_purge = log.iter().any(|version| version.purged || is_listed(version));
     let record = get_pending_directory().and_then(|directory| {
         let mut roots = log.iter().filter(|version| version.parents.is_empty());
-        roots.find_map(|root| {
-            PendingKey::find_abandoned(&directory, &format_command_id(root.id, history_id))
-        })
+        roots.find_map(|root| PendingKey::find_abandoned(&directory, &format_command_id(root.id)))
     });
     let is_first = claim.is_none() && !has_purge && record.is_none();
     let claim = match (claim, &record) {
-        (Some(head_ids), _) => head_ids.into(),
+        (Some(claim), _) => claim.into(),
         // That purge may have kept the ancestors of its versions, so those are no claimed heads.
         _ if has_purge => String::new(),
         (_, Some(record)) => record.key.clone(),
-        _ => format_head_ids(&log),
+        _ => format_claim(history_id, &log),
     };
+    // The heads of another history select nothing, because a restore may have undone their purge.
+    let head_ids = claim.strip_prefix(&format!("{history_id}\n")).unwrap_or_default();
     // Equal bytes under another storage key are another content, which other files may share.
     let get_content_id = |version: &Version| (version.storage_key, version.hash);
     let claimed_ids =
-        HashSet::<_>::from_iter(list_ancestors(&log, &claim).into_iter().map(get_content_id));
+        HashSet::<_>::from_iter(list_ancestors(&log, head_ids).into_iter().map(get_content_id));
     let was_purged = |version: &Version| {
-        version.purged
-            || version.size > 0 && claimed_ids.contains(&get_content_id(version))
-            || listed_keys.get(&version.hash).is_some_and(|keys| keys.len() == 1)
+        version.purged || version.size > 0 && claimed_ids.contains(&get_content_id(version))
     };
-    let command_id =
-        log.last().filter(|_| is_first).map(|root| format_command_id(root.id, history_id));
+    let command_id = log.last().filter(|_| is_first).map(|root| format_command_id(root.id));
     let (selected, mut kept): (Vec<_>, Vec<_>) =
         log.into_iter().partition(|version| is_first || was_purged(version));
     kept.retain(|version| version.size > 0 && !version.purged);
-    let message = format!(
-        "path={path:?} lacks the versions that an earlier purge selected; name those to purge \
-         with --version"
-    );
-    anyhow::ensure!(
-        is_first || !selected.is_empty(),
-        ErrorCode::InvalidRequest.with_message(message)
-    );
+    if !is_first && selected.is_empty() {
+        anyhow::bail!(deltastore_client::Error::NeedsDecision(format!(
+            "nothing was purged: path={path:?} had a purge before, which this command only repeats, \
+             but none of its versions is known to belong to that purge, as after a restore. Choose \
+             from `deltastore log`, or to purge every version, add{}",
+            format_version_options(&kept)
+        )));
+    }
     Ok(Selection {
         claim,
         ids: selected.iter().map(|version| version.id).collect(),
@@ -258,12 +252,15 @@ async fn select_log(
     })
 }
 
+fn format_version_options(versions: &[Version]) -> String {
+    versions.iter().map(|version| format!(" --version {}", version.id)).collect()
+}
+
 fn describe_kept_versions(versions: &[Version], text: &mut String) {
     if !versions.is_empty() {
         *text += "The file had a purge before, which this command only repeats. It keeps:\n";
         write_versions(versions, text);
-        let options = String::from_iter(versions.iter().map(|v| format!(" --version {}", v.id)));
-        *text += &format!("To purge those, add{options}\n");
+        *text += &format!("To purge those, add{}\n", format_version_options(versions));
     }
 }
 
@@ -277,7 +274,7 @@ async fn purge_path(
     let layout = client.get_layout().await?.layout;
     let history_id = layout.get_history_id();
     let versions = match is_whole_log {
-        true => select_log(&client, &path, history_id, None).await?.ids,
+        true => client.get_log(&path, None).await?.iter().map(|version| version.id).collect(),
         false => select_versions(&client, &path, &arguments.versions).await?,
     };
     let (hashes, reason) = (arguments.hashes.clone(), arguments.reason.clone());
@@ -286,12 +283,12 @@ async fn purge_path(
     let mut selection = Selection::default();
     if is_whole_log {
         // The preview has made the site pull the versions and the purges of the other sites.
-        let claim = claim_selection(&client, &path, history_id, None).await?;
+        let claim = claim_selection(&client, &path, None).await?;
         selection = select_log(&client, &path, history_id, claim.as_deref()).await?;
         if arguments.yes {
             // No purge is sent before a repetition on any machine would find its selection.
             selection.store_record();
-            let claim = claim_selection(&client, &path, history_id, Some(&selection.claim)).await?;
+            let claim = claim_selection(&client, &path, Some(&selection.claim)).await?;
             if claim.as_ref() != Some(&selection.claim) {
                 selection.record.take().into_iter().for_each(PendingKey::remove);
                 selection = select_log(&client, &path, history_id, claim.as_deref()).await?;
