@@ -445,6 +445,22 @@ async def test_backup_counts_a_joining_site_that_does_not_answer(tmp_path):
         assert (await run_cli(admin, "backup", "create", tmp_path))["unreachable_sites"] == ["c"]
 
 
+async def test_purge_of_a_backup_erases_what_it_knows_and_fails_while_two_sites_are_silent(
+    tmp_path,
+):
+    async with open_dev(sites=3) as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/leak", SECRET)
+        await run_cli(admin, "backup", "create", tmp_path)
+        await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.sites[2])
+        await run_cli(admin, "backup", "purge", tmp_path, "--yes")
+        await run_cli(admin, "purge", "game/leak", "--yes", expected_status=4)
+        cluster.kill_nodes(cluster.sites[1])
+        await run_cli(admin, "backup", "purge", tmp_path, "--yes", expected_status=1)
+        assert list_files_with(SECRET[100:200], tmp_path) == []
+
+
 async def test_purge_of_an_older_copy_erases_the_contents_of_later_purges(tmp_path):
     async with open_dev() as cluster, open_dev() as other_cluster:
         admin, other = cluster.nodes[0].client, other_cluster.nodes[0].client
@@ -452,9 +468,11 @@ async def test_purge_of_an_older_copy_erases_the_contents_of_later_purges(tmp_pa
             await save_change(client, {"game/leak": SECRET, "game/kept": b"kept"})
         await run_cli(admin, "backup", "create", tmp_path)
         await admin.save_file("game/later", b"later")
+        await run_cli(other, "backup", "purge", tmp_path, "--yes", expected_status=1)
         for client in (admin, other):
             await run_cli(client, "purge", "game/leak", "--yes")
-        await run_cli(other, "backup", "purge", tmp_path, "--yes", expected_status=1)
+        for client in (other, None):
+            await run_cli(client, "backup", "purge", tmp_path, "--yes", expected_status=1)
         assert len((await run_cli(admin, "backup", "purge", tmp_path))["purges"]) == 1
         assert (await run_cli(None, "backup", "purge", tmp_path))["purges"] == []
         assert list_files_with(SECRET[100:200], tmp_path)

@@ -83,14 +83,15 @@ async def test_failed_purge_of_a_backup_loses_nothing_and_is_still_listed(tmp_pa
         await save_files(admin, 30)
         await admin.save_file("game/leak", SECRET)
         await run_cli(admin, "backup", "create", tmp_path)
-        await run_cli(admin, "purge", "game/leak", "--yes")
+        purge = (await run_cli(admin, "purge", "game/leak", "--yes"))["purge"]
         await run_cli(admin, "backup", "create", tmp_path)
+    arguments = ("backup", "purge", tmp_path, "--id", purge["id"], "--yes")
     expected = await run_cli(None, "backup", "verify", tmp_path)
     logs = list(tmp_path.glob("content-*.log"))
     # Without the first reads of the log, the command would fail before it changes anything.
     for read_count in range(1, 20):
         fault = f"pread64:error=EIO:when={read_count}+"
-        result = run_with_fault(fault, logs, "backup", "purge", tmp_path, "--yes")
+        result = run_with_fault(fault, logs, *arguments)
         if result.returncode == 0:
             break
         assert "cannot read file=" in result.stderr
@@ -98,6 +99,20 @@ async def test_failed_purge_of_a_backup_loses_nothing_and_is_still_listed(tmp_pa
             assert len((await run_cli(None, "backup", "purge", tmp_path))["purges"]) == 1
     assert read_count > 1 and list_files_with(SECRET[100:200], tmp_path) == []
     assert await run_cli(None, "backup", "verify", tmp_path) == expected | {"content_count": 30}
+
+
+async def test_purge_of_an_older_copy_erases_the_content_of_a_damaged_version(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/leak", SECRET, message="marker")
+        await save_files(admin, 30)
+        await run_cli(admin, "backup", "create", tmp_path)
+        (log,) = tmp_path.glob("catalog-*.log")
+        flip_bit(log, log.read_bytes().index(b"marker"))
+        await run_cli(None, "backup", "verify", tmp_path, expected_status=1)
+        await run_cli(admin, "purge", "game/leak", "--yes")
+        await run_cli(admin, "backup", "purge", tmp_path, "--yes")
+    assert list_files_with(SECRET[100:200], tmp_path) == []
 
 
 @pytest.mark.parametrize("is_log_deleted", [False, True])
@@ -112,7 +127,7 @@ async def test_purge_erases_a_content_whose_record_is_lost(tmp_path, is_log_dele
             # An erasure stores a watermark, below which opening the log removes no large file.
             await run_cli(admin, "purge", "game/0", "--yes")
             await run_cli(admin, "backup", "create", tmp_path)
-            await run_cli(None, "backup", "purge", tmp_path, "--yes")
+            await run_cli(admin, "backup", "purge", tmp_path, "--yes")
         await run_cli(admin, "purge", "game/leak", "--yes")
         await admin.save_file("game/later", Random(2).randbytes(500))
         await run_cli(admin, "backup", "create", tmp_path)
@@ -126,7 +141,7 @@ async def test_purge_erases_a_content_whose_record_is_lost(tmp_path, is_log_dele
                 flip_bit(log, offset)
             (tmp_path / "content.manifest").unlink()
         await run_cli(admin, "backup", "create", tmp_path, "--repair")
-    await run_cli(None, "backup", "purge", tmp_path, "--yes")
+        await run_cli(admin, "backup", "purge", tmp_path, "--yes")
     assert list_files_with(SECRET[100:200], tmp_path) == []
     assert (await run_cli(None, "backup", "purge", tmp_path))["purges"] == []
     report = await run_cli(None, "backup", "verify", tmp_path)

@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail, ensure};
 use deltastore_model::api::{LogExport, LogExportRequest, parse_purge_path};
 use deltastore_model::{ChangeId, HistoryId, LogHead, Partition};
+use futures::stream::{self, StreamExt, TryStreamExt};
 
+use crate::create::CONCURRENT_REQUEST_COUNT;
+use crate::directory::PARTITIONS;
+use crate::manifest::Snapshot;
 use crate::remote::Remote;
 
 impl Remote<'_> {
@@ -38,11 +42,21 @@ impl Remote<'_> {
         Ok(version.is_some_and(|version| parse_purge_path(&version.entry.path).is_some()))
     }
 
+    /// Runs `check_partition` for every partition. `previous` is the last complete run.
+    pub async fn check_history(&self, previous: Option<&Snapshot>) -> Result<()> {
+        let history_id = previous.map(|snapshot| snapshot.history_id);
+        stream::iter(PARTITIONS)
+            .map(|partition| self.check_partition(partition, history_id))
+            .buffer_unordered(CONCURRENT_REQUEST_COUNT)
+            .try_collect()
+            .await
+    }
+
     /// Fails unless the cluster has the backup's log of `partition`, and its changes without a number.
     ///
     /// Within the history `history_id`, such a change can be absent if it was never acknowledged.
     /// That is harmless, except for a purge.
-    pub async fn check_partition(
+    async fn check_partition(
         &self,
         partition: Partition,
         history_id: Option<HistoryId>,

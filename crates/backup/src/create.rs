@@ -33,8 +33,8 @@ use crate::{Backup, ReportProgress};
 const POSITION_NAME: &str = "backup.1";
 /// The catalog's metadata that ends a run. It has no value.
 const RUN_NAME: &str = "backup-run.1";
-const CONCURRENT_REQUEST_COUNT: usize = 16;
-const REQUEST_ID_COUNT_MAX: usize = 1024;
+pub(crate) const CONCURRENT_REQUEST_COUNT: usize = 16;
+pub(crate) const REQUEST_ID_COUNT_MAX: usize = 1024;
 /// A node can refuse a purged content before its site has the record of the purge.
 const PURGE_RECORD_TIMEOUT: Duration = Duration::from_secs(30);
 const PURGE_RECORD_INTERVAL: Duration = Duration::from_millis(200);
@@ -65,7 +65,7 @@ enum Copied {
     Absent(VersionReference),
 }
 
-fn get_system_partition() -> Partition {
+pub(crate) fn get_system_partition() -> Partition {
     Layout::compute_partition(create_purge_prefix().get_depot().unwrap_or(""), PARTITIONS.len())
 }
 
@@ -142,15 +142,6 @@ impl Run<'_> {
     }
 
     /// Nothing is stored before every log of the backup is known to be a prefix of the cluster's.
-    async fn check_history(&self, previous: Option<&Snapshot>) -> Result<()> {
-        let history_id = previous.map(|snapshot| snapshot.history_id);
-        stream::iter(PARTITIONS)
-            .map(|partition| self.remote.check_partition(partition, history_id))
-            .buffer_unordered(CONCURRENT_REQUEST_COUNT)
-            .try_collect()
-            .await
-    }
-
     /// The system depot comes first, so that whatever a tag names is copied too.
     async fn copy_records(&self) -> Result<Vec<(Partition, LogExport)>> {
         let first = get_system_partition();
@@ -318,27 +309,13 @@ impl Backup {
         }
     }
 
-    /// Copies the records of the purges `ids`, as an interrupted run does. The last complete run stays
-    /// the one that a restore uses.
-    pub async fn copy_purge_records(
-        self: &Arc<Self>,
-        client: &Client,
-        ids: &[ChangeId],
-    ) -> Result<()> {
-        let remote = Remote { client, backup: self };
-        let run = Run { backup: self, remote, repairs: false, accepts_abandoned_site: false };
-        run.check_history(read_manifest(&self.path)?.snapshot.as_ref()).await?;
-        run.copy_changes(get_system_partition(), ids.iter().copied()).await?;
-        Ok(self.catalog.sync()?)
-    }
-
     async fn complete_run(
         &self,
         run: &Run<'_>,
         report: ReportProgress<'_>,
     ) -> Result<CreateReport> {
         let previous = read_manifest(&self.path)?.snapshot;
-        run.check_history(previous.as_ref()).await?;
+        run.remote.check_history(previous.as_ref()).await?;
         let time = Timestamp::now();
         report("copying records".into());
         let mut closed_times = previous.map(|snapshot| snapshot.closed_times).unwrap_or_default();

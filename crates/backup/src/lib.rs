@@ -9,6 +9,7 @@ mod continuity;
 mod create;
 mod directory;
 mod disk;
+mod later_purges;
 mod manifest;
 mod purge;
 mod remote;
@@ -17,6 +18,7 @@ mod restore;
 pub use check::CheckReport;
 pub use create::CreateReport;
 pub use directory::Backup;
+pub use later_purges::LaterPurges;
 pub use restore::{RestoreOptions, RestoreReport};
 
 /// Receives a line that describes the work so far.

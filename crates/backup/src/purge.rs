@@ -41,37 +41,28 @@ impl Backup {
         Ok(content_ids)
     }
 
-    /// Returns the purges whose contents the backup may still hold, with the hashes of only those.
-    pub fn list_unerased_purges(&self) -> Result<Vec<PurgeDocument>> {
-        let (mut records, is_erasure_pending) = (Vec::new(), self.contents.is_erasure_pending()?);
-        for ((key, hash), record) in self.list_purge_records()? {
-            // The bytes of a lost record may remain in a damaged part of the log.
-            let has_bytes = match self.contents.has_tombstone(key, hash)? {
-                true => is_erasure_pending,
-                false => {
-                    self.contents.get_loss_count() > 0 || self.contents.has_record(key, hash)?
-                }
-            };
-            records.extend(has_bytes.then_some(record));
-        }
-        Ok(describe_purges(records))
+    /// Returns whether the backup has the record of each of the purges `ids`.
+    pub fn has_purges(&self, ids: &[ChangeId]) -> Result<bool> {
+        let records = self.list_purge_records()?;
+        Ok(ids.iter().all(|&id| records.iter().any(|(_, record)| record.change_id == id)))
     }
 
-    /// Returns those of `purges` of which the backup has no record, but a version with a purged hash.
-    pub fn select_uncopied_purges(&self, purges: &[PurgeDocument]) -> Result<Vec<PurgeDocument>> {
-        let records = self.list_purge_records()?;
-        let copied_ids = BTreeSet::from_iter(records.iter().map(|(_, record)| record.change_id));
-        let purges = purges.iter().filter(|purge| !copied_ids.contains(&purge.id));
-        let mut absent = BTreeSet::from_iter(purges.clone().flat_map(|purge| &purge.hashes));
-        let mut sequences = 0..self.catalog.get_position().sequence;
-        while !absent.is_empty()
-            && let Some(versions) = self.take_versions(&mut sequences)?
-        {
-            for content in versions.iter().filter_map(|version| version.entry.content) {
-                absent.remove(&content.hash);
-            }
+    /// Returns whether a file of the backup may have bytes of the content.
+    pub(crate) fn may_hold_bytes(&self, (key, hash): ContentId) -> Result<bool> {
+        Ok(match self.contents.has_tombstone(key, hash)? {
+            true => self.contents.is_erasure_pending()?,
+            // The bytes of a lost record may remain in a damaged part of the log.
+            false => self.contents.get_loss_count() > 0 || self.contents.has_record(key, hash)?,
+        })
+    }
+
+    /// Returns the purges whose contents the backup may still hold, with the hashes of only those.
+    pub fn list_unerased_purges(&self) -> Result<Vec<PurgeDocument>> {
+        let mut records = Vec::new();
+        for (id, record) in self.list_purge_records()? {
+            records.extend(self.may_hold_bytes(id)?.then_some(record));
         }
-        Ok(purges.filter(|p| p.hashes.iter().any(|hash| !absent.contains(hash))).cloned().collect())
+        Ok(describe_purges(records))
     }
 
     /// Erases the contents of the purges `ids` from every file of the backup, and finishes an

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use deltastore_backup::{Backup, CreateReport, RestoreOptions};
+use deltastore_backup::{Backup, CreateReport, LaterPurges, RestoreOptions};
 use deltastore_client::Client;
-use deltastore_model::api::{ClusterReply, PurgeDocument, VersionDocument, VersionReference};
+use deltastore_model::api::{ClusterReply, VersionDocument, VersionReference};
 use deltastore_model::{ChangeId, Name};
 use serde_json::json;
 
@@ -219,29 +219,21 @@ async fn restore_backup(
     Ok(report_completeness(is_intact, &report.missing_sites))
 }
 
-/// Returns the cluster's purges that `backup` needs and lacks, only those of `ids` unless that is empty.
-/// With `copies_records`, it adds them to `backup`.
+/// Like `Backup::fetch_later_purges`. It needs no cluster if `backup` has all of `ids`.
 async fn fetch_later_purges(
-    backup: &Arc<Backup>,
+    backup: &Backup,
     ids: &[ChangeId],
     copies_records: bool,
     context: &Context,
-) -> anyhow::Result<Vec<PurgeDocument>> {
-    if !crate::login::has_cluster()? {
-        print_warning(
-            "DELTASTORE_URL is not set, so purges after this directory's last `backup create` are \
-             not included; set it or run `deltastore login URL`",
-        );
-        return Ok(Vec::new());
+) -> anyhow::Result<LaterPurges> {
+    if !ids.is_empty() && backup.run_with_recovery(|| backup.has_purges(ids))? {
+        return Ok(LaterPurges::default());
     }
-    let client = context.create_client()?;
-    let mut purges = client.list_purges().await?;
-    purges.retain(|purge| ids.is_empty() || ids.contains(&purge.id));
-    let purges = backup.run_with_recovery(|| backup.select_uncopied_purges(&purges))?;
-    if copies_records && !purges.is_empty() {
-        backup.copy_purge_records(&client, &Vec::from_iter(purges.iter().map(|p| p.id))).await?;
-    }
-    Ok(purges)
+    ensure!(
+        crate::login::has_cluster()?,
+        "DELTASTORE_URL is not set; set it or run `deltastore login URL`"
+    );
+    backup.fetch_later_purges(&context.create_client()?, ids, copies_records).await
 }
 
 fn purge_backup(
@@ -251,15 +243,22 @@ fn purge_backup(
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
     let backup = Backup::open(directory, false)?;
-    let later_purges = context.block_on(fetch_later_purges(&backup, &ids, erases, context));
-    if let Err(error) = &later_purges {
+    let (later_purges, problem) =
+        match context.block_on(fetch_later_purges(&backup, &ids, erases, context)) {
+            Ok(LaterPurges { purges, missing_sites }) if missing_sites.is_empty() => (purges, None),
+            Ok(LaterPurges { purges, missing_sites }) => {
+                (purges, Some(format!("sites {} did not answer", missing_sites.join(", "))))
+            }
+            Err(error) => (Vec::new(), Some(format!("{error:#}"))),
+        };
+    if let Some(problem) = &problem {
         print_warning(&format!(
-            "purges after this directory's last `backup create` are not included: {error:#}"
+            "purges after this directory's last `backup create` may be missing: {problem}"
         ));
     }
-    let is_incomplete = later_purges.is_err() && erases && ids.is_empty();
+    let is_incomplete = problem.is_some() && erases && ids.is_empty();
     let mut purges = backup.run_with_recovery(|| backup.list_unerased_purges())?;
-    purges.extend(later_purges.into_iter().flatten().filter(|_| !erases));
+    purges.extend(later_purges.into_iter().filter(|_| !erases));
     if ids.is_empty() {
         ids.extend(purges.iter().map(|purge| purge.id));
     }
