@@ -44,8 +44,9 @@ pub(super) fn claim_directory(
         Some(found) => {
             // New keys change the cluster's id, but neither the node's name nor its layout. Only the
             // epoch can tell apart two clusters without a `random_id`.
-            let stored =
-                StoredMembership::load(catalog, Layout { epoch: 1, ..initial_layout.clone() });
+            // With this node's id, `load` would give that to the layout of any earlier release.
+            let first_layout = Layout { epoch: 1, random_id: 0, ..initial_layout.clone() };
+            let stored = StoredMembership::load(catalog, first_layout);
             // A node from the directory of new keys can have brought another id in a later epoch.
             let has_layout_id = found.rsplitn(3, '.').nth(2) == Some(&node_id)
                 || (stored.layout.epoch > 1
