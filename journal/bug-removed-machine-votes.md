@@ -7,3 +7,6 @@
 - **Regression.** That also refused an emptied machine that is added again with its old layout, as the fault runs do. Such a node now adopts the layout if its address is unchanged and a peer sends it there, which shows that the peers reach this machine under that name (`draining_and_adding_a_node_send_no_content_and_no_record_over_the_wan`).
 - **Cost.** A node that is added again must restart with the directory of `node add`, or with an empty data directory.
 - **Test.** `test_machine_that_was_removed_as_dead_does_not_become_the_new_node_of_its_name`. The tester's script waits for the former machine to adopt the epoch, so its set-up now fails.
+
+The former machine still answered status, layout and metrics, also to tokens that were revoked later, which it can never read. It now gives 503 for those too; the same test checks that.
+A model tester found that a running node which is added again kept its admission epoch, and so accepted a token that was revoked while it was no member, until its next poll. It now reads the revocations and purges first (`finished_removal_can_be_repeated_and_late_requests_for_its_node_are_refused`).

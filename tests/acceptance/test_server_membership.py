@@ -411,15 +411,19 @@ async def test_machine_that_was_removed_as_dead_does_not_become_the_new_node_of_
         topology.write_text("[[node]]".join(t for t in tables if 'name = "a3"' not in t))
         writer = TopologyWriter()
         await add_node(cluster, writer, "node", "a3")
-        epoch = (await wait_until_settled(admin))["epoch"]
+        await wait_until_settled(admin)
         for _ in range(2):
             cluster.restart_nodes([former])
 
             async def find_problem() -> str | None:
-                assert (await former.client.get_status())["epoch"] < epoch
+                # Only a node that has refused the epoch of its replacement gives this message.
                 reply = await former.client.send_once("GET", "/healthz")
-                return None if b"is not a member" in reply.body else repr(reply)
+                return None if b"was removed and added again" in reply.body else repr(reply)
 
             await wait_until(find_problem)
-            (await former.client.send_once("GET", "/v1/list")).check_error(503, "unavailable")
+            # It cannot read later revocations, so it accepts no token.
+            for target in ("/v1/list", "/v1/status", "/v1/layout", "/metrics"):
+                reply = await former.client.send_once("GET", target)
+                reply.check_error(503, "unavailable")
+                assert b"was removed and added again" in reply.body
             cluster.kill_nodes([former])

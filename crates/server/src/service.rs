@@ -199,7 +199,9 @@ impl Service {
         }
         match access {
             Access::Monitor | Access::Recovery => {
-                self.revocations.load_without_quorum(&self.node).await?
+                self.revocations.load_without_quorum(&self.node).await?;
+                // After a start, the replies to that read are the first sign of a replacement.
+                self.node.check_identity()?;
             }
             Access::Read | Access::Save | Access::Admin => {
                 self.node.check_site_state()?;

@@ -338,7 +338,13 @@ pub(super) mod tests {
         let added = apply_change(&removed, add.clone());
         for (layout, expected) in [(&first, true), (&removed, true), (&added, false)] {
             let view = crate::rpc::View::new(layout.clone().into(), &"a3".into(), "a", None);
-            assert_eq!(view.unwrap().is_replaced_in(&added), expected);
+            let view = view.unwrap();
+            assert_eq!(view.is_replaced_in(&added), expected);
+            if expected {
+                let next =
+                    crate::rpc::View::new(added.clone().into(), &view.name, "a", Some(&view));
+                assert_eq!(next.unwrap().admission_epoch, added.epoch);
+            }
         }
         for (layout, change) in [(removed, add), (added, remove("a3"))] {
             let proposal = plan_epoch(&change, &layout).unwrap().unwrap();

@@ -53,12 +53,24 @@ impl Node {
         )))
     }
 
+    /// Fails if another machine may have this node's name. No peer answers this one then, so it
+    /// cannot read later revocations.
+    pub fn check_identity(&self) -> Result<()> {
+        if !self.rpc.may_be_replaced() {
+            return Ok(());
+        }
+        Err(ErrorCode::Unavailable.with_message(format!(
+            "node={} is not a member of the cluster: its name was removed and added again; use \
+             another node, and see this one's log",
+            self.rpc.name
+        )))
+    }
+
     /// Fails if the layout lacks this node, to which no purge or revocation is announced then.
     pub fn check_membership(&self) -> Result<()> {
+        self.check_identity()?;
         let view = self.rpc.get_view();
-        if view.get_site().nodes.iter().any(|node| node.name == view.name)
-            && !self.rpc.may_be_replaced()
-        {
+        if view.get_site().nodes.iter().any(|node| node.name == view.name) {
             return Ok(());
         }
         let message =

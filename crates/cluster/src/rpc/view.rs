@@ -48,6 +48,7 @@ impl View {
         let mut view = Self { layout, name: name.clone(), admission_epoch, site_index, peers };
         if let Some(previous) = previous
             && previous.get_site().state != SiteState::Lost
+            && !previous.is_replaced_in(&view.layout)
             && view.is_continuous_with(previous)
         {
             view.admission_epoch = previous.admission_epoch;
