@@ -21,4 +21,4 @@ A tester found that a restore missed such a token too, which this also fixes (`t
 The tests are `test_revocation_covers_an_unrecorded_token_that_is_ahead_of_every_other_clock` and `test_unrecorded_token_is_valid_exactly_between_two_revocations_with_any_clocks`.
 
 **No fix** exists if no node answers the signer, or only nodes that are as far ahead: the token is byte for byte one that a correct clock signs after the revocation, which must be valid without any node.
-Refusing it while its time is in the future would only delay it. `test_revocation_covers_a_token_that_a_fast_clock_signed_without_any_node` is expected to fail.
+Refusing it while its time is in the future would only delay it. `test_revocation_covers_a_token_that_a_fast_clock_signed_without_any_node` is expected to fail, as is `test_restore_revokes_a_token_that_a_fast_clock_signed_without_any_node`.

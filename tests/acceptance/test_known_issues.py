@@ -3,13 +3,20 @@
 Only the assertion after `open_setup` may fail. When a bug is fixed, move its test to its area.
 """
 
-from contextlib import asynccontextmanager
+import asyncio
+from contextlib import asynccontextmanager, suppress
 from random import Random
 
 import pytest
 
-from cluster import Client, build_target, compute_hash
+from cluster import Client, build_target, compute_hash, wait_until
 from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json, stage_contents
+from test_backup import restore_in_place
+from test_restore_history import abandon_last_site
+from test_revocations import create_token_with_fast_clock, get_statuses
+
+# The first page of partition 0, as `backup create` asks for it.
+LOG_EXPORT_REQUEST = ("POST", "/v1/backup/log", bytes(2))
 
 
 def expect_failure(reason):
@@ -24,14 +31,6 @@ async def open_setup(*options, **topology):
             yield cluster
     except AssertionError as error:
         raise RuntimeError(f"the set-up failed: {error}") from error
-
-
-async def restore_backup(cluster, backup_directory):
-    cluster.kill_nodes(cluster.nodes)
-    cluster.wipe_nodes(cluster.nodes)
-    cluster.restart_nodes(cluster.nodes)
-    await cluster.wait_until_ready()
-    await run_cli(cluster.nodes[0].client, "backup", "restore", backup_directory)
 
 
 async def get_number(client, **query):
@@ -58,9 +57,65 @@ async def test_restore_does_not_serve_a_content_that_was_purged_after_the_backup
         await run_cli(admin, "backup", "create", tmp_path / "backup")
         purge = {"path": version["path"], "versions": [version["id"]]}
         (await send_json(admin, "POST", "/v1/purges", **purge)).get_json(201)
-        await restore_backup(cluster, tmp_path / "backup")
+        await restore_in_place(cluster, tmp_path / "backup")
         reply = await admin.read_file(version["path"], version["id"])
     assert reply.body != b"secret"
+
+
+@expect_failure("the restored cluster has no record of the first run")
+async def test_repeated_purge_keeps_a_version_that_was_saved_after_a_restore(tmp_path):
+    async with open_setup() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/key", "--yes")
+        leaked = await admin.save_file("game/key", b"secret")
+        await run_cli(admin, "backup", "create", tmp_path)
+        await run_cli(admin, *arguments)
+        await restore_in_place(cluster, tmp_path)
+        clean = await admin.save_file("game/key", b"clean", [leaked])
+        preview = await run_cli(admin, *arguments[:-1])
+    assert clean["id"] not in [version["id"] for version in preview["versions"]]
+
+
+@expect_failure("it equals a token that a correct clock signs after the restore")
+async def test_restore_revokes_a_token_that_a_fast_clock_signed_without_any_node(tmp_path):
+    async with open_setup() as cluster:
+        await run_cli(cluster.nodes[0].client, "backup", "create", tmp_path)
+        cluster.kill_nodes(cluster.nodes)
+        user = await create_token_with_fast_clock(cluster)
+        await restore_in_place(cluster, tmp_path)
+        statuses = await get_statuses(cluster, user)
+    assert statuses == {401}
+
+
+@expect_failure("an abandoned site reads only the records of its own history")
+async def test_abandoned_site_refuses_a_token_that_was_revoked_after_the_restore(tmp_path):
+    async with open_setup(sites=3) as cluster:
+        admin, abandoned = cluster.nodes[0].client, cluster.nodes[2]
+        token = (await run_cli(admin, "token", "create", "--user", "ada", "--admin"))["token"]
+        await run_cli(admin, "backup", "create", tmp_path)
+        await abandon_last_site(cluster, tmp_path)
+        cluster.restart_nodes([abandoned])
+        await wait_until(lambda: cluster.find_status_problem([abandoned], is_abandoned=True))
+        await run_cli(admin, "token", "revoke", token)
+        user = Client(cluster.session, abandoned.client.url, token)
+        reply = await user.send_request(*LOG_EXPORT_REQUEST)
+        assert reply.status in (200, 401), reply
+    assert reply.status == 401
+
+
+@expect_failure("the emptied nodes adopt the restored history, so the third has no quorum")
+async def test_abandoned_site_with_two_emptied_replicas_can_be_backed_up(tmp_path):
+    async with open_setup(sites=3, nodes=3) as cluster:
+        kept, *emptied = cluster.sites[2]
+        await run_cli(cluster.nodes[0].client, "backup", "create", tmp_path)
+        await cluster.nodes[0].client.save_file("game/a", b"content")
+        await abandon_last_site(cluster, tmp_path)
+        cluster.wipe_nodes(emptied)
+        cluster.restart_nodes(cluster.sites[2])
+        await wait_until(lambda: cluster.find_status_problem([kept], is_abandoned=True))
+        reply = None
+        with suppress(TimeoutError):
+            reply = await asyncio.wait_for(kept.client.send_request(*LOG_EXPORT_REQUEST), 8)
+    assert reply is not None and reply.status == 200
 
 
 @expect_failure("a Save As is stored with its source, and any token may read a node's counters")

@@ -23,6 +23,17 @@ async def erase_nodes(cluster, nodes):
     await cluster.wait_until_ready(nodes)
 
 
+async def abandon_last_site(cluster, backup):
+    """Stop the last site, and restore the others from the directory backup without it."""
+    admin, lost_nodes = cluster.nodes[0].client, cluster.sites[-1]
+    await run_cli(admin, "cluster", "status", "--wait", "60")
+    cluster.kill_nodes(lost_nodes)
+    await run_cli(admin, "site", "mark-lost", lost_nodes[0].site, "--yes")
+    await run_cli(admin, "cluster", "status", "--wait", "60")
+    await erase_nodes(cluster, [node for site in cluster.sites[:-1] for node in site])
+    await run_cli(admin, "backup", "restore", backup)
+
+
 async def interrupt_restore(admin, backup):
     """Kill a restore at its first content."""
 
@@ -47,12 +58,17 @@ async def test_repeated_purge_does_not_repeat_an_undone_purge(tmp_path):
         leaked = await admin.save_file("game/config", b"leaked key", [first])
         await run_cli(admin, "backup", "create", tmp_path)
         purge = (await run_cli(admin, *arguments))["purge"]
+        clean = await admin.save_file("game/config", b"clean", [leaked])
         await run_cli(admin, "backup", "create", tmp_path)
         await erase_nodes(cluster, cluster.nodes)
         await run_cli(admin, "backup", "restore", tmp_path, "--undo-purge", purge["id"])
+        refusal = await run_cli(admin, *arguments, expected_status=3)
+        assert f"--version {leaked['id']}" in refusal["message"]
+        await admin.check_version(leaked)
         await run_cli(admin, *arguments, "--version", leaked["id"])
         await run_cli(admin, *arguments, expected_status=3)
-        await admin.check_version(first)
+        for version in (first, clean):
+            await admin.check_version(version)
 
 
 async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(tmp_path):
@@ -124,11 +140,7 @@ async def test_backup_of_an_abandoned_site_lists_absent_contents_and_keeps_the_r
         versions = await save_change(admin, {f"game/{index}": b"%d" % index for index in range(20)})
         await run_cli(admin, "cluster", "status", "--wait", "60")
         await run_cli(admin, "verify")
-        cluster.kill_nodes(cluster.sites[2])
-        await run_cli(admin, "site", "mark-lost", "c", "--yes")
-        await run_cli(admin, "cluster", "status", "--wait", "60")
-        await erase_nodes(cluster, [*cluster.sites[0], *cluster.sites[1]])
-        await run_cli(admin, "backup", "restore", backup)
+        await abandon_last_site(cluster, backup)
 
         cluster.restart_nodes(returning)
         await wait_until(lambda: cluster.find_status_problem(returning, is_abandoned=True))
