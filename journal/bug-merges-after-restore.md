@@ -24,4 +24,12 @@
 - **Fix.** The base is empty whenever the other side has a version from before the save of the lost one. The comparison uses the sites' clocks, which must differ by less than the time from the backup to that save.
 - **Cost.** A decision also against an edit that was made between the restore and that save.
 - **Test.** `test_retained_file_keeps_its_undo_of_a_skipped_version`, `test_successor_of_a_lost_merge_keeps_its_undo_of_the_other_head`
-- **Open.** A file that is moved back and equals its stored parent counts as unmodified, so `save` stores nothing for the merge to see. Without a parent, `sync` would drop the unsaved deletion instead. The case `undo` of the first test is the expected failure.
+
+## A lost version that equals its stored parent
+
+- **Found by** a model tester.
+- **Symptom.** `sync` overwrote a lost undo: one that was moved back after `rm`, or one of a lost edit that its author had saved again later.
+- **Cause.** Such a file is unmodified, and was compared with the log only when the loss was noticed, or not at all if it was removed.
+- **Fix.** The state lists these files. Each is compared again once it has returned, or before a sync to a lost edit, and then has no parent.
+- **Cost.** One log for such a file. An undo is still not kept if its workspace has synced a plain edit before the lost one is saved again.
+- **Test.** The cases `undo` of `test_retained_file_keeps_its_undo_of_a_skipped_version`, `test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again`

@@ -6,3 +6,6 @@
 - **Fix.** A file at a path that `rm` or `mv` has vacated has no source. `save` still matches equal content.
 - **Cost.** None.
 - **Test.** `a_new_file_that_passes_through_a_vacated_path_gets_no_source`.
+
+A model tester found that this also cut the history of a file that had returned after `rm`, as from the trash. The mark of `rm` now ends once a command finds the
+parent's value at the path (`a_file_that_has_returned_after_rm_keeps_its_history`).

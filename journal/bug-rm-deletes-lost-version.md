@@ -14,8 +14,15 @@
 - **Cause.** The workspace had no sentinel, the sync added one of the new history, and `rm` took that for a confirmation of every version.
 - **Fix.** `rm` always looks up the selected files.
 - **Cost.** One lookup for each file, also in the other caller of `confirm_versions`.
-- **Test.** `tests/upgrade/test_lost_versions.py`. `status --remote` still misses the version in that state, which is an expected failure there.
+- **Test.** `tests/upgrade/test_lost_versions.py`.
 
-## Open: a version that was restored without its content
+`status --remote` missed the version for the same reason. The state now records that its sentinels are complete, from its creation or a whole sync until a restore is noticed. Without that record, `status --remote`, `undo`, `cherry-pick` and a `save` with nothing to store list the heads and check every file.
 
-A model tester found that `rm` confirms the record, so after `--allow-damage` it can delete the last copy of the content. No fix was tried: it needs a check of each content. The expected failure is `test_rm_refuses_a_version_that_was_restored_without_its_content`.
+## A version that was restored without its content
+
+- **Found by** a model tester.
+- **Symptom.** After `--allow-damage`, `rm`, `restore`, `undo` and a sync to an older tree replaced the last copy of a content. `save` did not store it again, and failed for its rename.
+- **Cause.** Only the record was confirmed.
+- **Fix.** If the layout says that the last restore was partial, these commands read the first part of the content, and ask every site if that fails. The first three then refuse. `sync` and `save PATH` make the file a copy of its own parent, and a save uploads each copy whose source has no content.
+- **Cost.** One request for the layout in these commands and in a save of paths or copies. After a partial restore, one more for each file. A plain `save` does not search the workspace, which would take one for every file; a plain `sync` still replaces the file with a successor. A restore by 0.3.0 left no record in the layout.
+- **Test.** The tests `*_without_its_content*` in `tests/acceptance/test_lost_versions.py`.

@@ -23,3 +23,12 @@
 - **Cause.** The workspace's latest stored version was a deletion too, so the missing file was no unsaved work.
 - **Fix.** The parent becomes the first content after that deletion, under the same condition and at the same cost as a file's first version above.
 - **Test.** `test_sync_keeps_a_lost_deletion_of_a_skipped_addition`
+
+## A lost undo of a skipped case or mode
+
+- **Found by** a model tester.
+- **Symptom.** `sync` gave the file the skipped spelling, and `resolve` the skipped executable bit.
+- **Cause.** The lost version was compared with the workspace's older version, which it equals.
+- **Fix.** A head with the same content becomes the parent, if it is no newer than the oldest sentinel and was not shown as concurrent.
+- **Cost.** A concurrent change of only the case or mode that the workspace never saw is reversed by the next save.
+- **Test.** `test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode`

@@ -6,3 +6,6 @@
 - **Fix.** The command exits with 3 and names the file.
 - **Cost.** One more scan of the workspace's state.
 - **Test.** `test_tag_of_a_workspace_refuses_a_file_that_a_conflict_has_left_out`.
+
+Another tester found that the check missed a path whose deletion the workspace had synced, and the files below a path that is also a file
+(`a_tag_omits_no_file_that_a_conflict_has_kept_from_the_workspace`). A tag with the directory instead is allowed, since `--on-conflict newest` chooses that too.

@@ -1,9 +1,11 @@
 """Workspaces whose versions a restore has lost."""
 
+from contextlib import asynccontextmanager
+
 import pytest
 
 from operations import open_dev, run_cli, save_change
-from test_backup import SECRET, restore_in_place
+from test_backup import SECRET, flip_byte, restore_in_place
 from test_restore_history import erase_nodes
 
 
@@ -145,19 +147,11 @@ async def check_merge_needs_decision(admin, workspace, lost_text):
 
 
 @pytest.mark.parametrize(
-    "lost_text",
-    [
-        b"1\n2\n3\nnew\n",
-        pytest.param(
-            b"1\n2\n3\n",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it equals the deletion's parent"
-            ),
-        ),
-    ],
-    ids=["edit", "undo"],
+    ("lost_text", "needs_sync"),
+    [(b"1\n2\n3\nnew\n", False), (b"1\n2\n3\n", False), (b"1\n2\n3\n", True)],
+    ids=["edit", "undo", "undo-and-sync"],
 )
-async def test_retained_file_keeps_its_undo_of_a_skipped_version(tmp_path, lost_text):
+async def test_retained_file_keeps_its_undo_of_a_skipped_version(tmp_path, lost_text, needs_sync):
     backup, workspace = tmp_path / "backup", tmp_path / "workspace"
     async with open_dev() as cluster:
         admin = cluster.nodes[0].client
@@ -174,7 +168,59 @@ async def test_retained_file_keeps_its_undo_of_a_skipped_version(tmp_path, lost_
         await run_cli(admin, "sync", cwd=workspace, expected_status=3)
         (retained_file,) = workspace.glob(".deltastore/removed/*/a.txt")
         retained_file.rename(workspace / "a.txt")
+        if needs_sync:
+            await run_cli(admin, "status", cwd=workspace)
+            await run_cli(admin, "sync", cwd=workspace, expected_status=3)
         await check_merge_needs_decision(admin, workspace, lost_text)
+
+
+@pytest.mark.parametrize("is_lost_edit", [True, False])
+async def test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again(tmp_path, is_lost_edit):
+    backup, author, undoer = tmp_path / "backup", tmp_path / "author", tmp_path / "undoer"
+    async with open_dev() as cluster:
+        admin, lost_text = cluster.nodes[0].client, b"1\n2\n3\n"
+        first = await admin.save_file("game/a.txt", lost_text)
+        await run_cli(admin, "backup", "create", backup)
+        for workspace in (author, undoer):
+            await run_cli(admin, "clone", "game", workspace)
+        (author / "a.txt").write_bytes(b"undone\n" + lost_text)
+        await run_cli(admin, "save", "-m", "edit", cwd=author)
+        for command in (["sync"], ["undo", "2"], ["save", "-m", "undo"]):
+            await run_cli(admin, *command, cwd=undoer)
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "sync", cwd=undoer, expected_status=3)
+        if is_lost_edit:
+            await run_cli(admin, "save", "-m", "again", cwd=author)
+            await run_cli(admin, "sync", cwd=undoer, expected_status=3)
+            await check_merge_needs_decision(admin, undoer, lost_text)
+        else:
+            await admin.save_file("game/a.txt", b"later", [first])
+            await run_cli(admin, "sync", cwd=undoer)
+            assert (undoer / "a.txt").read_bytes() == b"later"
+
+
+@pytest.mark.parametrize("attribute", ["case", "mode"])
+async def test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode(tmp_path, attribute):
+    backup, author, reader = tmp_path / "backup", tmp_path / "author", tmp_path / "reader"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a", b"text\n")
+        for workspace in (author, reader):
+            await run_cli(admin, "clone", "game", workspace)
+        if attribute == "case":
+            await run_cli(admin, "mv", "a", "A", cwd=author)
+        else:
+            (author / "a").chmod(0o755)
+        await run_cli(admin, "save", "-m", "skipped", cwd=author)
+        await run_cli(admin, "backup", "create", backup)
+        await run_cli(admin, "undo", "2", cwd=author)
+        await run_cli(admin, "save", "-m", "undo", cwd=author)
+        await run_cli(admin, "sync", cwd=reader)
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "sync", cwd=reader, expected_status=3)
+        await run_cli(admin, "save", "-m", "again", cwd=reader)
+        await run_cli(admin, "clone", "game", tmp_path / "later")
+        assert not (tmp_path / "later/a").stat().st_mode & 0o100
 
 
 async def test_successor_of_a_lost_merge_keeps_its_undo_of_the_other_head(tmp_path):
@@ -244,18 +290,59 @@ async def test_sync_keeps_a_lost_deletion_of_a_skipped_addition(tmp_path):
         assert [head["deleted"] for head in await admin.get_heads("game/a")] == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`rm` confirms only the record")
-async def test_rm_refuses_a_version_that_was_restored_without_its_content(tmp_path):
+@asynccontextmanager
+async def open_damaged_restore(tmp_path):
+    """Yield a cluster without the content of change 2 of game/a, and a workspace that has it."""
     backup, workspace = tmp_path / "backup", tmp_path / "workspace"
     async with open_dev() as cluster:
         admin = cluster.nodes[0].client
+        await save_change(admin, {"game/intact": b"intact"})
         await admin.save_file("game/a", SECRET)
         await run_cli(admin, "clone", "game", workspace)
         await run_cli(admin, "backup", "create", backup)
-        (log_path,) = backup.glob("content-*.log")
-        data = bytearray(log_path.read_bytes())
-        data[data.index(SECRET[100:200])] ^= 1
-        log_path.write_bytes(data)
+        flip_byte(backup, SECRET[100:200], "content-*.log")
         await erase_nodes(cluster, cluster.nodes)
         await run_cli(admin, "backup", "restore", backup, "--allow-damage", expected_status=1)
-        await run_cli(admin, "rm", "a", cwd=workspace, expected_status=1)
+        yield cluster, workspace
+
+
+async def test_rm_refuses_a_version_that_was_restored_without_its_content(tmp_path):
+    async with open_damaged_restore(tmp_path) as (cluster, workspace):
+        admin = cluster.nodes[0].client
+        await run_cli(admin, "rm", "intact", cwd=workspace)
+        for command in (["rm", "a"], ["undo", "2"], ["restore", ".", "--change", "1"]):
+            await run_cli(admin, *command, cwd=workspace, expected_status=1)
+        await run_cli(admin, "save", "-m", "again", "a", cwd=workspace)
+        await run_cli(admin, "rm", "a", cwd=workspace)
+        for node in cluster.nodes:
+            assert (await node.client.read_file("game/a")).body == SECRET
+
+
+async def test_rename_of_a_version_without_its_content_stores_that(tmp_path):
+    async with open_damaged_restore(tmp_path) as (cluster, workspace):
+        admin = cluster.nodes[0].client
+        await run_cli(admin, "mv", "a", "b", cwd=workspace)
+        await run_cli(admin, "rm", "b", cwd=workspace, expected_status=1)
+        await run_cli(admin, "save", "-m", "rename", cwd=workspace)
+        assert (await admin.read_file("game/b")).body == SECRET
+
+
+async def test_sync_to_an_older_tree_keeps_a_version_without_its_content(tmp_path):
+    async with open_damaged_restore(tmp_path) as (cluster, workspace):
+        admin = cluster.nodes[0].client
+        await run_cli(admin, "sync", "--change", "1", cwd=workspace, expected_status=3)
+        await run_cli(admin, "sync", cwd=workspace)
+        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        assert (await admin.read_file("game/a")).body == SECRET
+
+
+async def test_offline_rm_keeps_a_version_without_its_content(tmp_path):
+    async with open_damaged_restore(tmp_path) as (cluster, workspace):
+        admin = cluster.nodes[0].client
+        cluster.kill_nodes(cluster.nodes)
+        await run_cli(admin, "rm", "a", cwd=workspace)
+        cluster.restart_nodes(cluster.nodes)
+        await cluster.wait_until_ready()
+        report = await run_cli(admin, "sync", cwd=workspace)
+        (retained_file,) = workspace.glob(".deltastore/removed/*/a")
+        assert str(retained_file) in report["locks"]["warnings"][0]

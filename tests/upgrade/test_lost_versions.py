@@ -10,6 +10,5 @@ def test_rm_keeps_the_only_copy_of_a_lost_version():
     run_scenario("upgraded_workspace_removes_lost_version")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_status_names_a_lost_version_after_a_partial_sync():
     run_scenario("upgraded_workspace_removes_lost_version", "--status")

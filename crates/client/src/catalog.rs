@@ -1,10 +1,11 @@
 //! Heads, logs, listings, the change feed and tags.
 
 use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
 
 use deltastore_model::api::{
     self, FeedQuery, FeedReply, HeadsReply, InspectReply, ListQuery, ListReply, LogReply,
-    PageQuery, VerifyReply, VerifyRequest, VerifyResult, VersionQuery,
+    PageQuery, TicketReply, VerifyReply, VerifyRequest, VerifyResult, VersionQuery,
 };
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use deltastore_model::{Content, ErrorCode, FilePath, PathPrefix, StorageKey, VersionId};
@@ -20,6 +21,8 @@ use crate::{Activity, Client, Error, ListedFile, Result, Version};
 /// How often a listing starts again because the replica that its cursor pins has failed.
 const RESTART_COUNT_MAX: usize = 8;
 const ID_PREFIX_DIGITS_MIN: usize = 4;
+/// A node seeks an absent content for much longer than it takes to read a part of a stored one.
+const TICKET_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a transfer needs to know of a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -283,6 +286,40 @@ impl Client {
             VerifyRequest { versions: versions.iter().map(convert).collect(), tags: Vec::new() };
         let route = versions.first().map_or(Route::Any, |first| Route::Content(first.storage_key));
         self.request_verification(route, body).await
+    }
+
+    /// Returns whether the cluster was restored from a backup that lacked records or contents.
+    pub async fn is_partially_restored(&self) -> Result<bool> {
+        let restores = self.get_layout().await?.layout.restores;
+        Ok(restores.last().and_then(|restore| restore.completion).is_some_and(|c| c.is_partial))
+    }
+
+    /// Returns whether every site lacks the content of the version `id`, although it is not purged.
+    /// Fails if no site has it and one cannot tell.
+    pub async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool> {
+        // A ticket needs only the first part, while a verification rebuilds all at each site.
+        let query = VersionQuery { version: Some(id) };
+        let ticket = self.query_file::<TicketReply>("tickets", path, &query);
+        if let Ok(Ok(_)) = tokio::time::timeout(TICKET_TIMEOUT, ticket).await {
+            return Ok(false);
+        }
+        let version = self.get_version(path, id).await?;
+        if version.purged || version.deleted {
+            return Ok(false);
+        }
+        let VerifyResult { failure, sites, .. } = self.verify_versions(&[version]).await?.remove(0);
+        if sites.iter().any(|site| site.content.is_some()) {
+            return Ok(false);
+        }
+        let mut failures = sites.into_iter().filter_map(|site| site.failure).chain(failure);
+        match failures.find(|failure| failure.error != ErrorCode::NotFound) {
+            None => Ok(true),
+            Some(failure) => Err(Error::Api(ErrorCode::Unavailable.with_message(format!(
+                "no reachable site has the content of version={id} of path={path:?}; run the \
+                 command again when all nodes are reachable ({})",
+                failure.message
+            )))),
+        }
     }
 
     /// Rebuilds the stored list of files of the tag `name` at each site, and returns one result.

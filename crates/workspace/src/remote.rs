@@ -4,6 +4,7 @@ pub(crate) mod client;
 pub(crate) mod depot;
 pub(crate) mod history;
 pub(crate) mod locks;
+mod lost_contents;
 mod renames;
 pub(crate) mod rights;
 
@@ -73,6 +74,8 @@ pub trait Cluster {
     ) -> Result<Option<IncompleteTree>>;
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag>;
 
+    async fn is_partially_restored(&self) -> Result<bool>;
+    async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool>;
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes>;
     async fn download_files(
         &self,

@@ -201,6 +201,7 @@ impl Workspace {
         update.put_setting(setting::ROOT, &files.get_root().to_string_lossy().into());
         update.put_setting(setting::WORKSPACE_ID, &create_idempotency_key());
         update.put_setting(setting::LOCK_HOLDER, &create_initial_holder(files.get_root()));
+        update.put_setting(setting::HAS_COMPLETE_SENTINELS, &true);
         Self::load(files, State::create(file, update)?)
     }
 

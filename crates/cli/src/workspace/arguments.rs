@@ -194,7 +194,8 @@ pub struct SaveArguments {
 
 #[derive(Args)]
 pub struct LockingArguments {
-    /// Change lockable files without a lock, and without using the network
+    /// Change lockable files without a lock; only `rm` without --force then uses the network, if it
+    /// can, to refuse the last copy of a lost version
     #[arg(long)]
     pub no_lock: bool,
 }

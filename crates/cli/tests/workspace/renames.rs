@@ -240,3 +240,33 @@ fn two_renames_of_one_file_are_a_conflict_until_one_is_removed_or_both_are_kept(
         }
     }
 }
+
+#[test]
+fn a_pinned_lockable_file_is_not_changed_without_a_lock() {
+    let (_cluster, ann, _) = start_artists();
+    ann.run_json(&["sync", "--change", "1"], 0);
+    for command in
+        [&["mv", "old.map", "new.map"][..], &["mv", "old.map", "OLD.map"], &["rm", "old.map"]]
+    {
+        assert!(ann.run_text(command, 1).contains("is pinned"));
+    }
+    assert_eq!(list_paths(&ann), ["old.map"]);
+    assert!(ann.run_text(&["rm", "old.map", "--no-lock"], 0).contains("without a lock"));
+}
+
+#[test]
+fn a_file_that_has_returned_after_rm_keeps_its_history() {
+    let (_cluster, ann, _) = start_pair(&[("a", "first"), ("b", "second")]);
+    ann.run_json(&["rm", "a", "b"], 0);
+    ann.write_file("a", "first");
+    assert_eq!(ann.list_unsaved(), ["deleted b"]);
+    ann.write_file("a", "edit before the rename");
+    ann.write_file("b", "second");
+    ann.run_json(&["mv", "a", "c"], 0);
+    ann.run_json(&["mv", "b", "d"], 0);
+    ann.write_file("d", "edit after the rename");
+    ann.run_json(&["save", "-m", "rename"], 0);
+    for (old, new) in [("game/a", "c"), ("game/b", "d")] {
+        assert_eq!(ann.get_heads(new)[0]["copied_from"]["path"], old);
+    }
+}

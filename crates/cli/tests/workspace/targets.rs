@@ -342,3 +342,23 @@ fn a_partial_tag_is_not_taken_for_the_whole_tree() {
     ann.run_json(&["branch", "create", "game", "release", "--tag", "partial"], 3);
     ann.run_json(&["branch", "create", "game/Art", "release", "--tag", "partial"], 0);
 }
+
+#[test]
+fn a_tag_omits_no_file_that_a_conflict_has_kept_from_the_workspace() {
+    let (cluster, ann, bob) = start_pair(&[("a", "1")]);
+    ann.run_json(&["rm", "a"], 0);
+    ann.run_json(&["save", "-m", "deletion"], 0);
+    bob.run_json(&["sync"], 0);
+    let builder = User::create_clone(&cluster, "a");
+    for (paths, tag) in [(["a", "a"], "game/1"), (["b", "b/c"], "game/2")] {
+        ann.save_file(paths[0], "ann", 0);
+        if paths[0] != paths[1] {
+            builder.run_json(&["sync", paths[0]], 0);
+        }
+        bob.save_file(paths[1], "bob", 3);
+        builder.run_json(&["sync"], 3);
+        assert!(builder.run_text(&["tag", "create", tag], 3).contains("would lack"));
+        builder.run_json(&["sync", "--on-conflict", "newest"], 0);
+        builder.run_json(&["tag", "create", tag], 0);
+    }
+}

@@ -11,7 +11,7 @@ use crate::commands::executor::permissions::update_permissions;
 use crate::commands::lock_holder::{
     create_initial_holder, find_previous_holder, has_recorded_locks, identify_holder,
 };
-use crate::plan::constraints::{LockChanges, PathsByKey};
+use crate::plan::constraints::{LockChanges, PathsByKey, check_pinned_locks};
 use crate::plan::history::collect_ancestors;
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
@@ -225,6 +225,7 @@ pub async fn lock_for_edit(
         notices.warnings.extend((!files.is_empty()).then(|| warning.into()));
         return Ok(());
     };
+    check_pinned_locks(&workspace.state.get_pins()?, files)?;
     let Err(error) = lock_current_files(workspace, depot, files).await else {
         notices.acquired.extend(files.values().cloned());
         return Ok(());

@@ -17,7 +17,7 @@ use crate::commands::status::collect_status;
 use crate::commands::sync::update_files;
 use crate::names::is_marker;
 use crate::paths::{join_path, list_directories};
-use crate::plan::constraints::{PathsByKey, check_included};
+use crate::plan::constraints::{PathsByKey, check_included, check_pinned_locks};
 use crate::remote::depot::Depot;
 use crate::remote::locks::end_locks;
 use crate::remote::map_concurrently;
@@ -171,14 +171,7 @@ pub async fn lock_files(
     if files.is_empty() {
         return Ok(report);
     }
-    let pins = workspace.state.get_pins()?;
-    if let Some((path, pin)) =
-        files.iter().find_map(|(key, path)| Some((path, pins.find_pin(key)?)))
-    {
-        return Err(Error::Workspace(format!(
-            "path={path:?} is pinned to `{pin}`; run `deltastore sync` before you lock it"
-        )));
-    }
+    check_pinned_locks(&workspace.state.get_pins()?, &files)?;
     let included = workspace.state.get_included()?;
     files.iter().try_for_each(|(key, path)| check_included(&included, key, path))?;
     let advance = async {

@@ -4,12 +4,15 @@
 //! position, the state has sentinels: the newest versions that the workspace has saved or seen. Both
 //! also show a restore from copied disks.
 
+pub mod contents;
 pub mod retained_files;
+pub mod undos;
 
 use deltastore_client::Result;
 use deltastore_model::api::{Continuity, PollRequest};
 use futures::future::{OptionFuture, join_all};
 
+use crate::commands::lost_versions::undos::check_lost_undos;
 use crate::commands::sync::verify::forget_lost_versions;
 use crate::plan::history::names_base;
 use crate::remote::depot::Depot;
@@ -26,6 +29,12 @@ pub struct HistoryProbe {
     is_log_broken: bool,
     pub stored_sentinels: Vec<Sentinel>,
     lost_sentinels: Vec<Sentinel>,
+}
+
+impl HistoryProbe {
+    fn shows_restore(&self) -> bool {
+        self.is_log_broken || !self.lost_sentinels.is_empty()
+    }
 }
 
 pub fn probe_history<'a>(
@@ -69,10 +78,32 @@ pub async fn find_lost_versions(
     depot: &Depot<'_>,
     probe: &HistoryProbe,
 ) -> Result<bool> {
-    if !probe.is_log_broken && probe.lost_sentinels.is_empty() {
+    if !probe.shows_restore() {
         return Ok(false);
     }
     workspace.state.commit_broken_log()?;
+    check_all_files(workspace, depot, &probe.lost_sentinels).await
+}
+
+/// Like `find_lost_versions`, and also checks a workspace whose sentinels cannot show every restore, such
+/// as one of 0.3.0 before its first whole sync.
+pub async fn search_lost_versions(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    probe: &HistoryProbe,
+) -> Result<bool> {
+    if probe.shows_restore() || workspace.state.has_setting(setting::HAS_COMPLETE_SENTINELS) {
+        return find_lost_versions(workspace, depot, probe).await;
+    }
+    // As for a sentinel, a request that failed shows nothing.
+    Ok(check_all_files(workspace, depot, &[]).await.unwrap_or(false))
+}
+
+async fn check_all_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    lost_sentinels: &[Sentinel],
+) -> Result<bool> {
     let (included, readable) =
         (workspace.state.get_included()?, depot.fetch_rights().await?.readable);
     let mut files = workspace.state.list_files(&readable, |_| true)?;
@@ -83,7 +114,7 @@ pub async fn find_lost_versions(
     });
     let has_lost_versions = forget_lost_versions(workspace, depot, &files).await?;
     if is_complete {
-        workspace.state.remove_sentinels(&probe.lost_sentinels)?;
+        workspace.state.remove_sentinels(lost_sentinels)?;
     }
     Ok(has_lost_versions)
 }
@@ -91,7 +122,8 @@ pub async fn find_lost_versions(
 /// Probes the history and finds the lost versions, for a command that relies on the stored ones.
 pub async fn check_history(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
     let probe = probe_history(&workspace.state, depot)?.await;
-    find_lost_versions(workspace, depot, &probe).await.map(drop)
+    search_lost_versions(workspace, depot, &probe).await?;
+    check_lost_undos(workspace, depot, |_| false).await.map(drop)
 }
 
 /// Like `check_history`, before the selected files are removed. Fails if a node answers, but cannot

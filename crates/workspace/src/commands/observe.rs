@@ -110,8 +110,9 @@ pub fn find_unmatched_paths<'a>(
 /// Records in `update` what inspecting a file without unsaved work has shown.
 pub fn refresh_file(update: &mut Update, candidate: &Candidate, local: &Option<LocalFile>) {
     let stat = local.as_ref().and_then(LocalFile::get_reliable_stat);
-    if (stat, &None) != (candidate.file.stat, &candidate.file.source) {
-        let file = FileState { stat, source: None, ..candidate.file.clone() };
+    let (file, is_removed) = (&candidate.file, candidate.file.is_removed && local.is_none());
+    if (stat, &None, is_removed) != (file.stat, &file.source, file.is_removed) {
+        let file = FileState { stat, source: None, is_removed, ..file.clone() };
         update.put_file(&candidate.key, &file);
     }
 }

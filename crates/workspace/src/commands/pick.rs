@@ -432,6 +432,11 @@ async fn apply_subjects(
     if !report.unmergeable.is_empty() {
         return Ok(report);
     }
+    let check_write = async |write: &Write| match write.local {
+        Some(_) => depot.check_content(&write.file).await,
+        None => Ok(()),
+    };
+    map_concurrently(&plan.writes, check_write).await?;
     let has_conflicts =
         |write: &&Write| matches!(&write.source, WriteSource::Text(text) if text.has_conflicts);
     report.conflicts =

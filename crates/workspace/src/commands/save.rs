@@ -29,8 +29,12 @@ use crate::commands::held_locks::{
     LockListing, acquire_locks, adopt_locks, check_unlocked, confirm_sent_releases, prefetch_locks,
     recover_locks, settle_listed_locks,
 };
+use crate::commands::lost_versions::contents::mark_named_contents;
 use crate::commands::lost_versions::retained_files::settle_retained_files;
-use crate::commands::lost_versions::{HistoryProbe, find_lost_versions, probe_history};
+use crate::commands::lost_versions::undos::check_lost_undos;
+use crate::commands::lost_versions::{
+    HistoryProbe, find_lost_versions, probe_history, search_lost_versions,
+};
 use crate::commands::observe::{
     expand_selection, find_unmatched_paths, find_unsaved_files, list_undecided_paths,
 };
@@ -205,8 +209,10 @@ async fn save_selection(
     recover_locks(workspace, depot).await?;
     settle_pending_save(workspace, depot, selection, (&options.message, options.is_forced), report)
         .await?;
+    mark_named_contents(workspace, depot, selection).await?;
     let mut rights = None;
     loop {
+        check_lost_undos(workspace, depot, |_| false).await?;
         let unsaved =
             select_unsaved_files(workspace, depot, selection, &mut rights, options, report).await?;
         if report.is_refused() {
@@ -222,7 +228,8 @@ async fn save_selection(
             depot,
             unsaved.iter().map(|working| working.key.clone()).collect(),
         )?;
-        let timeout = if unsaved.is_empty() { PROBE_TIMEOUT } else { STORED_PROBE_TIMEOUT };
+        let is_unmodified = unsaved.is_empty();
+        let timeout = if is_unmodified { PROBE_TIMEOUT } else { STORED_PROBE_TIMEOUT };
         let user = rights.as_ref().map(|rights: &Rights| &*rights.user);
         let change_count = report.changes.len();
         let (result, probe) = match select(
@@ -242,7 +249,11 @@ async fn save_selection(
             if !options.keeps_open && report.suspected.is_empty() {
                 close_saved_files(workspace, selection, report)?;
             }
-            if find_lost_versions(workspace, depot, &probe.history).await? {
+            let has_lost_versions = match is_unmodified {
+                true => search_lost_versions(workspace, depot, &probe.history).await?,
+                false => find_lost_versions(workspace, depot, &probe.history).await?,
+            };
+            if has_lost_versions {
                 continue;
             }
             if report.changes.len() > change_count {

@@ -24,7 +24,7 @@ use crate::commands::sync::leftovers::{
 use crate::commands::sync::moves::{find_unrecorded_moves, may_be_moved};
 use crate::commands::sync::obstacles::grant_access;
 use crate::commands::sync::target::{Scope, SyncTarget, Target, TargetRequest, fetch_target};
-use crate::commands::sync::verify::verify_target;
+use crate::commands::sync::verify::{protect_lost_contents, verify_target};
 use crate::plan::collision::{Collisions, find_collisions, report_collisions};
 use crate::plan::resolve::list_merged_keys;
 use crate::plan::sync::{ConflictPolicy, SyncPlanner};
@@ -275,6 +275,9 @@ async fn apply_target(
     };
     let mut report = complete_target(workspace, scope, &mut target)?;
     let is_behind = verify_target(workspace, depot, scope, &mut target, &mut report).await?;
+    if !options.is_exact {
+        protect_lost_contents(workspace, depot, scope, &target, &mut report).await?;
+    }
     let collisions = fetch_collisions(&workspace.state, depot, &mut target.heads).await?;
     let mut plan = plan_files(workspace, &target.heads, &collisions, options, update, &mut report)?;
     if is_behind {

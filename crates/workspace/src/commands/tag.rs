@@ -4,8 +4,9 @@ use deltastore_client::{Error, Result};
 use deltastore_model::api::TagRequest;
 use deltastore_model::{FilePath, VersionId};
 
+use crate::paths::list_directories;
 use crate::selection::Selection;
-use crate::state::file::is_conflict;
+use crate::state::file::{has_content, is_conflict};
 use crate::workspace::Workspace;
 
 /// Returns the request for a tag of the included paths at the number of the last sync.
@@ -20,11 +21,19 @@ pub fn create_tag_request(workspace: &Workspace) -> Result<TagRequest> {
     Ok(TagRequest { prefix, number, includes, ..TagRequest::default() })
 }
 
-/// Fails if `sync` has written no version of a file because its heads differ.
+/// Fails if `sync` has written no version of a file because its heads differ, or because a file has the
+/// path of one of its directories.
 pub fn check_omitted_files(workspace: &Workspace) -> Result<()> {
     let included = workspace.state.get_included()?;
-    for (_, file) in workspace.state.list_files(&included, |summary| !summary.is_tracked)? {
-        if file.base.is_none() && is_conflict(&file.shown_heads) {
+    for (key, file) in workspace.state.list_files(&included, |summary| !summary.is_tracked)? {
+        let heads = &file.shown_heads;
+        let mut is_omitted =
+            is_conflict(heads) && heads.iter().all(|head| Some(head.base) != file.base);
+        for directory in list_directories(&key).filter(|_| has_content(heads)) {
+            is_omitted |= has_content(&workspace.state.find_file(directory, "")?.shown_heads)
+                && workspace.state.find_tracked_path(directory)?.is_some();
+        }
+        if is_omitted {
             return Err(Error::NeedsDecision(format!(
                 "the tag would lack path={:?}, which has unmerged heads; resolve them, or run \
                  `deltastore sync --on-conflict newest`",

@@ -70,11 +70,13 @@ impl Constraints {
         self.rules.is_lockable(&self.prefix, key)
     }
 
-    /// Adds the lock of a file that is about to change, unless it is pinned and so is never saved.
+    /// Adds the lock of a file that is about to change. A held one is not checked while the file is pinned.
     pub fn add_lock(&self, changes: &mut LockChanges, key: &str, path: &str) {
-        let paths =
-            if self.locks.holds_exclusive(key) { &mut changes.held } else { &mut changes.needed };
-        paths.extend(self.pins.find_pin(key).is_none().then(|| (key.into(), path.into())));
+        if !self.locks.holds_exclusive(key) {
+            changes.needed.insert(key.into(), path.into());
+        } else if self.pins.find_pin(key).is_none() {
+            changes.held.insert(key.into(), path.into());
+        }
     }
 
     /// Checks a plan that makes unsaved work, and returns the locks that go with it.
@@ -109,6 +111,16 @@ pub fn check_included(included: &Selection, key: &str, path: &str) -> Result<()>
         false => Err(Error::Workspace(format!(
             "this workspace does not include path={path:?}; add its directory with `deltastore sync --include`"
         ))),
+    }
+}
+
+/// Fails if one of `files` is pinned: the holder of its lock must have the latest version.
+pub fn check_pinned_locks(pins: &Pins, files: &PathsByKey) -> Result<()> {
+    match files.iter().find_map(|(key, path)| Some((path, pins.find_pin(key)?))) {
+        Some((path, pin)) => Err(Error::Workspace(format!(
+            "path={path:?} is pinned to `{pin}`; run `deltastore sync` before you lock it"
+        ))),
+        None => Ok(()),
     }
 }
 

@@ -40,13 +40,13 @@ pub fn create_lost_state(
     sentinel_time_us: Option<i64>,
 ) -> Result<FileState> {
     let was_concurrent = |v: &Version| file.shown_heads.iter().any(|head| head.base.id == v.id);
+    let is_ancestor = |version: &&Version| {
+        Some(version.time.as_microsecond()) <= sentinel_time_us && !was_concurrent(version)
+    };
     let untracked = FileState::create_untracked(&file.path);
     let mut state = FileState { base: stored, is_open: file.is_open, ..untracked };
     let Some(lost_value) = file.get_base_value().filter(|_| !file.is_removed) else {
         // A deletion needs a parent. As one of the first version, it hides no edit.
-        let is_deleted = |version: &&Version| {
-            Some(version.time.as_microsecond()) <= sentinel_time_us && !was_concurrent(version)
-        };
         let first = match stored {
             None => log.last(),
             Some(Base { id, value: None, .. }) => {
@@ -54,15 +54,22 @@ pub fn create_lost_state(
             }
             Some(_) => None,
         };
-        let base = first.filter(is_deleted).map(Base::from_version).or(stored);
+        let base = first.filter(is_ancestor).map(Base::from_version).or(stored);
         return Ok(FileState { base, is_removed: true, ..state });
     };
     let (head, stored_id) = (log.first(), stored.map(|base| base.id));
     let head_value = head.and_then(FileValue::from_version);
+    // The lost version changed at most the mode and the case of a head that this workspace skipped.
+    let skipped = head.filter(is_ancestor).filter(|head| {
+        Some(head.id) != stored_id
+            && !file.equal_heads.contains(&head.id)
+            && head_value.is_some_and(|value| value.content == lost_value.content)
+    });
     let is_successor = |v: &Version| stored_id.is_some_and(|id| v.parents.contains(&id));
     // An edit of `stored` conflicts with a deletion, but `sync` would delete a file with its value.
     let is_unmodified = stored.and_then(|base| base.value) == Some(lost_value);
-    if head_value.map_or(is_unmodified, |value| value != lost_value)
+    if skipped.is_none()
+        && head_value.map_or(is_unmodified, |value| value != lost_value)
         && log.iter().any(|version| is_successor(version) && !was_concurrent(version))
     {
         // The lost version may have undone the edits of versions that this workspace skipped.
@@ -72,7 +79,8 @@ pub fn create_lost_state(
     // A change of case is unsaved work only as a rename of the version that `sync` would adopt.
     let has_other_case =
         |version: &&Version| !has_same_case(prefix.get_relative_path(&version.path), &file.path);
-    let ancestor = log.iter().find(|version| Some(version.id) == stored_id);
+    let ancestor = skipped.or(log.iter().find(|version| Some(version.id) == stored_id));
+    state.base = skipped.map(Base::from_version).or(stored);
     let renamed = head.filter(|_| head_value == Some(lost_value)).or(ancestor);
     if let Some(version) = renamed.filter(has_other_case)
         && ancestor.iter().all(has_other_case)

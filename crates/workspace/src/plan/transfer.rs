@@ -17,10 +17,12 @@ pub enum Transfer {
 pub fn plan_transfer(
     prefix: &Prefix,
     plan: &mut Plan,
-    source: WorkingFile,
+    mut source: WorkingFile,
     destination: WorkingFile,
     transfer: Transfer,
 ) -> Result<()> {
+    // The file has returned after `rm`, as from the trash.
+    source.file.is_removed &= source.has_unsaved_work();
     let (mut target, value) =
         (create_renamed_state(prefix, &source.file, &destination.file)?, source.get_value());
     target.is_open &= transfer == Transfer::Move;

@@ -142,6 +142,14 @@ impl Cluster for Connection<'_> {
         self.client.get_tag_under(name, prefix).await
     }
 
+    async fn is_partially_restored(&self) -> Result<bool> {
+        self.client.is_partially_restored().await
+    }
+
+    async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool> {
+        self.client.is_content_lost(path, id).await
+    }
+
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes> {
         self.client.read_bytes(version).await
     }

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use deltastore_client::{Result, TEXT_BYTES_MAX, Version, VersionReference, ignore_error, is_text};
 use deltastore_model::{ChangeId, ContentHash, ErrorCode, FilePath, VersionId, fold_path};
+use tokio::sync::OnceCell;
 
 use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
 use crate::paths::{list_directories, spell_key, split_path};
@@ -26,11 +27,17 @@ pub struct Depot<'a> {
     pub(crate) cluster: &'a dyn Cluster,
     pub(crate) prefix: Prefix,
     pub(crate) copies_by_change: RefCell<HashMap<ChangeId, Rc<Copies>>>,
+    pub(crate) is_partially_restored: OnceCell<bool>,
 }
 
 impl<'a> Depot<'a> {
     pub(crate) fn new(cluster: &'a dyn Cluster, prefix: Prefix) -> Self {
-        Self { cluster, prefix, copies_by_change: RefCell::default() }
+        Self {
+            cluster,
+            prefix,
+            copies_by_change: RefCell::default(),
+            is_partially_restored: OnceCell::new(),
+        }
     }
 
     pub(crate) async fn fetch_rights(&self) -> Result<Rights> {

@@ -127,7 +127,7 @@ impl Depot<'_> {
              add --force to lose it",
                 base.id, file.path
             ))),
-            _ => Ok(()),
+            _ => self.check_content(file).await,
         }
     }
 

@@ -132,6 +132,7 @@ impl State {
     pub fn commit_broken_log(&mut self) -> Result<()> {
         let mut update = Update::default();
         update.remove_setting(setting::CHECKPOINT);
+        update.remove_setting(setting::HAS_COMPLETE_SENTINELS);
         self.change_setting(&mut update, setting::NUMBERING, |known| {
             known.number = Default::default()
         })?;

@@ -80,6 +80,14 @@ pub struct RetainedFile {
     pub id: VersionId,
 }
 
+/// A lost version that had the value of the stored one which replaces it as a parent.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct LostUndo {
+    pub parent_id: VersionId,
+    /// Whether `rm` had removed the working file, so that it was not compared with the log.
+    pub was_removed: bool,
+}
+
 /// A `mv` or `cp` that has not written all its files yet.
 #[derive(Serialize, Deserialize)]
 pub struct PendingTransfer {

@@ -40,6 +40,9 @@ impl State {
         heads: &HeadsByKey,
         is_verified: bool,
     ) -> Result<()> {
+        if is_verified && !self.has_setting(setting::HAS_COMPLETE_SENTINELS) {
+            update.put_setting(setting::HAS_COMPLETE_SENTINELS, &true);
+        }
         let heads = heads.iter().flat_map(|(key, heads)| heads.iter().map(move |head| (key, head)));
         let newest =
             heads.filter(|(_, head)| head.change.is_some()).max_by_key(|(_, head)| head.time_us);

@@ -434,6 +434,14 @@ impl Cluster for MemoryCluster<'_> {
         Ok(tag)
     }
 
+    async fn is_partially_restored(&self) -> Result<bool> {
+        Ok(false)
+    }
+
+    async fn is_content_lost(&self, _: &FilePath, _: VersionId) -> Result<bool> {
+        unreachable!("the model restores no damaged backup")
+    }
+
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes> {
         let store = self.store.borrow();
         assert_eq!(

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::collections::HashSet;
 
 use deltastore_client::{Result, create_idempotency_key};
+use deltastore_model::VersionId;
 
 use crate::names::STATE_DIRECTORY;
 use crate::paths::{join_path, list_ancestors, split_path};
@@ -36,6 +37,12 @@ pub fn plan_retention(workspace: &Workspace, plan: &mut Plan) -> Result<()> {
     workspace.state.change_setting(&mut plan.update, setting::RETAINED_FILES, |f| f.extend(added))
 }
 
+/// Returns whether a site has the version `id` of `key` with its content.
+async fn is_recoverable(depot: &Depot<'_>, key: &str, id: VersionId) -> Result<bool> {
+    Ok(depot.look_up_version(key, id, SHORT_LOOKUP_TIMEOUT).await?
+        && !depot.is_content_lost(&depot.prefix.get_key_path(key)?, id).await?)
+}
+
 /// Deletes the retained files whose versions a site has, and adds to `warnings` those whose versions are
 /// lost. The others wait for the next command.
 pub async fn settle_retained_files(
@@ -51,7 +58,7 @@ pub async fn settle_retained_files(
     let (deleted, warnings) = (RefCell::new(HashSet::new()), RefCell::new(warnings));
     let settle_file = async |RetainedFile { location, key, id }: &RetainedFile| {
         let (directory, name) = split_path(location);
-        match depot.look_up_version(key, *id, SHORT_LOOKUP_TIMEOUT).await {
+        match is_recoverable(depot, key, *id).await {
             Ok(true) if files.remove_entry(directory, name.as_ref()).is_ok() => {
                 deleted.borrow_mut().insert(location.clone());
             }

@@ -29,14 +29,33 @@ use crate::state::{Update, setting};
 use crate::working_copy::{get_local_value, inspect_files};
 use crate::workspace::Workspace;
 
-fn create_save_entry(workspace: &Workspace, entry: &PendingEntry) -> Result<SaveEntry> {
+/// Returns whether each of `entries` is a copy of a content that the cluster has, and so needs no upload.
+async fn find_stored_copies(depot: &Depot<'_>, entries: &[PendingEntry]) -> Vec<bool> {
+    let find_source = |entry: &PendingEntry| {
+        let content = entry.value.filter(|_| entry.is_copy)?.content;
+        entry.origin.as_ref().filter(|origin| origin.content == content).map(create_copy_source)
+    };
+    let sources = Vec::from_iter(entries.iter().map(find_source));
+    let may_be_lost = sources.iter().any(Option::is_some)
+        && limit_wait(depot.may_lack_contents()).await.unwrap_or(false);
+    let is_stored = async |source: Option<CopySource>| match source {
+        Some(CopySource { path, id }) if may_be_lost => {
+            matches!(depot.is_content_lost(&path, id).await, Ok(false))
+        }
+        source => source.is_some(),
+    };
+    stream::iter(sources).map(is_stored).buffered(CONCURRENT_REQUEST_COUNT).collect().await
+}
+
+fn create_save_entry(
+    workspace: &Workspace,
+    entry: &PendingEntry,
+    is_stored_copy: bool,
+) -> Result<SaveEntry> {
     let copied_from = entry.origin.as_ref().filter(|_| entry.is_copy).map(create_copy_source);
-    let origin_content = entry.origin.as_ref().map(|origin| origin.content);
     let source = match (entry.value, copied_from) {
         (None, _) => SaveSource::Deletion,
-        (Some(value), Some(source)) if origin_content == Some(value.content) => {
-            SaveSource::Copy(source)
-        }
+        (Some(_), Some(source)) if is_stored_copy => SaveSource::Copy(source),
         (Some(value), copied_from) => {
             let location = entry.local.as_ref().map_or(&entry.path, |local| &local.location);
             SaveSource::Upload(Upload {
@@ -82,7 +101,8 @@ async fn send_change(
     save: &PendingSave,
     is_forced: bool,
 ) -> Result<Vec<SavedVersion>> {
-    let entries = save.entries.iter().map(|entry| create_save_entry(workspace, entry));
+    let entries = save.entries.iter().zip(find_stored_copies(depot, &save.entries).await);
+    let entries = entries.map(|(entry, is_stored)| create_save_entry(workspace, entry, is_stored));
     let mut request = save.create_request(entries.collect::<Result<_>>()?);
     let lost_parents = workspace.state.get_or_default(setting::LOST_EDIT_PARENTS)?;
     for (pending, entry) in save.entries.iter().zip(&mut request.entries) {

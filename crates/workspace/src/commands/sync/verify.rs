@@ -10,6 +10,8 @@ use deltastore_client::{Error, Result, ignore_error};
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::commit_files;
+use crate::commands::lost_versions::contents::mark_lost_contents;
+use crate::commands::lost_versions::undos::check_lost_undos;
 use crate::commands::sync::target::{Scope, Target};
 use crate::paths::list_directories;
 use crate::plan::history::names_base;
@@ -18,6 +20,7 @@ use crate::remote::history::{LOOKUP_TIMEOUT, SHORT_LOOKUP_TIMEOUT};
 use crate::remote::map_concurrently;
 use crate::report::{DifferenceKind, SyncReport};
 use crate::state::file::{FileState, Head, HeadsByKey};
+use crate::state::pending::LostUndo;
 use crate::state::{Update, setting};
 use crate::working_copy::{LocalFile, inspect_files};
 use crate::workspace::Workspace;
@@ -32,11 +35,18 @@ struct Verdicts {
 
 /// Like `commit_files`, and records the parents that replace lost versions with content.
 fn commit_lost_files(workspace: &mut Workspace, files: Vec<(String, FileState)>) -> Result<()> {
-    let (mut ids, mut update) = (Vec::new(), Update::default());
+    let (mut ids, mut undos, mut update) = (Vec::new(), Vec::new(), Update::default());
     for (key, file) in &files {
         let lost = workspace.state.find_file(key, key)?;
-        ids.extend(file.get_base_id().filter(|_| lost.base != file.base && lost.is_tracked()));
+        let Some(parent_id) = file.get_base_id().filter(|_| lost.base != file.base) else {
+            continue;
+        };
+        ids.extend(lost.is_tracked().then_some(parent_id));
+        if lost.get_base_value().is_some_and(|value| Some(value) == file.get_base_value()) {
+            undos.push((key.clone(), LostUndo { parent_id, was_removed: file.is_removed }));
+        }
     }
+    workspace.state.change_setting(&mut update, setting::LOST_UNDOS, |all| all.extend(undos))?;
     workspace.state.change_setting(&mut update, setting::LOST_EDIT_PARENTS, |p| p.extend(ids))?;
     workspace.state.commit_update(update)?;
     commit_files(workspace, files)
@@ -179,6 +189,31 @@ async fn identify_untracked_files(
     commit_files(workspace, identified)
 }
 
+/// Makes unsaved work of the files whose lost contents `target` would replace with no successor.
+pub async fn protect_lost_contents(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    scope: &Scope<'_>,
+    target: &Target,
+    report: &mut SyncReport,
+) -> Result<()> {
+    let mut files = Vec::new();
+    for (key, heads) in target.heads.iter().filter(|(key, _)| !must_advance(scope, target, key)) {
+        let file = workspace.state.find_file(key, "")?;
+        if heads.iter().all(|head| head.base.value != file.get_base_value()) {
+            files.push((key.clone(), file));
+        }
+    }
+    let paths = mark_lost_contents(workspace, depot, files).await?;
+    report.add_differences(DifferenceKind::Lost, paths);
+    Ok(())
+}
+
+/// Returns whether `target` may give the file `key` only a successor of its parent.
+fn must_advance(scope: &Scope<'_>, target: &Target, key: &str) -> bool {
+    target.pin.is_none() && scope.included.contains(key)
+}
+
 /// Corrects the recorded versions of the files of `target`, and takes out of it those that it
 /// would move backward. Returns whether there are any.
 pub async fn verify_target(
@@ -199,8 +234,13 @@ pub async fn verify_target(
             !checkpoint.scope.contains(key) || checkpoint.moved_keys.contains(key)
         })
     };
-    let must_advance = |key: &str| target.pin.is_none() && scope.included.contains(key);
-    let verdicts = verify_bases(workspace, depot, &target.heads, needs_check, must_advance).await?;
+    let must_advance = |key: &str| must_advance(scope, target, key);
+    let mut verdicts =
+        verify_bases(workspace, depot, &target.heads, needs_check, must_advance).await?;
+    let is_advancing = |key: &str| must_advance(key) && target.heads.contains_key(key);
+    verdicts.lost_paths.extend(check_lost_undos(workspace, depot, is_advancing).await?);
+    verdicts.lost_paths.sort();
+    verdicts.lost_paths.dedup();
     // A directory must not displace a file that this site has yet to learn of.
     let is_file_ahead = |key: &str| verdicts.ahead.get(key).is_some_and(FileState::is_tracked);
     target.heads.retain(|key, _| {

@@ -1,0 +1,49 @@
+//! Making unsaved work of the working files whose versions were restored without their contents.
+
+use deltastore_client::Result;
+
+use crate::commands::executor::commit_files;
+use crate::remote::depot::Depot;
+use crate::remote::{limit_wait, map_concurrently};
+use crate::selection::Selection;
+use crate::state::file::FileState;
+use crate::workspace::Workspace;
+
+/// Makes each of `files` whose parent has no content a copy of that parent, which the next save uploads.
+/// Returns their paths.
+pub async fn mark_lost_contents(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    mut files: Vec<(String, FileState)>,
+) -> Result<Vec<String>> {
+    files.retain(|(_, file)| file.source.is_none() && !file.is_removed);
+    let mark_file = async |(key, file): (String, FileState)| {
+        let Some(parent) = depot.prefix.create_reference(&file.path, file.base)? else {
+            return Ok(None);
+        };
+        let is_lost = depot.is_content_lost(&parent.path, parent.id).await?;
+        let source = Some(parent);
+        Ok(is_lost.then_some((key, FileState { source, source_mode: None, ..file })))
+    };
+    let marked = Vec::from_iter(map_concurrently(files, mark_file).await?.into_iter().flatten());
+    let paths = Vec::from_iter(marked.iter().map(|(_, file)| file.path.clone()));
+    if !marked.is_empty() {
+        commit_files(workspace, marked)?;
+    }
+    Ok(paths)
+}
+
+/// Like `mark_lost_contents`, for the files at or below the paths that the user gave. A whole workspace
+/// would take too many requests.
+pub async fn mark_named_contents(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+) -> Result<()> {
+    // The other requests of the command report a cluster that does not answer.
+    if selection.is_all() || !limit_wait(depot.may_lack_contents()).await.unwrap_or(false) {
+        return Ok(());
+    }
+    let files = workspace.state.list_files(selection, |summary| summary.is_tracked)?;
+    mark_lost_contents(workspace, depot, files).await.map(drop)
+}

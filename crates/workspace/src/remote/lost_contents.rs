@@ -1,0 +1,43 @@
+//! Questions about the versions that a damaged backup has restored without their contents.
+
+use deltastore_client::{Error, Result, ignore_error};
+use deltastore_model::{ErrorCode, FilePath, VersionId};
+
+use crate::paths::quote_argument;
+use crate::remote::depot::Depot;
+use crate::state::file::FileState;
+
+impl Depot<'_> {
+    /// Returns whether a version can lack its content. It sends one request for a command.
+    pub(crate) async fn may_lack_contents(&self) -> Result<bool> {
+        let fetch = || self.cluster.is_partially_restored();
+        self.is_partially_restored.get_or_try_init(fetch).await.copied()
+    }
+
+    /// Returns whether the cluster has the version `id` of `path`, but not its content.
+    pub(crate) async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool> {
+        if !self.may_lack_contents().await? {
+            return Ok(false);
+        }
+        let is_lost = self.cluster.is_content_lost(path, id).await;
+        let is_lost = ignore_error(is_lost, ErrorCode::NotFound).map(Option::unwrap_or_default);
+        ignore_error(is_lost, ErrorCode::Forbidden).map(Option::unwrap_or_default)
+    }
+
+    /// Refuses to replace a working file that may be the last copy of the content of its version.
+    pub(crate) async fn check_content(&self, file: &FileState) -> Result<()> {
+        let parent = self.prefix.create_reference(&file.path, file.base)?;
+        match file.source.as_ref().or(parent.as_ref()) {
+            Some(version) if self.is_content_lost(&version.path, version.id).await? => {
+                Err(Error::Workspace(format!(
+                    "no site has the content of version={}, so path={:?} may be its last copy; \
+                     store it first with `deltastore save -m TEXT {}`",
+                    version.id,
+                    file.path,
+                    quote_argument(&file.path)
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}
