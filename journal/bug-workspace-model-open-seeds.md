@@ -1,9 +1,12 @@
-# Four seeds of the workspace model fail
+# Seeds of the workspace model that failed
 
-**Found by** a sweep of 120,000 seeds from 7,000,000 of `other_programs_and_reused_paths_lose_no_edit`. The first three also fail at 12380dd; the fourth was not run there. No fix was tried, and none has an expected-failure test yet; `DELTASTORE_MODEL_SEEDS=7002221..7002222` runs one.
+**Found by** sweeps of `other_programs_and_reused_paths_lose_no_edit`. `seeds_that_once_failed_pass` runs the fixed ones.
 
-| seed | check | first reading of its trace |
-|---|---|---|
-| 7002221 | a line is lost | An editor writes its earlier text over conflict markers. Another program moves the file, and `resolve` of the old path then deletes the heads that have the line. The history keeps it. |
-| 7007171 | a file lost its content | The markers had a base with `-------` separators, which the checker does not list as markers. The checker may be wrong. |
-| 7032556, 7101834 | an undone line is back | Not read. Seed 6119644, an expected failure, fails the same check. |
+| seed | check | cause | fix |
+|---|---|---|---|
+| 7101834 | an undone line is back | `resolve --into` wrote the new path and failed to remove the old one. Its repetition was refused, so the user saved the edit at both paths, and undid only one | The repetition accepts its own copy (`resolve_into_is_repeatable_after_it_failed_to_remove_the_old_path`). It has no cost |
+| 7002221 | a line is lost | The model's user, who must never choose a deletion, named an absent file with two equal heads. By the manual, that deletes it | The user counts contents instead of heads, and takes that edit |
+| 7007171 | a file lost its content | The only missing line was the one that `resolve` writes for an overlap of common ancestors | The checker counts it as a marker |
+| 7032556 | an undone line is back | The file had two names, which the checker exempts. It told them by their first lines, and the user had edited one of those | It tells them by their names |
+
+Seed 6119644 [stays open](workspace-model-mutations.md).

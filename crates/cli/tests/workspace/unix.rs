@@ -5,6 +5,7 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::{Command, Output};
 use std::time::{Duration, UNIX_EPOCH};
 
+use crate::common::proxy::{Proxy, Verdict};
 use crate::directories::list_entries;
 use crate::holder::FileHolder;
 use crate::user::{User, list_fields, start_pair};
@@ -452,4 +453,66 @@ fn resolve_combines_a_change_of_mode_with_the_edit_of_a_binary_file() {
         ann.run_json(&["sync"], 0);
         assert_eq!(ann.take_snapshot()[path], (b"new\0".into(), true));
     }
+}
+
+/// Changes the executable bit of `path`, or else its case, and returns the new path.
+fn change_metadata(user: &User, path: &str, changes_mode: bool) -> String {
+    if changes_mode {
+        fs::set_permissions(user.root.join(path), fs::Permissions::from_mode(0o755)).unwrap();
+        return path.into();
+    }
+    user.run_json(&["mv", path, &path.to_uppercase()], 0);
+    path.to_uppercase()
+}
+
+#[test]
+fn resolve_keeps_an_edit_that_precedes_a_change_of_mode_or_case() {
+    let (_cluster, ann, bob) = start_pair(&[("mode", "old\0"), ("case", "old\0")]);
+    for path in ["mode", "case"] {
+        bob.save_file(path, "bob\0", 0);
+        ann.save_file(path, "ann\0", 3);
+        let path = change_metadata(&ann, path, path == "mode");
+        ann.run_json(&["save", "-m", "metadata"], 3);
+        ann.run_json(&["resolve", &path], 0);
+        bob.run_json(&["sync"], 0);
+        assert_eq!(bob.read_text(&path), "ann\0");
+    }
+}
+
+#[test]
+fn a_change_of_mode_or_case_does_not_replace_the_edit_of_a_renamed_file() {
+    for [changes_mode, saves_rename] in [[true, false], [true, true], [false, false], [false, true]]
+    {
+        let (_cluster, ann, bob) = start_pair(&[("old", "old\0")]);
+        bob.run_json(&["mv", "old", "new"], 0);
+        if saves_rename {
+            bob.run_json(&["save", "-m", "rename"], 0);
+        }
+        bob.save_file("new", "bob\0", 0);
+        let path = change_metadata(&ann, "old", changes_mode);
+        ann.run_json(&["sync"], 3);
+        ann.run_json(&["resolve", &path, "--into", "new"], 3);
+        ann.run_json(&["resolve", "new"], 0);
+        bob.run_json(&["sync"], 0);
+        assert_eq!(bob.take_snapshot()["new"], (b"bob\0".into(), changes_mode));
+    }
+}
+
+#[test]
+fn resolve_keeps_an_edit_that_is_written_after_it_found_a_change_of_mode() {
+    let (cluster, ann, bob) = start_pair(&[("art/a", "a\0"), ("art/b", "b\0")]);
+    for path in ["art/a", "art/b"] {
+        bob.save_file(path, format!("{path}\0bob"), 0);
+        change_metadata(&ann, path, true);
+    }
+    ann.run_json(&["sync"], 3);
+    let root = ann.root.clone();
+    let proxy = Proxy::start(&cluster.get_urls("a"), move |request| {
+        if request.starts_with("GET /v1/versions/game/art/a") {
+            fs::write(root.join("art/b"), "unsaved\0").unwrap();
+        }
+        Verdict::Forward
+    });
+    assert!(ann.use_proxy(&proxy).run_text(&["resolve", "art"], 1).contains("unsaved changes"));
+    assert_eq!(ann.read_text("art/b"), "unsaved\0");
 }

@@ -142,6 +142,33 @@ fn a_change_of_case_takes_the_newer_content() {
 }
 
 #[test]
+fn an_unchanged_file_is_not_the_result_because_a_head_equals_it() {
+    for new_path in ["Art/a", "art/A", "art/a"] {
+        let (cluster, ann, bob) = start_pair(&[("art/a", "old\0")]);
+        let cy = User::create_clone(&cluster, "a");
+        match new_path {
+            "art/a" => {
+                ["undone\0", "old\0"].iter().for_each(|text| _ = bob.save_file(new_path, text, 0))
+            }
+            "Art/a" => save_rename(&bob, "art", "Art", 0),
+            _ => save_rename(&bob, "art/a", new_path, 0),
+        }
+        let id = cy.save_file("art/a", "new\0", 3);
+        ann.run_json(&["sync"], 3);
+        if new_path == "art/a" {
+            assert!(ann.run_text(&["resolve", "art"], 1).contains("--take"));
+            ann.run_json(&["resolve", "art/a", "--take", &id], 0);
+        } else {
+            ann.run_json(&["resolve", "art"], 0);
+        }
+        bob.run_json(&["sync"], 0);
+        for user in [&ann, &bob] {
+            assert_eq!((user.read_text(new_path), user.list_unsaved()), ("new\0".into(), vec![]));
+        }
+    }
+}
+
+#[test]
 fn every_edit_of_a_moved_file_reaches_its_new_path() {
     let (cluster, ann, bob) = start_pair(&[("old/a", &number_lines())]);
     let cy = User::create_clone(&cluster, "a");

@@ -9,8 +9,8 @@ pub(crate) mod unreported;
 
 use std::collections::BTreeSet;
 
-use deltastore_client::{Error, Result, ignore_error};
-use deltastore_model::{ErrorCode, fold_path};
+use deltastore_client::{Error, Result, Version};
+use deltastore_model::fold_path;
 
 pub use self::merge::{MergeInputs, MergeTool};
 use crate::commands::executor::execute_plan;
@@ -18,6 +18,7 @@ use crate::commands::held_locks::check_unlocked;
 use crate::commands::observe::{
     find_unsaved_renames, load_constraints, observe_keys, observe_path,
 };
+use crate::commands::resolve::ancestors::Ancestors;
 use crate::commands::resolve::checks::{
     check_absent_files, check_savable, check_working_files, find_displaced_keys,
 };
@@ -28,13 +29,13 @@ use crate::commands::resolve::unreported::check_reported;
 use crate::commands::save::finish_save;
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::status::collect_status;
-use crate::plan::ancestry::Ancestry;
+use crate::plan::ancestry::{Ancestry, find_other_source};
 use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::renames::list_chained_renames;
 use crate::plan::resolve::{
     find_decided_heads, find_head, find_mode_change, find_only_edit, find_uncarried_head,
-    has_changed_value, is_replaceable_merge, is_superseded, plan_merges,
+    has_changed_value, has_same_content, is_replaceable_merge, is_superseded, plan_merges,
 };
 use crate::plan::save::{check_message, plan_entry};
 use crate::plan::{Plan, WorkingFile, WriteSource};
@@ -297,34 +298,48 @@ async fn prepare_contents(
     Ok((shown.into_keys().collect(), colliding))
 }
 
-/// Removes the parent of the unedited file `working` from its shown heads, if that version changed only
-/// the spelling or the mode, and another head is an edit. Returns the version before it, if it did.
-async fn omit_unedited_parent(
+/// Returns the version at which `head` parted from `edits`, if only its path or mode changed since.
+fn find_unedited_origin<'a>(
+    ancestry: &'a Ancestry,
+    head: &Head,
+    edits: &[&Head],
+) -> Option<&'a Version> {
+    let mut versions = Vec::new();
+    for edit in edits {
+        let own_versions = ancestry.list_versions_since_base(head.base.id, edit.base.id);
+        versions.extend(Some(own_versions).filter(|versions| !versions.is_empty())?);
+    }
+    let (origin, get_value) = (*versions.first()?, FileValue::from_version);
+    // A version that repeats its parent in every respect is a decision for that content.
+    let is_repetition = versions.iter().all(|version| {
+        (get_value(version), version.path.as_str()) == (get_value(origin), origin.path.as_str())
+            && (version.id == origin.id || find_other_source(version).is_none())
+    });
+    let is_unedited = versions.iter().all(|v| has_same_content(get_value(v), head.base.value));
+    (is_unedited && !is_repetition).then_some(origin)
+}
+
+/// Removes from the shown heads of the unedited file `working` those with its value or its parent's that
+/// are no edits, if others are. Returns the first of them, and the version whose content it has.
+async fn omit_unedited_heads(
     depot: &Depot<'_>,
     working: &mut WorkingFile,
-) -> Result<Option<Head>> {
-    let (value, file) = (working.get_value(), &mut working.file);
-    let has_same_content = |other| other == value || find_mode_change(other, value).is_some();
-    let is_parent = |head: &Head| Some(head.base) == file.base && has_same_content(head.base.value);
-    let Some(index) = file.shown_heads.iter().position(is_parent) else { return Ok(None) };
-    let own = &file.shown_heads[index];
-    let is_edit = |head: &&Head| head.base.value.is_some() && head.base.value != own.base.value;
-    let edits = Vec::from_iter(file.shown_heads.iter().filter(is_edit));
-    let (&[parent_id], Some(_), [_, ..]) = (&own.parents[..], value, &edits[..]) else {
-        return Ok(None);
-    };
-    let path = depot.prefix.get_key_path(&working.key)?;
-    let parent =
-        ignore_error(depot.cluster.get_version(&path, parent_id).await, ErrorCode::NotFound)?;
-    let Some(parent) = parent else { return Ok(None) };
-    let parent_value = FileValue::from_version(&parent);
-    let is_respelled = depot.prefix.get_relative_path(&parent.path) != own.path
-        && edits.iter().any(|head| head.path != own.path);
-    if !has_same_content(parent_value) || (parent_value == own.base.value && !is_respelled) {
+) -> Result<Option<[Head; 2]>> {
+    let values @ [parent, value] = [working.file.get_base_value(), working.get_value()];
+    let heads = &mut working.file.shown_heads;
+    let contents = Vec::from_iter(heads.iter().filter(|head| head.base.value.is_some()));
+    let (equal, edits): (Vec<&Head>, Vec<_>) =
+        contents.iter().partition(|head| values.contains(&head.base.value));
+    if !has_same_content(parent, value) || equal.is_empty() || edits.is_empty() {
         return Ok(None);
     }
-    file.shown_heads.remove(index);
-    Ok(depot.prefix.convert_heads(&[parent]).pop())
+    let ancestry = Ancestors::fetch(depot, &working.key, &contents).await?.ancestry;
+    let origins = equal.iter().map(|head| find_unedited_origin(&ancestry, head, &edits));
+    let Some(origins) = origins.collect::<Option<Vec<_>>>() else { return Ok(None) };
+    let omitted = equal[0].clone();
+    heads.retain(|head| !values.contains(&head.base.value));
+    let origin = depot.prefix.convert_heads(std::slice::from_ref(origins[0])).pop();
+    Ok(origin.map(|origin| [omitted, origin]))
 }
 
 /// Gives each superseded working file of `shown` that was not merged the only content among its heads.
@@ -347,22 +362,25 @@ async fn update_superseded_files(
         if is_merged || (local.is_none() && colliding.contains(key)) {
             continue;
         }
-        let origin = omit_unedited_parent(depot, &mut working).await?;
-        if !is_superseded(&working) && origin.is_none() {
+        let omitted = omit_unedited_heads(depot, &mut working).await?;
+        if !is_superseded(&working) && omitted.is_none() {
             continue;
         }
         let origin_value =
-            origin.as_ref().map_or(working.file.get_base_value(), |head| head.base.value);
+            omitted.as_ref().map_or(working.file.get_base_value(), |[_, origin]| origin.base.value);
         let mode = find_mode_change(origin_value, working.get_value());
         let WorkingFile { key, file, .. } = working;
-        let is_respelled = origin.is_some_and(|origin| origin.path != file.path);
+        let spelling = match omitted {
+            _ if file.source.is_some() => Some(file.path.clone()),
+            Some([head, origin]) if head.path != origin.path => Some(head.path),
+            _ => None,
+        };
         let is_link =
             |head: &Head| head.base.value.is_some_and(|v| v.mode == FileMode::SymbolicLink);
         let edit = find_only_edit(&file.shown_heads);
         if let Some(head) = edit.filter(|head| mode.is_none() || !is_link(head)) {
-            let is_respelled = (is_respelled || file.source.is_some()) && head.path != file.path;
-            let (choice, opposing) =
-                ((head, is_respelled.then_some(&*file.path), mode), BTreeSet::new());
+            let spelling = spelling.as_deref().filter(|path| *path != head.path);
+            let (choice, opposing) = ((head, spelling, mode), BTreeSet::new());
             let failures = take_head(workspace, depot, &key, choice, &opposing, options.is_forced);
             report.failures.extend(failures.await?);
         } else if file.base.is_some() {
@@ -425,7 +443,10 @@ async fn take_head(
             continue;
         }
         if !is_forced && !is_replaceable_merge(&marked, &working) {
-            let local = working.local.clone().filter(|_| mode.is_none());
+            // The file may have been written since `mode` was found to be its only change.
+            let keeps_change = mode.is_some()
+                && find_mode_change(file.get_base_value(), working.get_value()) == mode;
+            let local = working.local.clone().filter(|_| !keeps_change);
             WorkingFile { local, ..working.clone() }.check_replaceable(&locks)?;
             depot.check_stored(&working.key, file).await?;
         }
@@ -459,7 +480,10 @@ async fn move_edit(
     if new.key == key || !has_content(&heads) {
         return refuse(format!("--into={destination:?} must name another saved file"));
     }
-    if !is_forced {
+    // An earlier run has written the copy, and failed to remove `old`.
+    let is_repeated = new.get_value() == old.get_value()
+        && new.file.source.as_ref().is_some_and(|source| Some(source.id) == old.file.get_base_id());
+    if !is_forced && !is_repeated {
         new.check_replaceable(&workspace.state.get_locks()?)?;
         if has_changed_value(&new) {
             return refuse(format!(

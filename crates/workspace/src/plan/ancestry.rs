@@ -20,7 +20,7 @@ pub struct Ancestry {
 }
 
 /// Returns the copy source of `version`, if that has another path.
-fn find_other_source(version: &Version) -> Option<VersionId> {
+pub fn find_other_source(version: &Version) -> Option<VersionId> {
     let source = version.copied_from.as_ref()?;
     (fold_path(&source.path) != version.path.get_folded()).then_some(source.id)
 }
@@ -142,6 +142,17 @@ impl Ancestry {
             }
         }
         versions.filter(|version| !earlier.contains(&version.id)).collect()
+    }
+
+    /// Returns the merge bases of `ours` and `theirs`, and then the versions that only `ours` descends
+    /// from, itself included. Returns none if they have no common ancestor.
+    pub fn list_versions_since_base(&self, ours: VersionId, theirs: VersionId) -> Vec<&Version> {
+        let mut versions = self.list_merge_bases(&[ours], theirs);
+        if !versions.is_empty() {
+            let ids = &self.collect_ancestors(&[ours]) - &self.collect_ancestors(&[theirs]);
+            versions.extend(self.history.iter().filter(|version| ids.contains(&version.id)));
+        }
+        versions
     }
 
     /// Returns whether a restore may have lost the latest common ancestor of `ours` and `theirs`, or the

@@ -128,14 +128,23 @@ pub fn find_mode_change(parent: Option<FileValue>, value: Option<FileValue>) -> 
     (is_regular && parent.content == value.content && parent != value).then_some(value.mode)
 }
 
+/// Returns whether `left` and `right` differ at most in the executable bit.
+pub fn has_same_content(left: Option<FileValue>, right: Option<FileValue>) -> bool {
+    left == right || find_mode_change(left, right).is_some()
+}
+
 /// Returns whether `working` has the content of a version that its heads have replaced, and would be saved
 /// because they conflict or because its spelling or mode changed. That would undo every one of them.
 pub fn is_superseded(working: &WorkingFile) -> bool {
     let heads = &working.file.shown_heads;
     let values @ [parent, value] = [working.file.get_base_value(), working.get_value()];
+    // A head may equal the parent because it undoes its own edits. Keeping that is a choice.
+    let needs_choice = has_content(heads)
+        && find_only_edit(heads).is_none()
+        && heads.iter().all(|head| Some(head.base) != working.file.base);
     (is_conflict(heads) || working.has_unsaved_work())
         && (value == parent || (find_mode_change(parent, value).is_some() && has_content(heads)))
-        && heads.iter().all(|head| !values.contains(&head.base.value))
+        && (needs_choice || heads.iter().all(|head| !values.contains(&head.base.value)))
 }
 
 /// Returns whether `working` would be saved as a deletion over a head with a content other than its parent's.

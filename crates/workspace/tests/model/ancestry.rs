@@ -59,6 +59,21 @@ async fn an_undo_survives_resolve_into_of_an_unsaved_merge() {
 }
 
 #[tokio::test]
+async fn resolve_into_is_repeatable_after_it_failed_to_remove_the_old_path() {
+    let (mut model, ann, bob) = start_project().await;
+    move_file(&ann, PATH, NEW_PATH).await;
+    save_all(&mut model, &ann).await;
+    replace_text(&bob, PATH, "3", "edit");
+    model.sync_files(&bob, SyncOptions::default()).await;
+    resolve_into_new_path(&bob, Fault::ErrorAfter(1)).await;
+    let contents = bob.files.read_contents();
+    assert_eq!(contents[PATH], contents[NEW_PATH]);
+    resolve_into_new_path(&bob, Fault::None).await;
+    assert!(!bob.files.read_contents().contains_key(PATH) && bob.get_status().files.is_empty());
+    assert!(model.is_stored(&contents[PATH]));
+}
+
+#[tokio::test]
 async fn a_renamed_merge_that_an_editor_overwrote_drops_no_head() {
     let (mut model, ann, bob) = start_project().await;
     replace_text(&ann, PATH, "1", "ann");

@@ -17,6 +17,9 @@ use crate::steps::MARKER_STARTS;
 use crate::user::User;
 use crate::{IDENTITIES, Model, PREFIXES};
 
+/// Stands for a conflict marker in the base section of a merge whose common ancestors overlap.
+const BASE_MARKER: &str = "------- overlap of common ancestors";
+
 /// What a command may do to the working files, even if it is killed.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Effect {
@@ -75,6 +78,7 @@ impl Model {
         let has_line =
             |text: &[u8]| text.split(|&byte| byte == b'\n').any(|l| l == line.as_bytes());
         MARKER_STARTS.iter().any(|start| line.starts_with(start))
+            || line == BASE_MARKER
             || contents.values().any(|text| has_line(text.as_bytes()))
             || self.store.borrow().contents.values().any(|text| has_line(text))
     }
@@ -189,11 +193,7 @@ impl Model {
     }
 
     pub fn check_save(&self, user: &User, report: &SaveReport) {
-        if report.failures.is_empty()
-            && report.suspected.is_empty()
-            && report.overlapping.is_empty()
-            && report.interruption.is_none()
-        {
+        if !report.is_refused() && report.interruption.is_none() {
             let status = user.get_status();
             assert!(
                 status.files.iter().all(|file| status.excluded.contains(&file.path)),
@@ -341,12 +341,11 @@ impl Model {
             );
             assert!(lost_lines.is_empty(), "lost_lines={lost_lines:?}");
             for line in &self.undone_lines {
-                let is_forked = |text: &String| {
-                    let identity = text.lines().next();
-                    contents.values().filter(|other| other.lines().next() == identity).count() > 1
+                let is_forked = |path: &String| {
+                    contents.keys().filter(|other| other.ends_with(get_identity(path))).count() > 1
                 };
                 let has_line =
-                    contents.values().any(|text| text.contains(line) && !is_forked(text));
+                    contents.iter().any(|(path, text)| text.contains(line) && !is_forked(path));
                 assert!(!has_line, "the undone line={line} is back");
             }
         }

@@ -118,11 +118,19 @@ fn other_programs_and_reused_paths_lose_no_edit() {
     run_seeds(other_programs::create_model);
 }
 
+#[test]
+fn seeds_that_once_failed_pass() {
+    [7_002_221, 7_007_171, 7_032_556, 7_101_834].into_iter().for_each(check_seed);
+}
+
 /// Known issue: a move with an edit that no save recorded has no link to an earlier undo.
 #[test]
 #[should_panic(expected = "the undone line=")]
 fn an_undo_survives_an_unrecorded_move_and_a_kept_concurrent_edit() {
-    let seed = 6_119_644;
+    check_seed(6_119_644);
+}
+
+fn check_seed(seed: u64) {
     if let Err(panic) = run_seed(seed, other_programs::create_model(seed)) {
         std::panic::resume_unwind(panic);
     }

@@ -1,5 +1,6 @@
 //! What the users do.
 
+use std::collections::HashSet;
 use std::fmt::Debug;
 
 use deltastore_client::Result;
@@ -205,12 +206,17 @@ impl Model {
         let content_ids = Vec::from_iter(
             conflict.heads.iter().filter(|head| !head.deleted).map(|head| head.id.to_string()),
         );
+        // Heads with equal content are one edit, which `resolve` of an absent file would delete.
+        let edit_hashes: HashSet<_> = (self.store.borrow().changes.iter().flatten())
+            .filter(|version| conflict.heads.iter().any(|head| head.id == version.id))
+            .filter_map(|version| version.hash)
+            .collect();
         let is_absent = !user.files.read_folded_contents().contains_key(&conflict.get_key())
             && content_ids.len() < conflict.heads.len();
         if !content_ids.is_empty()
             && ((is_absent
                 && options.destination.is_none()
-                && (content_ids.len() == 1 || !self.is_lossless))
+                && (edit_hashes.len() == 1 || !self.is_lossless))
                 || (!self.is_lossless && self.random.random_bool(0.3)))
         {
             options.take = Some(self.choose_item(&content_ids));

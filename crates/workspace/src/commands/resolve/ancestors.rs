@@ -27,7 +27,7 @@ pub async fn read_text(depot: &Depot<'_>, path: &str, base: Base) -> Result<Opti
 
 pub struct Ancestors<'a> {
     depot: &'a Depot<'a>,
-    ancestry: Ancestry,
+    pub ancestry: Ancestry,
 }
 
 impl<'a> Ancestors<'a> {
