@@ -9,3 +9,5 @@
 
 A model tester found that this also cut the history of a file that had returned after `rm`, as from the trash. The mark of `rm` now ends once a command finds the
 parent's value at the path (`a_file_that_has_returned_after_rm_keeps_its_history`).
+A tester of that fix found that it also hid a stale edit: after `mv a b`, an editor's write to `a`, `rm b` and `mv a b`, the file had no versions to be compared with.
+A file at a vacated path now lacks a source only while the earlier file continues at another path (`a_stale_edit_at_the_old_path_is_found_after_a_repeated_rename`). For that, `mv` and `cp` read the state's unsaved renames.

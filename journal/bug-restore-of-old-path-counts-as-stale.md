@@ -4,5 +4,5 @@
 - **Symptom.** After a synced rename and a synced edit, `restore OLD --change 1` and `save` stored nothing, or a second head.
 - **Cause.** The check reads the state of the path that a rename removes. `restore` recorded the written value only at the path that it wrote.
 - **Fix.** It also records that value at the removed path, or at the saved path if an unsaved `mv` came first.
-- **Cost.** No request is added. If the cache has no copy of the restored content, an edit of it is not checked. After an unsaved `mv`, a `restore` whose write fails may still record the value, and so end the check.
+- **Cost.** No request is added. After an unsaved `mv`, a `restore` whose write fails may still record the value, and so end the check.
 - **Test.** `tests/scenarios/restore_of_old_path_counts_as_stale.py`, also with `--unedited` and `--move`.

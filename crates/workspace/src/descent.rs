@@ -197,6 +197,17 @@ mod tests {
     }
 
     #[test]
+    fn the_loss_of_a_line_is_found_after_an_editor_converted_the_line_endings() {
+        let versions = ["a b c d e ", "a B c d e "];
+        for (edited, expected) in [("a b c d E ", true), ("a B c d E ", false)] {
+            let convert = |text: &str| text.replace(' ', "\r ");
+            let [older, newer] = versions.map(convert);
+            assert_eq!(is_stale([edited, &older, &newer]), expected);
+            assert_eq!(is_stale([&convert(edited), versions[0], versions[1]]), expected);
+        }
+    }
+
+    #[test]
     fn the_loss_of_a_repeated_line_is_found() {
         let create_scene = |flags: [u8; 4]| {
             let objects = flags.iter().enumerate();

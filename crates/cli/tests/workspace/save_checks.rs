@@ -5,6 +5,7 @@ use std::io::Write;
 
 use serde_json::json;
 
+use crate::merges::edit_line;
 use crate::unmerged_edits::{assert_lines, save_line, save_rename, start_marked_merge};
 use crate::user::{User, create_content, list_fields, start_pair};
 
@@ -347,32 +348,87 @@ fn a_stale_edit_is_found_after_an_unsaved_restore_and_rename() {
     }
 }
 
-/// Overwrites an unsaved `undo` that either wrote conflict markers or has lost its copy in the cache.
-fn check_stale_edit_over_unchecked_undo(has_markers: bool) {
-    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
-    save_line(&ann, "a", 500, "mistake", 0);
-    save_line(&ann, "a", 5, "ann", 0);
-    if has_markers {
-        ann.save_file("a", ann.read_text("a").replace("mistake", "overlap"), 0);
+#[test]
+fn a_stale_edit_over_an_undo_is_refused_with_conflict_markers_or_without_the_cache() {
+    for has_markers in [true, false] {
+        let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+        save_line(&ann, "a", 500, "mistake", 0);
+        save_line(&ann, "a", 5, "ann", 0);
+        if has_markers {
+            ann.save_file("a", ann.read_text("a").replace("mistake", "overlap"), 0);
+        }
+        bob.run_json(&["sync"], 0);
+        bob.run_json(&["undo", "2"], if has_markers { 3 } else { 0 });
+        if !has_markers {
+            fs::remove_dir_all(bob.root.join(".deltastore/cache")).unwrap();
+        }
+        write_stale_edit(&bob);
+        assert_eq!(
+            list_fields(&bob.run_json(&["save", "-m", "edit"], 3)["suspected"], "path"),
+            ["a"]
+        );
+        bob.run_json(&["save", "-m", "edit", "--save-stale"], 3);
+        bob.run_json(&["resolve", "a"], 0);
+        assert_lines(&bob, "a", &["ann", "stale"]);
     }
-    bob.run_json(&["sync"], 0);
-    bob.run_json(&["undo", "2"], if has_markers { 3 } else { 0 });
-    if !has_markers {
-        fs::remove_dir_all(bob.root.join(".deltastore/cache")).unwrap();
-    }
-    write_stale_edit(&bob);
-    let output = bob.create_command(&["save", "-m", "edit"]).output().unwrap();
-    assert!(!output.status.success(), "the stale edit is missed");
 }
 
 #[test]
-#[should_panic(expected = "the stale edit is missed")]
-fn a_stale_edit_over_the_conflict_markers_of_an_undo_is_found() {
-    check_stale_edit_over_unchecked_undo(true);
+fn every_decision_of_the_conflict_markers_of_an_undo_is_saved() {
+    let decisions = ["line 500", "overlap", "line 500\noverlap", "other"];
+    for (decision, has_other_edit) in decisions.into_iter().flat_map(|d| [(d, false), (d, true)]) {
+        let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+        save_line(&ann, "a", 500, "mistake", 0);
+        if has_other_edit {
+            save_line(&ann, "a", 5, "ann", 0);
+        }
+        let text = ann.read_text("a");
+        ann.save_file("a", text.replace("mistake", "overlap"), 0);
+        bob.run_json(&["sync"], 0);
+        bob.run_json(&["undo", "2"], 3);
+        bob.write_file("a", text.replace("mistake", decision));
+        save_line(&bob, "a", 900, "bob", 0);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the stale edit is missed")]
-fn a_stale_edit_over_an_undo_is_found_without_the_cache() {
-    check_stale_edit_over_unchecked_undo(false);
+fn the_undo_of_a_synced_rename_with_an_edit_is_no_stale_edit() {
+    for index in 0..8 {
+        let [is_chain, has_later_edit, is_edited] = [1, 2, 4].map(|bit| index & bit != 0);
+        let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text()), ("b", "other")]);
+        let path = if is_chain { "b" } else { "new" };
+        if is_chain {
+            ann.run_json(&["mv", "b", "c"], 0);
+        }
+        ann.run_json(&["mv", "a", path], 0);
+        save_line(&ann, path, 5, "mistake", 0);
+        bob.run_json(&["sync"], 0);
+        if has_later_edit {
+            save_line(&ann, path, 500, "ann", 0);
+            bob.run_json(&["sync"], 0);
+        }
+        bob.run_json(&["undo", "2"], 0);
+        if is_edited {
+            edit_line(&bob, "a", 900, "bob");
+        }
+        bob.run_json(&["save", "-m", "undo"], 0);
+        assert_lines(&bob, "a", &["line 5", if has_later_edit { "ann" } else { "line 500" }]);
+    }
+}
+
+#[test]
+fn a_stale_edit_at_the_old_path_is_found_after_a_repeated_rename() {
+    for uses_command in [true, false] {
+        let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+        save_line(&ann, "a", 5, "ann", 0);
+        bob.run_json(&["sync"], 0);
+        bob.run_json(&["mv", "a", "b"], 0);
+        write_stale_edit(&bob);
+        match uses_command {
+            true => drop(bob.run_json(&["rm", "b"], 0)),
+            false => fs::remove_file(bob.root.join("b")).unwrap(),
+        }
+        bob.run_json(&["mv", "a", "b"], 0);
+        assert_eq!(bob.run_json(&["save", "-m", "rename"], 3)["stale"], json!(["b"]));
+    }
 }

@@ -404,17 +404,13 @@ async fn restore_values(
     for ((working, saved), renamed) in files.into_iter().zip(renamed) {
         match (renamed, create_restore_write(working, saved)) {
             (Some(renamed), write) => {
-                // The check for stale edits reads the state of the path that the rename removes.
-                let record_value = |file: FileState| match (file.get_base_value(), write.value) {
-                    (Some(base), Some(value)) if value != base => file.record_written_value(value),
-                    _ => file.forget_written_value(),
-                };
                 let unsaved = renames.iter().find(|(_, new_key)| *new_key == renamed.key);
                 if let Some((key, _)) = unsaved.filter(|(key, _)| !selection.contains(key)) {
-                    plan.update.put_file(key, &record_value(workspace.state.find_file(key, key)?));
+                    let file = workspace.state.find_file(key, key)?;
+                    plan.update.put_file(key, &file.record_moved_value(write.value));
                 }
                 let mut removal = renamed.create_removal();
-                removal.target = record_value(removal.target);
+                removal.target = removal.target.record_moved_value(write.value);
                 plan.add_rename(removal, write);
             }
             (None, write) => plan.writes.push(write),

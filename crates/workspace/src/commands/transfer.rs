@@ -20,6 +20,7 @@ use crate::commands::transfer::resumption::plan_remaining_transfers;
 use crate::names::{check_portable_path, is_marker};
 use crate::paths::{join_path, list_directories, split_path};
 use crate::plan::constraints::LockChanges;
+use crate::plan::renames::list_chained_renames;
 use crate::plan::text::MergedText;
 use crate::plan::transfer::{Transfer, plan_transfer};
 use crate::plan::{Plan, WorkingFile, WriteSource};
@@ -190,7 +191,8 @@ fn add_transfers(
     pending: &mut PendingTransfer,
 ) -> Result<()> {
     let mut locator = Locator::new(&*workspace.files);
-    for working in
+    let renames = list_chained_renames(&workspace.prefix, &workspace.state)?;
+    for mut working in
         observe_files(workspace, list_working_files(workspace, &Selection::new(&[source]))?)?
     {
         let Some(local) = &working.local else { continue };
@@ -203,6 +205,9 @@ fn add_transfers(
         if !is_marker(&path) && locator.find_file(&key)?.is_some() {
             return Err(create_occupied_error(&path));
         }
+        // Unless the removed file continues at another path, the one in its place succeeds it.
+        working.file.is_removed = working.file.is_removed
+            && renames.iter().any(|(old_key, new_key)| *old_key == working.key && *new_key != key);
         pending.files.push((working.key.clone(), path.clone()));
         let file = FileState { path, ..workspace.state.find_file(&key, "")? };
         plan_transfer(

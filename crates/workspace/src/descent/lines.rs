@@ -21,11 +21,25 @@ fn collect_line_pairs<'a>(text: &'a [u8], anchors: &HashSet<&[u8]>) -> HashSet<[
     pairs
 }
 
-/// Returns whether `edited` has adjacent lines that only `older` has, and none that only `newer` has:
-/// in the whole text, or after the same unique line, which distinguishes repeated lines.
-/// Versions without a common line are a replacement, and give no evidence.
+/// Returns `text` without the white space at the ends of its lines, each of which ends with LF.
+fn normalize_line_ends(text: &[u8]) -> Vec<u8> {
+    split_lines(text).flat_map(|line| line.trim_ascii_end().iter().chain(b"\n")).copied().collect()
+}
+
+/// Like `restores_only_older_pairs`, also if an editor has converted or trimmed the ends of the lines.
 pub fn restores_only_older_lines(edited: &[u8], older: &[u8], newer: &[u8]) -> bool {
-    let (texts, mut line_counts) = ([edited, older, newer], HashMap::<_, [usize; 3]>::new());
+    let texts = [edited, older, newer];
+    let normalized = texts.map(normalize_line_ends);
+    let normalized = normalized.each_ref().map(Vec::as_slice);
+    restores_only_older_pairs(texts)
+        || (normalized != texts && restores_only_older_pairs(normalized))
+}
+
+/// Returns whether the edited one of `texts` has adjacent lines that only the older has, and none that only
+/// the newer has: in the whole text, or after the same unique line, which distinguishes repeated lines.
+/// Versions without a common line are a replacement, and give no evidence.
+fn restores_only_older_pairs(texts: [&[u8]; 3]) -> bool {
+    let mut line_counts = HashMap::<_, [usize; 3]>::new();
     for (index, text) in texts.into_iter().enumerate() {
         split_lines(text).for_each(|line| line_counts.entry(line).or_default()[index] += 1);
     }

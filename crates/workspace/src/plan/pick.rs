@@ -191,7 +191,9 @@ fn plan_pick(
     };
     match destination {
         Some(destination) if ours.is_some() => {
-            plan.add_rename(current.create_removal(), create_write(destination))
+            let (mut removal, write) = (current.create_removal(), create_write(destination));
+            removal.target = removal.target.record_moved_value(write.value);
+            plan.add_rename(removal, write)
         }
         destination => plan.writes.extend(
             Some(create_write(destination.unwrap_or(current)))

@@ -196,6 +196,15 @@ impl FileState {
         state
     }
 
+    /// Returns the state of the old path of a file that a command moves and gives `value`. The check for
+    /// stale edits reads that state.
+    pub fn record_moved_value(self, value: Option<FileValue>) -> Self {
+        match (self.get_base_value(), value) {
+            (Some(base), Some(value)) if value != base => self.record_written_value(value),
+            _ => self.forget_written_value(),
+        }
+    }
+
     pub fn forget_written_value(mut self) -> Self {
         if self.get_written_value().is_some() {
             self.earlier_bases.remove(0);

@@ -213,16 +213,23 @@ fn plan_retention(
 
 /// Keeps the written contents that the check for stale edits may need, and that their files' logs lack.
 fn copy_written_files(workspace: &Workspace, writes: &[Write], results: &[WriteResult]) {
-    for (Write { key, local, target, value, .. }, result) in writes.iter().zip(results) {
-        if let (Some(local), Some(value), Ok(_)) = (local, value, result)
+    for (Write { key, local, target, value, renamed_from, .. }, result) in
+        writes.iter().zip(results)
+    {
+        let (location, origin) = match (renamed_from, local) {
+            (Some(old), None) => (&target.path, &writes[*old].target),
+            (_, Some(local)) => (&local.location, target),
+            (None, None) => continue,
+        };
+        if let (Some(value), Ok(_)) = (value, result)
             && target.source.as_ref().is_none_or(|source| {
                 workspace.prefix.find_key(&source.path).as_ref() != Some(key)
                     && source.content.size <= TEXT_BYTES_MAX
             })
-            && target.get_written_value() == Some(*value)
+            && origin.get_written_value() == Some(*value)
             && value.mode != FileMode::SymbolicLink
         {
-            let path = workspace.files.get_path(&local.location);
+            let path = workspace.files.get_path(location);
             let _ = workspace.cache.copy_written_file(&path, value.content.hash);
         }
     }

@@ -65,7 +65,7 @@ pub async fn fetch_neighbors(
 }
 
 /// Corrects and records the parents of `unsaved`, and removes the files that need no save. If it adds
-/// to `report.suspected`, nothing may be saved.
+/// a refusal to `report`, nothing may be saved.
 pub async fn choose_parents(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -94,12 +94,13 @@ pub async fn choose_parents(
     let compared = if policy == StalePolicy::Trust { &[] } else { &unsaved[..] };
     let (stale, locks) =
         (find_stale_edits(workspace, depot, compared).await?, workspace.state.get_locks()?);
-    for edit in stale.iter().filter(|_| policy == StalePolicy::Ask) {
+    for edit in &stale {
         let WorkingFile { key, file, .. } = &unsaved[edit.origin_index];
         // As a second head it would have no edit, so the next merge would undo a deliberate reversal.
         let is_reversal =
             unsaved[edit.index].get_value() == edit.base.value && file.get_base_value().is_some();
-        if let Some(base) = file.base.filter(|_| is_reversal || locks.holds_exclusive(key)) {
+        let needs_decision = is_reversal || edit.may_be_restored || locks.holds_exclusive(key);
+        if let Some(base) = file.base.filter(|_| needs_decision && policy == StalePolicy::Ask) {
             let version =
                 depot.cluster.get_version(&depot.prefix.get_key_path(key)?, base.id).await?;
             report.suspected.push(Conflict::new(
@@ -109,8 +110,9 @@ pub async fn choose_parents(
             ));
         }
     }
-    for StaleEdit { index, origin_index, base, old_path } in
-        stale.into_iter().filter(|_| report.suspected.is_empty())
+    let is_refused = report.is_refused();
+    for StaleEdit { index, origin_index, base, old_path, .. } in
+        stale.into_iter().filter(|_| !is_refused)
     {
         let origin = &mut unsaved[origin_index].file;
         if origin.get_written_value().is_some() {

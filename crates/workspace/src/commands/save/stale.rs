@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use deltastore_client::{Download, Error, LocalBase, Result, VersionReference, ignore_error};
-use deltastore_model::{Content, ErrorCode, fold_path};
+use deltastore_client::{Download, Error, LocalBase, Result, VersionReference};
+use deltastore_model::{Content, fold_path};
 use deltastore_system::run_blocking;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -14,6 +14,7 @@ use crate::descent::{ChunkedFile, Parameters, descends_from};
 use crate::names::STATE_DIRECTORY;
 use crate::plan::WorkingFile;
 use crate::plan::save::list_loaded_versions;
+use crate::plan::text::split_marked_text;
 use crate::remote::depot::Depot;
 use crate::state::file::{Base, FileState, FileValue, RenameOrigin};
 use crate::state::setting;
@@ -68,12 +69,30 @@ async fn find_written_file(
     let mut version = file.source.clone().filter(has_content);
     if version.is_none() {
         // A rename drops the source of a restored file.
-        let log = depot.fetch_log(&fold_path(&file.path), None).await;
-        let log = ignore_error(log, ErrorCode::Forbidden)?.unwrap_or_default();
-        version = log.iter().filter_map(VersionReference::from_version).find(has_content);
+        let history = depot.fetch_history([fold_path(&file.path)].into()).await?;
+        version = history.iter().filter_map(VersionReference::from_version).find(has_content);
     }
     let Some(version) = version else { return Ok(None) };
     Ok(download_version(depot, version, directory, None).await?.map(|copy| copy.file))
+}
+
+/// Returns the written file `path`, and if it `has_markers`, also the texts with only one side of each
+/// overlap. An edit may start from any of them.
+async fn read_written_files(
+    path: &Path,
+    has_markers: bool,
+    parameters: Parameters,
+    directory: &Path,
+) -> Result<Vec<Arc<ChunkedFile>>> {
+    let mut files = vec![start_reading(path, parameters, directory).await?];
+    if has_markers {
+        let convert_error = |error| Error::from_io(path, error);
+        let sections = split_marked_text(&std::fs::read(path).map_err(convert_error)?);
+        for text in sections.into_iter().flat_map(|[_, ours, theirs]| [ours, theirs]) {
+            files.push(ChunkedFile::new(Arc::new(text), parameters).map_err(convert_error)?.into());
+        }
+    }
+    Ok(files)
 }
 
 /// A working file whose bytes descend from an earlier version than the synced one.
@@ -84,6 +103,9 @@ pub struct StaleEdit {
     pub base: Base,
     /// The path of `base`, if a saved rename has moved the file from there.
     pub old_path: Option<String>,
+    /// Whether a command may have restored those bytes on purpose: it wrote conflict markers, or what it
+    /// wrote is no longer available.
+    pub may_be_restored: bool,
 }
 
 fn find_old_path(rename: Option<&RenameOrigin>, base: Base) -> Option<&str> {
@@ -132,10 +154,7 @@ pub async fn find_stale_edits(
                 }),
             None => Some(index),
         };
-        // A merge was compared before it was written, and may undo a change on purpose.
-        let (Some(origin_index), Some(local), false) =
-            (origin_index, local, marked.contains_key(key))
-        else {
+        let (Some(origin_index), Some(local)) = (origin_index, local) else {
             return Result::Ok(None);
         };
         let mut origin = Cow::Borrowed(&unsaved[origin_index].file);
@@ -148,14 +167,29 @@ pub async fn find_stale_edits(
             let restored = FileState { source: Some(source.clone()), ..origin.into_owned() };
             origin = Cow::Owned(restored.record_written_value(value));
         }
-        let rename =
-            renames.get(key).filter(|rename| origin_index == index && rename.applies_to(file));
-        let base = find_loaded_base(workspace, depot, &origin, rename, local, &directory).await?;
-        Ok(base.map(|base| StaleEdit {
+        // A merge of heads was compared before it was written, and has a check of its own.
+        let merge = marked.get(key);
+        if merge
+            .is_some_and(|merge| !merge.heads.is_empty() || origin.get_written_value().is_none())
+        {
+            return Ok(None);
+        }
+        let rename = renames
+            .get(&unsaved[origin_index].key)
+            .filter(|rename| origin_index == index && rename.applies_to(&origin));
+        let found = find_loaded_base(
+            workspace,
+            depot,
+            (&origin, rename),
+            (local, merge.is_some()),
+            &directory,
+        );
+        Ok(found.await?.map(|(base, may_be_restored)| StaleEdit {
             index,
             origin_index,
             base,
             old_path: find_old_path(rename, base).map(String::from),
+            may_be_restored,
         }))
     };
     let checks = stream::iter(unsaved.iter().enumerate()).map(check_file);
@@ -163,14 +197,15 @@ pub async fn find_stale_edits(
     Ok(edits.into_iter().flatten().collect())
 }
 
+/// Returns `StaleEdit::base` and `may_be_restored` for `local`, which derives from `file`. `has_markers`
+/// tells whether a command wrote conflict markers to it.
 async fn find_loaded_base(
     workspace: &Workspace,
     depot: &Depot<'_>,
-    file: &FileState,
-    rename: Option<&RenameOrigin>,
-    local: &LocalFile,
+    (file, rename): (&FileState, Option<&RenameOrigin>),
+    (local, has_markers): (&LocalFile, bool),
     directory: &Path,
-) -> Result<Option<Base>> {
+) -> Result<Option<(Base, bool)>> {
     let renamed = rename.iter().flat_map(|rename| &rename.loaded_bases);
     let renamed_bases = Vec::from_iter(renamed.map(|(_, base)| *base));
     let candidates = list_loaded_versions(file, &renamed_bases, local.value);
@@ -188,15 +223,14 @@ async fn find_loaded_base(
     let owned_path = path.clone();
     let parameters =
         run_blocking(move || Parameters::choose(&owned_path, size)).await.map_err(convert_error)?;
-    let written = match file.get_written_value() {
-        None => None,
-        Some(value) => {
-            match find_written_file(workspace, depot, file, value.content, directory).await? {
-                Some(path) => Some(start_reading(&path, parameters, directory).await?),
-                None => return Ok(None),
-            }
-        }
-    };
+    let mut written = Vec::new();
+    if let Some(value) = file.get_written_value()
+        && let Some(path) =
+            find_written_file(workspace, depot, file, value.content, directory).await?
+    {
+        written = read_written_files(&path, has_markers, parameters, directory).await?;
+    }
+    let may_be_restored = has_markers || (file.get_written_value().is_some() && written.is_empty());
     let reading = start_reading(&path, parameters, directory);
     // The version that the sync replaced is usually retained, so all others arrive as deltas.
     let mut delta_base = None;
@@ -213,25 +247,30 @@ async fn find_loaded_base(
         Ok(copy.map(|copy| start_reading(&copy.file, parameters, directory)))
     };
     let mut first = Some(fetch_base(candidates[0]).await?);
+    // The edit is stale if it is closer to an earlier version than to each of these.
     let mut newer = match file.base.filter(|base| base.value.is_some()) {
         Some(base) => match fetch_base(base).await? {
-            Some(reading) => Some(reading.await?),
-            None => None,
+            Some(reading) => vec![reading.await?],
+            None => Vec::new(),
         },
         None => {
-            Some(ChunkedFile::new(Arc::new(Vec::new()), parameters).map_err(convert_error)?.into())
+            vec![ChunkedFile::new(Arc::new(Vec::new()), parameters).map_err(convert_error)?.into()]
         }
     };
     let (edited, mut closest) = (reading.await?, None);
-    let descends_from_older = async |older: &Arc<ChunkedFile>, newer: &Arc<ChunkedFile>| {
-        let files = [&edited, older, newer].map(Arc::clone);
-        let compare = move || descends_from(&files[0], &files[1], &files[2]);
+    let descends_from_older = async |older: &Arc<ChunkedFile>, newer: &[Arc<ChunkedFile>]| {
+        let (edited, older, newer) = (edited.clone(), older.clone(), newer.to_vec());
+        let compare = move || {
+            newer
+                .iter()
+                .try_fold(true, |all, newer| Ok(all && descends_from(&edited, &older, newer)?))
+        };
         run_blocking(compare).await.map_err(convert_error)
     };
-    if let Some(written) = written {
-        match &newer {
-            Some(parent) if descends_from_older(parent, &written).await? => {}
-            _ => newer = Some(written),
+    if !written.is_empty() {
+        match &newer[..] {
+            [parent] if descends_from_older(parent, &written).await? => {}
+            _ => newer = written,
         }
     }
     for candidate in candidates {
@@ -242,13 +281,11 @@ async fn find_loaded_base(
         let Some(reading) = reading else { continue };
         let older = reading.await?;
         // If the parent is purged, the newest readable version is compared with the older ones.
-        let Some(newer) = &mut newer else {
-            newer = Some(older);
-            continue;
-        };
-        if descends_from_older(&older, newer).await? {
-            (closest, *newer) = (Some(candidate), older);
+        if newer.is_empty() {
+            newer = vec![older];
+        } else if descends_from_older(&older, &newer).await? {
+            (closest, newer) = (Some(candidate), vec![older]);
         }
     }
-    Ok(closest)
+    Ok(closest.map(|base| (base, may_be_restored)))
 }
