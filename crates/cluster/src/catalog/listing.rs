@@ -30,6 +30,16 @@ pub(crate) struct Files {
     files: Vec<FileHeads>,
     omitted: OmittedHeads,
     has_more: bool,
+    /// The folded path of a file that was skipped, if the page ends there instead of with `files`.
+    skipped_end: Option<String>,
+}
+
+impl Files {
+    /// Returns the folded path after which the listing continues, if it does.
+    fn get_end(&self) -> Option<&str> {
+        let end = self.skipped_end.as_deref().or(self.files.last().map(get_folded_path));
+        end.filter(|_| self.has_more)
+    }
 }
 
 impl Request for ListFiles {
@@ -43,13 +53,13 @@ impl Request for ListFiles {
         let checked_positions = positions.values().copied().collect();
         let read = move |catalog: &Catalog| {
             let get_as_of = |partition| positions.get(&partition).map(|position| position.sequence);
-            let mut files = catalog.list_files(&query, &get_as_of)?;
+            let (mut files, skipped_end) = catalog.list_bounded_page(&query, &get_as_of)?;
             let mut budget = PageBudget::new(query.limit);
             files.iter().for_each(|file| budget.add_versions(&file.0));
-            let has_more = files.len() > limit || budget.is_exhausted();
+            let has_more = files.len() > limit || budget.is_exhausted() || skipped_end.is_some();
             files.truncate(limit);
             let omitted = OmittedHeads::split_files(&mut files);
-            Ok(Files { files, omitted, has_more })
+            Ok(Files { files, omitted, has_more, skipped_end })
         };
         reader.read_at_positions(checked_positions, read).await
     }
@@ -60,6 +70,7 @@ impl Request for ListFiles {
 #[derive(Serialize, Deserialize)]
 struct ListCursor {
     after: String,
+    is_after_skipped: bool,
     pins: BTreeMap<Partition, Pin>,
 }
 
@@ -69,8 +80,10 @@ fn get_folded_path(file: &FileHeads) -> &str {
 
 /// Merges the pages of several replicas up to the first path that one of them may have omitted.
 fn merge_pages(pages: Vec<Files>, limit: usize) -> Files {
-    let last_files = pages.iter().filter(|page| page.has_more).filter_map(|page| page.files.last());
-    let bound = last_files.map(get_folded_path).min().map(str::to_owned);
+    let first_page =
+        pages.iter().filter(|page| page.get_end().is_some()).min_by_key(|page| page.get_end());
+    let bound = first_page.and_then(Files::get_end).map(str::to_owned);
+    let skipped_end = first_page.and_then(|page| page.skipped_end.clone());
     let (mut files, mut omitted) = (Vec::new(), OmittedHeads::default());
     for page in pages {
         files.extend(page.files);
@@ -79,8 +92,9 @@ fn merge_pages(pages: Vec<Files>, limit: usize) -> Files {
     files.retain(|file| bound.as_deref().is_none_or(|bound| get_folded_path(file) <= bound));
     files.sort_by(|left, right| get_folded_path(left).cmp(get_folded_path(right)));
     let has_more = bound.is_some() || files.len() > limit;
+    let skipped_end = skipped_end.filter(|_| files.len() <= limit);
     files.truncate(limit);
-    Files { files, omitted, has_more }
+    Files { files, omitted, has_more, skipped_end }
 }
 
 impl CatalogReader {
@@ -209,6 +223,7 @@ impl CatalogReader {
         let query = ListQuery {
             prefix: request.prefix.clone(),
             after: cursor.map(|cursor| cursor.after.clone()),
+            is_after_skipped: cursor.is_some_and(|cursor| cursor.is_after_skipped),
             limit: request.limit.max(1),
             includes_deleted: request.includes_deleted,
             ..filter.clone()
@@ -229,19 +244,22 @@ impl CatalogReader {
                 })
             });
         }
-        let Files { mut files, omitted, has_more } =
-            merge_pages(try_join_all(calls).await?, query.limit);
-        self.restore_heads(&mut files, &omitted).await?;
+        let mut page = merge_pages(try_join_all(calls).await?, query.limit);
+        self.restore_heads(&mut page.files, &page.omitted).await?;
 
         let feed_cursor =
             only_partition.map(|index| self.create_feed_cursor(&request.prefix, &pins[&index]));
-        let next_cursor = files.last().filter(|_| has_more).map(|file| {
-            let depots = [file.get_path().get_depot(), ""];
+        let next_cursor = page.get_end().map(|after| {
+            let depots = [after.split_once('/').map_or("", |(depot, _)| depot), ""];
             let kept_partitions = depots.map(|depot| view.layout.get_partition(depot));
             pins.retain(|partition, _| kept_partitions.contains(partition));
-            let after = get_folded_path(file).to_owned();
-            self.encode_cursor(("listing", request.prefix.as_str()), &ListCursor { after, pins })
+            let cursor = ListCursor {
+                after: after.into(),
+                is_after_skipped: page.skipped_end.is_some(),
+                pins,
+            };
+            self.encode_cursor(("listing", request.prefix.as_str()), &cursor)
         });
-        Ok(ListPage { files, next_cursor, feed_cursor })
+        Ok(ListPage { files: page.files, next_cursor, feed_cursor })
     }
 }

@@ -6,6 +6,7 @@ mod copies;
 mod dead_node;
 mod fixture;
 mod hung_disk;
+mod listings;
 mod locks;
 mod placement;
 mod rebuild;

@@ -18,6 +18,8 @@ const SCAN_FILE_COUNT_MIN: usize = 16;
 const SCAN_FILE_COUNT_MAX: usize = 1024;
 /// A feed page ends after this many versions, or after its limit if that is larger.
 const FEED_SCAN_COUNT_MAX: usize = 16_384;
+/// A page without deleted files ends once it has skipped this many files.
+const SKIPPED_FILE_COUNT_MAX: usize = 65_536;
 /// Sorts after the system depot and before every user's path.
 const USER_PATHS_START: &str = " ";
 
@@ -26,6 +28,8 @@ pub struct ListQuery {
     pub prefix: PathPrefix,
     /// The folded path after which the listing continues.
     pub after: Option<String>,
+    /// Whether `after` was skipped, and so does not stand for its directory.
+    pub is_after_skipped: bool,
     pub limit: usize,
     pub includes_deleted: bool,
     /// Lists only the first file below each directory whose path has this many segments.
@@ -97,6 +101,27 @@ impl Catalog {
         query: &ListQuery,
         get_as_of: &dyn Fn(Partition) -> Option<u64>,
     ) -> Result<Vec<FileHeads>> {
+        Ok(self.scan_files(query, get_as_of, usize::MAX)?.0)
+    }
+
+    /// Like `list_files`, but a page without deleted files also ends early once it has skipped many.
+    /// Then the second result is the folded path of the last of those.
+    pub fn list_bounded_page(
+        &self,
+        query: &ListQuery,
+        get_as_of: &dyn Fn(Partition) -> Option<u64>,
+    ) -> Result<(Vec<FileHeads>, Option<String>)> {
+        let skipped_count_max =
+            if query.includes_deleted { usize::MAX } else { SKIPPED_FILE_COUNT_MAX };
+        self.scan_files(query, get_as_of, skipped_count_max)
+    }
+
+    fn scan_files(
+        &self,
+        query: &ListQuery,
+        get_as_of: &dyn Fn(Partition) -> Option<u64>,
+        skipped_count_max: usize,
+    ) -> Result<(Vec<FileHeads>, Option<String>)> {
         let _session = self.enter_session()?;
         let prefix = query.prefix.as_str();
         let end = compute_prefix_end(&keys::create_file_key(prefix));
@@ -106,6 +131,7 @@ impl Catalog {
             start = start.max(
                 query
                     .find_directory_end(after)
+                    .filter(|_| !query.is_after_skipped)
                     .map_or_else(|| create_next_file_key(after), |end| keys::create_file_key(&end)),
             );
         }
@@ -113,7 +139,7 @@ impl Catalog {
         if query.prefix.get_depot().is_some() {
             scan_count = query.limit.clamp(1, SCAN_FILE_COUNT_MAX);
         }
-        let mut budget = PageBudget::new(query.limit);
+        let (mut budget, mut skipped_count) = (PageBudget::new(query.limit), 0);
         'scan: while files.len() < query.limit && end.as_ref().is_none_or(|end| start < *end) {
             let entries = self.tables.index.scan(&start, end.as_deref(), scan_count)?;
             let mut is_skipping = false;
@@ -139,10 +165,14 @@ impl Catalog {
                 if let Some(as_of) = as_of.filter(|_| files.len() < query.limit) {
                     let state = self.tables.require(FileState::parse(value))?;
                     let heads = self.select_heads(state, as_of, query)?;
+                    skipped_count += usize::from(heads.is_none());
+                    if skipped_count == skipped_count_max {
+                        return Ok((files, Some(path.into())));
+                    }
                     files.extend(heads.inspect(|heads| budget.add_versions(&heads.0)));
                 }
                 if budget.is_exhausted() {
-                    return Ok(files);
+                    return Ok((files, None));
                 }
                 if files.len() > earlier_count
                     && let Some(end) = query.find_directory_end(path)
@@ -160,7 +190,7 @@ impl Catalog {
                 (scan_count * 2).min(SCAN_FILE_COUNT_MAX)
             };
         }
-        Ok(files)
+        Ok((files, None))
     }
 
     fn select_heads(
