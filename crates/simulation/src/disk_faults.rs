@@ -169,15 +169,17 @@ impl World {
         machine.disk.crash();
         machine.schedule_restart(draw_ms(0..300));
         self.wait_until_repaired(site).await;
+        // The wait also ends for a lost site, which can rejoin during the flushes below.
+        if self.list_sites(|state| state == SiteState::Lost).contains(&machine.site) {
+            versions.clear();
+        }
         versions.iter().for_each(|_| count_event("repairs checked after a restart"));
         // A repair by a save that is still in progress may not be synced.
         for machine in self.list_site_machines(site) {
             machine.flush_stores().await;
         }
         self.retain_unreadable(site, &mut versions);
-        if let Some(version) = versions.first()
-            && self.list_sites(|state| state != SiteState::Lost).contains(&machine.site)
-        {
+        if let Some(version) = versions.first() {
             let message =
                 format!("site={site} reports no pending work, but lacks version={}", version.id);
             report_violation(Checker::Durability, message);
