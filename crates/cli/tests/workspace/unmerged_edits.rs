@@ -185,6 +185,37 @@ fn every_edit_of_a_moved_file_reaches_its_new_path() {
 }
 
 #[test]
+fn an_outdated_conflict_of_a_rename_does_not_delete_the_edit_that_was_kept() {
+    let (_cluster, ann, bob) = start_pair(&[("old", "initial\n")]);
+    bob.save_file("old", "bob\n", 0);
+    save_rename(&ann, "old", "new", 3);
+    bob.run_json(&["sync"], 3);
+    bob.run_json(&["resolve", "old"], 0);
+    let report = ann.run_json(&["resolve", "old"], 3);
+    assert_eq!(
+        (&report["files"], &report["conflicts"][0]["moved_to"]),
+        (&json!([]), &json!("new"))
+    );
+    // The second command merges the head that Bob has added.
+    for expected_status in [3, 0] {
+        ann.run_json(&["resolve", "old", "--into", "new"], expected_status);
+    }
+    bob.run_json(&["sync"], 0);
+    assert_eq!(bob.read_text("new"), "bob\n");
+}
+
+#[test]
+fn a_resolved_conflict_is_no_reuse_of_the_path() {
+    let (cluster, ann, bob) = start_pair(&[("old", "\0initial")]);
+    let cy = User::create_clone(&cluster, "a");
+    bob.save_file("old", "\0bob", 0);
+    cy.save_file("old", "\0cy", 3);
+    cy.run_json(&["resolve", "old"], 0);
+    ann.run_json(&["mv", "old", "new"], 0);
+    assert_eq!(ann.run_json(&["save", "-m", "rename"], 3)["conflicts"][0]["moved_to"], "new");
+}
+
+#[test]
 fn a_file_that_was_never_synced_is_not_deleted() {
     let (cluster, ann, bob) = start_pair(&[]);
     let [cy, dan] = ["a", "b"].map(|site| User::create_clone(&cluster, site));

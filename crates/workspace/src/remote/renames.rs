@@ -74,33 +74,43 @@ impl Depot<'_> {
         Ok(self.follow_successors(key, successors).await?.get_only_path())
     }
 
-    /// Like `find_new_paths`, if the path is certain.
+    /// Returns the other path to which the version `start` of `key` was renamed since, if the file still
+    /// exists and that path is certain. Without `start`, it follows the deletions that nothing has undone.
     pub(crate) async fn follow_renames(
         &self,
         key: &str,
         start: Option<VersionId>,
     ) -> Result<Option<String>> {
-        Ok(self.find_new_paths(key, start).await?.get_only_path())
+        let found = match start {
+            None => self.find_new_paths(key, &[]).await?,
+            Some(id) => {
+                self.follow_successors(key, vec![(self.prefix.get_key_path(key)?, id)]).await?
+            }
+        };
+        Ok(found.get_only_path())
     }
 
-    /// Returns the other paths to which the version `start` of `key` was renamed since, if the file
-    /// still exists. Without `start`, it follows the deletions that nothing has undone.
+    /// Returns the paths of the file that left `key` in a deletion which nothing has undone, or which
+    /// nothing had undone when `head_ids` were its heads.
     pub(crate) async fn find_new_paths(
         &self,
         key: &str,
-        start: Option<VersionId>,
+        head_ids: &[VersionId],
     ) -> Result<NewPaths> {
-        let Some(start) = start else {
-            for deletion in list_final_deletions(&self.fetch_log(key, None).await?) {
-                let successors = self.list_successors(deletion.change, &deletion.parents).await?;
-                let found = self.follow_successors(key, successors).await?;
-                if !found.paths.is_empty() {
-                    return Ok(found);
-                }
+        let log = self.fetch_log(key, None).await?;
+        let shown_ids = collect_ancestors(&log, head_ids.iter().copied());
+        let shown_log = Vec::from_iter(log.iter().filter(|v| shown_ids.contains(&v.id)).cloned());
+        let mut deletions = [&log, &shown_log].map(|log| list_final_deletions(log)).concat();
+        let mut visited_ids = HashSet::new();
+        deletions.retain(|deletion| visited_ids.insert(deletion.id));
+        for deletion in deletions {
+            let successors = self.list_successors(deletion.change, &deletion.parents).await?;
+            let found = self.follow_successors(key, successors).await?;
+            if !found.paths.is_empty() {
+                return Ok(found);
             }
-            return Ok(NewPaths::default());
-        };
-        self.follow_successors(key, vec![(self.prefix.get_key_path(key)?, start)]).await
+        }
+        Ok(NewPaths::default())
     }
 
     /// Returns the present paths, other than `key`, of the files with the versions `pending`.

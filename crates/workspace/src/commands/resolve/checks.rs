@@ -12,7 +12,7 @@ use crate::commands::save::{SaveOptions, select_unsaved_files};
 use crate::plan::WorkingFile;
 use crate::plan::collision::{Collisions, choose_displaced_keys};
 use crate::plan::renames::detect_renames;
-use crate::plan::resolve::{check_deletion, is_deletion_of_edit};
+use crate::plan::resolve::{check_deletion, collect_head_ids, is_deletion_of_edit};
 use crate::remote::depot::Depot;
 use crate::report::{Conflict, SaveReport};
 use crate::selection::Selection;
@@ -121,9 +121,10 @@ pub async fn check_absent_files(
     for working @ WorkingFile { key, file, .. } in files.iter().filter(is_deleted) {
         check_deletion(working, shown_files.get(key))?;
         let has_deletion = file.shown_heads.iter().any(|head| head.base.value.is_none());
+        let head_ids = Vec::from_iter(collect_head_ids(&file.shown_heads));
         if has_deletion
             && is_deletion_of_edit(working)
-            && !depot.find_new_paths(key, None).await?.paths.is_empty()
+            && !depot.find_new_paths(key, &head_ids).await?.paths.is_empty()
         {
             report
                 .add_refusal(&file.path, "Deleting it would drop an edit that its new path lacks.");

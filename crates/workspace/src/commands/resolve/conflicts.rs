@@ -83,13 +83,14 @@ pub fn record_shown_files<'a>(
     workspace.state.commit_update(update)
 }
 
-/// Returns whether a version of `key` that no deletion follows was saved with a copy of its parent. That
-/// is how a rename and a new file at its old path are stored.
+/// Returns whether a version of `key` that no deletion follows was saved with another file's copy of its
+/// parent. That is how a rename and a new file at its old path are stored.
 async fn may_be_reused(depot: &Depot<'_>, key: &str) -> Result<bool> {
     let log = depot.fetch_log(key, None).await?;
     let deleted = collect_ancestors(&log, log.iter().filter(|v| v.deleted).map(|v| v.id));
     let has_copy = async |version: &Version| {
-        Ok(!depot.list_successors(version.change, &version.parents).await?.is_empty())
+        let copies = depot.list_successors(version.change, &version.parents).await?;
+        Ok(copies.iter().any(|(_, id)| *id != version.id))
     };
     let edits = log.iter().filter(|version| !deleted.contains(&version.id));
     Ok(map_concurrently(edits, has_copy).await?.contains(&true))
@@ -100,7 +101,8 @@ async fn may_be_reused(depot: &Depot<'_>, key: &str) -> Result<bool> {
 pub async fn find_moves(depot: &Depot<'_>, conflicts: impl Iterator<Item = &mut Conflict>) {
     let find_move = async |conflict: &mut Conflict| {
         let key = conflict.get_key();
-        let mut found = depot.find_new_paths(&key, None).await?;
+        let head_ids = Vec::from_iter(conflict.heads.iter().map(|head| head.id));
+        let mut found = depot.find_new_paths(&key, &head_ids).await?;
         found.is_ambiguous |= !found.paths.is_empty() && may_be_reused(depot, &key).await?;
         conflict.moved_to = found.get_only_path();
         if found.is_ambiguous && !found.paths.is_empty() {
