@@ -1,7 +1,9 @@
-# A stale edit passes after a saved rename and a second, unsaved one (open)
+# A stale edit passed after a saved rename and a second, unsaved one
 
 - **Found by** a tester of the fixes; 0.3.0 has it too.
-- **Symptom.** After `sync`, a saved `mv`, and an unsaved `mv` or `undo` of that rename, an editor's old buffer removes a colleague's edit from the head with status 0. The edit stays in the history.
-- **Cause.** `find_stale_edits` reads `RENAME_ORIGINS` only for a file without an unsaved rename.
-- **Open.** No fix was built. By reading, a lookup under the origin's key would find the edit, but `choose_parents` would then give the deletion of the intermediate path a parent from another path. A fix must keep that deletion from superseding the colleague's edit, also with `--save-stale`.
-- **Test.** `tests/scenarios/stale_edit_passes_after_undo_of_rename.py`, also with `--move`, is a strict expected failure.
+- **Symptom.** After `sync`, a saved `mv`, and an unsaved `mv` or `undo` of that rename, an editor's old buffer removed a colleague's edit from the head with status 0.
+- **Cause.** `find_stale_edits` read `RENAME_ORIGINS` only for a file without an unsaved rename.
+- **Fix.** It reads the record of the path that the rename removes. That path has no version which, as the parent of its deletion, would leave the colleague's edit a head. So `save` stores nothing, also with `--save-stale`, and names `--trust-parents` and the move back, after which it stores both heads.
+  An `undo` or `cherry-pick` that moves and edits a file records the written value at the old path, so that its own result raises no alarm.
+- **Cost.** The first edit after two renames is compared, like one after a sync. A false alarm there needs `--trust-parents`.
+- **Tests.** `a_stale_edit_is_refused_after_a_saved_rename_and_an_unsaved_one`, `the_undo_of_a_synced_rename_with_an_edit_is_no_stale_edit`, `tests/scenarios/stale_edit_passes_after_undo_of_rename.py`.

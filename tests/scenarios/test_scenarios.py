@@ -72,13 +72,13 @@ FIXED_BUGS = [
     "restore_of_old_path_counts_as_stale --move",
     "copy_of_old_version_cancels_undo",
     "stale_edit_passes_after_saved_undo_and_move",
+    "stale_edit_passes_after_undo_of_rename",
+    "stale_edit_passes_after_undo_of_rename --move",
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
     "site_with_forked_layout_misses_restore --lost-voter",
     "mapped_edit_on_overlayfs_is_lost",
-    "stale_edit_passes_after_undo_of_rename",
-    "stale_edit_passes_after_undo_of_rename --move",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",
     "cut_off_site_misses_purge_or_revocation",

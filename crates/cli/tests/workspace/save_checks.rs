@@ -392,6 +392,31 @@ fn every_decision_of_the_conflict_markers_of_an_undo_is_saved() {
 }
 
 #[test]
+fn a_stale_edit_is_refused_after_a_saved_rename_and_an_unsaved_one() {
+    for (arguments, path) in
+        [(&["undo", "3"][..], "old"), (&["mv", "a", "old"], "old"), (&["mv", "a", "b"], "b")]
+    {
+        let (_cluster, ann, bob) = start_pair(&[("old", &create_long_text())]);
+        save_line(&ann, "old", 5, "ann", 0);
+        bob.run_json(&["sync"], 0);
+        save_rename(&bob, "old", "a", 0);
+        bob.run_json(arguments, 0);
+        bob.write_file(path, create_long_text().replace("line 900\n", "stale\n"));
+        for arguments in [&["save", "-m", "edit"][..], &["save", "-m", "edit", "--save-stale"]] {
+            let report = bob.run_json(arguments, 3);
+            assert_eq!(
+                (list_fields(&report["refused"], "path"), &report["files"]),
+                (vec![path], &json!([]))
+            );
+        }
+        bob.run_json(&["mv", path, "a"], 0);
+        bob.run_json(&["save", "-m", "edit"], 3);
+        bob.run_json(&["resolve", "a"], 0);
+        assert_lines(&bob, "a", &["ann", "stale"]);
+    }
+}
+
+#[test]
 fn the_undo_of_a_synced_rename_with_an_edit_is_no_stale_edit() {
     for index in 0..8 {
         let [is_chain, has_later_edit, is_edited] = [1, 2, 4].map(|bit| index & bit != 0);

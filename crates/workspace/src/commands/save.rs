@@ -246,7 +246,7 @@ async fn save_selection(
         adopt_locks(workspace, &probe.own_locks)?;
         confirm_sent_releases(workspace, &probe.own_locks, report)?;
         let Err(error) = result else {
-            if !options.keeps_open && report.suspected.is_empty() {
+            if !options.keeps_open && !report.is_refused() {
                 close_saved_files(workspace, selection, report)?;
             }
             let has_lost_versions = match is_unmodified {
@@ -474,7 +474,7 @@ async fn save_unsaved(
     detect_edited_renames(workspace, depot, &mut unsaved, options.confirm_renames).await?;
     let heads = fetch_neighbors(workspace, depot, &unsaved).await?;
     choose_parents(workspace, depot, &mut unsaved, &heads, options.on_stale, report).await?;
-    if !report.suspected.is_empty() {
+    if report.is_refused() {
         return Ok(());
     }
     let colliding_keys = predict_collisions(&workspace.state, &unsaved, heads)?;

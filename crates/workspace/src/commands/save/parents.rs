@@ -96,6 +96,17 @@ pub async fn choose_parents(
         (find_stale_edits(workspace, depot, compared).await?, workspace.state.get_locks()?);
     for edit in &stale {
         let WorkingFile { key, file, .. } = &unsaved[edit.origin_index];
+        if edit.old_path.is_some() && edit.origin_index != edit.index {
+            // The deletion of `key` has no parent there that would leave the synced version a head.
+            let message = format!(
+                "Its bytes seem to descend from a version that `sync` had replaced. If you did start \
+                 from the synced version, add --trust-parents. If not, move it back to {:?} and save \
+                 it there, which keeps both as heads.",
+                file.path
+            );
+            report.add_refusal(&unsaved[edit.index].file.path, &message);
+            continue;
+        }
         // As a second head it would have no edit, so the next merge would undo a deliberate reversal.
         let is_reversal =
             unsaved[edit.index].get_value() == edit.base.value && file.get_base_value().is_some();

@@ -174,9 +174,8 @@ pub async fn find_stale_edits(
         {
             return Ok(None);
         }
-        let rename = renames
-            .get(&unsaved[origin_index].key)
-            .filter(|rename| origin_index == index && rename.applies_to(&origin));
+        let rename =
+            renames.get(&unsaved[origin_index].key).filter(|rename| rename.applies_to(&origin));
         let found = find_loaded_base(
             workspace,
             depot,
