@@ -28,7 +28,7 @@
 ## A lost version that equals its stored parent
 
 - **Found by** a model tester.
-- **Symptom.** `sync` overwrote a lost undo: one that was moved back after `rm`, or one of a lost edit that its author had saved again later.
+- **Symptom.** `sync` overwrote a lost undo: one that was moved back after `rm`, or a saved or unsaved one of a lost edit that its author had saved again.
 - **Cause.** Such a file is unmodified, and was compared with the log only when the loss was noticed, or not at all if it was removed.
 - **Fix.** The state lists these files. Each is compared again once it has returned, or before a sync to a lost edit, and then has no parent.
 - **Cost.** One log for such a file. An undo is still not kept if its workspace has synced a plain edit before the lost one is saved again.

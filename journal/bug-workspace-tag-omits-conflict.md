@@ -9,3 +9,4 @@
 
 Another tester found that the check missed a path whose deletion the workspace had synced, and the files below a path that is also a file
 (`a_tag_omits_no_file_that_a_conflict_has_kept_from_the_workspace`). A tag with the directory instead is allowed, since `--on-conflict newest` chooses that too.
+Its hint dropped the workspace's pin, so the repeated command tagged the heads (`the_hint_of_a_refused_tag_keeps_the_pinned_tree`).

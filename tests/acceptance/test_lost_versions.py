@@ -174,8 +174,10 @@ async def test_retained_file_keeps_its_undo_of_a_skipped_version(tmp_path, lost_
         await check_merge_needs_decision(admin, workspace, lost_text)
 
 
-@pytest.mark.parametrize("is_lost_edit", [True, False])
-async def test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again(tmp_path, is_lost_edit):
+@pytest.mark.parametrize(("is_lost_edit", "is_saved"), [(True, True), (True, False), (False, True)])
+async def test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again(
+    tmp_path, is_lost_edit, is_saved
+):
     backup, author, undoer = tmp_path / "backup", tmp_path / "author", tmp_path / "undoer"
     async with open_dev() as cluster:
         admin, lost_text = cluster.nodes[0].client, b"1\n2\n3\n"
@@ -185,7 +187,7 @@ async def test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again(tmp_path, i
             await run_cli(admin, "clone", "game", workspace)
         (author / "a.txt").write_bytes(b"undone\n" + lost_text)
         await run_cli(admin, "save", "-m", "edit", cwd=author)
-        for command in (["sync"], ["undo", "2"], ["save", "-m", "undo"]):
+        for command in [["sync"], ["undo", "2"]] + [["save", "-m", "undo"]] * is_saved:
             await run_cli(admin, *command, cwd=undoer)
         await restore_in_place(cluster, backup)
         await run_cli(admin, "sync", cwd=undoer, expected_status=3)

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use crate::user::{list_fields, start_pair};
+use crate::user::{User, list_fields, start_pair};
 
 #[test]
 fn spellings_of_one_path_at_two_sites_are_heads_of_one_file() {
@@ -140,4 +140,38 @@ fn every_command_reads_a_relative_path_and_refuses_one_that_matches_nothing() {
     }
     ann.run_json(&["unlock", "typo"], 1);
     ann.run_json(&["edit", "--close", "typo"], 1);
+}
+
+#[test]
+fn restore_of_a_tree_gives_files_and_directories_their_former_case() {
+    let (_cluster, ann, bob) =
+        start_pair(&[("art/a", "1"), ("art/b", "2"), ("c", "3"), ("d", "4")]);
+    let expected = ann.take_snapshot();
+    for path in ["art", "c", "d"] {
+        ann.run_json(&["mv", path, &path.to_uppercase()], 0);
+    }
+    ann.write_file("C", "edited");
+    ann.run_json(&["save", "-m", "case"], 0);
+    let renamed = ann.take_snapshot();
+    // A directory above the given path is not restored.
+    ann.run_json(&["restore", "ART/a", "--change", "1"], 0);
+    assert_eq!(ann.take_snapshot(), renamed);
+    ann.run_json(&["rm", "D"], 0);
+    ann.run_json(&["save", "-m", "deletion"], 0);
+    ann.run_json(&["restore", ".", "--change", "1"], 0);
+    ann.run_json(&["save", "-m", "restore"], 0);
+    bob.run_json(&["sync"], 0);
+    assert_eq!([ann.take_snapshot(), bob.take_snapshot()], [expected.clone(), expected]);
+}
+
+#[test]
+fn cherry_pick_of_a_new_file_ignores_the_case_of_a_deleted_one() {
+    let (cluster, ann, _) = start_pair(&[("main/hero", "1"), ("release/hero", "1")]);
+    ann.run_json(&["rm", "main/hero", "release/hero"], 0);
+    ann.run_json(&["save", "-m", "deletion"], 0);
+    ann.save_file("main/Hero", "2", 0);
+    let release = User::new(&cluster, "a");
+    release.run_json(&["clone", "game/release", "."], 0);
+    release.run_json(&["cherry-pick", "game/main", "3"], 0);
+    assert_eq!(release.list_unsaved(), ["added Hero"]);
 }

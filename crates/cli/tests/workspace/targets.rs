@@ -362,3 +362,36 @@ fn a_tag_omits_no_file_that_a_conflict_has_kept_from_the_workspace() {
         builder.run_json(&["tag", "create", tag], 0);
     }
 }
+
+#[test]
+fn the_hint_of_a_refused_tag_keeps_the_pinned_tree() {
+    let (cluster, ann, bob) = start_pair(&[("version", "1")]);
+    ann.save_file("a", "ann", 0);
+    bob.save_file("a", "bob", 3);
+    ann.save_file("version", "2", 0);
+    let builder = User::new(&cluster, "a");
+    builder.run_json(&["clone", "game", ".", "--change", "3"], 3);
+    let text = builder.run_text(&["tag", "create", "game/1"], 3);
+    assert!(text.contains("`deltastore sync --change 3 --on-conflict newest`"), "{text}");
+    builder.run_json(&["sync", "version"], 0);
+    let text = builder.run_text(&["tag", "create", "game/1"], 3);
+    assert!(text.contains("`deltastore sync a --change 3 --on-conflict newest`"), "{text}");
+}
+
+#[test]
+fn a_pinned_sync_moves_the_parent_of_unsaved_work_only_forward() {
+    let (_cluster, ann, bob) = start_pair(&[("a", "first")]);
+    ann.save_file("a", "second", 0);
+    ann.save_file("a", "first", 0);
+    ann.run_json(&["undo", "3"], 0);
+    for number in ["1", "2"] {
+        ann.run_json(&["sync", "--change", number], 3);
+    }
+    ann.run_json(&["sync"], 0);
+    assert_eq!(ann.read_text("a"), "second");
+
+    ann.save_file("a", "generated", 0);
+    ann.run_json(&["tag", "create", "game/1"], 0);
+    bob.write_file("a", "generated");
+    bob.run_json(&["sync", "--tag", "game/1"], 0);
+}

@@ -14,19 +14,19 @@ use crate::commands::lost_versions::check_history;
 use crate::commands::observe::{load_constraints, observe_keys, observe_path};
 use crate::commands::resolve::merge::merge_heads;
 use crate::commands::save::submit::record_stored_save;
-use crate::commands::transfer::respell_path;
+use crate::commands::transfer::respell_paths;
 use crate::plan::ancestry::Ancestry;
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::history::collect_ancestors;
 use crate::plan::pick::chains::{convert_sourceless_renames, plan_picks, remove_applied_renames};
 use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value};
-use crate::plan::restore::create_unsynced_error;
+use crate::plan::restore::{create_unsynced_error, respell_absent_file};
 use crate::plan::text::{MergedText, merge_modes, merge_texts};
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
-use crate::report::{EditReport, Failure, PickReport};
+use crate::report::{EditReport, PickReport};
 use crate::state::file::{Base, FileMode, FileState, FileValue, has_content, is_conflict};
 use crate::workspace::Workspace;
 
@@ -382,6 +382,7 @@ async fn create_subject(
 ) -> Result<Subject> {
     let mut destination =
         edit.is_rename().then(|| observe_path(workspace, &edit.new_path)).transpose()?;
+    destination.iter_mut().for_each(|new| respell_absent_file(new, &edit.new_path));
     // The file may have the new path already, saved or not.
     let mut saved = current.file.clone();
     if let Some(moved) = destination
@@ -442,15 +443,6 @@ async fn apply_subjects(
     report.conflicts =
         plan.writes.iter().filter(has_conflicts).map(|write| write.target.path.clone()).collect();
     report.edit = execute_edit(workspace, Some(depot), plan).await?;
-    for path in respelled_paths {
-        match respell_path(workspace, Some(depot), &path, &mut report.edit.locks).await {
-            Ok(files) => {
-                let keys = BTreeSet::from_iter(files.iter().map(|file| fold_path(&file.path)));
-                report.edit.files.retain(|file| !keys.contains(&fold_path(&file.path)));
-                report.edit.files.extend(files);
-            }
-            Err(error) => report.edit.failures.push(Failure::new(&path, &error)),
-        }
-    }
+    respell_paths(workspace, depot, respelled_paths, &mut report.edit).await;
     Ok(report)
 }

@@ -1,5 +1,7 @@
 //! `revert` and `restore`: giving working files the value of a saved version again.
 
+mod spellings;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{Error, Result};
@@ -12,6 +14,7 @@ use crate::commands::held_locks::settle_locks;
 use crate::commands::observe::{
     find_unsaved_renames, observe_each, observe_files, observe_keys, observe_path,
 };
+use crate::commands::restore::spellings::restore_spellings;
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::update_files;
@@ -333,6 +336,7 @@ pub async fn restore_tree(
             "path={path:?} matches no file, now or in that tree"
         )));
     }
+    let paths = Vec::from_iter(values.values().map(|(path, _)| path.clone()));
     let add_value = |working: WorkingFile| {
         let saved = values.remove(&working.key).map(|(_, saved)| saved);
         (working, saved)
@@ -348,7 +352,8 @@ pub async fn restore_tree(
         TargetRequest { selection, included, target: &SyncTarget::Heads, needs_all_files: true };
     let mut heads = fetch_target(&workspace.state, depot, &request).await?.heads;
     heads.retain(|key, _| covered.contains(key));
-    restore_values(workspace, depot, selection, files, &heads, is_forced).await
+    let mut report = restore_values(workspace, depot, selection, files, &heads, is_forced).await?;
+    restore_spellings(workspace, depot, &covered, &paths, &mut report).await.map(|()| report)
 }
 
 /// Returns the working file outside `selection` to which the absent file `working` was renamed since

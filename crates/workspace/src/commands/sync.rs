@@ -6,7 +6,7 @@ mod obstacles;
 pub(crate) mod target;
 pub(crate) mod verify;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use deltastore_client::{Error, Result};
 
@@ -24,7 +24,7 @@ use crate::commands::sync::leftovers::{
 use crate::commands::sync::moves::{find_unrecorded_moves, may_be_moved};
 use crate::commands::sync::obstacles::grant_access;
 use crate::commands::sync::target::{Scope, SyncTarget, Target, TargetRequest, fetch_target};
-use crate::commands::sync::verify::{protect_lost_contents, verify_target};
+use crate::commands::sync::verify::{find_rewound_keys, protect_lost_contents, verify_target};
 use crate::plan::collision::{Collisions, find_collisions, report_collisions};
 use crate::plan::resolve::list_merged_keys;
 use crate::plan::sync::{ConflictPolicy, SyncPlanner};
@@ -198,6 +198,7 @@ fn plan_files(
     workspace: &Workspace,
     heads: &HeadsByKey,
     collisions: &Collisions,
+    rewound_keys: HashSet<String>,
     options: &SyncOptions,
     update: Update,
     report: &mut SyncReport,
@@ -212,7 +213,7 @@ fn plan_files(
     let mut planner = SyncPlanner {
         policy: options.on_conflict,
         is_exact: options.is_exact,
-        is_pinned: !matches!(options.target, SyncTarget::Heads),
+        rewound_keys,
         protected: options.get_protected_paths(state)?,
         renamed_keys: Default::default(),
         merged_keys: list_merged_keys(state.get_or_default(setting::CONFLICT_MARKERS)?),
@@ -275,11 +276,21 @@ async fn apply_target(
     };
     let mut report = complete_target(workspace, scope, &mut target)?;
     let is_behind = verify_target(workspace, depot, scope, &mut target, &mut report).await?;
+    let mut rewound_keys = HashSet::new();
     if !options.is_exact {
         protect_lost_contents(workspace, depot, scope, &target, &mut report).await?;
+        rewound_keys = find_rewound_keys(workspace, depot, &target).await?;
     }
     let collisions = fetch_collisions(&workspace.state, depot, &mut target.heads).await?;
-    let mut plan = plan_files(workspace, &target.heads, &collisions, options, update, &mut report)?;
+    let mut plan = plan_files(
+        workspace,
+        &target.heads,
+        &collisions,
+        rewound_keys,
+        options,
+        update,
+        &mut report,
+    )?;
     if is_behind {
         // This site lacks changes of the workspace, so it cannot tell which have numbers.
         let known = workspace.state.get_numbering()?;

@@ -4,7 +4,7 @@ use deltastore_client::{Error, Result};
 use deltastore_model::api::TagRequest;
 use deltastore_model::{FilePath, VersionId};
 
-use crate::paths::list_directories;
+use crate::paths::{list_directories, quote_argument};
 use crate::selection::Selection;
 use crate::state::file::{has_content, is_conflict};
 use crate::workspace::Workspace;
@@ -27,17 +27,26 @@ pub fn check_omitted_files(workspace: &Workspace) -> Result<()> {
     let included = workspace.state.get_included()?;
     for (key, file) in workspace.state.list_files(&included, |summary| !summary.is_tracked)? {
         let heads = &file.shown_heads;
-        let mut is_omitted =
-            is_conflict(heads) && heads.iter().all(|head| Some(head.base) != file.base);
+        let mut conflicting_path = Some(&*file.path).filter(|_| {
+            is_conflict(heads) && heads.iter().all(|head| Some(head.base) != file.base)
+        });
         for directory in list_directories(&key).filter(|_| has_content(heads)) {
-            is_omitted |= has_content(&workspace.state.find_file(directory, "")?.shown_heads)
-                && workspace.state.find_tracked_path(directory)?.is_some();
+            if has_content(&workspace.state.find_file(directory, "")?.shown_heads) {
+                conflicting_path =
+                    workspace.state.find_tracked_path(directory)?.or(conflicting_path);
+            }
         }
-        if is_omitted {
+        if let Some(path) = conflicting_path {
+            // Another tree or a wider selection would change what the tag names.
+            let pins = workspace.state.get_pins()?;
+            let path = (!pins.is_uniform()).then(|| format!(" {}", quote_argument(path)));
+            let pin = pins.find_pin(&key).map(|pin| format!(" {pin}"));
             return Err(Error::NeedsDecision(format!(
                 "the tag would lack path={:?}, which has unmerged heads; resolve them, or run \
-                 `deltastore sync --on-conflict newest`",
-                file.path
+                 `deltastore sync{}{} --on-conflict newest`",
+                file.path,
+                path.unwrap_or_default(),
+                pin.unwrap_or_default()
             )));
         }
     }

@@ -4,6 +4,8 @@
 pub(crate) mod copies;
 mod resumption;
 
+use std::collections::BTreeSet;
+
 use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
 
@@ -25,7 +27,7 @@ use crate::plan::text::MergedText;
 use crate::plan::transfer::{Transfer, plan_transfer};
 use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::remote::depot::Depot;
-use crate::report::{ChangeKind, EditReport, FileChange, LockNotices};
+use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
 use crate::selection::Selection;
 use crate::state::file::{FileMode, FileState, FileValue};
 use crate::state::pending::PendingTransfer;
@@ -177,6 +179,25 @@ pub async fn respell_path(
         FileChange { path, kind: ChangeKind::Modified, id: None, copied_from }
     };
     Ok(record_local_spellings(workspace, &selection)?.into_iter().map(describe_file).collect())
+}
+
+/// Runs `respell_path` for each of `paths`, and adds the results to `report`.
+pub async fn respell_paths(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    paths: BTreeSet<String>,
+    report: &mut EditReport,
+) {
+    for path in paths {
+        match respell_path(workspace, Some(depot), &path, &mut report.locks).await {
+            Ok(files) => {
+                let keys = BTreeSet::from_iter(files.iter().map(|file| fold_path(&file.path)));
+                report.files.retain(|file| !keys.contains(&fold_path(&file.path)));
+                report.files.extend(files);
+            }
+            Err(error) => report.failures.push(Failure::new(&path, &error)),
+        }
+    }
 }
 
 fn create_occupied_error(path: &str) -> Error {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use deltastore_client::{Error, Result, VersionReference};
+use deltastore_model::fold_path;
 
 use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
@@ -87,13 +88,24 @@ pub fn create_unsynced_error(path: &str, heads: &[Head]) -> Error {
     })
 }
 
+/// Gives an absent file without a saved content the spelling at the end of `path`, if that names it. The
+/// state has the spelling of its last deletion.
+pub fn respell_absent_file(working: &mut WorkingFile, path: &str) {
+    let separator = path.rmatch_indices('/').nth(working.key.matches('/').count());
+    let suffix = &path[separator.map_or(0, |(index, _)| index + 1)..];
+    if working.local.is_none() && !working.file.is_tracked() && fold_path(suffix) == working.key {
+        working.file.path = suffix.into();
+    }
+}
+
 /// A saved version with its value.
 pub type SavedValue = (VersionReference, FileValue);
 
 /// Returns the write that gives `working` the value `saved`, or removes it. It keeps its parent, so
 /// the next save makes that value the newest.
-pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> Write {
+pub fn create_restore_write(mut working: WorkingFile, saved: Option<SavedValue>) -> Write {
     let Some((version, value)) = saved else { return working.create_removal() };
+    respell_absent_file(&mut working, version.path.as_str());
     // An unsaved change of case stays unsaved work.
     let is_respelled =
         working.file.source.is_some() && !version.path.as_str().ends_with(&working.file.path);

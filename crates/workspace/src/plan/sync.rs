@@ -6,7 +6,6 @@ use deltastore_client::Result;
 
 use crate::names::is_marker;
 use crate::plan::collision::Collisions;
-use crate::plan::history::names_base;
 use crate::plan::{Plan, WorkingFile};
 use crate::report::{Conflict, Difference, DifferenceKind, Failure, SyncReport};
 use crate::selection::Selection;
@@ -124,8 +123,8 @@ pub struct SyncPlanner<'a> {
     pub policy: ConflictPolicy,
     /// Discards unsaved work.
     pub is_exact: bool,
-    /// Whether the target is a fixed tree, which may be older than the files' parents.
-    pub is_pinned: bool,
+    /// The files with unsaved work whose target is a fixed tree that does not descend from their parents.
+    pub rewound_keys: HashSet<String>,
     /// The paths whose untracked files `is_exact` does not discard.
     pub protected: Selection,
     /// Both paths of unsaved renames. Adopting someone else's deletion of the old path would make one a
@@ -205,12 +204,7 @@ impl SyncPlanner<'_> {
         let action = match choose_action(&advance.file, value, &advance.target) {
             Action::Adopt if self.renamed_keys.contains(advance.key) => Action::KeepUnsaved,
             // The next sync of the heads would take an unsaved reversal for an outdated file.
-            Action::Adopt
-                if self.is_pinned
-                    && !self.is_exact
-                    && advance.file.has_unsaved_work(value)
-                    && !names_base(advance.heads, &advance.file) =>
-            {
+            Action::Adopt | Action::Rebase if self.rewound_keys.contains(advance.key) => {
                 Action::KeepUnsaved
             }
             action @ (Action::Write | Action::Adopt) => action,

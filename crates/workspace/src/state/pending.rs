@@ -80,7 +80,7 @@ pub struct RetainedFile {
     pub id: VersionId,
 }
 
-/// A lost version that had the value of the stored one which replaces it as a parent.
+/// A lost version, or an unsaved edit of one, that had the value of the stored version which replaces it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct LostUndo {
     pub parent_id: VersionId,

@@ -35,6 +35,11 @@ impl Pins {
         paths.rev().find_map(|path| self.0.get(path))?.as_ref()
     }
 
+    /// Returns whether all paths have the same pin, or none.
+    pub fn is_uniform(&self) -> bool {
+        self.0.keys().all(String::is_empty)
+    }
+
     pub fn has_pin(&self, pin: &Pin) -> bool {
         self.0.values().flatten().any(|other| other == pin)
     }

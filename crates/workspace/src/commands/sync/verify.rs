@@ -4,7 +4,7 @@
 //! head is not always newer than a working file, and a recorded version is not always stored.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use deltastore_client::{Error, Result, ignore_error};
 use deltastore_model::{ErrorCode, fold_path};
@@ -12,8 +12,10 @@ use deltastore_model::{ErrorCode, fold_path};
 use crate::commands::executor::commit_files;
 use crate::commands::lost_versions::contents::mark_lost_contents;
 use crate::commands::lost_versions::undos::check_lost_undos;
+use crate::commands::observe::{observe_each, observe_keys};
 use crate::commands::sync::target::{Scope, Target};
 use crate::paths::list_directories;
+use crate::plan::WorkingFile;
 use crate::plan::history::names_base;
 use crate::remote::depot::Depot;
 use crate::remote::history::{LOOKUP_TIMEOUT, SHORT_LOOKUP_TIMEOUT};
@@ -42,7 +44,11 @@ fn commit_lost_files(workspace: &mut Workspace, files: Vec<(String, FileState)>)
             continue;
         };
         ids.extend(lost.is_tracked().then_some(parent_id));
-        if lost.get_base_value().is_some_and(|value| Some(value) == file.get_base_value()) {
+        let is_working_value = |value| {
+            observe_keys(workspace, [&**key]).is_ok_and(|files| files[0].get_value() == Some(value))
+        };
+        let is_undo = |value| lost.get_base_value() == Some(value) || is_working_value(value);
+        if file.get_base_value().is_some_and(is_undo) {
             undos.push((key.clone(), LostUndo { parent_id, was_removed: file.is_removed }));
         }
     }
@@ -207,6 +213,30 @@ pub async fn protect_lost_contents(
     let paths = mark_lost_contents(workspace, depot, files).await?;
     report.add_differences(DifferenceKind::Lost, paths);
     Ok(())
+}
+
+/// Returns `SyncPlanner::rewound_keys`, as far as a sync could change their parents.
+pub async fn find_rewound_keys(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    target: &Target,
+) -> Result<HashSet<String>> {
+    let mut files = Vec::new();
+    for (key, heads) in target.heads.iter().filter(|_| target.pin.is_some()) {
+        let file = workspace.state.find_file(key, "")?;
+        files.extend((!names_base(heads, &file)).then(|| (key.clone(), file)));
+    }
+    let find_rewound_key = async |working: WorkingFile| {
+        let (heads, values) =
+            (&target.heads[&working.key], [working.get_value(), working.file.get_base_value()]);
+        let entry = (working.key, working.file);
+        let is_newer = heads.iter().any(|head| values.contains(&head.base.value))
+            && depot.is_ancestor(&entry, heads).await?;
+        Ok((!is_newer).then_some(entry.0))
+    };
+    let observed = observe_each(workspace, files).into_iter().flatten();
+    let keys = map_concurrently(observed.filter(WorkingFile::has_unsaved_work), find_rewound_key);
+    Ok(keys.await?.into_iter().flatten().collect())
 }
 
 /// Returns whether `target` may give the file `key` only a successor of its parent.
