@@ -5,6 +5,7 @@ mod checks;
 pub(crate) mod conflicts;
 pub(crate) mod merge;
 pub(crate) mod renames;
+mod replaced_head;
 pub(crate) mod unreported;
 
 use std::collections::BTreeSet;
@@ -25,6 +26,7 @@ use crate::commands::resolve::checks::{
 use crate::commands::resolve::conflicts::show_conflicts;
 use crate::commands::resolve::merge::{find_unsaved_merge, merge_files};
 use crate::commands::resolve::renames::plan_kept_renames;
+use crate::commands::resolve::replaced_head::{record_replaced_head, restore_replaced_head};
 use crate::commands::resolve::unreported::check_reported;
 use crate::commands::save::finish_save;
 use crate::commands::save::submit::{settle_pending_save, submit_change};
@@ -75,7 +77,11 @@ pub async fn resolve_file(
     options: &ResolveOptions<'_>,
 ) -> Result<SaveReport> {
     let mut report = SaveReport::default();
-    let result = resolve_path(workspace, depot, &fold_path(path), options, &mut report).await;
+    let mut result = resolve_path(workspace, depot, &fold_path(path), options, &mut report).await;
+    if let (Ok(()), Some(destination)) = (&result, &options.destination) {
+        result =
+            restore_replaced_head(workspace, depot, &fold_path(destination), &mut report).await;
+    }
     finish_save(workspace, depot, None, report, result).await
 }
 
@@ -139,6 +145,9 @@ async fn resolve_path(
         &rights.user,
     )
     .await?;
+    if let Some(destination) = destination.as_deref().filter(|_| carried.is_none()) {
+        record_replaced_head(workspace, key, destination)?;
+    }
     let (keys, colliding) = match carried {
         Some(_) => ([key.into()].into(), BTreeSet::new()),
         None => prepare_contents(workspace, depot, &selection, shown, options, report).await?,

@@ -94,6 +94,8 @@ pub const MERGE_SOURCES: Setting<BTreeMap<String, MergeSource>> = Setting::new("
 /// file is a decision against them.
 pub const SHOWN_FILES: Setting<BTreeMap<String, BTreeSet<VersionId>>> =
     Setting::new("\0shown_files");
+/// The key and the parent of the working file that `resolve --into` replaces with someone else's edit.
+pub const REPLACED_HEAD: Setting<(String, VersionId)> = Setting::new("\0replaced_head");
 /// By key.
 pub const CONCURRENT_DELETIONS: Setting<BTreeMap<String, ConcurrentDeletions>> =
     Setting::new("\0concurrent_deletions");

@@ -74,6 +74,27 @@ async fn resolve_into_is_repeatable_after_it_failed_to_remove_the_old_path() {
 }
 
 #[tokio::test]
+async fn resolve_keeps_the_own_binary_edit_after_resolve_into() {
+    for (action_count, user_index) in (0..48).flat_map(|count| [(count, 0), (count, 1)]) {
+        let (mut model, ann, bob) = start_project().await;
+        move_file(&ann, PATH, NEW_PATH).await;
+        for (user, path) in [(&bob, PATH), (&ann, NEW_PATH)] {
+            user.files.write_file(path, format!("\0{}", user.name));
+            save_all(&mut model, user).await;
+        }
+        let user = model.users[user_index].clone();
+        model.sync_files(&user, SyncOptions::default()).await;
+        for fault in [Fault::KillAfter(action_count), Fault::None] {
+            resolve_into_new_path(&user, fault).await;
+        }
+        model.resolve_conflicts(&user).await;
+        let text = &user.files.read_contents()[NEW_PATH];
+        assert!(model.is_stored(text) && user.get_status().conflicts.is_empty());
+        assert_eq!(text[1..], *user.name, "action_count={action_count}");
+    }
+}
+
+#[tokio::test]
 async fn a_renamed_merge_that_an_editor_overwrote_drops_no_head() {
     let (mut model, ann, bob) = start_project().await;
     replace_text(&ann, PATH, "1", "ann");

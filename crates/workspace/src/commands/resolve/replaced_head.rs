@@ -1,0 +1,77 @@
+//! `resolve --into` saves an edit through the working file at the new path. If that edit is someone
+//! else's and cannot be merged, the file gets its own version back, which the next `resolve` keeps.
+
+use std::collections::BTreeSet;
+
+use deltastore_client::{Result, ignore_error};
+use deltastore_model::ErrorCode;
+
+use crate::commands::observe::{load_constraints, observe_keys, read_local_text};
+use crate::commands::resolve::ancestors::read_text;
+use crate::commands::resolve::take_head;
+use crate::plan::WorkingFile;
+use crate::plan::resolve::find_uncarried_head;
+use crate::remote::depot::Depot;
+use crate::report::SaveReport;
+use crate::state::file::Head;
+use crate::state::{Update, setting};
+use crate::workspace::Workspace;
+
+/// Records the parent of the working file `new_key`, if the edit to move there is not in the working
+/// file `old_key`.
+pub fn record_replaced_head(workspace: &mut Workspace, old_key: &str, new_key: &str) -> Result<()> {
+    let (files, mut update) = (observe_keys(workspace, [old_key, new_key])?, Update::default());
+    if let (Some(_), Some(_), Some(id)) =
+        (find_uncarried_head(&files[0]), &files[1].local, files[1].file.get_base_id())
+    {
+        update.put_setting(setting::REPLACED_HEAD, &(new_key.into(), id));
+    }
+    workspace.state.commit_update(update)
+}
+
+/// Returns whether `resolve` can merge `head` into `working` line by line.
+async fn is_mergeable(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    working: &WorkingFile,
+    head: &Head,
+) -> Result<bool> {
+    let local = working.local.as_ref();
+    Ok(!load_constraints(workspace)?.is_lockable(&working.key)
+        && local.map(|local| read_local_text(workspace, local)).transpose()?.flatten().is_some()
+        && ignore_error(read_text(depot, &head.path, head.base).await, ErrorCode::Purged)?
+            .is_none_or(|text| text.is_some()))
+}
+
+/// Once the moved edit is saved at `key`, writes the recorded version if that is still a head.
+pub async fn restore_replaced_head(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    key: &str,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let recorded = workspace.state.get_setting(setting::REPLACED_HEAD)?;
+    let Some((_, id)) = recorded.filter(|(other, _)| other == key) else { return Ok(()) };
+    let working = observe_keys(workspace, [key])?.remove(0);
+    if working.file.get_base_id() == Some(id) || working.has_unsaved_work() {
+        return Ok(());
+    }
+    let mut heads = working.file.shown_heads.iter();
+    if let Some(head) = heads.find(|head| head.base.id == id && head.base.value.is_some())
+        && !is_mergeable(workspace, depot, &working, head).await?
+    {
+        let failures =
+            take_head(workspace, depot, key, (head, None, None), &BTreeSet::new(), false).await?;
+        if !failures.is_empty() {
+            report.failures.extend(failures);
+            return Ok(());
+        }
+        let conflicts = report.conflicts.iter_mut().filter(|conflict| conflict.get_key() == key);
+        conflicts
+            .flat_map(|conflict| &mut conflict.heads)
+            .for_each(|head| head.is_parent = head.id == id);
+    }
+    let mut update = Update::default();
+    update.remove_setting(setting::REPLACED_HEAD);
+    workspace.state.commit_update(update)
+}

@@ -1,0 +1,8 @@
+# `resolve --into` left a colleague's content in the user's working file
+
+- **Found by** a model tester.
+- **Symptom.** Ann renamed and edited a binary file that Bob had edited. She followed both hints, the second of which says "keep the working file". That kept Bob's edit and dropped hers, with status 0.
+- **Cause.** `--into` saves the moved edit through the working file at the new path, also if it only becomes a second head there.
+- **Fix.** If the moved edit was not the user's working file, and the two heads cannot be merged as text, the new path gets its earlier version back.
+- **Cost.** One more download in that case. The state has a new setting, with which a repetition completes a killed command.
+- **Test.** `resolve_keeps_the_own_binary_edit_after_resolve_into`.
