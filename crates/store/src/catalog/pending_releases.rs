@@ -5,15 +5,18 @@
 //! in a session, however long the queue is.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use deltastore_model::{
     ChangeId, ContentHash, FilePath, Lock, LockAction, LockRequestId, Partition,
 };
 
 use super::Catalog;
-use crate::Result;
+use crate::{Result, StoreError};
 
 const SCAN_LENGTH: usize = 1024;
+/// The scans of one operation, which may run on an async thread. Its retry continues after them.
+const SCAN_COUNT_MAX: usize = 64;
 
 /// The index of one partition.
 #[derive(Default)]
@@ -61,7 +64,7 @@ impl ReleaseIndex {
         if self.change_ids.len() > 2 * self.pruned_length {
             self.remove_numbered_changes(catalog)?;
         }
-        loop {
+        for _ in 0..SCAN_COUNT_MAX {
             let addresses =
                 catalog.tables.list_queue_from(partition, self.next_address, SCAN_LENGTH)?;
             addresses.iter().try_for_each(|&address| self.add_change(catalog, address))?;
@@ -69,6 +72,8 @@ impl ReleaseIndex {
                 return Ok(());
             }
         }
+        let message = format!("the unnumbered changes of partition={partition} are being indexed");
+        Err(StoreError::Io(io::Error::new(io::ErrorKind::ResourceBusy, message)))
     }
 }
 

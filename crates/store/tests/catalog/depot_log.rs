@@ -267,9 +267,15 @@ fn release_ends_its_lock_behind_any_backlog_and_after_a_restart() {
     assert_eq!(list_locks(&catalog, false), [&*lock_a, &lock_b]);
     save_release(&catalog, 3000, &paths[0], 1);
     assert_eq!(list_locks(&catalog, false), [&*lock_b]);
+    for time_us in 4000..68_000 {
+        save_version(&catalog, time_us, &format!("d/{time_us}"), &[]);
+    }
     catalog.sync().unwrap();
     disk.close_handles();
-    assert_eq!(list_locks(&open_catalog(&disk, 2), false), [lock_b]);
+    let catalog = open_catalog(&disk, 2);
+    let error = catalog.find_locks(&paths).unwrap_err();
+    assert!(error.to_string().contains("are being indexed"), "{error}");
+    assert_eq!(list_locks(&catalog, false), [lock_b]);
 }
 
 #[test]
