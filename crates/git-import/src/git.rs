@@ -226,9 +226,6 @@ impl Repository {
     /// Returns the size of each of `blobs`, as git stores them.
     pub fn read_sizes<'a>(&self, blobs: impl Iterator<Item = &'a Blob>) -> io::Result<Vec<u64>> {
         let input: String = blobs.flat_map(|blob| [&blob.id, "\n"]).collect();
-        if input.is_empty() {
-            return Ok(Vec::new());
-        }
         let arguments = ["cat-file", "--batch-check=%(objectsize)"];
         let output = run_with_input(self.create_command().args(arguments), input.as_bytes())?;
         let parse_size =

@@ -47,6 +47,21 @@ fn list_candidates<'a>(plan: &'a Plan, imported: &Imported) -> Vec<StoredFile<'a
     files
 }
 
+/// Returns the index of the first of `files` that has another size than its blob, or their count.
+fn find_first_converted(repository: &Repository, files: &[StoredFile]) -> io::Result<usize> {
+    let mut start = 0;
+    while start < files.len() {
+        // A partial clone fetches each blob, and for releases since 0.2.0 one usually suffices.
+        let batch = &files[start..files.len().min(2 * start + 1)];
+        let sizes = repository.read_sizes(batch.iter().map(|file| file.blob))?;
+        match batch.iter().zip(sizes).position(|(file, size)| file.reference.content.size != size) {
+            Some(index) => return Ok(start + index),
+            None => start += batch.len(),
+        }
+    }
+    Ok(start)
+}
+
 /// Returns the ids of the stored versions of `plan` that differ from their checkout.
 pub(super) fn find_unconverted_versions(
     repository: &Repository,
@@ -54,9 +69,7 @@ pub(super) fn find_unconverted_versions(
     imported: &Imported,
 ) -> io::Result<HashSet<VersionId>> {
     let mut files = list_candidates(plan, imported);
-    let mut sizes = repository.read_sizes(files.iter().map(|file| file.blob))?.into_iter();
-    let converted_index = files.iter().position(|f| sizes.next() != Some(f.reference.content.size));
-    files.truncate(converted_index.unwrap_or(files.len()));
+    files.truncate(find_first_converted(repository, &files)?);
     let mut ids = HashSet::new();
     for files in files.chunk_by(|left, right| left.step_index == right.step_index) {
         let git_files = plan.list_files(&Vec::from_iter(files.iter().map(|file| file.node_index)));

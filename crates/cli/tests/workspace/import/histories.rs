@@ -474,6 +474,9 @@ fn cherry_pick_refuses_a_merge_of_git_whose_sides_edit_different_files() {
     let refusal = release.run_json(&["cherry-pick", "game", "4"], 1);
     assert!(refusal["message"].as_str().unwrap().contains("is a merge"), "{refusal}");
     assert!(release.list_unsaved().is_empty());
+    let main = User::create_clone(&cluster, "a");
+    main.run_json(&["undo", "4"], 0);
+    assert_eq!(["caller", "library"].map(|path| main.read_text(path)), ["old", "new"]);
 }
 
 #[test]
