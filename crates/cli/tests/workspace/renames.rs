@@ -270,3 +270,22 @@ fn a_file_that_has_returned_after_rm_keeps_its_history() {
         assert_eq!(ann.get_heads(new)[0]["copied_from"]["path"], old);
     }
 }
+
+#[test]
+fn revert_and_save_of_an_asset_include_the_meta_file_that_went_with_it() {
+    let files = ["a", "a.meta", "art/b", "art.meta"].map(|path| (path, format!("guid: {path}")));
+    let (_cluster, ann, _) = start_pair(&files.each_ref().map(|(path, text)| (*path, &**text)));
+    let expected = ann.take_snapshot();
+    for (command, path) in [("mv a c", "c"), ("mv a c", "a"), ("rm a", "a"), ("mv art c", "c")] {
+        ann.run_json(&Vec::from_iter(command.split(' ')), 0);
+        ann.run_json(&["revert", path], 0);
+        assert_eq!(ann.take_snapshot(), expected, "command={command:?}");
+    }
+    ann.run_json(&["rm", "a"], 0);
+    ann.write_file("a.meta", "guid: edited");
+    ann.run_json(&["revert", "a"], 0);
+    assert_eq!(ann.list_unsaved(), ["modified a.meta"]);
+    ann.run_json(&["mv", "art", "c"], 0);
+    ann.run_json(&["save", "c", "-m", "rename"], 0);
+    assert_eq!(ann.list_unsaved(), ["modified a.meta"]);
+}

@@ -1,12 +1,13 @@
 //! Reading the working files and the state together, as the input of the planner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use deltastore_client::{Error, Result, TEXT_BYTES_MAX, UploadInput, is_text};
 use deltastore_model::fold_path;
 use rayon::prelude::*;
 
 use crate::commands::patterns::load_inherited_files;
+use crate::commands::transfer::META_SUFFIX;
 use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
 use crate::paths::split_path;
 use crate::plan::WorkingFile;
@@ -154,15 +155,48 @@ pub fn find_unsaved_renames(workspace: &Workspace) -> Result<Vec<(String, String
     })
 }
 
-/// Returns `selection` with both paths of each unsaved rename of which it has one.
+/// Returns `select_related_paths` for all unsaved renames.
 pub fn expand_selection(workspace: &Workspace, selection: &Selection) -> Result<Selection> {
     match selection.is_all() {
         true => Ok(selection.clone()),
-        false => Ok(select_renames(
-            selection,
-            &list_chained_renames(&workspace.prefix, &workspace.state)?,
-        )),
+        false => {
+            let renames = list_chained_renames(&workspace.prefix, &workspace.state)?;
+            select_related_paths(workspace, selection, &renames)
+        }
     }
+}
+
+/// Like `select_renames`, and adds the `.meta` file of each path if `mv`, `cp` or `rm` has changed both.
+pub fn select_related_paths(
+    workspace: &Workspace,
+    selection: &Selection,
+    renames: &[(String, String)],
+) -> Result<Selection> {
+    let (state, mut locator) = (&workspace.state, Locator::new(&*workspace.files));
+    let new_keys = HashSet::<_>::from_iter(renames.iter().map(|(_, new_key)| &**new_key));
+    let mut is_transferred = |key: &str| {
+        let file = state.find_file(key, key)?;
+        Ok::<_, Error>(match file.get_base_value() {
+            None => file.source.is_some(),
+            Some(_) if file.is_removed => locator.find_file(key)?.is_none(),
+            Some(_) => new_keys.contains(key),
+        })
+    };
+    let (selection, mut meta_keys) = (select_renames(selection, renames), Vec::new());
+    for key in selection.list_roots() {
+        let meta_key = format!("{key}{META_SUFFIX}");
+        if !is_transferred(&meta_key)? {
+            continue;
+        }
+        let nested_keys = state.find_range(&format!("{key}/")).map(|index| state.get_key(index));
+        for key in [key].into_iter().chain(nested_keys) {
+            if is_transferred(key)? {
+                meta_keys.push(meta_key);
+                break;
+            }
+        }
+    }
+    Ok(select_renames(&selection.add_keys(meta_keys), renames))
 }
 
 /// Returns the lockable files that apply to the workspace, a directory's before those below it.

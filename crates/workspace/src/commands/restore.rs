@@ -13,6 +13,7 @@ use crate::commands::executor::{Applied, execute_edit, execute_plan};
 use crate::commands::held_locks::settle_locks;
 use crate::commands::observe::{
     find_unsaved_renames, observe_each, observe_files, observe_keys, observe_path,
+    select_related_paths,
 };
 use crate::commands::restore::spellings::restore_spellings;
 use crate::commands::save::submit::record_stored_save;
@@ -22,7 +23,7 @@ use crate::commands::transfer::copies::list_unsaved_copies;
 use crate::paths::{join_path, list_directories};
 use crate::plan::ancestry::Ancestry;
 use crate::plan::pick::get_saved_value;
-use crate::plan::renames::{list_chained_renames, select_renames};
+use crate::plan::renames::list_chained_renames;
 use crate::plan::restore::{
     SavedValue, create_restore_write, create_reverted_state, create_unsynced_error,
     list_possible_copies, plan_revert,
@@ -50,7 +51,8 @@ pub async fn revert_files(
     let mut renames = list_chained_renames(&workspace.prefix, &workspace.state)?;
     let copies = list_unsaved_copies(&workspace.state)?;
     renames.retain(|(_, new_key)| !copies.contains_key(new_key));
-    let (selection, held) = (select_renames(named, &renames), workspace.state.get_locks()?.held);
+    let (selection, held) =
+        (select_related_paths(workspace, named, &renames)?, workspace.state.get_locks()?.held);
     let files = workspace
         .state
         .list_files(&selection, |summary| summary.is_tracked || summary.is_marked)?;
