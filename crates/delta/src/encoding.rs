@@ -335,13 +335,18 @@ impl Encoding {
             .partition_point(|&start| start <= offset)
     }
 
+    /// Fails for a window that has not arrived in an encoding of `open_prefix`.
+    fn get_window_range(&self, index: usize) -> Result<Range<u64>> {
+        ensure_valid!(index + 1 < self.window_offsets.len(), "window {index} has not arrived");
+        Ok(self.window_offsets[index]..self.window_offsets[index + 1])
+    }
+
     pub(crate) fn read_stored_window(&self, index: usize) -> Result<Cow<'_, [u8]>> {
-        Ok(read_range(&self.source, self.window_offsets[index]..self.window_offsets[index + 1])?)
+        Ok(read_range(&self.source, self.get_window_range(index)?)?)
     }
 
     pub(crate) fn read_window(&self, index: usize) -> Result<Window> {
-        let stored = self.window_offsets[index]..self.window_offsets[index + 1];
-        Window::read(self.get_source(), stored, self.header, index)
+        Window::read(self.get_source(), self.get_window_range(index)?, self.header, index)
     }
 }
 

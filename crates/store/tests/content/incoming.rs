@@ -142,3 +142,12 @@ fn at_most_eight_contents_are_rebuilt_while_they_arrive() {
     rebuilds.pop();
     assert!(start_rebuild().0);
 }
+
+/// The first part is over half of this content, so its read prefetches every window of the delta.
+#[test]
+fn short_edit_of_a_large_head_is_verified_while_it_arrives() {
+    let base = create_history(1, HEAD_SIZE, 1).remove(0);
+    let target = [&base[..MIB / 2], &create_history(2, MIB, 1)[0]].concat();
+    let lengths = check_verification(Some(&base), &target, encode_bytes(Some(&base), &target));
+    assert!(lengths.contains(&MIB), "lengths={lengths:?}");
+}
