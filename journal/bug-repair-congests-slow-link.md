@@ -6,3 +6,12 @@
 - **Fix.** After a timeout among slow transfers, a node runs one background fetch at a time from that peer.
 - **Cost.** Repair from that peer stays serial until 30 s have passed without a slow transfer.
 - **Test.** The scenario `large_site_repairs_its_contents_over_a_congested_link`.
+
+## Short replies collapsed the link again and again
+
+- **Found by** the same scenario, which failed once each request was three bytes longer.
+- **Symptom.** No content arrived in the first 70 s, and 6 MB took 11 MB.
+- **Cause.** A reply of one frame shows no progress, so its timeout did not count as congestion. The abandoned replies also delayed the probes until the peer was down, and the 30 s had passed when it answered again.
+- **Fix.** Any timeout during a background fetch from another site counts, and the 30 s begin once the peer is no longer down. The scenario now takes 7.4 MB, and asserts a bound.
+- **Cost.** After an outage that interrupts a fetch, repair from that peer starts serially.
+- **Not fixed.** The fetches run in parallel until the first timeout, whose replies are wasted. A slow start would delay every rebuild, and was not tried. The expected failure is `repair_over_a_congested_link_sends_each_content_once`.

@@ -55,6 +55,7 @@ pub(crate) struct Peer {
     progress_time: Mutex<Option<Instant>>,
     /// The last time at which the link was found to be congested.
     congestion_time: Mutex<Option<Instant>>,
+    timeout_count: AtomicU64,
     /// See `run_background_transfer`.
     background_lock: ProgressLock,
     is_probing: AtomicBool,
@@ -77,6 +78,7 @@ impl Peer {
             raised_margin: Mutex::new(None),
             progress_time: Mutex::new(None),
             congestion_time: Mutex::new(None),
+            timeout_count: AtomicU64::new(0),
             background_lock: Default::default(),
             is_probing: AtomicBool::new(false),
             probe_trigger: Notify::new(),
@@ -117,6 +119,7 @@ impl Peer {
 
     /// A timeout soon after slow transfers suggests that too many share the link.
     pub(super) fn record_timeout(&self) {
+        self.timeout_count.fetch_add(1, Ordering::Relaxed);
         if self.is_remote && self.has_progress_within(CONGESTION_DURATION) {
             *self.congestion_time.lock() = Some(Instant::now());
         }
@@ -128,10 +131,19 @@ impl Peer {
 
     /// Runs `transfer`. While the link is congested, only one runs at a time.
     pub async fn run_background_transfer<F: Future + Unpin>(&self, transfer: F) -> F::Output {
-        match self.is_congested() {
+        let initial_count = self.timeout_count.load(Ordering::Relaxed);
+        let output = match self.is_congested() {
             true => self.background_lock.run_locked(transfer).await,
             false => transfer.await,
+        };
+        // Short replies show no progress, and the abandoned ones delay the probes until the peer is
+        // down. All transfers would start again at once when it answers.
+        let has_timed_out = self.timeout_count.load(Ordering::Relaxed) != initial_count;
+        let is_draining = self.is_congested() && self.get_health() == Health::Down;
+        if self.is_remote && (has_timed_out || is_draining) {
+            *self.congestion_time.lock() = Some(Instant::now());
         }
+        output
     }
 
     pub fn has_progress_within(&self, duration: Duration) -> bool {

@@ -190,8 +190,8 @@ fn full_replica_fetches_no_large_proposal() {
 }
 
 /// The repair workers of five nodes together queue more frames at a1 than it sends in a timeout.
-#[test]
-fn large_site_repairs_its_contents_over_a_congested_link() {
+/// Repairs 6 MB at a new site of five nodes, over a link that takes 100 s for them.
+fn check_congested_repair(sent_bytes_max: usize) {
     check_with_large_caches(&[1, 5], async |world| {
         for index in 0..120 {
             let path = FilePath::parse(&format!("depot/{index}")).unwrap();
@@ -200,8 +200,23 @@ fn large_site_repairs_its_contents_over_a_congested_link() {
             retry_save(world, "a1", &world.create_intent(vec![entry])).await;
         }
         world.set_wan_bytes_per_s(Some(60_000));
+        let initial_bytes = count_wan_bytes(world, &["a"]);
         erase_site(world, "b").await;
+        let sent_bytes = count_wan_bytes(world, &["a"]) - initial_bytes;
+        assert!(sent_bytes < sent_bytes_max, "contents were sent twice: sent_bytes={sent_bytes}");
     });
+}
+
+#[test]
+fn large_site_repairs_its_contents_over_a_congested_link() {
+    check_congested_repair(9_000_000);
+}
+
+/// A known issue: the fetches run in parallel until they have timed out once.
+#[test]
+#[should_panic(expected = "contents were sent twice")]
+fn repair_over_a_congested_link_sends_each_content_once() {
+    check_congested_repair(6_300_000);
 }
 
 #[test]
