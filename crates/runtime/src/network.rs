@@ -51,6 +51,9 @@ pub trait Network: Send + Sync + 'static {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, NetworkError>>;
 
+    /// Makes later calls to `address` resolve it and connect again. Calls in progress go on.
+    fn close_connections(&self, _address: &str) {}
+
     /// Returns the bytes of all requests and replies sent to other sites since start.
     fn get_wan_bytes_sent(&self) -> u64;
 }

@@ -269,3 +269,14 @@ fn pem_with_windows_line_ends_works_and_invalid_pem_is_named() {
     identity.certificate_pem.clear();
     assert!(identity.create_https_config().unwrap_err().to_string().contains("node certificate"));
 }
+
+#[tokio::test]
+async fn call_after_close_connections_connects_again() {
+    let fixture = Fixture::start(TransportOptions::default()).await;
+    fixture.send_text("first").await.unwrap();
+    // Only a new connection notices the certificate of another cluster.
+    fixture.callee.replace_identity(&create_identity()).unwrap();
+    fixture.send_text("second").await.unwrap();
+    fixture.caller.close_connections(&fixture.address);
+    assert!(matches!(fixture.send_text("third").await, Err(NetworkError::NotSent(_))));
+}

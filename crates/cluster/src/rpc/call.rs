@@ -3,6 +3,7 @@
 
 use std::any::Any;
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -14,7 +15,7 @@ use deltastore_runtime::progress::{ProgressRelay, observe_progress, run_until_st
 use deltastore_runtime::{Network, NetworkError, PeerAddress, Priority};
 use derive_new::new;
 use futures::future::BoxFuture;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -88,6 +89,9 @@ pub(crate) struct Rpc {
     /// The latest epoch that this node has refused because another may have its name in it.
     #[new(default)]
     replacement_epoch: AtomicU64,
+    /// The peers whose addresses were logged as those of other nodes.
+    #[new(default)]
+    misaddressed_names: Mutex<BTreeSet<Name>>,
     #[new(default)]
     observers: OnceLock<Vec<Weak<dyn EpochObserver>>>,
     /// By request kind. They are weak, because each handler owns this component.
@@ -188,14 +192,17 @@ impl Rpc {
         message: &'a [u8],
         is_epoch_neutral: fn(u8) -> bool,
     ) -> Outcome<(u8, &'a [u8], Arc<View>)> {
-        let (header, body): (Header, _) = postcard::take_from_bytes(message)
-            .map_err(|error| Failure::Malformed(error.to_string()))?;
-        if header.version != PROTOCOL_VERSION {
-            let version = header.version;
+        // The header of another version has other fields.
+        if let Some(version) = message.first().filter(|&&version| version != PROTOCOL_VERSION) {
             return Err(Failure::Malformed(format!(
                 "node={} has protocol_version={PROTOCOL_VERSION}, not {version}; upgrade all nodes",
                 self.name
             )));
+        }
+        let (header, body): (Header, _) = postcard::take_from_bytes(message)
+            .map_err(|error| Failure::Malformed(error.to_string()))?;
+        if *header.recipient != *self.name {
+            return Err(Failure::WrongRecipient(self.name.to_string()));
         }
         let view = self.get_view();
         if let Some(sender) = view.find_peer(header.sender) {
@@ -281,7 +288,8 @@ impl Rpc {
     /// Returns the layout of `peer`, with which it refuses a request of epoch 0. Neither node adopts
     /// the other's.
     pub async fn fetch_layout(self: &Arc<Self>, peer: &Arc<Peer>) -> Option<Arc<Layout>> {
-        let message = encode_value(&(Header::new(Ping::KIND, 0, &self.name, None), Ping));
+        let message =
+            encode_value(&(Header::new(Ping::KIND, 0, (&self.name, &peer.name), None), Ping));
         let call = pin!(self.send_message::<Ping>(peer, Priority::Interactive, message.into()));
         match run_until_stalled(CALL_TIMEOUT, call).await? {
             Err(Failure::NewerLayout(layout)) => layout.validate().is_ok().then_some(layout),
@@ -297,14 +305,15 @@ impl Rpc {
     ) -> Outcome<R::Reply> {
         let (priority, mut was_delivered) = (request.get_priority(), false);
         loop {
-            let message = self.encode_request(&view, &request);
+            let message = self.encode_request(&view, peer, &request);
             let failure = match self.send_message::<R>(peer, priority, message).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
             match failure {
                 Failure::OlderLayout => {
-                    let message = self.encode_request(&view, &InstallLayout(view.layout.clone()));
+                    let message =
+                        self.encode_request(&view, peer, &InstallLayout(view.layout.clone()));
                     let outcome =
                         self.send_message::<InstallLayout>(peer, Priority::Interactive, message);
                     outcome.await.map_err(|failure| Failure::NoReply(failure.to_string()))?;
@@ -324,10 +333,10 @@ impl Rpc {
         }
     }
 
-    fn encode_request<R: Request>(&self, view: &View, request: &R) -> Bytes {
+    fn encode_request<R: Request>(&self, view: &View, peer: &Peer, request: &R) -> Bytes {
         let history_id = (!R::IS_HISTORY_NEUTRAL).then(|| self.history.get_id());
-        encode_value(&(Header::new(R::KIND, view.get_epoch(), &self.name, history_id), request))
-            .into()
+        let header = Header::new(R::KIND, view.get_epoch(), (&self.name, &peer.name), history_id);
+        encode_value(&(header, request)).into()
     }
 
     async fn send_message<R: Request>(
@@ -341,12 +350,16 @@ impl Rpc {
         let call = self.network.call_peer(address, priority, message);
         match observe_progress(call, || peer.record_progress()).await {
             Ok(reply) => {
-                peer.record_reply(send_time.elapsed());
+                let (elapsed, outcome) = (send_time.elapsed(), decode_value(&reply));
+                if let Ok(Err(failure @ Failure::WrongRecipient(_))) = &outcome {
+                    return Err(self.handle_wrong_recipient(peer, failure));
+                }
+                peer.record_reply(elapsed);
                 if peer.is_remote {
                     let (kind, bytes) = (std::any::type_name::<R>(), request_bytes + reply.len());
                     tracing::trace!(target: "wan_calls", %kind, bytes);
                 }
-                match decode_value(&reply)? {
+                match outcome? {
                     // The peer reports a call of its own; this request was delivered.
                     Err(Failure::NotSent(cause)) => Err(Failure::NoReply(cause)),
                     outcome => outcome,
@@ -361,6 +374,17 @@ impl Rpc {
                 })
             }
         }
+    }
+
+    /// Treats `peer` like one that refuses connections, and resolves its address again next time.
+    fn handle_wrong_recipient(self: &Arc<Self>, peer: &Arc<Peer>, failure: &Failure) -> Failure {
+        let cause = format!("node={}: {failure}", peer.name);
+        if self.misaddressed_names.lock().insert(peer.name.clone()) {
+            tracing::warn!(peer_address = peer.address, "{cause}");
+        }
+        self.network.close_connections(&peer.address);
+        self.start_probe(peer);
+        Failure::NotSent(cause)
     }
 
     /// Repeats `request` until it succeeds or the epoch of `view` ends.

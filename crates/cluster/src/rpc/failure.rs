@@ -45,6 +45,9 @@ pub(crate) enum Failure {
     Refused(Error),
     #[error("node={0} holds another history, from before or after a restore")]
     OtherHistory(String),
+    /// The named node has refused a request for another. `Rpc` returns `NotSent` instead.
+    #[error("its peer_address leads to node={0}")]
+    WrongRecipient(String),
 }
 
 impl Failure {

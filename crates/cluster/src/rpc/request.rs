@@ -76,10 +76,17 @@ pub(super) struct Header<'a> {
     pub sender: &'a str,
     /// `None` for a request that `IS_HISTORY_NEUTRAL`.
     pub history_id: Option<HistoryId>,
+    /// All nodes have certificates of one name, and a stale address can lead to another node.
+    pub recipient: &'a str,
 }
 
 impl<'a> Header<'a> {
-    pub fn new(kind: u8, epoch: u64, sender: &'a str, history_id: Option<HistoryId>) -> Self {
-        Self { version: PROTOCOL_VERSION, kind, epoch, sender, history_id }
+    pub fn new(
+        kind: u8,
+        epoch: u64,
+        (sender, recipient): (&'a str, &'a str),
+        history_id: Option<HistoryId>,
+    ) -> Self {
+        Self { version: PROTOCOL_VERSION, kind, epoch, sender, history_id, recipient }
     }
 }

@@ -88,6 +88,13 @@ impl Fixture {
         self.processes.lock()[name].is_stopped.send_replace(true);
     }
 
+    /// Stops the node `name`, and lets its address lead to the node `target` until its restart.
+    pub fn redirect_address(&self, name: &str, target: &str) {
+        self.stop_node(name);
+        let node = self.get_node(target);
+        self.nodes.lock().insert(name.into(), node);
+    }
+
     /// Starts a node again with an empty disk, and the layout of its previous start.
     pub fn erase_node(self: &Arc<Self>, name: &str) {
         self.stop_node(name);

@@ -1,5 +1,6 @@
 //! Tests that control single requests between the nodes of a cluster in one process.
 
+mod addresses;
 mod background;
 mod congestion;
 mod copies;

@@ -224,6 +224,11 @@ impl Network for TcpNetwork {
         })
     }
 
+    fn close_connections(&self, address: &str) {
+        let peers = self.peers.read();
+        peers.get(address).into_iter().flatten().for_each(|slot| *slot.lock() = None);
+    }
+
     fn get_wan_bytes_sent(&self) -> u64 {
         self.context.wan_bytes_sent.load(Ordering::Relaxed)
     }
