@@ -24,6 +24,9 @@ pub struct Settings {
     /// A snapshot or delta above this size is stored in a file of its own instead of a segment,
     /// and is refused if it would leave less than 16 times this size free.
     pub inline_bytes_max: usize,
+    /// The length of a file that makes room for votes and catch-ups if the disk has no free byte.
+    #[serde(skip)]
+    pub ballast_bytes: u64,
     /// The rate at which the scrubber rebuilds content, in rebuilt bytes.
     pub scrub_bytes_per_s: u64,
     /// The pause between two scrub cycles.
@@ -81,6 +84,7 @@ impl Default for Settings {
             memtable_bytes: 32 << 20,
             segment_bytes: 256 << 20,
             inline_bytes_max: ContentOptions::default().inline_bytes_max,
+            ballast_bytes: 2 << 20,
             scrub_bytes_per_s: 1 << 30,
             scrub_interval_s: 24 * 3600,
             disk_timeout_s: 60,

@@ -156,9 +156,10 @@ impl Catalog {
         Ok(catalog)
     }
 
-    /// Makes all writes but `put_reserved_metadata` leave about `reserved_bytes` free.
-    pub fn with_reserve(mut self, reserved_bytes: u64) -> Self {
-        self.reserve.set_reserved_bytes(reserved_bytes);
+    /// Makes all writes but `put_reserved_metadata` leave about `reserved_bytes` free. Those and a
+    /// catch-up get the space of a file of `ballast_bytes` if the disk has none.
+    pub fn with_reserve(mut self, reserved_bytes: u64, ballast_bytes: u64) -> Self {
+        self.reserve.set_reserved_bytes(reserved_bytes, ballast_bytes);
         self
     }
 
@@ -170,7 +171,7 @@ impl Catalog {
 
     /// Fails with `Full` if only the reserve is free.
     pub fn check_reserve(&self) -> Result<()> {
-        self.reserve.get_active_reserve().check_free_space(self.tables.log.get_end(), 0)
+        self.reserve.check_active(|reserve| reserve.check_free_space(self.tables.log.get_end(), 0))
     }
 
     /// Continues after `NeedsRecovery` as if the process had restarted: discards what a failed
@@ -254,12 +255,21 @@ impl Catalog {
     }
 
     pub fn put_metadata(&self, name: &str, value: &[u8]) -> Result<()> {
-        self.reserve.get_active_reserve().check_append(self.tables.log.get_end(), 0)?;
-        self.put_reserved_metadata(name, value)
+        self.check_append()?;
+        self.append_metadata(name, value)
+    }
+
+    fn check_append(&self) -> Result<()> {
+        self.reserve.check_active(|reserve| reserve.check_append(self.tables.log.get_end(), 0))
     }
 
     /// Like `put_metadata`, for a value without which a full node could not be relieved.
     pub fn put_reserved_metadata(&self, name: &str, value: &[u8]) -> Result<()> {
+        self.reserve.release_needed_ballast();
+        self.append_metadata(name, value)
+    }
+
+    fn append_metadata(&self, name: &str, value: &[u8]) -> Result<()> {
         let _session = self.enter_session()?;
         let mut writer = self.lock_writer();
         writer.prepare_reserved_append()?;
@@ -289,6 +299,7 @@ impl Catalog {
     /// Does one bounded step of index maintenance, and returns whether there may be more.
     pub fn maintain(&self) -> Result<bool> {
         let _session = check_session(self.session.read())?;
+        self.reserve.restore_ballast();
         self.tables.index.maintain(&self.tables.log)
     }
 

@@ -1,5 +1,6 @@
 //! One node's segments, chains and catalog.
 
+mod ballast;
 mod blob;
 pub mod cache;
 mod catalog;

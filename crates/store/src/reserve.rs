@@ -4,13 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use deltastore_runtime::Disk;
+use parking_lot::Mutex;
 
+use crate::ballast::{release_ballast, store_ballast};
 use crate::{Result, StoreError};
 
 /// The free space is read again when the log has grown by the reserve divided by this.
 const CHECK_DIVISOR: u64 = 64;
 /// A catch-up leaves half of the catalog's reserve for votes and drops, but at most this.
 const CATCH_UP_RESERVED_BYTES_MAX: u64 = 8 << 20;
+/// The ballast is stored only while this multiple of the catalog's reserve stays free.
+const BALLAST_RESERVE_FACTOR: u64 = 4;
 
 pub(crate) struct Reserve {
     disk: Arc<dyn Disk>,
@@ -45,10 +49,21 @@ impl Reserve {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BallastState {
+    Absent,
+    Stored,
+    /// By this process, which has not had the space to store it again.
+    Released,
+}
+
 /// The reserve of a catalog, which is smaller during a catch-up.
 pub(crate) struct CatalogReserve {
     regular: Reserve,
     catch_up: Reserve,
+    /// Of a catch-up that has released the ballast, of which it leaves half for votes and drops.
+    exhausted: Reserve,
+    ballast_state: Mutex<BallastState>,
     /// Each `CatchUpGuard` holds a reference.
     guard_counter: Arc<()>,
 }
@@ -61,23 +76,60 @@ pub struct CatchUpGuard {
 
 impl CatalogReserve {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let (regular, catch_up) = (Reserve::new(disk.clone(), 0), Reserve::new(disk, 0));
-        Self { regular, catch_up, guard_counter: Arc::default() }
+        let [regular, catch_up, exhausted] = [(); 3].map(|()| Reserve::new(disk.clone(), 0));
+        let ballast_state = BallastState::Absent.into();
+        Self { regular, catch_up, exhausted, ballast_state, guard_counter: Arc::default() }
     }
 
-    pub fn set_reserved_bytes(&mut self, reserved_bytes: u64) {
+    pub fn set_reserved_bytes(&mut self, reserved_bytes: u64, ballast_bytes: u64) {
         self.regular.reserved_bytes = reserved_bytes;
+        self.exhausted.reserved_bytes = ballast_bytes / 2;
+        self.restore_ballast();
         // An earlier release or another program may have left less than the reserve.
         let free_bytes = self.regular.disk.get_free_bytes().unwrap_or(reserved_bytes);
         let available_bytes = free_bytes.clamp(reserved_bytes / CHECK_DIVISOR, reserved_bytes);
         self.catch_up.reserved_bytes = (available_bytes / 2).min(CATCH_UP_RESERVED_BYTES_MAX);
     }
 
+    /// Stores the ballast if it is missing and the disk has space. After a failure, the next call
+    /// tries again.
+    pub fn restore_ballast(&self) {
+        let length = 2 * self.exhausted.reserved_bytes;
+        if length == 0 || *self.ballast_state.lock() == BallastState::Stored {
+            return;
+        }
+        let free_bytes_min = BALLAST_RESERVE_FACTOR * self.regular.reserved_bytes;
+        if store_ballast(&*self.regular.disk, length, free_bytes_min).unwrap_or(false) {
+            *self.ballast_state.lock() = BallastState::Stored;
+        }
+    }
+
+    /// Releases the ballast if under half of its length is free, and returns whether it is released.
+    pub fn release_needed_ballast(&self) -> bool {
+        let (disk, mut state) = (&*self.regular.disk, self.ballast_state.lock());
+        let is_exhausted = |free_bytes| free_bytes < self.exhausted.reserved_bytes;
+        if *state == BallastState::Stored
+            && disk.get_free_bytes().is_ok_and(is_exhausted)
+            && release_ballast(disk).is_ok()
+        {
+            tracing::warn!("the data directory has no space left; released the file `ballast`");
+            *state = BallastState::Released;
+        }
+        *state == BallastState::Released
+    }
+
     pub fn begin_catch_up(&self) -> CatchUpGuard {
         CatchUpGuard { _counter: self.guard_counter.clone() }
     }
 
-    pub fn get_active_reserve(&self) -> &Reserve {
-        if Arc::strong_count(&self.guard_counter) > 1 { &self.catch_up } else { &self.regular }
+    /// Runs `check` on the reserve that applies now.
+    pub fn check_active(&self, check: impl Fn(&Reserve) -> Result<()>) -> Result<()> {
+        if Arc::strong_count(&self.guard_counter) == 1 {
+            return check(&self.regular);
+        }
+        match check(&self.catch_up) {
+            Err(StoreError::Full) if self.release_needed_ballast() => check(&self.exhausted),
+            result => result,
+        }
     }
 }

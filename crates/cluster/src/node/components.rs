@@ -228,7 +228,7 @@ fn open_stores(
     // Membership votes and drops need the rest.
     let reserved_bytes = settings.get_reserved_free_bytes() / 4;
     Ok((
-        catalog.map_err(describe_error)?.with_reserve(reserved_bytes),
+        catalog.map_err(describe_error)?.with_reserve(reserved_bytes, settings.ballast_bytes),
         store.map_err(describe_error)?,
     ))
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use deltastore_cluster::Settings;
 use deltastore_model::{FilePath, Version};
 use deltastore_simulation::random::{draw_bytes, draw_item};
 use deltastore_simulation::request_kind::{CANCEL_PUSH, FETCH_CHANGES, PUSH_CHUNK};
@@ -158,13 +159,10 @@ fn three_full_replicas_that_each_lack_a_change_block_no_read() {
 }
 
 /// Reads at a cut-off site whose three replicas each lack another change, and have `free_bytes`.
-fn check_cut_off_full_site(free_bytes: u64) {
+fn check_cut_off_full_site(free_bytes: u64, ballast_bytes: u64) {
     check_scenario(&[1, 1, 3], async |world| {
-        world.update_settings(|settings| settings.inline_bytes_max = 4 << 20);
         let machines = world.list_site_machines("c");
-        machines.iter().for_each(|machine| machine.disk.close_handles());
-        sleep_ms(1000).await;
-        world.wait_until_settled().await;
+        restart_with_ballast(world, &machines, ballast_bytes).await;
         fill_unequal_replicas(world, &["c1", "c2", "c3"]).await;
         let _partition = isolate_site(world, "c");
         for machine in &machines {
@@ -182,13 +180,19 @@ fn check_cut_off_full_site(free_bytes: u64) {
 
 #[test]
 fn cut_off_site_that_saves_have_filled_serves_reads() {
-    check_cut_off_full_site(15 << 20);
+    check_cut_off_full_site(15 << 20, 0);
 }
 
 #[test]
+fn cut_off_site_that_another_program_has_filled_serves_reads() {
+    check_cut_off_full_site(0, Settings::default().ballast_bytes);
+}
+
+/// Release 0.3.0 left these nodes no space for a ballast.
+#[test]
 #[should_panic(expected = "no replica has the changes of a quorum")]
 fn cut_off_site_without_a_free_byte_serves_reads() {
-    check_cut_off_full_site(0);
+    check_cut_off_full_site(0, 0);
 }
 
 #[test]

@@ -98,6 +98,16 @@ pub fn isolate_site(world: &World, site: &'static str) -> Block {
     })
 }
 
+/// Restarts `machines` with the default reserve and a ballast file of `ballast_bytes`.
+pub async fn restart_with_ballast(world: &World, machines: &[Arc<Machine>], ballast_bytes: u64) {
+    world.update_settings(|settings| {
+        (settings.inline_bytes_max, settings.ballast_bytes) = (4 << 20, ballast_bytes);
+    });
+    machines.iter().for_each(|machine| machine.disk.close_handles());
+    sleep_ms(1000).await;
+    world.wait_until_settled().await;
+}
+
 /// Replaces the disks of `site`, and waits until it has repaired them.
 pub async fn erase_site(world: &World, site: &str) {
     world.mark_disk_fault();

@@ -235,10 +235,7 @@ impl Writer<'_> {
 
     /// Does what must precede an append.
     pub fn prepare_append(&mut self) -> Result<()> {
-        self.catalog
-            .reserve
-            .get_active_reserve()
-            .check_append(self.get_tables().log.get_end(), 0)?;
+        self.catalog.check_append()?;
         self.prepare_reserved_append()
     }
 
