@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ContentHash, StorageKey};
-use deltastore_store::{ContentInput, ContentStore, InsertRequest};
+use deltastore_store::{ContentInfo, ContentInput, ContentStore, InsertRequest};
 use derive_new::new;
 
 use super::missing::MissingContents;
@@ -41,10 +41,27 @@ fn get_next_key(key: StorageKey) -> Option<StorageKey> {
     u64::from_be_bytes(key.0).checked_add(1).map(|key| StorageKey(key.to_be_bytes()))
 }
 
-/// Copies the contents of `key` that `target` lacks, in their stored form.
-fn copy_key(key: StorageKey, source: &ContentDisk, target: &ContentDisk) -> Outcome<()> {
+/// Returns the contents of `key` on `source`, without those that are purged on `target`. A full
+/// `source` may lack the space to erase them before it drops the key.
+fn list_needed_contents(
+    key: StorageKey,
+    source: &ContentDisk,
+    target: &ContentDisk,
+) -> Outcome<Vec<ContentInfo>> {
+    let mut needed = Vec::new();
     for info in source.store.access_store(|store| store.list_contents(key))? {
-        let (hash, parent) = (info.content.hash, info.base);
+        if !target.store.access_store(|store| store.has_tombstone(key, info.content.hash))? {
+            needed.push(info);
+        }
+    }
+    Ok(needed)
+}
+
+/// Copies the contents of `key` that `target` lacks, in their stored form if it has their bases.
+fn copy_key(key: StorageKey, source: &ContentDisk, target: &ContentDisk) -> Outcome<()> {
+    for info in list_needed_contents(key, source, target)? {
+        let hash = info.content.hash;
+        let parent = info.base.filter(|&base| target.has_content(key, base));
         if !target.has_content(key, hash) {
             let encoded =
                 source.access_contents(|store| store.export(key, hash, parent.as_slice()))?;
@@ -84,12 +101,15 @@ impl DuplicateWorker {
     async fn drop_if_covered(
         &self,
         key: StorageKey,
-        source: &ContentDisk,
-        target: &ContentDisk,
+        source: &Arc<ContentDisk>,
+        target: &Arc<ContentDisk>,
         incarnation: u64,
     ) -> Outcome<()> {
         let ticket = source.store.begin_drop(key);
-        let hashes = list_hashes(source, key).await?;
+        let source_disk = source.clone();
+        let list = move |target: &ContentDisk| list_needed_contents(key, &source_disk, target);
+        let contents = self.executor.run_job(target, false, list).await?;
+        let hashes = BTreeSet::from_iter(contents.iter().map(|info| info.content.hash));
         if hashes.is_empty() || !hashes.is_subset(&list_hashes(target, key).await?) {
             return Ok(());
         }

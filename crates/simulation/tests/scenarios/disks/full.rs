@@ -1,5 +1,7 @@
 //! The manual's remedies relieve a full node, also one without a free byte, as release 0.3.0 left it.
 
+use deltastore_cluster::Settings;
+
 use super::*;
 
 fn remove_free_space(machine: &Machine) {
@@ -143,6 +145,57 @@ fn node_with_less_than_half_of_its_reserve_catches_up() {
 }
 
 #[test]
+fn node_that_another_program_has_filled_catches_up_and_stores_its_ballast_again() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let (machine, length) = (world.get_machine("a1"), Settings::default().ballast_bytes);
+        restart_with_ballast(world, std::slice::from_ref(&machine), length).await;
+        machine.switch_off();
+        retry_save(world, "c1", &world.create_intent(create_deletions(300))).await;
+        remove_free_space(&machine);
+        machine.switch_on();
+        sleep_ms(10_000).await;
+        assert!(machine.is_ready());
+        let get_length = || machine.disk.mount().open_file("ballast")?.get_length();
+        assert_eq!(get_length().unwrap(), 0);
+        machine.disk.set_capacity(None);
+        sleep_ms(10_000).await;
+        assert_eq!(get_length().unwrap(), length);
+    });
+}
+
+#[test]
+fn sites_that_another_program_has_filled_agree_on_a_node_and_hand_off_files() {
+    check_scenario(&[1, 1], async |world| {
+        let machines = ["a1", "b1"].map(|name| world.get_machine(name));
+        let ballast_bytes = Settings::default().ballast_bytes;
+        restart_with_ballast(world, &machines, ballast_bytes).await;
+        for mut file in (0..20).map(File::new) {
+            file.save_edit(world).await;
+        }
+        world.wait_until_settled().await;
+        // This start removes the padding of the logs, and ignores the ballast.
+        world.update_settings(|settings| settings.ballast_bytes = 0);
+        for machine in &machines {
+            machine.disk.set_capacity(Some(0));
+            machine.disk.close_handles();
+        }
+        sleep_ms(3000).await;
+        world.update_settings(|settings| settings.ballast_bytes = ballast_bytes);
+        for machine in &machines {
+            remove_free_space(machine);
+            machine.disk.close_handles();
+        }
+        let addition =
+            tokio::time::timeout(std::time::Duration::from_secs(60), world.add_node("a"));
+        addition.await.expect("no site can store a vote");
+        sleep_ms(20_000).await;
+        assert!(machines[0].get_status().unwrap().handoff_count > 0);
+        machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+    });
+}
+
+/// Release 0.3.0 left this node no space for a ballast.
+#[test]
 #[should_panic(expected = "the node stays catching_up")]
 fn node_without_a_free_byte_catches_up() {
     check_catch_up(0);
@@ -198,19 +251,38 @@ fn three_replicas_move_off_nodes_that_are_too_full_to_merge() {
     replace_lagging_full_nodes(3);
 }
 
+/// Purges a content whose dependant does not fit into the data directory of a1 as a snapshot.
+async fn purge_base_at_full_node(world: &World) {
+    let (versions, _) = save_history(world, "b1", 2).await;
+    sleep_ms(3000).await;
+    world.wait_until_settled().await;
+    let machine = world.get_machine("a1");
+    // The start removes the padding of the logs.
+    machine.disk.set_capacity(Some(0));
+    machine.disk.close_handles();
+    sleep_ms(1000).await;
+    machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 20_000));
+    world.purge_version(&world.get_machine("b1"), &versions[0]).await.unwrap();
+}
+
+#[test]
+fn added_disk_takes_a_key_without_the_space_to_erase_its_purged_base() {
+    check_scenario(&[1, 1, 1], async |world| {
+        world.update_settings(|settings| settings.inline_bytes_max = 32 << 10);
+        purge_base_at_full_node(world).await;
+        sleep_ms(5000).await;
+        let machine = world.get_machine("a1");
+        machine.add_volume();
+        sleep_ms(60_000).await;
+        assert_eq!(machine.get_status().unwrap().erased_count, 1);
+        machine.disk.set_capacity(None);
+    });
+}
+
 #[test]
 fn node_without_the_space_to_erase_a_purged_base_is_replaced() {
     check_scenario(&[1, 1, 1], async |world| {
-        let (versions, _) = save_history(world, "b1", 2).await;
-        sleep_ms(3000).await;
-        world.wait_until_settled().await;
-        let machine = world.get_machine("a1");
-        // The start removes the padding of the logs.
-        machine.disk.set_capacity(Some(0));
-        machine.disk.close_handles();
-        sleep_ms(1000).await;
-        machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 20_000));
-        world.purge_version(&world.get_machine("b1"), &versions[0]).await.unwrap();
+        purge_base_at_full_node(world).await;
         world.add_node("a").await;
         sleep_ms(10_000).await;
         world.drain_node("a1").await;
