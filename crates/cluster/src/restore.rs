@@ -399,7 +399,7 @@ impl Restorer {
     pub async fn restore_content(&self, restored: RestoredContent, blob: Blob) -> Result<()> {
         let RestoredContent { storage_key: key, size, base, .. } = restored;
         let name = ContentName { key, content: restored.get_content(), parent: base };
-        let transfer = self.exporter.publish_encoding(key, Encoded { base, blob })?;
+        let transfer = self.exporter.publish_encoding(name.get_id(), Encoded { base, blob })?;
         let _lease = self.payloads.lease_payload(&transfer.payload);
         let request = &RestoreContent { name, transfer };
         let send = |_| async {

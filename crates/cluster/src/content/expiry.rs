@@ -1,10 +1,12 @@
 //! Drops the state of transfers whose other side has gone.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
 
+use super::name::ContentId;
 use super::payload::Payloads;
 use super::receiver::PushReceiver;
 use super::registry::{IDLE_TIMEOUT, KeyFilter};
@@ -23,6 +25,13 @@ pub(crate) struct ExpiryWorker {
 }
 
 impl ExpiryWorker {
+    /// Ends the transfers from this node that are known to be of the contents `ids`.
+    pub async fn cancel_transfers(&self, ids: &[ContentId]) {
+        let ids = BTreeSet::from_iter(ids.iter().copied());
+        let remove = move |payloads: &Payloads| payloads.remove_contents(&ids);
+        self.executor.run_job(&self.payloads, false, remove).await;
+    }
+
     pub async fn remove_idle_transfers(&self, idle_timeout: Duration, is_selected: KeyFilter<'_>) {
         let expired = (
             self.payloads.remove_expired(idle_timeout, is_selected),

@@ -112,7 +112,7 @@ impl Request for ExportForSignature {
                 .store
                 .check_result(signature.read_bytes(0, signature.get_length() as usize))?;
             exporter.payloads.publish_content(
-                key,
+                (key, hash),
                 exporter.store.access_content((key, hash), |store| {
                     store.export_for_signature(key, hash, &signature)
                 })?,
@@ -151,8 +151,8 @@ pub(crate) struct Exporter {
 }
 
 impl Exporter {
-    pub(crate) fn publish_encoding(&self, key: StorageKey, encoded: Encoded) -> Outcome<Transfer> {
-        let payload = self.payloads.publish_content(key, encoded.blob)?;
+    pub(crate) fn publish_encoding(&self, id: ContentId, encoded: Encoded) -> Outcome<Transfer> {
+        let payload = self.payloads.publish_content(id, encoded.blob)?;
         Ok(Transfer { base: encoded.base, payload, is_unverified: false })
     }
 
@@ -177,7 +177,7 @@ impl Exporter {
         let (key, hash) = name.get_id();
         let compute = move |exporter: &Exporter| {
             exporter.payloads.publish_content(
-                key,
+                (key, hash),
                 exporter
                     .store
                     .access_content((key, hash), |store| get_signature(store, key, hash))?,
@@ -199,11 +199,12 @@ impl Exporter {
                 |delta: &Encoded| delta.base.is_some_and(|base| item.bases.contains(&base));
             let delta = self.store.get_cache().get_item(((key, hash), CacheItem::ClientDelta));
             let delta = delta.filter(has_base);
-            let transfer = self.publish_encoding(key, delta.ok_or(Failure::MissingBase)?)?;
+            let transfer =
+                self.publish_encoding((key, hash), delta.ok_or(Failure::MissingBase)?)?;
             return Ok(Transfer { is_unverified: true, ..transfer });
         }
         self.publish_encoding(
-            key,
+            (key, hash),
             self.store.access_content((key, hash), |store| store.export(key, hash, &item.bases))?,
         )
     }

@@ -1,6 +1,7 @@
 //! Passing bytes between nodes. Small blobs travel in the message; a large one stays where it is,
 //! and whoever needs it pulls it in pipelined chunks, so memory is bounded and a cut resumes.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use futures::stream::{self, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::name::ContentName;
+use super::name::{ContentId, ContentName};
 use super::registry::{KeyFilter, Registry};
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
@@ -168,11 +169,11 @@ impl Payloads {
         Ok(Payload::Published { node, handle, length, receivers: Vec::new() })
     }
 
-    /// Like `publish_blob`, for bytes that a purge under `key` removes if their user has gone.
-    pub(crate) fn publish_content(&self, key: StorageKey, blob: Blob) -> Outcome<Payload> {
+    /// Like `publish_blob`, for bytes that a purge of the content `id` removes.
+    pub(crate) fn publish_content(&self, id: ContentId, blob: Blob) -> Outcome<Payload> {
         let payload = self.publish_blob(blob)?;
         if let Payload::Published { handle, .. } = payload {
-            self.published.set_key(handle, key);
+            self.published.set_content(handle, id);
         }
         Ok(payload)
     }
@@ -197,6 +198,9 @@ impl Payloads {
         blob: Blob,
         end: Option<PushEnd>,
     ) -> Option<()> {
+        if let Some(PushEnd::Insert(name)) = end {
+            self.published.set_content(handle, name.get_id());
+        }
         self.published.use_entry(handle, |sender| sender.send_replace(Prefix { blob, end }))
     }
 
@@ -298,6 +302,15 @@ impl Payloads {
         is_selected: KeyFilter,
     ) -> impl Send + use<> {
         self.published.remove_expired(idle_timeout, is_selected)
+    }
+
+    /// Releases the payloads of the contents `ids`, which ends their pushes and pulls. May block.
+    pub(crate) fn remove_contents(&self, ids: &BTreeSet<ContentId>) {
+        for sender in self.published.remove_contents(ids) {
+            // A push keeps the last value until its chunks in flight are answered.
+            let _blob = sender.borrow().blob.clone();
+            sender.send_replace(Prefix { blob: Bytes::new().into(), end: None });
+        }
     }
 
     /// Keeps a payload from expiring.

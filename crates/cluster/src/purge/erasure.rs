@@ -97,7 +97,11 @@ impl Eraser {
             });
         }
         join_all(erasures).await.into_iter().collect::<Outcome<()>>()?;
+        // This makes their receivers' spools idle.
+        self.transfers.cancel_transfers(&ids).await;
         sleep(TRANSFER_IDLE_TIMEOUT).await;
+        // An export that overlapped the purge may have been published since.
+        self.transfers.cancel_transfers(&ids).await;
         let is_purged = |key: Option<_>| key.is_some_and(|key| contents.contains_key(&key));
         self.transfers.remove_idle_transfers(TRANSFER_IDLE_TIMEOUT, &is_purged).await;
         // A read that overlapped the purge may have cached bytes since, in any scope.

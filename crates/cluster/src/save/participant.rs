@@ -168,8 +168,9 @@ impl StoreContent {
         let receipt = participant.holder.acknowledge_contents(start, [key]).await?;
         let (transfer, lease) = pushed.unzip();
         lease.into_iter().for_each(PayloadLease::hand_over);
+        let id = (key, inserted.content.hash);
         let published =
-            is_returned.then(|| participant.exporter.publish_encoding(key, inserted.transfer));
+            is_returned.then(|| participant.exporter.publish_encoding(id, inserted.transfer));
         let transfer = published.transpose()?.or(transfer);
         Ok(StoredContent { content: inserted.content, receipt, transfer })
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_cluster::PurgeTarget;
 use deltastore_model::{FilePath, Version};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -13,6 +14,7 @@ use crate::fixture::{Fixture, save_content, start_cluster};
 const PATH: &str = "depot/a";
 const SIZE: usize = 12 << 20;
 const PING_KIND: u8 = 0;
+const READ_PAYLOAD_KIND: u8 = 36;
 const REPLICATE_KIND: u8 = 40;
 const PUSH_CHUNK_KIND: u8 = 62;
 
@@ -80,4 +82,24 @@ async fn fallback_holder_without_the_parent_causes_no_remote_snapshot() {
         let stored_bytes = fixture.get_node(&remote_owner).get_status().content_bytes as usize;
         assert!((size..size + size / 4).contains(&stored_bytes), "stored_bytes={stored_bytes}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_ends_the_transfer_of_its_content_to_a_lagging_site() {
+    let (fixture, size) = (start_cluster(&["a", "b", "c"]).await, 5 * SIZE);
+    *fixture.delayed_prefix.lock() = "c".into();
+    // The transfer is never idle for a second.
+    let delays =
+        [PUSH_CHUNK_KIND, READ_PAYLOAD_KIND].map(|kind| (kind, Duration::from_millis(900)));
+    fixture.wan_delays.lock().extend(delays);
+    let (node, path) = (fixture.get_node("a1"), FilePath::parse(PATH).unwrap());
+    let mut content = vec![0; size];
+    StdRng::seed_from_u64(3).fill_bytes(&mut content);
+    let version = save_content(&node, &path, &[], content).await.unwrap();
+    let target = PurgeTarget::from_versions(&[version]).unwrap();
+    node.purge_contents(&target, "ann", "").await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(node.get_status().erased_count, 1);
+    let lagging_bytes = fixture.wan_bytes.lock().values().sum::<usize>() - size;
+    assert!(lagging_bytes < size * 3 / 4, "wan_bytes={:?}", fixture.wan_bytes.lock());
 }
