@@ -6,3 +6,5 @@
 - **Fix.** The cache counts the whole file. The holder also keeps an encoding while it is being downloaded. It cannot know when each reader ends, so it counts the chunks that it sends to all of them, and releases the encoding after as many as it has, or after 60 to 75 s without a read. So an encoding is computed at most once for each copy that is sent.
 - **Cost.** A large delta displaces more of the cache. One that does not fit is computed again for a later download. Downloads in progress take disk outside the setting, but leave the reserve.
 - **Tests.** `test_cached_encodings_are_within_content_cache_bytes`, `encoding_above_the_cache_capacity_is_kept_only_during_its_download` and `download_expires_only_without_reads`.
+
+Abandoned downloads could still take all space above the reserve for that minute, in which large saves get 507. Beyond the latest eight, the least recently read now go while they take more than is free (`abandoned_downloads_leave_half_of_the_space`). This was found by reading, and not reproduced on a node.

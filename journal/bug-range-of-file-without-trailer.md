@@ -16,3 +16,12 @@
 - **Cost.** Until the first scrub, a WAN round trip and a remote read for each MiB of such a range, eight at a time.
 - **Not fixed.** If no other site confirms the part, the range still waits. No window of an encoding names its content, and the record has only a checksum of the whole file, so nothing less identifies it.
 - **Tests.** `only_a_partial_read_at_a_cut_off_site_waits_for_the_check_of_a_file_without_a_trailer`, `test_range_of_a_damaged_file_on_a_slow_disk_is_served`, and the expected failure `the_first_range_of_a_file_without_a_trailer_reads_only_a_part_of_it`.
+
+## Chunks and computed encodings lacked the check
+
+- **Found by** tester 19, with the same fault.
+- **Symptom.** `/v1/chunks` and `/v1/delta` returned another file's bytes, and other nodes cached them. `get` failed each time, and started no repair.
+- **Cause.** Both were treated as whole reads, although no node compares them with the content's hash.
+- **Fix.** A chunk of the rebuilt content is confirmed like a range. Before a holder computes an encoding, it checks the files of the content and of the base.
+- **Cost.** Until the first scrub, the first computed delta of such a file reads all of it.
+- **Tests.** `rebuilt_chunk_has_no_bytes_of_another_encoding_without_a_trailer` and `computed_encoding_has_no_bytes_of_another_encoding_without_a_trailer`.

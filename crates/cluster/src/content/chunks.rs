@@ -123,7 +123,11 @@ impl Request for ReadChunk {
         let read = move |reader: &ContentReader| {
             let key = get_encoding_key(name, base, kinds);
             let chunk_count = encoded.blob.get_length().div_ceil(CHUNK_BYTES);
-            reader.cache.get_downloads().record_chunk_read(key, &encoded, chunk_count);
+            let downloads = reader.cache.get_downloads();
+            downloads.record_chunk_read(key, &encoded, chunk_count);
+            if chunk_count > 1 {
+                downloads.limit_encodings(|| reader.store.get_set().get_free_bytes());
+            }
             reader.store.check_result(read_chunk(encoded.into(), index, is_verified))
         };
         let chunk = reader.executor.run_job(reader, is_short, read).await;
@@ -356,7 +360,9 @@ impl ContentReader {
     async fn compress_content(self: &Arc<Self>, name: ContentName, index: u32) -> Outcome<Bytes> {
         let range = get_chunk_range(index, name.content.size);
         let offsets = range.step_by(PART_BYTES as usize);
-        let parts = offsets.map(|offset| self.fetch_part(name, offset / PART_BYTES, false));
+        // Neither the reader of one chunk nor the cache can check the content's hash.
+        let is_partial = name.content.size > PART_BYTES;
+        let parts = offsets.map(|offset| self.fetch_part(name, offset / PART_BYTES, is_partial));
         let parts = try_join_all(parts).await?;
         let compress = move |_: &ContentReader| {
             let chunk = Vec::from_iter(parts.into_iter().map(|part| part.bytes)).concat();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deltastore_cluster::{Node, Settings};
 use deltastore_delta::{Chain, Encoding};
-use deltastore_model::api::CHUNK_BYTES;
+use deltastore_model::api::{CHUNK_BYTES, Representation};
 use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, Version};
 use deltastore_store::DeltaKinds;
 use futures::TryStreamExt;
@@ -93,6 +93,20 @@ impl Scenario {
         Ok(stream.parts.try_collect::<Vec<_>>().await?.concat())
     }
 
+    /// Overwrites the owner's only attachment with the valid encoding of another content.
+    async fn replace_attachment(&self, has_trailer: bool) {
+        let other = Scenario::start(&[&create_content(1)], false).await;
+        let bytes =
+            &other.fixture.get_disk(&other.owner).take_snapshot()[&other.list_attachments()[0]];
+        let disk = self.fixture.get_disk(&self.owner).mount();
+        let file = disk.open_file(&self.list_attachments()[0]).unwrap();
+        assert_eq!(file.get_length().unwrap(), bytes.len() as u64);
+        file.write_all_at(bytes, 0).unwrap();
+        if !has_trailer {
+            file.set_length(bytes.len() as u64 - 8).unwrap();
+        }
+    }
+
     async fn assert_repaired(&self) {
         sleep(Duration::from_secs(10)).await;
         let status = self.fixture.get_node(&self.owner).get_status();
@@ -139,20 +153,36 @@ async fn file_with_another_valid_encoding_is_repaired() {
     for has_trailer in [true, false] {
         let content = create_content(0);
         let scenario = Scenario::start(&[&content], false).await;
-        let other = Scenario::start(&[&create_content(1)], false).await;
-        let bytes =
-            &other.fixture.get_disk(&other.owner).take_snapshot()[&other.list_attachments()[0]];
-        let disk = scenario.fixture.get_disk(&scenario.owner).mount();
-        let file = disk.open_file(&scenario.list_attachments()[0]).unwrap();
-        assert_eq!(file.get_length().unwrap(), bytes.len() as u64);
-        file.write_all_at(bytes, 0).unwrap();
-        if !has_trailer {
-            file.set_length(bytes.len() as u64 - 8).unwrap();
-        }
+        scenario.replace_attachment(has_trailer).await;
         assert!(scenario.read_prefix(1000).await.unwrap() == content[..1000]);
         scenario.assert_repaired().await;
         assert!(scenario.read_prefix(CONTENT_BYTES).await.unwrap() == content);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuilt_chunk_has_no_bytes_of_another_encoding_without_a_trailer() {
+    let content = create_content(0);
+    let scenario = Scenario::start(&[&content], false).await;
+    scenario.replace_attachment(false).await;
+    let (version, rebuilt) = (&scenario.versions[0], Representation::default());
+    let chunk = scenario.reader.read_chunk(version, None, Some(&rebuilt), 1).await.unwrap();
+    let expected = &content[CHUNK_BYTES as usize..][..CHUNK_BYTES as usize];
+    assert!(zstd::decode_all(&chunk.bytes[..]).unwrap() == expected);
+    scenario.assert_repaired().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn computed_encoding_has_no_bytes_of_another_encoding_without_a_trailer() {
+    let base = create_content(0);
+    let content = [b"edit", &base[4..]].concat();
+    let scenario = Scenario::start(&[&base, &content], false).await;
+    scenario.replace_attachment(false).await;
+    let snapshot = scenario.export_snapshot(&scenario.versions[1]).await.unwrap();
+    assert!(decode_snapshot(snapshot) == content);
+    sleep(Duration::from_secs(10)).await;
+    let checks = scenario.reader.verify_version(&scenario.versions[1]).await;
+    assert!(checks.iter().all(|check| check.result.is_ok()), "{checks:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -126,6 +126,8 @@ impl ContentStore {
         receiver_bases: &[ContentHash],
         kinds: DeltaKinds,
     ) -> Result<Encoded> {
+        // The result gets checksums of its own, and nothing compares it with the content's hash.
+        self.check_attachments(key, hash)?;
         self.use_chain(key, hash, |chain| {
             let stored_base = chain.get_info().base;
             let export_stored = || {
@@ -163,6 +165,10 @@ impl ContentStore {
         base: ContentHash,
         kinds: DeltaKinds,
     ) -> Result<Option<Blob>> {
+        match self.check_attachments(key, base) {
+            Err(error) if is_damage(&error) => return Ok(None),
+            result => result?,
+        }
         let Some(base_chain) = self.load_base_chain(key, base)? else { return Ok(None) };
         if let Some(blob) = self.derive_between(&base_chain, chain, kinds) {
             return Ok(Some(blob));
