@@ -33,6 +33,11 @@ use pending::PendingCeiling;
 const SMALL_REQUEST_BYTES_MAX: usize = 1 << 20;
 /// Such a download may use the memory divided by this, so downloads cannot lock out saves.
 const READ_MEMORY_DIVISOR: usize = 2;
+/// The memory divided by this, a part of that last quarter, is for the large requests that the rest
+/// refuses. Two valid requests can take all of the rest.
+const SPARE_MEMORY_DIVISOR: usize = 16;
+/// It is only for users who then hold at most the memory divided by this: a few ordinary transfers.
+const SPARE_ACCOUNT_DIVISOR: usize = 64;
 /// The TLS handshakes in progress on a node that sheds requests. Each request that waits makes its
 /// client open another connection.
 const SHEDDING_HANDSHAKE_COUNT_MAX: usize = 12;
@@ -46,6 +51,7 @@ enum Resource {
     Requests,
     Saves,
     Memory,
+    SpareMemory,
     HeadMemory,
     ReadBufferMemory,
     Connections,
@@ -53,6 +59,11 @@ enum Resource {
 }
 
 const RESOURCE_COUNT: usize = Resource::Handshakes as usize + 1;
+
+/// Returns the sum of `get_amount` for the indexes of the resources that `reserve_memory` takes.
+fn sum_memory(get_amount: impl Fn(usize) -> usize) -> usize {
+    get_amount(Resource::Memory as usize) + get_amount(Resource::SpareMemory as usize)
+}
 
 /// What all permits of one user or address hold of each resource.
 type Account = [AtomicUsize; RESOURCE_COUNT];
@@ -74,6 +85,7 @@ impl Admission {
             ("request_count_max", limits.request_count_max),
             ("save_count_max", limits.save_count_max),
             ("request_memory_bytes/2", limits.get_memory_share_bytes()),
+            ("spare_memory_bytes", limits.get_memory_share_bytes() / SPARE_MEMORY_DIVISOR),
             ("request_memory_bytes/16", limits.request_memory_bytes / 16),
             ("read_buffer_bytes", limits.request_memory_bytes / 16),
             ("connection_count_max", limits.connection_count_max),
@@ -122,7 +134,7 @@ impl Admission {
     }
 
     pub fn get_reserved_bytes(&self) -> usize {
-        self.get_budget(Resource::Memory).get_used()
+        sum_memory(|index| self.budgets[index].get_used())
     }
 }
 
@@ -224,7 +236,7 @@ impl Permit {
 
     /// Makes the reservation at least `total_bytes`.
     pub fn raise_reservation(&mut self, total_bytes: usize) -> Result<()> {
-        self.reserve_memory(total_bytes.saturating_sub(self.amounts[Resource::Memory as usize]))
+        self.reserve_memory(total_bytes.saturating_sub(sum_memory(|index| self.amounts[index])))
     }
 
     /// Like `reserve_memory`, for the reply of a download.
@@ -235,16 +247,27 @@ impl Permit {
 
     fn reserve_below(&mut self, byte_count: usize, large_ceiling: usize) -> Result<()> {
         let limit = self.admission.get_budget(Resource::Memory).limit;
-        let held_bytes = self.amounts[Resource::Memory as usize];
+        let held_bytes = sum_memory(|index| self.amounts[index]);
         let total_bytes = held_bytes.saturating_add(byte_count).min(limit / 2);
         let is_small = total_bytes <= SMALL_REQUEST_BYTES_MAX;
         let scan_bytes = deltastore_delta::get_scan_memory_bytes() as usize;
+        let compute_remainder = |other: Resource| {
+            limit.saturating_sub(scan_bytes + self.admission.get_budget(other).get_used())
+        };
+        let spare_ceiling = compute_remainder(Resource::Memory);
         let ceiling = match is_small {
-            true => limit.saturating_sub(scan_bytes),
+            true => compute_remainder(Resource::SpareMemory),
             false => limit.saturating_sub(scan_bytes.max(limit / 4)).min(large_ceiling),
         };
         if total_bytes > held_bytes {
-            self.acquire(Resource::Memory, total_bytes - held_bytes, ceiling)?;
+            let added_bytes = total_bytes - held_bytes;
+            self.acquire(Resource::Memory, added_bytes, ceiling).or_else(|error| {
+                let account_bytes = sum_memory(|index| self.account[index].load(Relaxed));
+                if is_small || account_bytes + added_bytes > limit / SPARE_ACCOUNT_DIVISOR {
+                    return Err(error);
+                }
+                self.acquire(Resource::SpareMemory, added_bytes, spare_ceiling).map_err(|_| error)
+            })?;
         }
         if !is_small {
             self.begin_transfer();
@@ -265,6 +288,7 @@ mod tests {
     use deltastore_model::ErrorCode;
 
     use super::*;
+    use crate::http::SPOOL_MEMORY_BYTES;
 
     /// Returns all the permits that `admit` grants to `user`.
     fn take_share(
@@ -339,14 +363,31 @@ mod tests {
         }
     }
 
+    /// Returns the permits of two users who hold all the memory that their largest requests get.
+    fn exhaust_large_memory(admission: &Arc<Admission>) -> [Vec<Permit>; 2] {
+        let reserve = |permit: &mut Permit| permit.reserve_memory(512 << 20);
+        ["a", "b"].map(|user| take_share(admission, user, reserve))
+    }
+
+    #[test]
+    fn largest_requests_of_two_users_leave_memory_for_a_large_download() {
+        let admission = Admission::new(&Limits::default());
+        let _shares = exhaust_large_memory(&admission);
+        let reserve = |permit: &mut Permit| permit.reserve_download_memory(10 << 20);
+        let shares = ["a", "ann", "bob"].map(|user| take_share(&admission, user, reserve));
+        assert_eq!(shares.each_ref().map(Vec::len), [0, 3, 3]);
+        admission.create_permit("eve").reserve_memory(SPOOL_MEMORY_BYTES).unwrap();
+        admission.create_permit("eve").reserve_memory(SMALL_REQUEST_BYTES_MAX).unwrap();
+        assert_eq!(admission.get_reserved_bytes(), (1536 + 60) << 20);
+    }
+
     /// A known issue: one valid request can need half of the memory, and none is cancelled.
     #[test]
     #[should_panic(expected = "request_memory_bytes")]
-    fn largest_requests_of_two_users_leave_memory_for_a_large_download() {
+    fn largest_requests_of_two_users_leave_memory_for_a_large_change() {
         let admission = Admission::new(&Limits::default());
-        let reserve = |permit: &mut Permit| permit.reserve_memory(512 << 20);
-        let _shares = ["a", "b"].map(|user| take_share(&admission, user, reserve));
-        admission.create_permit("ann").reserve_download_memory(10 << 20).unwrap();
+        let _shares = exhaust_large_memory(&admission);
+        admission.create_permit("ann").reserve_memory(100 << 20).unwrap();
     }
 
     #[test]

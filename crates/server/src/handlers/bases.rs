@@ -100,7 +100,7 @@ pub async fn resolve_staging_bases(
         let Inspection { holders, failed_nodes } = call.service.node.inspect_key(key).await;
         let hashes =
             holders.iter().flat_map(|holder| &holder.contents).map(|info| info.content.hash);
-        failed_nodes.is_empty().then(|| (key, HashSet::<_>::from_iter(hashes)))
+        Some((key, (HashSet::<_>::from_iter(hashes), !failed_nodes.is_empty())))
     };
     let keys = BTreeSet::from_iter(bases.iter().flatten().map(|base| base.key));
     let full_keys = join_all(keys.into_iter().map(find_full_key)).await;
@@ -109,7 +109,9 @@ pub async fn resolve_staging_bases(
     let check_base = |header: &&StageHeader| {
         let base = header.base.as_ref().and_then(|_| bases.next())?;
         Some(base.and_then(|base| match full_keys.get(&base.key) {
-            Some(hashes) if !header.hash.is_some_and(|hash| hashes.contains(&hash)) => {
+            Some((hashes, has_silent_node))
+                if !header.hash.is_some_and(|hash| *has_silent_node || hashes.contains(&hash)) =>
+            {
                 Err(ErrorCode::TooLarge.with_message(format!(
                     "the storage key of the base of path={:?} has reached \
                      storage_key_bytes_max={limit}; stage it without a base",
