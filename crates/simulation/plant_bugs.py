@@ -53,6 +53,15 @@ STALLS: dict[str, tuple[range, list[Edit]]] = {
         range(1_000_000_000_000, 1_000_000_000_024),
         [("runtime/src/progress.rs", "REPORT_COUNT.get() + 1", "0")],
     ),
+    "seeds-no-disk-reserve": (
+        range(300),
+        [
+            ("store/src/content/types.rs", "self.reserved_free_bytes / 2", "0"),
+            ("cluster/src/node/components.rs", "settings.get_reserved_free_bytes() / 4", "0"),
+            ("store/src/content/compaction.rs", "(!fits || is_nearly_full) &&", "false &&"),
+            ("store/src/content/compaction/holes.rs", "/ DISCARD_DIVISOR", "* 0"),
+        ],
+    ),
 }
 
 # Each bug has the checker that must catch it, and its edits.
