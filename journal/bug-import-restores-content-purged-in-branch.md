@@ -5,7 +5,7 @@
 - **Cause.** Only the main line's purges reached the plans of the branches, and only as blob ids.
 - **Fix.** If any line has a purged version, the run hashes the checkout of every unstored version, and plans again without the matches. Passing blob ids between the plans is not enough: git usually deletes a merged branch, so the next run does not name it, and a squash drops its commits. So each run claims its branch prefixes under the main prefix, and later runs read those too.
 - **Hidden branches.** A run skipped a branch that its token could not read. Now it saves nothing then, and names the missing right. So that such a token keeps working in a cluster without a purge, `GET /v1/purges/existence` tells whether there is one. Returning the hashes instead would let the token test guesses at a hidden secret.
-- **Branches of earlier releases** have no claim. A run also reads each readable directory `PREFIX-*` that starts with a branch point in the main line.
-- **Open.** One at another prefix, or one that the token cannot read, is known only once a run has named it. Omitting the contents of every purge would drop ordinary files, such as an empty JSON object, from unrelated repositories.
+- **Branches of earlier releases** have no claim. A run also reads each readable directory that starts with a branch point in the main line, among `PREFIX-*` and the directories of the paths that purges named.
+- **Open.** One that the token cannot read, or one at another prefix whose content was purged through a copy elsewhere, is known only once a run has named it. Omitting the contents of every purge would drop ordinary files, such as an empty JSON object, from unrelated repositories.
 - **Cost.** Once the cluster has a purge, each run reads the changes of all branches, except their branch points. With a purge, new files are checked out up to twice more.
-- **Test.** The scenario `import_restores_content_purged_in_branch`, `a_squash_of_a_deleted_branch_omits_the_contents_that_were_purged_there`, `purged_bytes_are_omitted_under_another_blob_id`, `a_token_that_hides_a_branch_imports_nothing_once_a_content_is_purged`, and `test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release`, whose second case is expected to fail.
+- **Test.** The scenario `import_restores_content_purged_in_branch`, `a_squash_of_a_deleted_branch_omits_the_contents_that_were_purged_there`, `purged_bytes_are_omitted_under_another_blob_id`, `a_token_that_hides_a_branch_imports_nothing_once_a_content_is_purged`, and `test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release`, whose last case is expected to fail.

@@ -189,11 +189,17 @@ def test_cherry_pick_refuses_a_merge_that_a_release_imported(
 
 @pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
 @pytest.mark.parametrize(
-    "prefix",
-    ["game-side", pytest.param("other", marks=create_known_issue("nothing names this branch"))],
+    ("prefix", "purged_path", "readable_prefix"),
+    [
+        ("game-side", "copy/library", ""),
+        ("branches/side", "branches/side/library", "branches"),
+        pytest.param(
+            "game-side", "game-side/library", "game", marks=create_known_issue("a hidden branch")
+        ),
+    ],
 )
 def test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release(
-    release, current, tmp_path, prefix
+    release, current, tmp_path, prefix, purged_path, readable_prefix
 ):
     repository, unrelated = tmp_path / "repository", tmp_path / "unrelated"
     commit_file(repository, "first")
@@ -207,9 +213,13 @@ def test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release(
     )
     release.kill_nodes()
     current.start_nodes()
-    for path in (f"{prefix}/library", "game-tools/caller"):
+    current.run_command("branch", "create", prefix, "copy")
+    for path in (purged_path, "game-tools/caller"):
         current.run_command("purge", path, "--yes")
-    result = current.run_process("import", "git", repository, "game")
+    rights = ("--import", "--write", "game", f"--read={readable_prefix}")
+    token = current.run_command("token", "create", "--user", "hook", *rights)["token"]
+    connection = current.read_connection() | {"token": token}
+    result = current.run_process("import", "git", repository, "game", **connection)
     paths = {file["path"] for file in current.run_command("ls", "game/")["files"]}
     if "game/library" in paths:
         pytest.fail("the import stored the purged content")

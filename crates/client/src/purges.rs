@@ -68,10 +68,9 @@ impl Client {
         Ok(unconfirmed_nodes)
     }
 
-    /// Returns whether any content is purged. The import right suffices for this.
-    pub async fn has_purges(&self) -> Result<bool> {
-        let reply: PurgeExistenceReply = self.get_json("/v1/purges/existence").await?;
-        Ok(reply.has_purges)
+    /// Returns what the import right may know of the purges.
+    pub async fn get_purge_existence(&self) -> Result<PurgeExistenceReply> {
+        self.get_json("/v1/purges/existence").await
     }
 
     /// Returns every purge with its author and reason, oldest first.

@@ -11,9 +11,13 @@ use deltastore_model::api::{
     ChangeFilesQuery, ChangeFilesReply, ChangesQuery, Grant, ListQuery, ListReply,
 };
 use deltastore_model::{Content, ErrorCode, fold_path};
+use deltastore_workspace::CONCURRENT_REQUEST_COUNT;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::git::Blob;
-use crate::imported::{BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, list_changes};
+use crate::imported::{
+    BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, hash_prefix, list_changes,
+};
 use crate::plan::{Plan, Step};
 use crate::writer::hash_file;
 
@@ -34,12 +38,14 @@ pub(super) async fn claim_branch_prefixes(
     Ok(prefixes)
 }
 
-/// Returns the id of the commit if the change `number` is a part of a branch point.
+/// Returns the id of the commit if the change `number` is a part of the branch point of `prefix`.
 async fn find_branch_point(client: &Client, prefix: &str, number: u64) -> Result<Option<String>> {
     let query = ChangeFilesQuery { prefix: prefix.into(), limit: Some(1), cursor: None };
     let mut page: ChangeFilesReply =
         client.query_depot(&format!("/v1/changes/{number}"), prefix, &query).await?;
-    let version = page.versions.pop().filter(|v| v.attributes.contains_key(BRANCH_POINT_ATTRIBUTE));
+    let version = page.versions.pop().filter(|version| {
+        version.attributes.get(BRANCH_POINT_ATTRIBUTE) == Some(&hash_prefix(prefix))
+    });
     Ok(version.and_then(|version| version.attributes.get(COMMIT_ATTRIBUTE).cloned()))
 }
 
@@ -65,24 +71,36 @@ async fn list_default_prefixes(client: &Client, main_prefix: &str) -> Result<BTr
     }
 }
 
-/// Returns the prefixes of the branches of `main`: the claimed ones and, because releases through
-/// 0.3.0 claimed none, the default prefixes that start with a branch point in `main`.
-async fn list_branch_prefixes(client: &Client, main: &Plan) -> Result<BTreeSet<String>> {
+async fn is_branch_of(client: &Client, prefix: &str, main: &Plan) -> Result<bool> {
+    let query = ChangesQuery {
+        prefix: prefix.into(),
+        limit: Some(1),
+        oldest_first: true,
+        ..Default::default()
+    };
+    let Some(first) = client.find_changes(query).await?.pop() else { return Ok(false) };
+    let point = find_branch_point(client, prefix, first.number).await?;
+    Ok(point.is_some_and(|point| main.find_step(&point).is_some()))
+}
+
+/// Returns the prefixes of the branches of `main`. Releases through 0.3.0 claimed none, so it also
+/// tries the default prefixes, and the directories of `purged_paths`.
+async fn list_branch_prefixes(
+    client: &Client,
+    main: &Plan,
+    purged_paths: &[String],
+) -> Result<BTreeSet<String>> {
     let mut prefixes = claim_branch_prefixes(client, &main.history.prefix, &[]).await?;
-    for prefix in &list_default_prefixes(client, &main.history.prefix).await? - &prefixes {
-        let query = ChangesQuery {
-            prefix: prefix.clone(),
-            limit: Some(1),
-            oldest_first: true,
-            ..Default::default()
-        };
-        if let Some(first) = client.find_changes(query).await?.first()
-            && let Some(point) = find_branch_point(client, &prefix, first.number).await?
-            && main.find_step(&point).is_some()
-        {
-            prefixes.insert(prefix);
-        }
+    let mut candidates = list_default_prefixes(client, &main.history.prefix).await?;
+    for path in purged_paths {
+        candidates.extend(path.match_indices('/').map(|(index, _)| path[..=index].into()));
     }
+    let select_branch = async |prefix: String| -> Result<_> {
+        Ok(is_branch_of(client, &prefix, main).await?.then_some(prefix))
+    };
+    let results = stream::iter(&candidates - &prefixes).map(select_branch);
+    let branches: Vec<_> = results.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+    prefixes.extend(branches.into_iter().flatten());
     Ok(prefixes)
 }
 
@@ -104,10 +122,9 @@ pub(super) async fn fetch_branch_purges(client: &Client, plans: &[Plan]) -> Resu
     let mut contents = Vec::new();
     let Grant { read, write, import, .. } = client.get_identity().await?.grant;
     // A run without the import right saves nothing.
-    if !import || !client.has_purges().await? {
-        return Ok(contents);
-    }
-    for prefix in list_branch_prefixes(client, &plans[0]).await? {
+    let purges = if import { Some(client.get_purge_existence().await?) } else { None };
+    let Some(purges) = purges.filter(|purges| purges.has_purges) else { return Ok(contents) };
+    for prefix in list_branch_prefixes(client, &plans[0], &purges.paths).await? {
         let covers_prefix = |right: &String| {
             let directory = format!("{}/", right.trim_end_matches('/'));
             right.is_empty() || fold_path(&prefix).starts_with(&*fold_path(&directory))

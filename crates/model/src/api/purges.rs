@@ -91,6 +91,8 @@ pub struct PurgeDocument {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PurgeExistenceReply {
     pub has_purges: bool,
+    /// The distinct values of `PurgeDocument::path` that the token may read.
+    pub paths: Vec<String>,
 }
 
 /// The reply of `GET /v1/purges`, oldest first.

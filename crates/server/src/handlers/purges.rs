@@ -92,5 +92,12 @@ pub async fn list_purges(call: &mut Call) -> HandlerResult {
 
 pub async fn check_purge_existence(call: &mut Call) -> HandlerResult {
     call.principal.check_import()?;
-    reply_json(&PurgeExistenceReply { has_purges: call.service.node.has_purges().await? })
+    let (node, mut paths) = (&call.service.node, BTreeSet::new());
+    let has_purges = node.has_purges().await?;
+    if has_purges {
+        paths.extend(node.list_purges().await?.into_iter().map(|purge| purge.path));
+    }
+    // A truncated path can end with a `/`.
+    paths.retain(|path| call.principal.parse_readable(path.trim_end_matches('/')).is_ok());
+    reply_json(&PurgeExistenceReply { has_purges, paths: paths.into_iter().collect() })
 }
