@@ -10,3 +10,6 @@
 
 The former machine still answered status, layout and metrics, also to tokens that were revoked later, which it can never read. It now gives 503 for those too; the same test checks that.
 A model tester found that a running node which is added again kept its admission epoch, and so accepted a token that was revoked while it was no member, until its next poll. It now reads the revocations and purges first (`finished_removal_can_be_repeated_and_late_requests_for_its_node_are_refused`).
+
+Another model tester found that the exception for an emptied machine also covered one that had run since its installation, because "never served" was read only at the start. It then voted beside the new machine, and its site answered 404 for its own saves.
+The exception now ends when the process has read the records of purges in an epoch in which it is an active member. An emptied machine reads them as no member, so it can still be added (`test_running_machine_becomes_the_new_node_of_its_name_only_if_it_was_emptied`).

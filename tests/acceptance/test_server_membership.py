@@ -8,6 +8,7 @@ from pathlib import Path
 from random import Random
 
 import aiohttp
+import pytest
 
 from cluster import (
     NO_RESPONSE,
@@ -57,6 +58,15 @@ async def wait_for_problem(client: Client, text: str) -> None:
     async def find_problem() -> str | None:
         problems = (await run_cli(client, "cluster", "status"))["problems"]
         return None if any(text in problem for problem in problems) else repr(problems)
+
+    await wait_until(find_problem)
+
+
+async def wait_until_replaced(node: Node) -> None:
+    async def find_problem() -> str | None:
+        # Only a node that has refused the epoch of its replacement gives this message.
+        reply = await node.client.send_once("GET", "/healthz")
+        return None if b"was removed and added again" in reply.body else repr(reply)
 
     await wait_until(find_problem)
 
@@ -414,16 +424,32 @@ async def test_machine_that_was_removed_as_dead_does_not_become_the_new_node_of_
         await wait_until_settled(admin)
         for _ in range(2):
             cluster.restart_nodes([former])
-
-            async def find_problem() -> str | None:
-                # Only a node that has refused the epoch of its replacement gives this message.
-                reply = await former.client.send_once("GET", "/healthz")
-                return None if b"was removed and added again" in reply.body else repr(reply)
-
-            await wait_until(find_problem)
+            await wait_until_replaced(former)
             # It cannot read later revocations, so it accepts no token.
             for target in ("/v1/list", "/v1/status", "/v1/layout", "/metrics"):
                 reply = await former.client.send_once("GET", target)
                 reply.check_error(503, "unavailable")
                 assert b"was removed and added again" in reply.body
             cluster.kill_nodes([former])
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+async def test_running_machine_becomes_the_new_node_of_its_name_only_if_it_was_emptied(
+    is_emptied: bool,
+) -> None:
+    async with open_dev(nodes=3) as cluster:
+        admin, former = cluster.nodes[0].client, cluster.sites[0][2]
+        version = await former.client.save_file("game/a", b"content")
+        await run_cli(admin, "node", "remove", "a3")
+        epoch = (await wait_until_settled(admin))["epoch"]
+        if is_emptied:
+            cluster.kill_nodes([former])
+            cluster.wipe_nodes([former])
+            cluster.restart_nodes([former])
+        await wait_until(lambda: cluster.find_status_problem([former], epoch=epoch))
+        await run_cli(admin, "node", "add", "a3", "--dir", cluster.directory / "cluster")
+        if is_emptied:
+            await wait_until_settled(admin)
+            await former.client.check_version(version)
+        else:
+            await wait_until_replaced(former)

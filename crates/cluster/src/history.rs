@@ -37,6 +37,9 @@ struct State {
     has_purges: bool,
     has_disk_purges: bool,
     has_served: bool,
+    /// Whether the data directory had never served when this process started, and has not served a
+    /// member since.
+    is_new_directory: bool,
     /// The site of a second cluster that no majority has recorded, and the epoch in which it was seen.
     observed_split: Option<(u64, Name)>,
 }
@@ -45,8 +48,6 @@ pub(crate) struct History {
     catalog: Arc<Storage<Catalog>>,
     disk: Arc<dyn Disk>,
     name: Name,
-    /// Whether the data directory had never served when this process started.
-    pub is_new_directory: bool,
     state: RwLock<State>,
 }
 
@@ -105,10 +106,10 @@ impl History {
             has_purges,
             has_disk_purges: false,
             has_served,
+            is_new_directory: !has_served,
             observed_split: None,
         };
-        let history =
-            Self { catalog, disk, name, is_new_directory: !has_served, state: state.into() };
+        let history = Self { catalog, disk, name, state: state.into() };
         // After an error, the recovery of the catalog tries again.
         let _ = history.catalog.check_result(history.restore_state());
         history
@@ -176,6 +177,15 @@ impl History {
     /// Tells this node from one that was emptied after its site was lost.
     pub fn record_service(&self) -> Result<(), StoreError> {
         self.set_flag(SERVICE_FILE_NAME, |state| &mut state.has_served)
+    }
+
+    /// Records that this process has served as an active member, with the consent of its peers.
+    pub fn record_membership(&self) {
+        self.state.write().is_new_directory = false;
+    }
+
+    pub fn is_new_directory(&self) -> bool {
+        self.state.read().is_new_directory
     }
 
     fn set_flag(

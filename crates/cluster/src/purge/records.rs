@@ -208,6 +208,9 @@ impl Worker for PurgeLoader {
         if self.rpc.run_in_epoch(&view, || purged.set_requested(requested_ids)).is_err() {
             return Ok(WorkerState::Busy);
         }
+        if view.accepts_content() {
+            history.record_membership();
+        }
         let prefix = create_purge_prefix();
         let depot = prefix.get_depot().unwrap_or_default();
         for id in Vec::from_iter(self.unnumbered.keys().copied()) {

@@ -148,7 +148,7 @@ impl Rpc {
             .ok_or_else(|| Failure::Malformed("the layout is of another cluster".into()))?;
         // An emptied machine is itself the added node if the peers reach it at that node's address.
         let is_added_node = is_pushed
-            && self.history.is_new_directory
+            && self.history.is_new_directory()
             && next.find_peer(&self.name).map(|own| own.address.clone()) == self.initial_address;
         // Otherwise both nodes would count their own votes under one name.
         if current.is_replaced_in(&next.layout) && !is_added_node {
