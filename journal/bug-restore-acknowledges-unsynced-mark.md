@@ -6,3 +6,5 @@
 - **Fix.** A repeated `Mark` or `Unmark` syncs the catalog, and every action fails, to be retried, if the catalog was recovered meanwhile.
 - **Cost.** One sync for each node when a restore continues.
 - **Test.** `test_restore_continues_after_a_failed_sync`
+
+A model fixer found a second cause, which needs only a slow reply. The client repeats the last step, whose first attempt had removed the marks, and the repetition sent the revocation of the tokens again. A completed restore now skips that (`test_restore_succeeds_if_the_reply_to_its_last_step_is_lost`).

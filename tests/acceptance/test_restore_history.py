@@ -212,6 +212,23 @@ async def test_unfinished_restore_is_neither_served_nor_backed_up(tmp_path):
         await emptied.client.check_version(version)
 
 
+async def test_restore_does_not_continue_from_a_copy_with_other_purges(tmp_path):
+    purged_copy, unpurged_copy = tmp_path / "purged", tmp_path / "unpurged"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await save_change(admin, {"game/key": b"secret", "game/level": b"level"})
+        await run_cli(admin, "backup", "create", purged_copy)
+        shutil.copytree(purged_copy, unpurged_copy)
+        await run_cli(admin, "purge", "game/key", "--yes")
+        await run_cli(admin, "backup", "purge", purged_copy, "--yes")
+        await erase_nodes(cluster, cluster.nodes)
+        await interrupt_restore(admin, purged_copy)
+        refusal = await run_cli(admin, "backup", "restore", unpurged_copy, expected_status=1)
+        assert "another restore" in refusal["message"]
+        await run_cli(admin, "backup", "restore", purged_copy)
+        (await admin.read_file("game/key")).check_error(410, "purged")
+
+
 async def test_time_selects_the_same_tree_after_a_restore_and_an_import(tmp_path):
     async with open_dev() as cluster:
         admin = cluster.nodes[0].client
@@ -383,6 +400,24 @@ async def test_restore_does_not_wait_for_a_running_node_of_a_lost_site(tmp_path)
             subprocess.run, command, env=environment, capture_output=True, check=True
         )
         assert b"still catching up" not in result.stderr
+
+
+async def test_restore_succeeds_if_the_reply_to_its_last_step_is_lost(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/level", b"level")
+        user = await create_user(admin, read=[""])
+        await run_cli(admin, "backup", "create", tmp_path)
+
+        async def duplicate_step(request):
+            if request.path == "/v1/restore":
+                await admin.send_request("POST", request.path, await request.read())
+
+        await erase_nodes(cluster, cluster.nodes)
+        async with open_intercepting_proxy(admin, duplicate_step) as proxy:
+            await run_cli(proxy, "backup", "restore", tmp_path, DELTASTORE_DISCOVER_NODES="false")
+        await admin.check_version(version)
+        (await user.send_request("GET", "/v1/whoami")).check_error(401, "unauthenticated")
 
 
 async def test_last_step_of_a_replaced_restore_is_refused(tmp_path):

@@ -313,7 +313,6 @@ impl Backup {
         let stored = read_manifest(&self.path)?.snapshot.context("the backup is incomplete")?;
         let undone_purges = BTreeSet::from_iter(&options.undone_purges);
         let identity = (stored.time, stored.position, stored.log_lengths, undone_purges);
-        let id = RestoreId::from(blake3::hash(&postcard::to_stdvec(&identity)?));
         let (time, has_lost_records) = (snapshot.time, !is_whole);
         ensure!(
             is_whole || options.allows_damage,
@@ -323,6 +322,13 @@ impl Backup {
         let undone_ids = self.resolve_purges(&options.undone_purges)?;
         let (remote, end) = (Remote { client, backup: self }, snapshot.position.sequence);
         let (later_purges, later_ids) = self.scan_interrupted_run(end)?;
+        // A copy with other purges sends other contents, so it cannot continue this restore.
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&postcard::to_stdvec(&identity)?);
+        for purge_id in BTreeSet::from_iter(later_purges.iter().map(|version| version.change_id)) {
+            hasher.update(&postcard::to_stdvec(&purge_id)?);
+        }
+        let id = RestoreId::from(hasher.finalize());
         let absent_ids = self.list_absent_ids(end, &purged_ids)?;
         let mut restore = Restore {
             backup: self,

@@ -64,10 +64,18 @@ pub async fn run_restore_step(call: &mut Call) -> HandlerResult {
     let request: RestoreRequest = read_request(call).await?;
     let Service { node, revocations, .. } = &*call.service;
     if let RestoreStep::Finish { keeps_tokens } = request.step {
-        if !keeps_tokens {
+        // A client repeats this step if its reply is late or lost. The revocation is stored by then.
+        let is_complete = || {
+            let last = node.get_layout().restores.last().copied();
+            last.is_some_and(|last| last.id == request.id && last.completion.is_some())
+        };
+        if !keeps_tokens && !is_complete() {
             let changes = vec![revocations.create_restore_record(node, &call.principal).await?];
             let step = RestoreStep::Apply { changes, entries: Vec::new(), progress: 0 };
-            node.run_restore_step(RestoreRequest { id: request.id, step }).await?;
+            let result = node.run_restore_step(RestoreRequest { id: request.id, step }).await;
+            if !is_complete() {
+                result?;
+            }
         }
         revocations.announce_all(node).await?;
     }
