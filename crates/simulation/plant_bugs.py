@@ -127,8 +127,8 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
         [
             (
                 "cluster/src/save/rounds.rs",
-                "self.deliver_to_first_site(delivery, partition).await?",
-                "self.deliver_to_first_site(delivery, partition).await.unwrap_or_default()",
+                "self.deliver_to_first_site(delivery).await?",
+                "self.deliver_to_first_site(delivery).await.unwrap_or_default()",
             )
         ],
     ),
@@ -514,7 +514,13 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     ),
     "rejoin-without-an-epoch": (
         ["rejoin_cancels_an_unconfirmed_mark_lost"],
-        [("cluster/src/membership/plan.rs", "=> return Ok(Some(finish_epoch(next))),", "=> {}")],
+        [
+            (
+                "cluster/src/membership/plan.rs",
+                "return Ok(Some(finish_epoch(layout, next)));",
+                "return Ok(None);",
+            )
+        ],
     ),
     "pin-no-other-site": (
         ["three_full_replicas_that_each_lack_a_change_block_no_read"],
