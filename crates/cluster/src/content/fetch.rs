@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use deltastore_delta::{EncodeOptions, encode_snapshot};
 use deltastore_model::{Name, StorageKey};
 use deltastore_runtime::watch;
 use deltastore_store::ContentStore;
@@ -252,7 +254,20 @@ impl Fetcher {
                 }
             }
         }
+        for (&name, outcome) in names.iter().zip(&mut outcomes) {
+            if name.content.size == 0 && matches!(outcome, Err(Failure::Absent)) {
+                *outcome = self.insert_empty_content(name, options.is_background).await;
+            }
+        }
         outcomes
+    }
+
+    /// An empty content needs no source, so its loss at every site leaves nothing pending.
+    async fn insert_empty_content(&self, name: ContentName, is_background: bool) -> Outcome<()> {
+        let mut snapshot = Vec::new();
+        encode_snapshot(&Bytes::new(), &EncodeOptions::FAST, &mut snapshot)
+            .map_err(|error| Failure::Storage(error.to_string()))?;
+        self.holder.insert_encoding(name, None, snapshot.into(), is_background).await
     }
 
     /// Returns the outcomes of a prefix of `names`, which ends where `peer` fails.

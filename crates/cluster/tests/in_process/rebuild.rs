@@ -175,3 +175,25 @@ async fn content_that_was_handed_off_during_its_fetch_is_not_fetched_from_anothe
     assert_eq!(fixture.get_node("b1").get_status().content_bytes, 0);
     assert_eq!(get_wan_bytes(&fixture, EXPORT_CONTENTS), 0);
 }
+
+/// The records of tokens are empty files, whose contents `verify` does not rebuild.
+#[tokio::test(start_paused = true)]
+async fn empty_content_is_repaired_without_any_copy() {
+    let fixture = start_cluster(&["a", "b"]).await;
+    let path = FilePath::parse("depot/empty").unwrap();
+    let version = save_content(&fixture.get_node("a1"), &path, &[], Vec::new()).await.unwrap();
+    let layout = fixture.get_node("a1").get_layout();
+    let owners = [0, 1].map(|index| &layout.sites[index].get_owner(version.entry.storage_key).name);
+    for name in owners {
+        fixture.stop_node(name);
+        let disk = fixture.get_disk(name);
+        let mut files = disk.take_snapshot();
+        files.retain(|file_name, _| !file_name.starts_with("content"));
+        disk.restore_snapshot(&files);
+    }
+    owners.iter().for_each(|name| fixture.restart_node(name));
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(owners.map(|name| fixture.get_node(name).get_status().pending_replication), [0, 0]);
+    let checks = fixture.get_node("a1").verify_version(&version).await;
+    assert!(checks.iter().all(|check| check.result.is_ok()), "{checks:?}");
+}
