@@ -32,3 +32,4 @@
 - **Fix.** A head with the same content becomes the parent, if it is no newer than the oldest sentinel and was not shown as concurrent.
 - **Cost.** A concurrent change of only the case or mode that the workspace never saw is reversed by the next save.
 - **Test.** `test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode`
+- **Open.** If the text differs too, the file has no parent, and the text with conflict markers is executable if either side is. That is right for two new files, which a merge cannot tell from this case. The case `mode and text` is the expected failure.

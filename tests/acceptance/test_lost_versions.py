@@ -9,6 +9,17 @@ from test_backup import SECRET, flip_byte, restore_in_place
 from test_restore_history import erase_nodes
 
 
+@asynccontextmanager
+async def open_backed_up_file(backup, workspace, content):
+    """Yield a cluster, a client, and a version of game/a.txt that backup and workspace have."""
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/a.txt", content)
+        await run_cli(admin, "clone", "game", workspace)
+        await run_cli(admin, "backup", "create", backup)
+        yield cluster, admin, version
+
+
 @pytest.mark.parametrize("has_stored_version", [True, False])
 async def test_sync_keeps_a_lost_change_of_case(tmp_path, has_stored_version):
     backup, workspace = tmp_path / "backup", tmp_path / "workspace"
@@ -87,13 +98,26 @@ async def test_resolve_keeps_an_undo_after_two_workspaces_saved_lost_versions(tm
         assert (await admin.read_file("game/a.txt")).body == contents[later]
 
 
+@pytest.mark.parametrize("syncs_first", [False, True])
+async def test_unsaved_merge_of_lost_versions_can_be_saved(tmp_path, syncs_first):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_backed_up_file(backup, workspace, b"first\n") as (cluster, admin, first):
+        await admin.save_file("game/a.txt", b"bob\n", [first])
+        (workspace / "a.txt").write_text("ann\n")
+        await run_cli(admin, "save", "-m", "edit", cwd=workspace, expected_status=3)
+        await run_cli(admin, "resolve", "a.txt", cwd=workspace, expected_status=3)
+        (workspace / "a.txt").write_text("ann and bob\n")
+        await erase_nodes(cluster, cluster.nodes)
+        await run_cli(admin, "backup", "restore", backup)
+        if syncs_first:
+            await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        assert (await admin.read_file("game/a.txt")).body == b"ann and bob\n"
+
+
 async def test_lost_version_that_is_saved_again_merges_with_an_edit_after_the_restore(tmp_path):
     backup, workspace = tmp_path / "backup", tmp_path / "workspace"
-    async with open_dev() as cluster:
-        admin = cluster.nodes[0].client
-        first = await admin.save_file("game/a.txt", b"1\n2\n3\n")
-        await run_cli(admin, "clone", "game", workspace)
-        await run_cli(admin, "backup", "create", backup)
+    async with open_backed_up_file(backup, workspace, b"1\n2\n3\n") as (cluster, admin, first):
         (workspace / "a.txt").write_bytes(b"lost\n2\n3\n")
         await run_cli(admin, "save", "-m", "edit", cwd=workspace)
         await restore_in_place(cluster, backup)
@@ -201,7 +225,17 @@ async def test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again(
             assert (undoer / "a.txt").read_bytes() == b"later"
 
 
-@pytest.mark.parametrize("attribute", ["case", "mode"])
+@pytest.mark.parametrize(
+    "attribute",
+    [
+        "case",
+        "mode",
+        pytest.param(
+            "mode and text",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue"),
+        ),
+    ],
+)
 async def test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode(tmp_path, attribute):
     backup, author, reader = tmp_path / "backup", tmp_path / "author", tmp_path / "reader"
     async with open_dev() as cluster:
@@ -213,6 +247,8 @@ async def test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode(tmp_path, attrib
             await run_cli(admin, "mv", "a", "A", cwd=author)
         else:
             (author / "a").chmod(0o755)
+        if attribute == "mode and text":
+            (author / "a").write_text("skipped\n")
         await run_cli(admin, "save", "-m", "skipped", cwd=author)
         await run_cli(admin, "backup", "create", backup)
         await run_cli(admin, "undo", "2", cwd=author)
@@ -220,6 +256,10 @@ async def test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode(tmp_path, attrib
         await run_cli(admin, "sync", cwd=reader)
         await restore_in_place(cluster, backup)
         await run_cli(admin, "sync", cwd=reader, expected_status=3)
+        if attribute == "mode and text":
+            await run_cli(admin, "resolve", "a", cwd=reader, expected_status=3)
+            (reader / "a").write_text("text\n")
+            await run_cli(admin, "resolve", "a", cwd=reader)
         await run_cli(admin, "save", "-m", "again", cwd=reader)
         await run_cli(admin, "clone", "game", tmp_path / "later")
         assert not (tmp_path / "later/a").stat().st_mode & 0o100

@@ -339,27 +339,6 @@ async def test_follower_fails_when_a_restore_has_removed_or_reused_its_number(tm
         assert (follower.returncode, stdout) == (1, b"") and b"number=2" in stderr
 
 
-@pytest.mark.parametrize("syncs_first", [False, True])
-async def test_unsaved_merge_of_lost_versions_can_be_saved(tmp_path, syncs_first):
-    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
-    async with open_dev() as cluster:
-        admin = cluster.nodes[0].client
-        first = await admin.save_file("game/a.txt", b"first\n")
-        await run_cli(admin, "clone", "game", workspace)
-        await run_cli(admin, "backup", "create", backup)
-        await admin.save_file("game/a.txt", b"bob\n", [first])
-        (workspace / "a.txt").write_text("ann\n")
-        await run_cli(admin, "save", "-m", "edit", cwd=workspace, expected_status=3)
-        await run_cli(admin, "resolve", "a.txt", cwd=workspace, expected_status=3)
-        (workspace / "a.txt").write_text("ann and bob\n")
-        await erase_nodes(cluster, cluster.nodes)
-        await run_cli(admin, "backup", "restore", backup)
-        if syncs_first:
-            await run_cli(admin, "sync", cwd=workspace, expected_status=3)
-        await run_cli(admin, "save", "-m", "again", cwd=workspace)
-        assert (await admin.read_file("game/a.txt")).body == b"ann and bob\n"
-
-
 @pytest.mark.parametrize("last_line", [b"edited\n", b"5\n"])
 async def test_lost_version_that_is_saved_again_keeps_its_undo(tmp_path, last_line):
     backup, workspace = tmp_path / "backup", tmp_path / "workspace"
