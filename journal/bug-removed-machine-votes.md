@@ -13,3 +13,5 @@ A model tester found that a running node which is added again kept its admission
 
 Another model tester found that the exception for an emptied machine also covered one that had run since its installation, because "never served" was read only at the start. It then voted beside the new machine, and its site answered 404 for its own saves.
 The exception now ends when the process has read the records of purges in an epoch in which it is an active member. An emptied machine reads them as no member, so it can still be added (`test_running_machine_becomes_the_new_node_of_its_name_only_if_it_was_emptied`).
+
+**Open.** An emptied machine that runs, and restarts before `node add`, is refused until it is emptied again: it has recorded its service, and its stored layout lacks its address. The refusal is safe, and both earlier exceptions to it had defects. `test_emptied_machine_that_restarts_before_its_addition_becomes_the_new_node` is expected to fail.

@@ -118,6 +118,37 @@ async def test_abandoned_site_with_two_emptied_replicas_can_be_backed_up(tmp_pat
     assert reply is not None and reply.status == 200
 
 
+@expect_failure("only the first process on an empty data directory may become the added node")
+async def test_emptied_machine_that_restarts_before_its_addition_becomes_the_new_node():
+    async with open_setup(nodes=3) as cluster:
+        admin, former = cluster.nodes[0].client, cluster.sites[0][2]
+        await run_cli(admin, "node", "remove", "a3")
+        await run_cli(admin, "cluster", "status", "--wait", "90")
+        cluster.kill_nodes([former])
+        cluster.wipe_nodes([former])
+        cluster.restart_nodes([former])
+
+        async def find_absent_flag():
+            return None if (former.data_directory / "has-served").exists() else "no flag"
+
+        # A fix may omit this file.
+        with suppress(TimeoutError):
+            await wait_until(find_absent_flag, 60)
+        cluster.kill_nodes([former])
+        cluster.restart_nodes([former])
+        await run_cli(admin, "node", "add", "a3", "--dir", cluster.directory / "cluster")
+
+        async def find_membership_problem():
+            reply = await former.client.send_once("GET", "/healthz")
+            return None if reply.status == 200 else repr(reply)
+
+        is_member = False
+        with suppress(TimeoutError):
+            await wait_until(find_membership_problem, 5)
+            is_member = True
+    assert is_member
+
+
 @expect_failure("a Save As is stored with its source, and any token may read a node's counters")
 async def test_counters_do_not_show_a_restricted_token_the_holder_of_a_hidden_source():
     async with open_setup(nodes=3) as cluster:
