@@ -185,6 +185,26 @@ def test_cherry_pick_refuses_a_merge_that_a_release_imported(
     assert result.returncode == 1 and "is a merge" in result.stderr, result
     current.run_command("cherry-pick", "game", "2", cwd="workspace")
     assert read_tree(tmp_path / "workspace").keys() == {"first", "library"}
+    current.run_command("cherry-pick", "game", "3", "--force", cwd="workspace")
+    assert (tmp_path / "workspace/caller").exists()
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
+def test_cherry_pick_applies_a_later_commit_with_the_message_of_a_merge(release, current, tmp_path):
+    repository = tmp_path / "repository"
+    commit_file(repository, "first")
+    merge_library(repository, "Use the library")
+    run_git(repository, "rm", "caller")
+    run_git(repository, "commit", "--amend", "--no-edit", "--date=2020-01-01T00:00:00Z")
+    commit_file(repository, "fix")
+    run_git(repository, "commit", "--amend", "-m", "Merge pull request #3 from ann/fix")
+    release.run_command("import", "git", repository, "release", "--revision", "HEAD~")
+    release.run_command("import", "git", repository, "game")
+    release.kill_nodes()
+    current.start_nodes()
+    current.run_command("clone", "release", "workspace")
+    current.run_command("cherry-pick", "game", "3", cwd="workspace")
+    assert read_tree(tmp_path / "workspace") == read_tree(repository)
 
 
 @pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
@@ -193,6 +213,7 @@ def test_cherry_pick_refuses_a_merge_that_a_release_imported(
     [
         ("game-side", "copy/library", ""),
         ("branches/side", "branches/side/library", "branches"),
+        ("used", "used/library", "used"),
         pytest.param(
             "game-side", "game-side/library", "game", marks=create_known_issue("a hidden branch")
         ),
@@ -207,6 +228,7 @@ def test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release(
     commit_file(unrelated, "tool")
     merge_library(unrelated, "Use the library")
     options = ("--revision", "HEAD~", "--branch", f"side={prefix}")
+    release.run_command("put", repository / "first", "used/README")
     release.run_command("import", "git", repository, "game", *options)
     release.run_command(
         "import", "git", unrelated, "tools", "--revision", "HEAD~", "--branch", "HEAD=game-tools"

@@ -31,6 +31,9 @@ pub enum Command {
         source: String,
         #[command(flatten)]
         arguments: pick::PickArguments,
+        /// Apply a commit that an earlier release imported, although it resembles a merge
+        #[arg(long)]
+        force: bool,
     },
     /// Create and list immutable manifests of one version per path
     #[command(subcommand)]
@@ -63,8 +66,8 @@ pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitSt
         Command::Show(arguments) => changes::run_show(arguments, context)?,
         Command::Diff(arguments) => return diff::run_diff(arguments, context),
         Command::Undo(arguments) => return pick::run_pick(None, arguments, context),
-        Command::CherryPick { source, arguments } => {
-            return pick::run_pick(Some(&source), arguments, context);
+        Command::CherryPick { source, arguments, force } => {
+            return pick::run_pick(Some((&source, force)), arguments, context);
         }
         Command::Tag(command) => tag::run_tag(command, context)?,
         Command::Branch(command) => branch::run_branch(command, context)?,

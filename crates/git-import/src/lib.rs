@@ -284,7 +284,8 @@ impl Planner<'_> {
 
     /// Extends `purged_blob_ids`, and returns whether the plans have a blob that it lacked.
     async fn add_purged_blobs(&mut self) -> Result<bool> {
-        self.purged_contents.extend(fetch_branch_purges(self.client, &self.plans).await?);
+        self.purged_contents
+            .extend(fetch_branch_purges(self.client, &self.repository, &self.plans).await?);
         let known_count = self.purged_blob_ids.len();
         let blob_ids = self.plans.iter().flat_map(|plan| &plan.history.purged_blob_ids).collect();
         for plan in self.plans.iter().filter(|_| !self.purged_contents.is_empty()) {

@@ -6,17 +6,17 @@
 use std::collections::{BTreeSet, HashSet};
 use std::io;
 
-use deltastore_client::{Client, Result};
+use deltastore_client::{Client, Result, Version, ignore_error};
 use deltastore_model::api::{
     ChangeFilesQuery, ChangeFilesReply, ChangesQuery, Grant, ListQuery, ListReply,
 };
-use deltastore_model::{Content, ErrorCode, fold_path};
+use deltastore_model::{Content, ErrorCode, FilePath, fold_path};
 use deltastore_workspace::CONCURRENT_REQUEST_COUNT;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::git::Blob;
+use crate::git::{Blob, Repository};
 use crate::imported::{
-    BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, hash_prefix, list_changes,
+    BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, PREFIX_ATTRIBUTE, hash_prefix, list_changes,
 };
 use crate::plan::{Plan, Step};
 use crate::writer::hash_file;
@@ -116,14 +116,47 @@ async fn fetch_purged_contents(client: &Client, prefix: &str) -> Result<Vec<Cont
     Ok(Imported::fetch(client, prefix, changes).await?.list_purged_contents().collect())
 }
 
-/// Returns the purged contents of the branches that `plans` lack. Fails if the plans would save a
+/// Returns the purged contents at `paths` that were imported from commits of `repository`, if no
+/// claim can lead to their line: `first` is itself a branch, or a release through 0.3.0 saved them.
+async fn fetch_unclaimed_purges(
+    client: &Client,
+    repository: &Repository,
+    first: &Plan,
+    paths: &[String],
+) -> Result<Vec<Content>> {
+    let fetch_log =
+        async |path: FilePath| ignore_error(client.get_log(&path, None).await, ErrorCode::NotFound);
+    let paths = stream::iter(paths.iter().filter_map(|path| FilePath::parse(path).ok()));
+    let mut logs = paths.map(fetch_log).buffered(CONCURRENT_REQUEST_COUNT);
+    let (is_branch, mut contents) = (first.get_branch_point().is_some(), Vec::new());
+    while let Some(log) = logs.try_next().await? {
+        for Version { attributes, hash, size, purged, .. } in log.into_iter().flatten() {
+            if purged
+                && (is_branch || !attributes.contains_key(PREFIX_ATTRIBUTE))
+                && attributes
+                    .get(COMMIT_ATTRIBUTE)
+                    .is_some_and(|id| repository.resolve_commit(id).is_ok())
+            {
+                contents.extend(hash.map(|hash| Content { hash, size }));
+            }
+        }
+    }
+    Ok(contents)
+}
+
+/// Returns the purged contents of the lines that `plans` lack. Fails if the plans would save a
 /// version although the token hides some of those.
-pub(super) async fn fetch_branch_purges(client: &Client, plans: &[Plan]) -> Result<Vec<Content>> {
+pub(super) async fn fetch_branch_purges(
+    client: &Client,
+    repository: &Repository,
+    plans: &[Plan],
+) -> Result<Vec<Content>> {
     let mut contents = Vec::new();
     let Grant { read, write, import, .. } = client.get_identity().await?.grant;
     // A run without the import right saves nothing.
     let purges = if import { Some(client.get_purge_existence().await?) } else { None };
     let Some(purges) = purges.filter(|purges| purges.has_purges) else { return Ok(contents) };
+    contents.extend(fetch_unclaimed_purges(client, repository, &plans[0], &purges.paths).await?);
     for prefix in list_branch_prefixes(client, &plans[0], &purges.paths).await? {
         let covers_prefix = |right: &String| {
             let directory = format!("{}/", right.trim_end_matches('/'));

@@ -45,8 +45,9 @@ fn summarize_report(report: &PickReport) -> &'static str {
 }
 
 /// Applies a change of `source`, or without one reverses a change of the workspace's own prefix.
+/// `source` has the prefix, and whether to pass a commit that only resembles a merge.
 pub fn run_pick(
-    source: Option<&str>,
+    source: Option<(&str, bool)>,
     arguments: PickArguments,
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
@@ -57,7 +58,9 @@ pub fn run_pick(
         OnConflict::Take => PickPolicy::Take,
     };
     let report = session.run_online("apply", async |workspace, depot| match source {
-        Some(source) => commands::pick_change(workspace, depot, source, change, policy).await,
+        Some((source, is_forced)) => {
+            commands::pick_change(workspace, depot, source, change, policy, is_forced).await
+        }
         None => commands::undo_change(workspace, depot, change, policy).await,
     })?;
     let printer = &session.printer;

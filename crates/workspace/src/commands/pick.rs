@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use deltastore_client::{ChangeDocument, ChangeSelector, Error, FileDifference, Result, Version};
 use deltastore_model::{ContentHash, VersionId, fold_path};
 
+use self::git_merges::{MergeVerdict, classify_change};
 use crate::commands::executor::execute_edit;
 use crate::commands::lost_versions::check_history;
 use crate::commands::observe::{load_constraints, observe_keys, observe_path};
@@ -85,10 +86,17 @@ async fn fetch_parents(depot: &Depot<'_>, version: &Version) -> Result<Vec<Versi
 }
 
 /// Fails for a merge of git, whose change lacks the files that only one side edited, and for a change
-/// that only merges differing heads, of which any could be meant.
-async fn refuse_merge(source: &Depot<'_>, number: u64, edits: &[Edit]) -> Result<()> {
+/// that only merges differing heads, of which any could be meant. `is_forced` passes a commit
+/// that only resembles a merge.
+async fn refuse_merge(
+    source: &Depot<'_>,
+    number: u64,
+    edits: &[Edit],
+    is_forced: bool,
+) -> Result<()> {
     let mut merges = Vec::from_iter(edits.iter().flat_map(|edit| &edit.after));
-    if !git_merges::is_git_merge(source, number, &merges).await? {
+    let verdict = classify_change(source, number, &merges).await?;
+    if verdict != MergeVerdict::Marked {
         merges.retain(|version| version.parents.len() > 1);
     }
     for merge in &merges {
@@ -104,6 +112,13 @@ async fn refuse_merge(source: &Depot<'_>, number: u64, edits: &[Edit]) -> Result
                 merge.path
             )));
         }
+    }
+    if verdict == MergeVerdict::Suspected && !is_forced {
+        return Err(Error::Workspace(format!(
+            "change={number} has the time or the message of a merge, and the release that imported \
+             it marked none, so nothing was applied; if it is a merge in git, cherry-pick the \
+             changes that it merges, and otherwise add --force"
+        )));
     }
     Ok(())
 }
@@ -311,13 +326,14 @@ pub async fn pick_change(
     source: &str,
     change: ChangeSelector,
     policy: PickPolicy,
+    is_forced: bool,
 ) -> Result<PickReport> {
     record_stored_save(workspace, Some(depot)).await?;
     check_history(workspace, depot).await?;
     let (source, constraints) =
         (Depot::new(depot.cluster, Prefix::parse(source)?), load_constraints(workspace)?);
     let (change, edits) = list_edits(&source, change).await?;
-    refuse_merge(&source, change.number, &edits).await?;
+    refuse_merge(&source, change.number, &edits, is_forced).await?;
     let prepare_edit = async |edit: Edit| {
         let current = locate_file(workspace, depot, &source, &edit).await?;
         create_subject(workspace, depot, &constraints, edit, current).await

@@ -230,7 +230,8 @@ async fn a_merge_keeps_a_reversal_that_was_picked_from_another_branch() {
     save_all(&mut model, &dee).await;
     model.sync_files(&ann, SyncOptions::default()).await;
     let pick = ann.run_command(Fault::None, async |workspace, depot| {
-        commands::pick_change(workspace, depot, "game/patch/", 4.into(), PickPolicy::Report).await
+        commands::pick_change(workspace, depot, "game/patch/", 4.into(), PickPolicy::Report, false)
+            .await
     });
     pick.await.unwrap().unwrap();
     replace_text(&dee, "main/a.txt", "6", "six");

@@ -308,7 +308,7 @@ impl Model {
                 commands::undo_change(workspace, depot, number.into(), policy).await.map(drop)
             }
             "cherry-pick" => {
-                commands::pick_change(workspace, depot, other_prefix, number.into(), policy)
+                commands::pick_change(workspace, depot, other_prefix, number.into(), policy, false)
                     .await
                     .map(drop)
             }

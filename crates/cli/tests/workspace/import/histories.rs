@@ -347,6 +347,26 @@ fn a_squash_of_a_deleted_branch_omits_the_contents_that_were_purged_there() {
 }
 
 #[test]
+fn a_branch_that_is_continued_by_itself_omits_the_purged_contents_of_other_lines() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    import_leaked_branch(&git);
+    git.run_git("branch patch");
+    git.files.run_json(&[git.get_arguments(), vec!["--branch", "patch"]].concat(), 0);
+    git.commit_files(&[("password", "a leaked password")]);
+    git.files.run_json(&git.get_arguments(), 0);
+    for path in ["game/password", "game-release/key"] {
+        git.files.run_json(&["purge", path, "--yes"], 0);
+    }
+    git.run_git("checkout patch");
+    git.run_git("merge --no-edit main release");
+    let report = git.files.run_json(&["import", "git", ".", "game-patch"], 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["key", "password"]);
+    let listing = git.files.run_json(&["ls", "game-patch/"], 0);
+    assert_eq!(list_fields(&listing["files"], "path"), ["game-patch/main"]);
+}
+
+#[test]
 fn a_token_that_hides_a_branch_imports_nothing_once_a_content_is_purged() {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);

@@ -44,26 +44,40 @@ async fn find_previous_merge_time(
     Ok(None)
 }
 
-/// Returns whether `versions`, those of the change `number`, are an imported merge. Releases through
-/// 0.3.0 marked none, so there a merge is a commit with the message of one, or with the time at
-/// which the commit before it was merged.
-pub(super) async fn is_git_merge(
+#[derive(PartialEq)]
+pub(super) enum MergeVerdict {
+    Marked,
+    /// Releases through 0.3.0 marked no merge, so an ordinary commit of theirs can resemble one.
+    Suspected,
+    Ordinary,
+}
+
+/// Returns whether `versions`, those of the change `number`, are an imported merge. It suspects a
+/// commit with the time at which the one before it was merged, or else with the message of a merge.
+pub(super) async fn classify_change(
     source: &Depot<'_>,
     number: u64,
     versions: &[&Version],
-) -> Result<bool> {
-    let Some(first) = versions.first() else { return Ok(false) };
-    let Some(commit_id) = first.attributes.get(GIT_COMMIT_ATTRIBUTE) else { return Ok(false) };
+) -> Result<MergeVerdict> {
+    let find_commit = |first: &&Version| first.attributes.get(GIT_COMMIT_ATTRIBUTE).cloned();
+    let Some(commit_id) = &versions.first().and_then(find_commit) else {
+        return Ok(MergeVerdict::Ordinary);
+    };
     // A copy keeps the attributes of its source, so one marked version does not identify a merge.
     let has_commit_id =
         |name| versions.iter().all(|version| version.attributes.get(name) == Some(commit_id));
-    if !has_commit_id(GIT_COMMIT_ATTRIBUTE) {
-        return Ok(false);
+    let Version { attributes, message, time, .. } = versions[0];
+    if !has_commit_id(GIT_COMMIT_ATTRIBUTE) || attributes.contains_key(GIT_PREFIX_ATTRIBUTE) {
+        let is_marked = has_commit_id(GIT_MERGE_ATTRIBUTE);
+        return Ok(if is_marked { MergeVerdict::Marked } else { MergeVerdict::Ordinary });
     }
-    if first.attributes.contains_key(GIT_PREFIX_ATTRIBUTE) {
-        return Ok(has_commit_id(GIT_MERGE_ATTRIBUTE));
-    }
-    Ok(MERGE_MESSAGE_STARTS.iter().any(|start| first.message.starts_with(start))
-        || (!first.attributes.contains_key(MERGE_TIME_ATTRIBUTE)
-            && find_previous_merge_time(source, number, commit_id).await? == Some(first.time)))
+    let merge_time = match attributes.contains_key(MERGE_TIME_ATTRIBUTE) {
+        true => None,
+        false => find_previous_merge_time(source, number, commit_id).await?,
+    };
+    let is_suspected = match merge_time {
+        Some(merge_time) => merge_time == *time,
+        None => MERGE_MESSAGE_STARTS.iter().any(|start| message.starts_with(start)),
+    };
+    Ok(if is_suspected { MergeVerdict::Suspected } else { MergeVerdict::Ordinary })
 }
