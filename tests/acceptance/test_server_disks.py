@@ -1,6 +1,7 @@
 """A running node gains, loses and replaces content disks, and its data disk hangs."""
 
 import asyncio
+import fcntl
 import json
 import re
 import shutil
@@ -109,6 +110,17 @@ async def test_unmounted_disk_costs_its_own_share_and_is_replaced_online(tmp_pat
         assert len(list(node.data_directory.glob("index*.session"))) == len(directories)
         cluster.kill_nodes([other])
         await gather_results(map(node.client.check_version, versions))
+
+
+async def test_disk_enters_service_once_its_lock_is_free(tmp_path):
+    async with open_dev(sites=2) as cluster:
+        node, directories = cluster.nodes[0], create_disks(tmp_path, ["disk"])
+        # The node's own requests hold this lock for a while after a disk has left service.
+        with (directories[0] / "LOCK").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            configure_disks(node, directories)
+            await wait_for_disks(node, [], failed=directories)
+        await wait_for_disks(node, directories)
 
 
 async def test_node_is_pending_from_the_reload_that_removes_a_disk(tmp_path):

@@ -106,19 +106,28 @@ impl DiskSupervisor {
             tracing::error!(directory = name, cause, "a content disk is out of service");
             self.disks.set_phase(name, Phase::Failed(cause));
         };
+        let mut was_locked = false;
         let volume = loop {
             let history_id = self.history.get_id();
             let error = match self.open_volume(&directory).await {
                 Ok(volume) => break volume,
                 Err(error) => error,
             };
-            record_failure(error.to_string());
-            if error.kind() != OTHER_HISTORY_ERROR_KIND {
-                return;
+            // A directory that has left service stays locked until its last file is closed.
+            let is_locked = error.kind() == io::ErrorKind::ResourceBusy;
+            match std::mem::replace(&mut was_locked, is_locked) && is_locked {
+                true => self.disks.set_phase(name, Phase::Failed(error.to_string())),
+                false => record_failure(error.to_string()),
             }
-            // A node that started with an old layout may still enter the disk's history.
-            while self.history.get_id() == history_id {
+            if is_locked {
                 sleep(PROBE_INTERVAL).await;
+            } else if error.kind() == OTHER_HISTORY_ERROR_KIND {
+                // A node that started with an old layout may still enter the disk's history.
+                while self.history.get_id() == history_id {
+                    sleep(PROBE_INTERVAL).await;
+                }
+            } else {
+                return;
             }
             if !self.disks.reopen_directory(name) {
                 return;
