@@ -7,4 +7,4 @@
 - **Cost.** A large delta displaces more of the cache. One that does not fit is computed again for a later download. Downloads in progress take disk outside the setting, but leave the reserve.
 - **Tests.** `test_cached_encodings_are_within_content_cache_bytes`, `encoding_above_the_cache_capacity_is_kept_only_during_its_download` and `download_expires_only_without_reads`.
 
-Abandoned downloads could still take all space above the reserve for that minute, in which large saves get 507. Beyond the latest eight, the least recently read now go while they take more than is free (`abandoned_downloads_leave_half_of_the_space`). This was found by reading, and not reproduced on a node.
+So abandoned downloads are bounded by those 75 s and by the reserve, and make a node count as full for at most that long. Evicting the least recently read beyond half of the free space was tried and undone: tester 22 showed that 16 live downloads then evicted each other, and wrote three times the bytes. A holder cannot tell a slow reader from one that has gone.

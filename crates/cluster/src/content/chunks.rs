@@ -123,11 +123,7 @@ impl Request for ReadChunk {
         let read = move |reader: &ContentReader| {
             let key = get_encoding_key(name, base, kinds);
             let chunk_count = encoded.blob.get_length().div_ceil(CHUNK_BYTES);
-            let downloads = reader.cache.get_downloads();
-            downloads.record_chunk_read(key, &encoded, chunk_count);
-            if chunk_count > 1 {
-                downloads.limit_encodings(|| reader.store.get_set().get_free_bytes());
-            }
+            reader.cache.get_downloads().record_chunk_read(key, &encoded, chunk_count);
             reader.store.check_result(read_chunk(encoded.into(), index, is_verified))
         };
         let chunk = reader.executor.run_job(reader, is_short, read).await;
