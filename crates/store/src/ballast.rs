@@ -5,7 +5,7 @@ use std::io;
 use deltastore_runtime::Disk;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FILE_NAME: &str = "ballast";
+const FILE_NAME: &str = "reserved-space";
 
 /// Gives the file `length`, unless it has that already, or the disk has under `free_bytes_min`.
 /// Returns whether it has that length.

@@ -112,7 +112,9 @@ impl CatalogReserve {
             && disk.get_free_bytes().is_ok_and(is_exhausted)
             && release_ballast(disk).is_ok()
         {
-            tracing::warn!("the data directory has no space left; released the file `ballast`");
+            tracing::warn!(
+                "the data directory has no space left; released the file `reserved-space`"
+            );
             *state = BallastState::Released;
         }
         *state == BallastState::Released

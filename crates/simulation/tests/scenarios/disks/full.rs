@@ -155,7 +155,7 @@ fn node_that_another_program_has_filled_catches_up_and_stores_its_ballast_again(
         machine.switch_on();
         sleep_ms(10_000).await;
         assert!(machine.is_ready());
-        let get_length = || machine.disk.mount().open_file("ballast")?.get_length();
+        let get_length = || machine.disk.mount().open_file("reserved-space")?.get_length();
         assert_eq!(get_length().unwrap(), 0);
         machine.disk.set_capacity(None);
         sleep_ms(10_000).await;
