@@ -6,3 +6,6 @@
 - **Fix.** If the moved edit was not the user's working file, and the two heads cannot be merged as text, the new path gets its earlier version back.
 - **Cost.** One more download in that case. The state has a new setting, with which a repetition completes a killed command.
 - **Test.** `resolve_keeps_the_own_binary_edit_after_resolve_into`.
+
+The same tester saw that a refused `--into`, as for a mistyped path, had already written the colleague's edit to the old path. The destination is now checked before that write too, for two more requests (`a_refused_resolve_into_changes_no_working_file`).
+A second tester found that such a run also left the recorded version outdated, so that the repetition replaced the user's edit after all. Each repetition now records the present parent (`resolve_keeps_a_binary_edit_that_was_saved_between_two_runs_of_resolve_into`).

@@ -205,6 +205,22 @@ fn an_outdated_conflict_of_a_rename_does_not_delete_the_edit_that_was_kept() {
 }
 
 #[test]
+fn a_refused_resolve_into_changes_no_working_file() {
+    let (_cluster, ann, bob) = start_pair(&[("old", "initial\n")]);
+    let id = bob.save_file("old", "bob\n", 0);
+    save_rename(&ann, "old", "new", 3);
+    ann.write_file("new", "unsaved\n");
+    let expected_snapshot = ann.take_snapshot();
+    for (destination, cause) in [("typo", "another saved file"), ("new", "unsaved changes")] {
+        let arguments = ["resolve", "old", "--into", destination, "--take", &id];
+        for arguments in [&arguments[..4], &arguments] {
+            assert!(ann.run_text(arguments, 1).contains(cause));
+            assert_eq!(ann.take_snapshot(), expected_snapshot);
+        }
+    }
+}
+
+#[test]
 fn a_resolved_conflict_is_no_reuse_of_the_path() {
     let (cluster, ann, bob) = start_pair(&[("old", "\0initial")]);
     let cy = User::create_clone(&cluster, "a");

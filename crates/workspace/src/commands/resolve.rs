@@ -21,7 +21,7 @@ use crate::commands::observe::{
 };
 use crate::commands::resolve::ancestors::Ancestors;
 use crate::commands::resolve::checks::{
-    check_absent_files, check_savable, check_working_files, find_displaced_keys,
+    check_absent_files, check_destination, check_savable, check_working_files, find_displaced_keys,
 };
 use crate::commands::resolve::conflicts::show_conflicts;
 use crate::commands::resolve::merge::{find_unsaved_merge, merge_files};
@@ -37,7 +37,7 @@ use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::renames::list_chained_renames;
 use crate::plan::resolve::{
     find_decided_heads, find_head, find_mode_change, find_only_edit, find_uncarried_head,
-    has_changed_value, has_same_content, is_replaceable_merge, is_superseded, plan_merges,
+    has_same_content, is_replaceable_merge, is_superseded, plan_merges,
 };
 use crate::plan::save::{check_message, plan_entry};
 use crate::plan::{Plan, WorkingFile, WriteSource};
@@ -145,8 +145,16 @@ async fn resolve_path(
         &rights.user,
     )
     .await?;
-    if let Some(destination) = destination.as_deref().filter(|_| carried.is_none()) {
-        record_replaced_head(workspace, key, destination)?;
+    if let Some(destination) = options.destination.as_deref().filter(|_| carried.is_none()) {
+        let (old, new) =
+            (observe_keys(workspace, [key])?.remove(0), observe_path(workspace, destination)?);
+        let is_uncarried = find_uncarried_head(&old).is_some();
+        if is_uncarried || options.take.is_some() {
+            // The edit is first written to `key`, which a refused command must leave as it is.
+            let heads = depot.fetch_heads(&new.key).await?;
+            check_destination(workspace, depot, [&old, &new], &heads, options.is_forced).await?;
+        }
+        record_replaced_head(workspace, &new, is_uncarried)?;
     }
     let (keys, colliding) = match carried {
         Some(_) => ([key.into()].into(), BTreeSet::new()),
@@ -486,21 +494,7 @@ async fn move_edit(
         depot.fetch_history([key.into(), new.key.clone()].into()),
         depot.fetch_log(&new.key, None)
     )?;
-    if new.key == key || !has_content(&heads) {
-        return refuse(format!("--into={destination:?} must name another saved file"));
-    }
-    // An earlier run has written the copy, and failed to remove `old`.
-    let is_repeated = new.get_value() == old.get_value()
-        && new.file.source.as_ref().is_some_and(|source| Some(source.id) == old.file.get_base_id());
-    if !is_forced && !is_repeated {
-        new.check_replaceable(&workspace.state.get_locks()?)?;
-        if has_changed_value(&new) {
-            return refuse(format!(
-                "path={destination:?} has an unsaved undo or restore; save it first"
-            ));
-        }
-        depot.check_stored(&new.key, &new.file).await?;
-    }
+    check_destination(workspace, depot, [&old, &new], &heads, is_forced).await?;
     let contained = Ancestry::new(history).collect_contained_versions(&old.file, merged);
     let parent = new_log.iter().find(|version| !version.deleted && contained.contains(&version.id));
     let path = if new.file.is_tracked() { &new.file.path } else { &heads[0].path };

@@ -1,7 +1,7 @@
 //! Scripted histories in which one file is moved over another.
 
 use deltastore_workspace::commands::{self, ResolveOptions, SyncOptions};
-use deltastore_workspace::{PickPolicy, PickReport};
+use deltastore_workspace::{Depot, PickPolicy, PickReport, Workspace};
 
 use crate::Model;
 use crate::ancestry::{replace_text, save_all, start_project};
@@ -105,4 +105,25 @@ async fn an_edit_merges_after_its_file_was_moved_over_an_earlier_content() {
             "is_copy={is_copy} has_equal_edit={has_equal_edit}"
         );
     }
+}
+
+#[tokio::test]
+async fn resolve_keeps_a_binary_edit_that_was_saved_between_two_runs_of_resolve_into() {
+    let (mut model, ann, bob) = start_project().await;
+    bob.files.write_file(PATH, "\0bob".into());
+    move_file(&ann, PATH, DRAFT_PATH).await;
+    for user in [&bob, &ann] {
+        save_all(&mut model, user).await;
+    }
+    let options = ResolveOptions { destination: Some(DRAFT_PATH.into()), ..Default::default() };
+    let resolve = async |workspace: &mut Workspace, depot: &Depot<'_>| {
+        commands::resolve_file(workspace, depot, PATH, &options).await
+    };
+    ann.run_command(Fault::ErrorAfter(2), resolve).await.unwrap().unwrap_err();
+    assert_eq!(ann.files.read_contents()[PATH], "\0bob");
+    ann.files.write_file(DRAFT_PATH, "\0ann".into());
+    save_all(&mut model, &ann).await;
+    ann.run_command(Fault::None, resolve).await.unwrap().unwrap();
+    model.resolve_conflicts(&ann).await;
+    assert_eq!(ann.files.read_contents()[DRAFT_PATH], "\0ann");
 }

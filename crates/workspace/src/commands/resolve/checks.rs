@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltastore_client::Result;
+use deltastore_client::{Error, Result};
 
 use crate::commands::observe::{find_unsaved_files, list_undecided_paths, observe_keys};
 use crate::commands::resolve::ResolveOptions;
@@ -12,10 +12,13 @@ use crate::commands::save::{SaveOptions, select_unsaved_files};
 use crate::plan::WorkingFile;
 use crate::plan::collision::{Collisions, choose_displaced_keys};
 use crate::plan::renames::detect_renames;
-use crate::plan::resolve::{check_deletion, collect_head_ids, is_deletion_of_edit};
+use crate::plan::resolve::{
+    check_deletion, collect_head_ids, has_changed_value, is_deletion_of_edit,
+};
 use crate::remote::depot::Depot;
 use crate::report::{Conflict, SaveReport};
 use crate::selection::Selection;
+use crate::state::file::{Head, has_content};
 use crate::state::{Update, setting};
 use crate::working_copy::scan::scan_files;
 use crate::workspace::Workspace;
@@ -87,6 +90,33 @@ pub async fn check_working_files(
         report.overlapping = list_undecided_paths(workspace, files)?;
     }
     Ok(())
+}
+
+/// Fails unless the edit of `old` may replace `new`, which has `heads`.
+pub async fn check_destination(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    [old, new]: [&WorkingFile; 2],
+    heads: &[Head],
+    is_forced: bool,
+) -> Result<()> {
+    let path = &new.file.path;
+    if new.key == old.key || !has_content(heads) {
+        return Err(Error::Workspace(format!("--into={path:?} must name another saved file")));
+    }
+    // An earlier run has written the copy, and failed to remove `old`.
+    let is_repeated = new.get_value() == old.get_value()
+        && new.file.source.as_ref().is_some_and(|source| Some(source.id) == old.file.get_base_id());
+    if is_forced || is_repeated {
+        return Ok(());
+    }
+    new.check_replaceable(&workspace.state.get_locks()?)?;
+    if has_changed_value(new) {
+        return Err(Error::Workspace(format!(
+            "path={path:?} has an unsaved undo or restore; save it first"
+        )));
+    }
+    depot.check_stored(&new.key, &new.file).await
 }
 
 /// Returns the old key of each file that `save` would find at another path, by its new key.

@@ -10,21 +10,25 @@ use crate::commands::observe::{load_constraints, observe_keys, read_local_text};
 use crate::commands::resolve::ancestors::read_text;
 use crate::commands::resolve::take_head;
 use crate::plan::WorkingFile;
-use crate::plan::resolve::find_uncarried_head;
 use crate::remote::depot::Depot;
 use crate::report::SaveReport;
 use crate::state::file::Head;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
 
-/// Records the parent of the working file `new_key`, if the edit to move there is not in the working
-/// file `old_key`.
-pub fn record_replaced_head(workspace: &mut Workspace, old_key: &str, new_key: &str) -> Result<()> {
-    let (files, mut update) = (observe_keys(workspace, [old_key, new_key])?, Update::default());
-    if let (Some(_), Some(_), Some(id)) =
-        (find_uncarried_head(&files[0]), &files[1].local, files[1].file.get_base_id())
+/// Records the parent of `new` if the edit that replaces it `is_uncarried`, or was in an interrupted run.
+pub fn record_replaced_head(
+    workspace: &mut Workspace,
+    new: &WorkingFile,
+    is_uncarried: bool,
+) -> Result<()> {
+    let (recorded, mut update) =
+        (workspace.state.get_setting(setting::REPLACED_HEAD)?, Update::default());
+    let is_repeated = recorded.is_some_and(|(key, _)| key == new.key) && !new.has_unsaved_work();
+    if let Some(id) =
+        new.file.get_base_id().filter(|_| new.local.is_some() && (is_uncarried || is_repeated))
     {
-        update.put_setting(setting::REPLACED_HEAD, &(new_key.into(), id));
+        update.put_setting(setting::REPLACED_HEAD, &(new.key.clone(), id));
     }
     workspace.state.commit_update(update)
 }
