@@ -20,3 +20,4 @@ A tester of the fixes found these. Each ended with status 0.
 
 - **Cost.** `resolve` reads the history of each binary file whose heads differ, instead of one version.
 - **Tests.** `resolve_keeps_an_edit_that_precedes_a_change_of_mode_or_case`, `resolve_keeps_an_edit_that_is_written_after_it_found_a_change_of_mode`, `a_change_of_mode_or_case_does_not_replace_the_edit_of_a_renamed_file`, `an_unchanged_file_is_not_the_result_because_a_head_equals_it`.
+- **A regression.** The next tester found that a copy counted as a rename, so `resolve` replaced the variant that the user had chosen with a colleague's. A head from another path is now unedited only if neither side made a copy since the merge base (`resolve_keeps_the_binary_variant_that_the_user_chose`).

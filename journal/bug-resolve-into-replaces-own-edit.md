@@ -9,3 +9,4 @@
 
 The same tester saw that a refused `--into`, as for a mistyped path, had already written the colleague's edit to the old path. The destination is now checked before that write too, for two more requests (`a_refused_resolve_into_changes_no_working_file`).
 A second tester found that such a run also left the recorded version outdated, so that the repetition replaced the user's edit after all. Each repetition now records the present parent (`resolve_keeps_a_binary_edit_that_was_saved_between_two_runs_of_resolve_into`).
+The fix had also recorded the moved edit as a version that an editor may hold, so a merge by hand that started from it was refused as stale. It no longer does (`resolve_accepts_a_binary_merge_that_starts_from_the_moved_edit`).

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::common::{DevCluster, find_windows_client};
 use crate::merges::{edit_line, number_lines};
-use crate::user::{User, list_fields, start_pair};
+use crate::user::{User, create_content, list_fields, start_pair};
 
 pub fn save_line(user: &User, path: &str, number: usize, text: &str, expected_status: i32) {
     edit_line(user, path, number, text);
@@ -217,6 +217,34 @@ fn a_refused_resolve_into_changes_no_working_file() {
             assert!(ann.run_text(arguments, 1).contains(cause));
             assert_eq!(ann.take_snapshot(), expected_snapshot);
         }
+    }
+}
+
+#[test]
+fn resolve_accepts_a_binary_merge_that_starts_from_the_moved_edit() {
+    let initial = format!("\0{}", number_lines());
+    let edited = initial.replace("line 5\n", &format!("{:?}", create_content(1, 500)));
+    let (_cluster, ann, bob) = start_pair(&[("old", &initial)]);
+    bob.save_file("old", edited.replace("line 2", "bob"), 0);
+    ann.run_json(&["mv", "old", "new"], 0);
+    ann.save_file("new", initial + "ann", 3);
+    ann.run_json(&["resolve", "old", "--into", "new"], 3);
+    ann.write_file("new", bob.read_text("old") + "ann");
+    ann.run_json(&["resolve", "new"], 0);
+}
+
+#[test]
+fn resolve_keeps_the_binary_variant_that_the_user_chose() {
+    for command in ["cp", "mv"] {
+        let (_cluster, ann, bob) = start_pair(&[("red", "\0red")]);
+        bob.run_json(&["cp", "red", "blue"], 0);
+        bob.save_file("blue", "\0blue", 0);
+        for (user, source, expected_status) in [(&bob, "blue", 0), (&ann, "red", 3)] {
+            user.run_json(&[command, source, "logo"], 0);
+            user.run_json(&["save", "-m", "choose"], expected_status);
+        }
+        ann.run_json(&["resolve", "logo"], 0);
+        assert_eq!(ann.read_text("logo"), "\0red");
     }
 }
 

@@ -148,13 +148,13 @@ async fn resolve_path(
     if let Some(destination) = options.destination.as_deref().filter(|_| carried.is_none()) {
         let (old, new) =
             (observe_keys(workspace, [key])?.remove(0), observe_path(workspace, destination)?);
-        let is_uncarried = find_uncarried_head(&old).is_some();
-        if is_uncarried || options.take.is_some() {
+        let uncarried = find_uncarried_head(&old);
+        if uncarried.is_some() || options.take.is_some() {
             // The edit is first written to `key`, which a refused command must leave as it is.
             let heads = depot.fetch_heads(&new.key).await?;
             check_destination(workspace, depot, [&old, &new], &heads, options.is_forced).await?;
         }
-        record_replaced_head(workspace, &new, is_uncarried)?;
+        record_replaced_head(workspace, &new, uncarried)?;
     }
     let (keys, colliding) = match carried {
         Some(_) => ([key.into()].into(), BTreeSet::new()),
@@ -324,6 +324,9 @@ fn find_unedited_origin<'a>(
     let mut versions = Vec::new();
     for edit in edits {
         let own_versions = ancestry.list_versions_since_base(head.base.id, edit.base.id);
+        if ancestry.has_chosen_source(head.base.id, edit.base.id) {
+            return None;
+        }
         versions.extend(Some(own_versions).filter(|versions| !versions.is_empty())?);
     }
     let (origin, get_value) = (*versions.first()?, FileValue::from_version);

@@ -17,6 +17,8 @@ pub struct Ancestry {
     replaced_ids: HashMap<VersionId, VersionId>,
     /// Each parent of a move that belongs to another file, with an equal ancestor of the moved file.
     equal_ancestors: Vec<(VersionId, VersionId)>,
+    /// The versions whose source has another path, which their change does not vacate.
+    copy_ids: HashSet<VersionId>,
 }
 
 /// Returns the copy source of `version`, if that has another path.
@@ -28,11 +30,18 @@ pub fn find_other_source(version: &Version) -> Option<VersionId> {
 impl Ancestry {
     pub fn new(mut history: Vec<Version>) -> Self {
         // By change and parent, all parents of each version that ends a file at its path.
-        let mut ended = HashMap::new();
+        let (mut ended, mut vacated) = (HashMap::new(), HashSet::new());
         for version in history.iter().filter(|v| v.deleted || find_other_source(v).is_some()) {
             let Version { change, parents, .. } = version;
             ended.extend(parents.iter().map(|id| ((*change, *id), parents.clone())));
+            vacated.insert((*change, version.path.get_folded().to_owned()));
         }
+        let is_copy = |version: &&Version| {
+            let source = find_other_source(version).and(version.copied_from.as_ref());
+            source
+                .is_some_and(|source| !vacated.contains(&(version.change, fold_path(&source.path))))
+        };
+        let copy_ids = history.iter().filter(is_copy).map(|version| version.id).collect();
         history.retain(|version| !version.deleted);
         let predecessors = history.iter().map(|version| (version.id, list_predecessors(version)));
         let mut ancestry =
@@ -83,7 +92,7 @@ impl Ancestry {
             ids.retain(|&id| is_replacement || !ancestry.are_related(parent, id));
             equal_ancestors.extend(ids.into_iter().map(|id| (parent, id)));
         }
-        Self { replaced_ids, equal_ancestors, ..ancestry }
+        Self { replaced_ids, equal_ancestors, copy_ids, ..ancestry }
     }
 
     /// Returns the version with which the file of the version `id` got its path.
@@ -153,6 +162,16 @@ impl Ancestry {
             versions.extend(self.history.iter().filter(|version| ids.contains(&version.id)));
         }
         versions
+    }
+
+    /// Returns whether `ours` came from another path since it parted from `theirs`, and either side made a
+    /// copy. There were then several files to choose from, and not one that was renamed.
+    pub fn has_chosen_source(&self, ours: VersionId, theirs: VersionId) -> bool {
+        let (ours, theirs) = (self.collect_ancestors(&[ours]), self.collect_ancestors(&[theirs]));
+        let is_own =
+            |version: &&Version| ours.contains(&version.id) && !theirs.contains(&version.id);
+        self.history.iter().filter(is_own).any(|version| find_other_source(version).is_some())
+            && ours.symmetric_difference(&theirs).any(|id| self.copy_ids.contains(id))
     }
 
     /// Returns whether a restore may have lost the latest common ancestor of `ours` and `theirs`, or the

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::selection::Selection;
-use crate::state::file::RenameOrigin;
+use crate::state::file::{FileValue, RenameOrigin};
 use crate::state::locks::{HeldLocks, LockHolder};
 use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::operations::Operations;
@@ -94,8 +94,9 @@ pub const MERGE_SOURCES: Setting<BTreeMap<String, MergeSource>> = Setting::new("
 /// file is a decision against them.
 pub const SHOWN_FILES: Setting<BTreeMap<String, BTreeSet<VersionId>>> =
     Setting::new("\0shown_files");
-/// The key and the parent of the working file that `resolve --into` replaces with someone else's edit.
-pub const REPLACED_HEAD: Setting<(String, VersionId)> = Setting::new("\0replaced_head");
+/// The key and the parent of the working file that `resolve --into` replaces with someone else's edit,
+/// and the value of that edit.
+pub const REPLACED_HEAD: Setting<(String, VersionId, FileValue)> = Setting::new("\0replaced_head");
 /// By key.
 pub const CONCURRENT_DELETIONS: Setting<BTreeMap<String, ConcurrentDeletions>> =
     Setting::new("\0concurrent_deletions");

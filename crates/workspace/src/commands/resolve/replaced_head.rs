@@ -16,19 +16,18 @@ use crate::state::file::Head;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
 
-/// Records the parent of `new` if the edit that replaces it `is_uncarried`, or was in an interrupted run.
+/// Records the parent of `new` if the head `uncarried` is about to replace it, or an interrupted run's is.
 pub fn record_replaced_head(
     workspace: &mut Workspace,
     new: &WorkingFile,
-    is_uncarried: bool,
+    uncarried: Option<&Head>,
 ) -> Result<()> {
     let (recorded, mut update) =
         (workspace.state.get_setting(setting::REPLACED_HEAD)?, Update::default());
-    let is_repeated = recorded.is_some_and(|(key, _)| key == new.key) && !new.has_unsaved_work();
-    if let Some(id) =
-        new.file.get_base_id().filter(|_| new.local.is_some() && (is_uncarried || is_repeated))
-    {
-        update.put_setting(setting::REPLACED_HEAD, &(new.key.clone(), id));
+    let repeated = recorded.filter(|(key, ..)| *key == new.key && !new.has_unsaved_work());
+    let value = uncarried.and_then(|head| head.base.value).or(repeated.map(|(.., value)| value));
+    if let (Some(id), Some(value), Some(_)) = (new.file.get_base_id(), value, &new.local) {
+        update.put_setting(setting::REPLACED_HEAD, &(new.key.clone(), id, value));
     }
     workspace.state.commit_update(update)
 }
@@ -55,13 +54,14 @@ pub async fn restore_replaced_head(
     report: &mut SaveReport,
 ) -> Result<()> {
     let recorded = workspace.state.get_setting(setting::REPLACED_HEAD)?;
-    let Some((_, id)) = recorded.filter(|(other, _)| other == key) else { return Ok(()) };
+    let Some((_, id, value)) = recorded.filter(|(other, ..)| other == key) else { return Ok(()) };
     let working = observe_keys(workspace, [key])?.remove(0);
     if working.file.get_base_id() == Some(id) || working.has_unsaved_work() {
         return Ok(());
     }
-    let mut heads = working.file.shown_heads.iter();
+    let (mut heads, mut update) = (working.file.shown_heads.iter(), Update::default());
     if let Some(head) = heads.find(|head| head.base.id == id && head.base.value.is_some())
+        && working.get_value() == Some(value)
         && !is_mergeable(workspace, depot, &working, head).await?
     {
         let failures =
@@ -70,12 +70,15 @@ pub async fn restore_replaced_head(
             report.failures.extend(failures);
             return Ok(());
         }
+        // No editor has loaded the moved edit, so one that starts from it is a merge by hand.
+        let mut file = workspace.state.find_file(key, key)?;
+        file.earlier_bases.retain(|earlier| Some(earlier.base) != working.file.base);
+        update.put_file(key, &file);
         let conflicts = report.conflicts.iter_mut().filter(|conflict| conflict.get_key() == key);
         conflicts
             .flat_map(|conflict| &mut conflict.heads)
             .for_each(|head| head.is_parent = head.id == id);
     }
-    let mut update = Update::default();
     update.remove_setting(setting::REPLACED_HEAD);
     workspace.state.commit_update(update)
 }
