@@ -1,7 +1,7 @@
 //! Keeps the appends to a log from taking the free space that more important writes need.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use deltastore_runtime::Disk;
 use parking_lot::Mutex;
@@ -60,7 +60,10 @@ enum BallastState {
 /// The reserve of a catalog, which is smaller during a catch-up.
 pub(crate) struct CatalogReserve {
     regular: Reserve,
-    catch_up: Reserve,
+    catch_up: Mutex<Reserve>,
+    /// Whether `catch_up` was computed since `regular` last permitted a write. It is computed only
+    /// once while the disk is full, so that repeated catch-ups do not halve it again and again.
+    is_catch_up_current: AtomicBool,
     /// Of a catch-up that has released the ballast, of which it leaves half for votes and drops.
     exhausted: Reserve,
     ballast_state: Mutex<BallastState>,
@@ -77,18 +80,28 @@ pub struct CatchUpGuard {
 impl CatalogReserve {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let [regular, catch_up, exhausted] = [(); 3].map(|()| Reserve::new(disk.clone(), 0));
-        let ballast_state = BallastState::Absent.into();
-        Self { regular, catch_up, exhausted, ballast_state, guard_counter: Arc::default() }
+        Self {
+            regular,
+            catch_up: catch_up.into(),
+            is_catch_up_current: false.into(),
+            exhausted,
+            ballast_state: BallastState::Absent.into(),
+            guard_counter: Arc::default(),
+        }
     }
 
     pub fn set_reserved_bytes(&mut self, reserved_bytes: u64, ballast_bytes: u64) {
         self.regular.reserved_bytes = reserved_bytes;
         self.exhausted.reserved_bytes = ballast_bytes / 2;
         self.restore_ballast();
+    }
+
+    fn compute_catch_up_reserve(&self) -> Reserve {
+        let Reserve { disk, reserved_bytes, .. } = &self.regular;
         // An earlier release or another program may have left less than the reserve.
-        let free_bytes = self.regular.disk.get_free_bytes().unwrap_or(reserved_bytes);
-        let available_bytes = free_bytes.clamp(reserved_bytes / CHECK_DIVISOR, reserved_bytes);
-        self.catch_up.reserved_bytes = (available_bytes / 2).min(CATCH_UP_RESERVED_BYTES_MAX);
+        let free_bytes = disk.get_free_bytes().unwrap_or(*reserved_bytes);
+        let available_bytes = free_bytes.clamp(reserved_bytes / CHECK_DIVISOR, *reserved_bytes);
+        Reserve::new(disk.clone(), (available_bytes / 2).min(CATCH_UP_RESERVED_BYTES_MAX))
     }
 
     /// Stores the ballast if it is missing and the disk has space. After a failure, the next call
@@ -127,9 +140,15 @@ impl CatalogReserve {
     /// Runs `check` on the reserve that applies now.
     pub fn check_active(&self, check: impl Fn(&Reserve) -> Result<()>) -> Result<()> {
         if Arc::strong_count(&self.guard_counter) == 1 {
-            return check(&self.regular);
+            check(&self.regular)?;
+            self.is_catch_up_current.store(false, Ordering::Relaxed);
+            return Ok(());
         }
-        match check(&self.catch_up) {
+        let mut catch_up = self.catch_up.lock();
+        if !self.is_catch_up_current.swap(true, Ordering::Relaxed) {
+            *catch_up = self.compute_catch_up_reserve();
+        }
+        match check(&catch_up) {
             Err(StoreError::Full) if self.release_needed_ballast() => check(&self.exhausted),
             result => result,
         }

@@ -185,7 +185,9 @@ fn cut_off_site_that_saves_have_filled_serves_reads() {
 
 #[test]
 fn cut_off_site_that_another_program_has_filled_serves_reads() {
-    check_cut_off_full_site(0, Settings::default().ballast_bytes);
+    for free_bytes in [0, 4 << 20] {
+        check_cut_off_full_site(free_bytes, Settings::default().ballast_bytes);
+    }
 }
 
 /// Release 0.3.0 left these nodes no space for a ballast.
