@@ -124,6 +124,9 @@ impl Request for ReadChunk {
             let key = get_encoding_key(name, base, kinds);
             let chunk_count = encoded.blob.get_length().div_ceil(CHUNK_BYTES);
             reader.cache.get_downloads().record_chunk_read(key, &encoded, chunk_count);
+            if index == 0 && !encoded.blob.is_in_memory() {
+                reader.cache.limit_files(reader.store.get_set().get_free_bytes());
+            }
             reader.store.check_result(read_chunk(encoded.into(), index, is_verified))
         };
         let chunk = reader.executor.run_job(reader, is_short, read).await;

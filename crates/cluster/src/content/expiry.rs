@@ -10,6 +10,7 @@ use super::name::ContentId;
 use super::payload::Payloads;
 use super::receiver::PushReceiver;
 use super::registry::{IDLE_TIMEOUT, KeyFilter};
+use crate::disks::ContentDisks;
 use crate::executor::Executor;
 use crate::rpc::Outcome;
 use crate::worker::{Worker, WorkerState};
@@ -47,8 +48,11 @@ impl Worker for ExpiryWorker {
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         self.remove_idle_transfers(IDLE_TIMEOUT, &|_| true).await;
-        let cache = self.payloads.store.get_cache().clone();
-        self.executor.run_blocking(move || cache.get_downloads().expire_encodings()).await;
+        let expire = |store: &ContentDisks| {
+            store.get_cache().get_downloads().expire_encodings();
+            store.get_cache().limit_files(store.get_set().get_free_bytes());
+        };
+        self.executor.run_job(&self.payloads.store, false, expire).await;
         Ok(WorkerState::Idle)
     }
 

@@ -250,18 +250,30 @@ async fn encodings_are_served_without_free_space() {
     assert!(decode_snapshot(snapshot) == content);
 }
 
-#[tokio::test(start_paused = true)]
-async fn encoding_above_the_cache_capacity_is_kept_only_during_its_download() {
+/// Returns how often each of two downloads in series computes its snapshot.
+async fn count_computations(content_cache_bytes: usize, free_bytes: u64) -> [u64; 2] {
     let (first, mut second) = (create_content(0), create_content(0));
     second[0] ^= 1;
-    let settings =
-        Settings { recompresses: false, content_cache_bytes: 16 << 20, ..Settings::default() };
+    let settings = Settings { recompresses: false, content_cache_bytes, ..Settings::default() };
     let scenario = Scenario::start_with_settings(&[&first, &second], settings).await;
     let (owner, version) = (scenario.fixture.get_node(&scenario.owner), &scenario.versions[1]);
-    let count_computations = async || {
+    let disk = scenario.fixture.get_disk(&scenario.owner);
+    disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+    let download = async || {
         let initial_bytes = owner.get_status().disk_read_bytes;
         owner.export_delta(version, None, DeltaKinds::PlainOnly).await.unwrap();
         (owner.get_status().disk_read_bytes - initial_bytes) / CONTENT_BYTES as u64
     };
-    assert_eq!([count_computations().await, count_computations().await], [1, 1]);
+    [download().await, download().await]
+}
+
+#[tokio::test(start_paused = true)]
+async fn encoding_above_the_cache_capacity_is_kept_only_during_its_download() {
+    assert_eq!(count_computations(16 << 20, 4 << 30).await, [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn encoding_is_cached_in_a_file_only_while_the_disk_has_room_for_the_cache() {
+    assert_eq!(count_computations(2 << 30, 4 << 30).await, [1, 0]);
+    assert_eq!(count_computations(2 << 30, 400 << 20).await, [1, 1]);
 }

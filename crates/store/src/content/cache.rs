@@ -197,6 +197,18 @@ impl ContentCache {
         self.downloads.remove_key(key);
     }
 
+    /// Removes the computed encodings that are files, in every scope, if `free_bytes` is below what
+    /// they may take. Their downloads keep them. It then visits every item, and may block.
+    pub fn limit_files(&self, free_bytes: u64) {
+        if free_bytes < self.capacity_bytes {
+            self.items.retain(|(_, (_, item)), cached| {
+                let encoded = cached.value.downcast_ref::<Encoded>();
+                *item == CacheItem::ClientDelta
+                    || encoded.is_none_or(|encoded| encoded.blob.is_in_memory())
+            });
+        }
+    }
+
     /// Removes the items of this scope.
     pub fn clear(&self) {
         self.items.retain(|(scope, _), _| *scope != self.scope);
