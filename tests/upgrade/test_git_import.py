@@ -130,19 +130,23 @@ def test_repository_is_imported_to_a_directory_that_the_outer_one_deletes(
 def test_continued_import_has_the_line_endings_of_a_checkout(release, current, tmp_path):
     repository = tmp_path / "repository"
     commit_file(repository, "first")
-    (repository / ".gitattributes").write_text("text eol=crlf\n")
-    (repository / "text").write_text("line\n")
+    (repository / ".gitattributes").write_text("text eol=crlf\n*.c ident\n")
+    for path, text in [("plain.c", "line\n"), ("stamped.c", "$Id$"), ("text", "line\n")]:
+        (repository / path).write_text(text)
     run_git(repository, "add", "--all")
     commit_file(repository, "second")
     release.run_command("import", "git", repository, "game")
     release.kill_nodes()
     current.start_nodes()
-    for path, version_count in [("third", 1 + (RELEASE_VERSION == "0.1.0")), ("fourth", 1)]:
+    run_git(repository, "config", "core.autocrlf", "true")
+    for path, version_count in [("third", 3 if RELEASE_VERSION == "0.1.0" else 1), ("fourth", 1)]:
         commit_file(repository, path)
         report = current.run_command("import", "git", repository, "game")
         assert report["version_count"] == version_count
     current.run_command("clone", "game", "workspace")
-    assert (tmp_path / "workspace/text").read_bytes() == b"line\r\n"
+    tree = read_tree(tmp_path / "workspace")
+    assert (tree["text"], tree["plain.c"]) == (b"line\r\n", b"line\n")
+    assert tree["stamped.c"].startswith(b"$Id: ")
 
 
 def merge_library(repository, message):

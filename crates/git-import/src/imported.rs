@@ -51,6 +51,8 @@ pub(super) struct Imported {
     /// replaces a directory. Those paths are not in `foreign_commits`.
     pub foreign_deletions: HashMap<String, VersionId>,
     pub branch_point: Option<String>,
+    /// Those of every version under the prefix, imported or not.
+    pub purged_contents: HashSet<Content>,
     /// See `TipClaims`.
     pub tips: Vec<String>,
 }
@@ -104,12 +106,6 @@ impl Imported {
         }
     }
 
-    pub fn list_purged_contents(&self) -> impl Iterator<Item = Content> {
-        let versions = self.commits.values().flat_map(|commit| commit.versions.values());
-        let references = versions.filter(|version| version.is_purged).flat_map(|v| &v.reference);
-        references.map(|reference| reference.content)
-    }
-
     fn add_change(&mut self, ChangeDetails { change, versions, .. }: &ChangeDetails, prefix: &str) {
         self.number = change.number;
         let prefix_hash = &hash_prefix(prefix);
@@ -119,6 +115,8 @@ impl Imported {
         let has_one_directory =
             first_directory.is_some() && directories.all(|other| other == first_directory);
         for version in versions {
+            let hash = version.hash.filter(|_| version.purged);
+            self.purged_contents.extend(hash.map(|hash| Content { hash, size: version.size }));
             let Some(id) = version.attributes.get(COMMIT_ATTRIBUTE) else { continue };
             let (key, owner) =
                 (version.path.get_folded(), version.attributes.get(PREFIX_ATTRIBUTE));

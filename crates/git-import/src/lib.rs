@@ -232,7 +232,7 @@ impl Planner<'_> {
         let changes = list_changes(self.client, prefix, 0).await?;
         let mut imported =
             Imported { tips, ..Imported::fetch(self.client, prefix, &changes).await? };
-        self.purged_contents.extend(imported.list_purged_contents());
+        self.purged_contents.extend(&imported.purged_contents);
         imported.exclude_deleted_history(|id| self.repository.resolve_commit(id).is_ok());
         let mut claimed_point = None;
         if imported.commits.is_empty()

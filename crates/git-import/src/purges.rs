@@ -113,7 +113,7 @@ async fn fetch_purged_contents(client: &Client, prefix: &str) -> Result<Vec<Cont
     {
         changes = rest;
     }
-    Ok(Imported::fetch(client, prefix, changes).await?.list_purged_contents().collect())
+    Ok(Imported::fetch(client, prefix, changes).await?.purged_contents.into_iter().collect())
 }
 
 /// Returns the purged contents at `paths` that were imported from commits of `repository`, if no

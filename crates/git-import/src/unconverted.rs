@@ -4,7 +4,8 @@
 //! machine alters, and only the versions before the first that a release has converted.
 
 use std::collections::HashSet;
-use std::io;
+use std::path::Path;
+use std::{fs, io};
 
 use deltastore_client::VersionReference;
 use deltastore_model::VersionId;
@@ -15,9 +16,11 @@ use crate::imported::Imported;
 use crate::plan::Plan;
 use crate::writer::hash_file;
 
+const CRLF_CONVERSION: &str = " eol=crlf ";
+
 fn has_fixed_conversion(Blob { conversion, .. }: &Blob) -> bool {
     conversion.contains(" filter=unspecified ")
-        && (conversion.contains(" eol=crlf ")
+        && (conversion.contains(CRLF_CONVERSION)
             || conversion.contains(" ident=set ")
             || !conversion.contains(" working-tree-encoding=unspecified "))
 }
@@ -62,6 +65,18 @@ fn find_first_converted(repository: &Repository, files: &[StoredFile]) -> io::Re
     Ok(start)
 }
 
+/// Without `eol=crlf`, the line endings of the checked-out `file` follow the machine's settings.
+fn differs_beyond_line_endings(
+    repository: &Repository,
+    blob: &Blob,
+    file: &Path,
+) -> io::Result<bool> {
+    let blob_bytes = repository.read_blobs([blob].into_iter(), u64::MAX)?.concat();
+    let [left, right] =
+        [blob_bytes, fs::read(file)?].map(|bytes| bytes.into_iter().filter(|&byte| byte != b'\r'));
+    Ok(left.ne(right))
+}
+
 /// Returns the ids of the stored versions of `plan` that differ from their checkout.
 pub(super) fn find_unconverted_versions(
     repository: &Repository,
@@ -74,8 +89,12 @@ pub(super) fn find_unconverted_versions(
     for files in files.chunk_by(|left, right| left.step_index == right.step_index) {
         let git_files = plan.list_files(&Vec::from_iter(files.iter().map(|file| file.node_index)));
         let checkout = plan.steps[files[0].step_index].attributes.check_out_files(&git_files)?;
-        for ((path, _), StoredFile { reference, .. }) in git_files.iter().zip(files) {
-            if hash_file(&checkout.paths[path])? != reference.content.hash {
+        for ((path, _), StoredFile { blob, reference, .. }) in git_files.iter().zip(files) {
+            let file = &checkout.paths[path];
+            if hash_file(file)? != reference.content.hash
+                && (blob.conversion.contains(CRLF_CONVERSION)
+                    || differs_beyond_line_endings(repository, blob, file)?)
+            {
                 ids.insert(reference.id);
             }
         }

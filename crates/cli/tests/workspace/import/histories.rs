@@ -367,6 +367,21 @@ fn a_branch_that_is_continued_by_itself_omits_the_purged_contents_of_other_lines
 }
 
 #[test]
+fn an_import_omits_a_purged_content_that_a_user_saved() {
+    let cluster = DevCluster::start(2, 1);
+    let (git, secret) = (Repository::create(&cluster), "a leaked key");
+    git.commit_files(&[("main", "1")]);
+    git.files.run_json(&git.get_arguments(), 0);
+    User::create_clone(&cluster, "a").save_file("key", secret, 0);
+    git.files.run_json(&["purge", "game/key", "--yes"], 0);
+    git.commit_files(&[("key", secret), ("moved", secret), ("main", "2")]);
+    let report = git.files.run_json(&git.get_arguments(), 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["key", "moved"]);
+    assert_eq!(report["version_count"], 1);
+    assert_eq!(git.files.run_json(&git.get_arguments(), 0)["version_count"], 0);
+}
+
+#[test]
 fn a_token_that_hides_a_branch_imports_nothing_once_a_content_is_purged() {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);
