@@ -91,6 +91,9 @@ async fn list_branch_prefixes(
     purged_paths: &[String],
 ) -> Result<BTreeSet<String>> {
     let mut prefixes = claim_branch_prefixes(client, &main.history.prefix, &[]).await?;
+    if !main.has_unmarked_commits {
+        return Ok(prefixes);
+    }
     let mut candidates = list_default_prefixes(client, &main.history.prefix).await?;
     for path in purged_paths {
         candidates.extend(path.match_indices('/').map(|(index, _)| path[..=index].into()));
@@ -156,7 +159,10 @@ pub(super) async fn fetch_branch_purges(
     // A run without the import right saves nothing.
     let purges = if import { Some(client.get_purge_existence().await?) } else { None };
     let Some(purges) = purges.filter(|purges| purges.has_purges) else { return Ok(contents) };
-    contents.extend(fetch_unclaimed_purges(client, repository, &plans[0], &purges.paths).await?);
+    // This search needs other depots, which may be unavailable.
+    if plans[0].has_unmarked_commits || plans[0].get_branch_point().is_some() {
+        contents = fetch_unclaimed_purges(client, repository, &plans[0], &purges.paths).await?;
+    }
     for prefix in list_branch_prefixes(client, &plans[0], &purges.paths).await? {
         let covers_prefix = |right: &String| {
             let directory = format!("{}/", right.trim_end_matches('/'));

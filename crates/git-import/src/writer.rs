@@ -81,7 +81,7 @@ impl Writer<'_> {
             }
         }
         let mut checkouts = stream::iter(checkouts).buffered(CHECKOUT_COUNT_MAX);
-        let Plan { mut history, steps, base_number } = plan;
+        let Plan { mut history, steps, base_number, .. } = plan;
         let mut saved_changes = Vec::new();
         for step in &steps {
             for (index, nodes) in step.changes.iter().enumerate().filter(|(_, n)| !n.is_empty()) {

@@ -348,6 +348,17 @@ fn a_squash_of_a_deleted_branch_omits_the_contents_that_were_purged_there() {
 
 #[test]
 fn a_branch_that_is_continued_by_itself_omits_the_purged_contents_of_other_lines() {
+    check_continued_branch("--read=");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the files of the branch")]
+fn a_branch_that_is_continued_by_itself_omits_the_purged_contents_of_hidden_lines() {
+    check_continued_branch("--read=game-patch");
+}
+
+fn check_continued_branch(read_right: &str) {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);
     import_leaked_branch(&git);
@@ -360,10 +371,15 @@ fn a_branch_that_is_continued_by_itself_omits_the_purged_contents_of_other_lines
     }
     git.run_git("checkout patch");
     git.run_git("merge --no-edit main release");
-    let report = git.files.run_json(&["import", "git", ".", "game-patch"], 1);
-    assert_eq!(list_fields(&report["failures"], "path"), ["key", "password"]);
+    let token = git.files.create_token(&["--import", "--write=game-patch", read_right]);
+    let mut command =
+        git.files.use_token(&token).create_command(&["import", "git", ".", "game-patch"]);
+    let output = command.output().unwrap();
     let listing = git.files.run_json(&["ls", "game-patch/"], 0);
-    assert_eq!(list_fields(&listing["files"], "path"), ["game-patch/main"]);
+    let paths = list_fields(&listing["files"], "path");
+    assert_eq!(paths, ["game-patch/main"], "the files of the branch");
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert_eq!((output.status.code(), errors.matches("was purged").count()), (Some(1), 2));
 }
 
 #[test]
@@ -379,6 +395,21 @@ fn an_import_omits_a_purged_content_that_a_user_saved() {
     assert_eq!(list_fields(&report["failures"], "path"), ["key", "moved"]);
     assert_eq!(report["version_count"], 1);
     assert_eq!(git.files.run_json(&git.get_arguments(), 0)["version_count"], 0);
+}
+
+#[test]
+fn a_purge_makes_an_import_read_no_unrelated_depot() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("main", "1")]);
+    git.files.run_json(&["put", "main", "other/key"], 0);
+    git.files.run_json(&["purge", "other/key", "--yes"], 0);
+    let proxy = Proxy::start(&cluster.get_urls("a"), |line| {
+        let is_unrelated = line.contains("other") || line.contains("prefix=game-");
+        if is_unrelated { Verdict::Refuse(REFUSAL) } else { Verdict::Forward }
+    });
+    let report = git.files.use_proxy(&proxy).run_json(&git.get_arguments(), 0);
+    assert_eq!(report["version_count"], 1);
 }
 
 #[test]
