@@ -19,6 +19,8 @@ pub(crate) mod sync;
 pub(crate) mod text;
 pub(crate) mod transfer;
 
+use std::collections::BTreeSet;
+
 use deltastore_client::{Error, Result, VersionReference};
 
 use crate::names::is_marker;
@@ -151,6 +153,8 @@ pub struct Plan {
     pub update: Update,
     /// At most one for each key.
     pub writes: Vec<Write>,
+    /// The paths whose last names get another case afterwards. `execute_edit` takes their locks too.
+    pub respelled_paths: BTreeSet<String>,
 }
 
 impl Plan {

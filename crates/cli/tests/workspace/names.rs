@@ -175,3 +175,38 @@ fn cherry_pick_of_a_new_file_ignores_the_case_of_a_deleted_one() {
     release.run_json(&["cherry-pick", "game/main", "3"], 0);
     assert_eq!(release.list_unsaved(), ["added Hero"]);
 }
+
+#[test]
+fn restore_of_deleted_files_keeps_the_case_of_a_directory_above_them() {
+    let (_cluster, ann, bob) =
+        start_pair(&[("Art/Old/a", "1"), ("Art/Old/b", "2"), ("Art/c", "3")]);
+    for command in ["mv Art art", "mv art/Old art/old", "rm art/old", "restore art/old --change 1"]
+    {
+        ann.run_json(&Vec::from_iter(command.split(' ')), 0);
+        ann.run_json(&["save", "-m", command], 0);
+    }
+    bob.run_json(&["sync"], 0);
+    assert_eq!(
+        Vec::from_iter(bob.take_snapshot().into_keys()),
+        ["art/Old/a", "art/Old/b", "art/c"]
+    );
+}
+
+#[test]
+fn restore_and_undo_change_nothing_without_the_lock_for_a_change_of_case() {
+    let (_cluster, ann, bob) =
+        start_pair(&[(".deltastorelockable", "*.map"), ("A.map", "1"), ("b", "1")]);
+    ann.run_json(&["mv", "A.map", "a.map"], 0);
+    ann.write_file("b", "2");
+    ann.run_json(&["save", "-m", "case"], 0);
+    bob.run_json(&["sync"], 0);
+    bob.run_json(&["lock", "a.map"], 0);
+    for command in [&["restore", ".", "--change", "1"][..], &["undo", "2"]] {
+        ann.run_text(command, 3);
+        assert!(ann.list_unsaved().is_empty());
+    }
+    bob.run_json(&["unlock", "a.map"], 0);
+    let report = ann.run_json(&["restore", ".", "--change", "1"], 0);
+    assert_eq!(report["locks"]["acquired"].as_array().unwrap().len(), 1);
+    assert_eq!(ann.list_unsaved(), ["modified A.map", "modified b"]);
+}

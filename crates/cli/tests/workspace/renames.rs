@@ -276,11 +276,17 @@ fn revert_and_save_of_an_asset_include_the_meta_file_that_went_with_it() {
     let files = ["a", "a.meta", "art/b", "art.meta"].map(|path| (path, format!("guid: {path}")));
     let (_cluster, ann, _) = start_pair(&files.each_ref().map(|(path, text)| (*path, &**text)));
     let expected = ann.take_snapshot();
-    for (command, path) in [("mv a c", "c"), ("mv a c", "a"), ("rm a", "a"), ("mv art c", "c")] {
+    for (command, path) in
+        [("mv a c", "c"), ("mv a c", "a"), ("rm a", "a"), ("mv art c", "c"), ("mv a A", "A")]
+    {
         ann.run_json(&Vec::from_iter(command.split(' ')), 0);
         ann.run_json(&["revert", path], 0);
         assert_eq!(ann.take_snapshot(), expected, "command={command:?}");
     }
+    ann.run_json(&["mv", "a", "A"], 0);
+    ann.write_file("A.meta", "guid: edited");
+    assert!(ann.run_text(&["revert", "A"], 1).contains("A.meta"));
+    ann.run_json(&["revert", "A", "A.meta"], 0);
     ann.run_json(&["rm", "a"], 0);
     ann.write_file("a.meta", "guid: edited");
     ann.run_json(&["revert", "a"], 0);

@@ -257,7 +257,11 @@ pub async fn execute_edit(
     }
     record_renames(&workspace.prefix, &mut plan)?;
     record_restored_edits(&workspace.prefix, &mut plan);
-    let changes = load_constraints(workspace)?.admit_plan(&plan)?;
+    let constraints = load_constraints(workspace)?;
+    let mut changes = constraints.admit_plan(&plan)?;
+    for path in &plan.respelled_paths {
+        constraints.add_spelling_locks(&mut changes, &workspace.state, path)?;
+    }
     let mut locks = LockNotices::default();
     let is_rewritten =
         |write: &&Write| write.file.is_open && write.local.is_some() && write.value.is_some();

@@ -13,6 +13,7 @@ use crate::paths::split_path;
 use crate::plan::WorkingFile;
 use crate::plan::constraints::{Constraints, LockableRules};
 use crate::plan::renames::{list_chained_renames, list_unsaved_renames, select_renames};
+use crate::plan::restore::create_reverted_state;
 use crate::plan::text::has_conflict_markers;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
@@ -179,7 +180,10 @@ pub fn select_related_paths(
         Ok::<_, Error>(match file.get_base_value() {
             None => file.source.is_some(),
             Some(_) if file.is_removed => locator.find_file(key)?.is_none(),
-            Some(_) => new_keys.contains(key),
+            Some(_) => {
+                new_keys.contains(key)
+                    || create_reverted_state(&workspace.prefix, &file).path != file.path
+            }
         })
     };
     let (selection, mut meta_keys) = (select_renames(selection, renames), Vec::new());

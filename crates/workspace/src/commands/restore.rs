@@ -15,11 +15,12 @@ use crate::commands::observe::{
     find_unsaved_renames, observe_each, observe_files, observe_keys, observe_path,
     select_related_paths,
 };
-use crate::commands::restore::spellings::restore_spellings;
+use crate::commands::restore::spellings::list_former_spellings;
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::update_files;
 use crate::commands::transfer::copies::list_unsaved_copies;
+use crate::commands::transfer::respell_paths;
 use crate::paths::{join_path, list_directories};
 use crate::plan::ancestry::Ancestry;
 use crate::plan::pick::get_saved_value;
@@ -168,7 +169,16 @@ pub async fn restore_file(
     let files = vec![(observe_path(workspace, path)?, Some(saved))];
     let key = fold_path(path);
     let heads = [(key.clone(), depot.fetch_heads(&key).await?)].into();
-    restore_values(workspace, depot, &Selection::new(&[path]), files, &heads, is_forced).await
+    restore_values(
+        workspace,
+        depot,
+        &Selection::new(&[path]),
+        files,
+        &heads,
+        Plan::default(),
+        is_forced,
+    )
+    .await
 }
 
 /// Fails if one of `heads` would survive the restore of `files`: its working file keeps the value of its
@@ -354,8 +364,14 @@ pub async fn restore_tree(
         TargetRequest { selection, included, target: &SyncTarget::Heads, needs_all_files: true };
     let mut heads = fetch_target(&workspace.state, depot, &request).await?.heads;
     heads.retain(|key, _| covered.contains(key));
-    let mut report = restore_values(workspace, depot, selection, files, &heads, is_forced).await?;
-    restore_spellings(workspace, depot, &covered, &paths, &mut report).await.map(|()| report)
+    let respelled_paths = list_former_spellings(&workspace.state, &covered, &paths)?;
+    let plan = Plan { respelled_paths, ..Plan::default() };
+    let mut report =
+        restore_values(workspace, depot, selection, files, &heads, plan, is_forced).await?;
+    // The restored files may have brought back further directories.
+    let respelled_paths = list_former_spellings(&workspace.state, &covered, &paths)?;
+    respell_paths(workspace, depot, respelled_paths, &mut report).await;
+    Ok(report)
 }
 
 /// Returns the working file outside `selection` to which the absent file `working` was renamed since
@@ -384,7 +400,7 @@ async fn find_renamed_file(
     Ok(current.filter(|current| current.local.is_some() && current.file.is_tracked()))
 }
 
-/// Gives each of `files` its value. One that was renamed since gets its path back. If one is refused,
+/// Executes `plan`, and gives each of `files` its value. One that was renamed since gets its path back. If one is refused,
 /// none is written.
 async fn restore_values(
     workspace: &mut Workspace,
@@ -392,6 +408,7 @@ async fn restore_values(
     selection: &Selection,
     mut files: Vec<(WorkingFile, Option<SavedValue>)>,
     heads: &HeadsByKey,
+    mut plan: Plan,
     is_forced: bool,
 ) -> Result<EditReport> {
     let failures = check_unchanged_files(workspace, &files, heads)?;
@@ -407,7 +424,7 @@ async fn restore_values(
         }
         Ok(renamed)
     };
-    let (renamed, mut plan) = (map_concurrently(&files, prepare_file).await?, Plan::default());
+    let renamed = map_concurrently(&files, prepare_file).await?;
     for ((working, saved), renamed) in files.into_iter().zip(renamed) {
         match (renamed, create_restore_write(working, saved)) {
             (Some(renamed), write) => {

@@ -217,7 +217,7 @@ fn plan_files(
         protected: options.get_protected_paths(state)?,
         renamed_keys: Default::default(),
         merged_keys: list_merged_keys(state.get_or_default(setting::CONFLICT_MARKERS)?),
-        plan: Plan { update, writes: Vec::new() },
+        plan: Plan { update, ..Plan::default() },
         report,
     };
     let advances = planner.list_advances(state, heads, collisions, colliding)?;

@@ -157,15 +157,9 @@ pub async fn respell_path(
 ) -> Result<Vec<FileChange>> {
     let (key, selection) = (fold_path(path), Selection::new(&[path]));
     let (constraints, mut changes) = (load_constraints(workspace)?, LockChanges::default());
-    let (depth, name) = (path.matches('/').count(), split_path(path).1);
-    for (key, file) in list_working_files(workspace, &selection)? {
-        if file.is_tracked()
-            && constraints.is_lockable(&key)
-            && file.path.split('/').nth(depth) != Some(name)
-        {
-            constraints.add_lock(&mut changes, &key, &file.path);
-        }
-    }
+    // It fails if `path` has no working file.
+    list_working_files(workspace, &selection)?;
+    constraints.add_spelling_locks(&mut changes, &workspace.state, path)?;
     lock_for_edit(workspace, depot, &changes, notices).await?;
     let mut locator = Locator::new(&*workspace.files);
     for kind in [Kind::File, Kind::Directory] {

@@ -6,10 +6,11 @@ use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
 
 use crate::names::{LOCKABLE_FILE, is_marker};
-use crate::paths::{list_directories, quote_argument};
+use crate::paths::{list_directories, quote_argument, split_path};
 use crate::plan::{Plan, Write};
 use crate::prefix::Prefix;
 use crate::selection::Selection;
+use crate::state::State;
 use crate::state::locks::HeldLocks;
 use crate::state::pins::Pins;
 use crate::state::setting::PatternFile;
@@ -77,6 +78,27 @@ impl Constraints {
         } else if self.pins.find_pin(key).is_none() {
             changes.held.insert(key.into(), path.into());
         }
+    }
+
+    /// Adds the locks of the files in `state` whose spellings differ from the last name of `path`.
+    pub fn add_spelling_locks(
+        &self,
+        changes: &mut LockChanges,
+        state: &State,
+        path: &str,
+    ) -> Result<()> {
+        let (key, depth, name) = (fold_path(path), path.matches('/').count(), split_path(path).1);
+        let nested_keys = state.find_range(&format!("{key}/")).map(|index| state.get_key(index));
+        for key in [&*key].into_iter().chain(nested_keys).filter(|key| self.is_lockable(key)) {
+            let file = state.find_file(key, key)?;
+            if file.is_tracked()
+                && !file.is_removed
+                && file.path.split('/').nth(depth) != Some(name)
+            {
+                self.add_lock(changes, key, &file.path);
+            }
+        }
+        Ok(())
     }
 
     /// Checks a plan that makes unsaved work, and returns the locks that go with it.

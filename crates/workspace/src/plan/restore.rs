@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use deltastore_client::{Error, Result, VersionReference};
 use deltastore_model::fold_path;
 
+use crate::paths::{join_path, split_path};
 use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::selection::Selection;
@@ -49,8 +50,11 @@ pub fn plan_revert(
     for working in files {
         let target = create_reverted_state(prefix, &working.file);
         let old_key = old_keys.get(&working.key).filter(|_| !copy_keys.contains(&working.key));
-        if let Some(old_key) =
-            old_key.filter(|_| working.has_unsaved_content() && !named.contains(&working.key))
+        let former_path = Some(&target.path).filter(|path| **path != working.file.path);
+        if let Some(old_key) = old_key
+            .copied()
+            .or(former_path)
+            .filter(|_| working.has_unsaved_content() && !named.contains(&working.key))
         {
             return Err(Error::Workspace(format!(
                 "path={old_key:?} was renamed to {:?} and edited there; revert that path to drop the edit \
@@ -88,13 +92,13 @@ pub fn create_unsynced_error(path: &str, heads: &[Head]) -> Error {
     })
 }
 
-/// Gives an absent file without a saved content the spelling at the end of `path`, if that names it. The
-/// state has the spelling of its last deletion.
+/// Gives an absent file without a saved content the case of the last name in `path`. The state has that of
+/// its last deletion. Its directories keep theirs, which other files share.
 pub fn respell_absent_file(working: &mut WorkingFile, path: &str) {
-    let separator = path.rmatch_indices('/').nth(working.key.matches('/').count());
-    let suffix = &path[separator.map_or(0, |(index, _)| index + 1)..];
-    if working.local.is_none() && !working.file.is_tracked() && fold_path(suffix) == working.key {
-        working.file.path = suffix.into();
+    let respelled = join_path(split_path(&working.file.path).0, split_path(path).1);
+    if working.local.is_none() && !working.file.is_tracked() && fold_path(&respelled) == working.key
+    {
+        working.file.path = respelled;
     }
 }
 

@@ -1,4 +1,4 @@
-//! Giving the names in a restored tree their former case.
+//! The former case of the names in a restored tree.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,27 +6,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltastore_client::Result;
 use deltastore_model::fold_path;
 
-use crate::commands::transfer::respell_paths;
 use crate::paths::{join_path, split_path};
 use crate::plan::spelling::{get_name, has_same_case, list_prefixes};
-use crate::remote::depot::Depot;
-use crate::report::EditReport;
 use crate::selection::Selection;
-use crate::workspace::Workspace;
+use crate::state::State;
 
-/// Renames the files and directories in `selection` that `paths` spell in another case. As in a sync, a
-/// directory gets the name that most of them give it.
-pub async fn restore_spellings(
-    workspace: &mut Workspace,
-    depot: &Depot<'_>,
+/// Returns the files and directories in `selection` that `paths` spell in another case than `state`, each
+/// with its new name. As in a sync, a directory gets the name that most of `paths` give it.
+pub fn list_former_spellings(
+    state: &State,
     selection: &Selection,
     paths: &[String],
-    report: &mut EditReport,
-) -> Result<()> {
+) -> Result<BTreeSet<String>> {
     let (mut changed_keys, mut counts) =
         (BTreeSet::new(), BTreeMap::<_, BTreeMap<_, usize>>::new());
     for path in paths {
-        let Some(current) = workspace.state.find_tracked_path(&fold_path(path))? else { continue };
+        let current = state.find_tracked_path(&fold_path(path))?.unwrap_or(path);
         for (former, current) in list_prefixes(path).zip(list_prefixes(current)) {
             let (key, name) = (fold_path(former.trim_end_matches('/')), get_name(former));
             if !has_same_case(name, get_name(current)) && selection.contains(&key) {
@@ -41,7 +36,5 @@ pub async fn restore_spellings(
         let (name, _) = counts[key].iter().min_by_key(|(_, count)| Reverse(**count))?;
         Some(join_path(split_path(key).0, name))
     };
-    let paths = changed_keys.iter().filter_map(spell_key).collect();
-    respell_paths(workspace, depot, paths, report).await;
-    Ok(())
+    Ok(changed_keys.iter().filter_map(spell_key).collect())
 }
