@@ -388,3 +388,29 @@ async def test_offline_rm_keeps_a_version_without_its_content(tmp_path):
         report = await run_cli(admin, "sync", cwd=workspace)
         (retained_file,) = workspace.glob(".deltastore/removed/*/a")
         assert str(retained_file) in report["locks"]["warnings"][0]
+
+
+async def test_superseded_version_without_its_content_is_not_saved_again(tmp_path):
+    async with open_damaged_restore(tmp_path) as (cluster, workspace):
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a", b"newer", await admin.get_heads("game/a"))
+        await run_cli(admin, "save", "-m", "nothing", "a", cwd=workspace)
+        await run_cli(admin, "sync", "--change", "3", cwd=workspace)
+        assert (workspace / "a").read_bytes() == b"newer"
+
+
+async def test_sync_keeps_an_unsaved_restore_of_a_file_that_was_deleted_in_the_backup(tmp_path):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_backed_up_file(backup, workspace, b"first") as (cluster, admin, _):
+        author = tmp_path / "author"
+        await run_cli(admin, "clone", "game", author)
+        await run_cli(admin, "rm", "a.txt", cwd=author)
+        await run_cli(admin, "save", "-m", "deletion", cwd=author)
+        await run_cli(admin, "backup", "create", backup)
+        await admin.save_file("game/a.txt", b"lost", await admin.get_heads("game/a.txt"))
+        await run_cli(admin, "sync", cwd=workspace)
+        await run_cli(admin, "restore", "a.txt", "--change", "1", cwd=workspace)
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        assert (await admin.read_file("game/a.txt")).body == b"first"

@@ -156,6 +156,9 @@ fn restore_of_a_tree_gives_files_and_directories_their_former_case() {
     // A directory above the given path is not restored.
     ann.run_json(&["restore", "ART/a", "--change", "1"], 0);
     assert_eq!(ann.take_snapshot(), renamed);
+    ann.run_json(&["restore", ".", "--change", "1"], 0);
+    ann.run_json(&["revert", "."], 0);
+    assert_eq!(ann.take_snapshot(), renamed);
     ann.run_json(&["rm", "D"], 0);
     ann.run_json(&["save", "-m", "deletion"], 0);
     ann.run_json(&["restore", ".", "--change", "1"], 0);

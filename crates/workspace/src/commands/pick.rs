@@ -436,7 +436,7 @@ async fn apply_subjects(
     policy: PickPolicy,
 ) -> Result<PickReport> {
     let subjects = convert_sourceless_renames(remove_applied_renames(subjects));
-    let (plan, unmergeable) = plan_picks(constraints, &subjects, policy)?;
+    let (mut plan, unmergeable) = plan_picks(constraints, &subjects, policy)?;
     let mut respelled_paths = BTreeSet::new();
     let mut report =
         PickReport { change, conflicts: Vec::new(), unmergeable, edit: EditReport::default() };
@@ -458,6 +458,7 @@ async fn apply_subjects(
         |write: &&Write| matches!(&write.source, WriteSource::Text(text) if text.has_conflicts);
     report.conflicts =
         plan.writes.iter().filter(has_conflicts).map(|write| write.target.path.clone()).collect();
+    plan.respelled_paths = respelled_paths.clone();
     report.edit = execute_edit(workspace, Some(depot), plan).await?;
     respell_paths(workspace, depot, respelled_paths, &mut report.edit).await;
     Ok(report)

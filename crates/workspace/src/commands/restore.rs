@@ -15,7 +15,7 @@ use crate::commands::observe::{
     find_unsaved_renames, observe_each, observe_files, observe_keys, observe_path,
     select_related_paths,
 };
-use crate::commands::restore::spellings::list_former_spellings;
+use crate::commands::restore::spellings::{list_former_spellings, recover_parent_spellings};
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::update_files;
@@ -76,6 +76,7 @@ pub async fn revert_files(
     }
     let has_unrecorded_copies = workspace.state.has_setting(setting::HAS_UNRECORDED_COPIES);
     let copy_keys = list_possible_copies(&observed, &renames, has_unrecorded_copies);
+    recover_parent_spellings(depot, named, &mut observed).await;
     let plan = plan_revert(&workspace.prefix, observed, &renames, &copy_keys, named)?;
     renames.retain(|(_, new_key)| !copy_keys.contains(new_key));
     let mut applied = execute_plan(workspace, Some(depot), plan).await?;

@@ -84,8 +84,8 @@ pub struct RetainedFile {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct LostUndo {
     pub parent_id: VersionId,
-    /// Whether `rm` had removed the working file, so that it was not compared with the log.
-    pub was_removed: bool,
+    /// Whether the working file was not compared with the log, because it was removed or had unsaved work.
+    pub needs_comparison: bool,
 }
 
 /// A `mv` or `cp` that has not written all its files yet.

@@ -11,7 +11,7 @@ use crate::state::file::FileState;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
 
-/// Makes unsaved work of each such file that has returned after `rm` and has skipped versions, or that
+/// Makes unsaved work of each such file that `needs_comparison` and has skipped versions, or that
 /// `is_advancing` to a lost edit which was saved again. Returns their paths.
 pub async fn check_lost_undos(
     workspace: &mut Workspace,
@@ -23,7 +23,7 @@ pub async fn check_lost_undos(
         let file = workspace.state.find_file(&key, &key)?;
         if file.get_base_id() != Some(undo.parent_id) {
             undos.remove(&key);
-        } else if undo.was_removed || is_advancing(&key) {
+        } else if undo.needs_comparison || is_advancing(&key) {
             files.push((key, file));
         }
     }
@@ -33,7 +33,7 @@ pub async fn check_lost_undos(
         let log = depot.fetch_log(&working.key, None).await?;
         let undo = undos.get_mut(&working.key).expect("the files are those of `undos`");
         let mut successors = log.iter().filter(|version| version.parents.contains(&undo.parent_id));
-        if std::mem::take(&mut undo.was_removed) || successors.any(is_lost_edit) {
+        if std::mem::take(&mut undo.needs_comparison) || successors.any(is_lost_edit) {
             // The heads that were shown since the loss are not concurrent with the lost version.
             let file = FileState { is_removed: false, shown_heads: Vec::new(), ..working.file };
             let state = create_lost_state(&depot.prefix, &file, file.base, &log, None)?;

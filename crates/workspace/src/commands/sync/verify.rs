@@ -49,7 +49,9 @@ fn commit_lost_files(workspace: &mut Workspace, files: Vec<(String, FileState)>)
         };
         let is_undo = |value| lost.get_base_value() == Some(value) || is_working_value(value);
         if file.get_base_value().is_some_and(is_undo) {
-            undos.push((key.clone(), LostUndo { parent_id, was_removed: file.is_removed }));
+            let needs_comparison =
+                file.is_removed || lost.get_base_value() != file.get_base_value();
+            undos.push((key.clone(), LostUndo { parent_id, needs_comparison }));
         }
     }
     workspace.state.change_setting(&mut update, setting::LOST_UNDOS, |all| all.extend(undos))?;
@@ -210,7 +212,7 @@ pub async fn protect_lost_contents(
             files.push((key.clone(), file));
         }
     }
-    let paths = mark_lost_contents(workspace, depot, files).await?;
+    let paths = mark_lost_contents(workspace, depot, files, true).await?;
     report.add_differences(DifferenceKind::Lost, paths);
     Ok(())
 }
