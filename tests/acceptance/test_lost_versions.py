@@ -378,6 +378,15 @@ async def test_sync_to_an_older_tree_keeps_a_version_without_its_content(tmp_pat
         assert (await admin.read_file("game/a")).body == SECRET
 
 
+@pytest.mark.parametrize("other_path", ["game/a", "game/a/nested"])
+async def test_sync_to_the_newest_head_keeps_another_without_its_content(tmp_path, other_path):
+    async with open_damaged_restore(tmp_path) as (cluster, workspace):
+        admin = cluster.nodes[0].client
+        await admin.save_file(other_path, b"concurrent")
+        await run_cli(admin, "sync", "--on-conflict", "newest", cwd=workspace, expected_status=3)
+        assert (workspace / "a").read_bytes() == SECRET
+
+
 async def test_offline_rm_keeps_a_version_without_its_content(tmp_path):
     async with open_damaged_restore(tmp_path) as (cluster, workspace):
         admin = cluster.nodes[0].client

@@ -33,7 +33,7 @@ use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::report::{Conflict, Difference, DifferenceKind, SyncReport};
 use crate::selection::Selection;
-use crate::state::file::{FileState, HeadsByKey, has_content};
+use crate::state::file::{FileState, HeadsByKey, has_content, is_conflict};
 use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::{State, Update, setting};
 use crate::working_copy::inspect_files;
@@ -276,12 +276,17 @@ async fn apply_target(
     };
     let mut report = complete_target(workspace, scope, &mut target)?;
     let is_behind = verify_target(workspace, depot, scope, &mut target, &mut report).await?;
+    let collisions = fetch_collisions(&workspace.state, depot, &mut target.heads).await?;
     let mut rewound_keys = HashSet::new();
     if !options.is_exact {
-        protect_lost_contents(workspace, depot, scope, &target, &mut report).await?;
+        let may_lose_conflict = |key: &String| {
+            options.on_conflict == ConflictPolicy::Newest
+                && (is_conflict(&target.heads[key]) || collisions.contains_key(key))
+        };
+        protect_lost_contents(workspace, depot, scope, &target, may_lose_conflict, &mut report)
+            .await?;
         rewound_keys = find_rewound_keys(workspace, depot, &target).await?;
     }
-    let collisions = fetch_collisions(&workspace.state, depot, &mut target.heads).await?;
     let mut plan = plan_files(
         workspace,
         &target.heads,

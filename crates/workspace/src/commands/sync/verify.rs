@@ -197,18 +197,23 @@ async fn identify_untracked_files(
     commit_files(workspace, identified)
 }
 
-/// Makes unsaved work of the files whose lost contents `target` would replace with no successor.
+/// Makes unsaved work of the files whose lost contents `target` would replace with no successor. It
+/// also replaces those that `may_lose_conflict`.
 pub async fn protect_lost_contents(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     scope: &Scope<'_>,
     target: &Target,
+    may_lose_conflict: impl Fn(&String) -> bool,
     report: &mut SyncReport,
 ) -> Result<()> {
     let mut files = Vec::new();
-    for (key, heads) in target.heads.iter().filter(|(key, _)| !must_advance(scope, target, key)) {
+    let is_exposed = |key: &String| may_lose_conflict(key) || !must_advance(scope, target, key);
+    for (key, heads) in target.heads.iter().filter(|(key, _)| is_exposed(key)) {
         let file = workspace.state.find_file(key, "")?;
-        if heads.iter().all(|head| head.base.value != file.get_base_value()) {
+        if may_lose_conflict(key)
+            || heads.iter().all(|head| head.base.value != file.get_base_value())
+        {
             files.push((key.clone(), file));
         }
     }
