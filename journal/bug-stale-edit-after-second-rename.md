@@ -7,3 +7,4 @@
   An `undo` or `cherry-pick` that moves and edits a file records the written value at the old path, so that its own result raises no alarm.
 - **Cost.** The first edit after two renames is compared, like one after a sync. A false alarm there needs `--trust-parents`.
 - **Tests.** `a_stale_edit_is_refused_after_a_saved_rename_and_an_unsaved_one`, `the_undo_of_a_synced_rename_with_an_edit_is_no_stale_edit`, `tests/scenarios/stale_edit_passes_after_undo_of_rename.py`.
+- **A regression.** The next tester found that in a chain of renames, that value was also taken for what `undo` had written to the old path itself, so `save` refused its result. A restored file is now compared with its source (`the_undo_of_a_move_over_another_file_is_no_stale_edit`).

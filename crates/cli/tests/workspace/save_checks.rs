@@ -457,3 +457,21 @@ fn a_stale_edit_at_the_old_path_is_found_after_a_repeated_rename() {
         assert_eq!(bob.run_json(&["save", "-m", "rename"], 3)["stale"], json!(["b"]));
     }
 }
+
+#[test]
+fn the_undo_of_a_move_over_another_file_is_no_stale_edit() {
+    for is_edited in [false, true] {
+        let text = create_long_text();
+        let (_cluster, ann, bob) = start_pair(&[("a", &text), ("c", &create_insertion(1))]);
+        ann.run_json(&["rm", "a"], 0);
+        ann.write_file("c", create_insertion(1) + " and edited");
+        save_rename(&ann, "c", "a", 0);
+        bob.run_json(&["sync"], 0);
+        bob.run_json(&["undo", "2"], 0);
+        if is_edited {
+            edit_line(&bob, "a", 900, "bob");
+        }
+        bob.run_json(&["save", "-m", "undo"], 0);
+        assert_eq!(bob.read_text("c"), create_insertion(1));
+    }
+}

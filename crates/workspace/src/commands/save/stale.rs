@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::descent::{ChunkedFile, Parameters, descends_from};
 use crate::names::STATE_DIRECTORY;
 use crate::plan::WorkingFile;
+use crate::plan::renames::find_source_key;
 use crate::plan::save::list_loaded_versions;
 use crate::plan::text::split_marked_text;
 use crate::remote::depot::Depot;
@@ -159,10 +160,11 @@ pub async fn find_stale_edits(
         };
         let mut origin = Cow::Borrowed(&unsaved[origin_index].file);
         if let Some(source) = &file.source
-            && origin_index != index
+            && (origin_index != index || find_source_key(&workspace.prefix, key, file).is_none())
             && Some(source.id) != origin.get_base_id()
         {
-            // `restore` has given the renamed file an earlier version of its old path.
+            // A command has given the file an earlier version. In a chain of renames, the recorded value
+            // is that of the file which left this path.
             let value = FileValue { content: source.content, mode: local.value.mode };
             let restored = FileState { source: Some(source.clone()), ..origin.into_owned() };
             origin = Cow::Owned(restored.record_written_value(value));
