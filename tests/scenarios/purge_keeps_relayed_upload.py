@@ -8,13 +8,14 @@ With --control a2 is killed after the save.
 """
 
 import os
-import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import wait_until
 from known_support import IS_CONTROL, Deployment, require_condition, require_reply, run_reproduction
 from restore_support import save_version
 
+ATTEMPT_COUNT_MAX = 5
 CONTENT = os.urandom(100 << 20)
 
 
@@ -28,27 +29,33 @@ def has_temporary_copy(process):
     return False
 
 
-def find_faults():
-    with Deployment({"a": 3, "b": 1}) as cluster:
-        send_request = cluster.send_request
-        send_request("a1", "PUT", f"/v1/uploads/u?path=game/secret&size={len(CONTENT)}")
-        require_reply(send_request("a1", "PATCH", "/v1/uploads/u?offset=0", CONTENT), 200)
-        save = threading.Thread(
-            target=cluster.save_file, args=("a2", "game/secret", None, "?upload=u")
-        )
-        save.start()
+def interrupt_save(cluster):
+    """Kills a2 during or after its save of an upload at a1, and returns whether that had no reply."""
+    send_request = cluster.send_request
+    send_request("a1", "PUT", f"/v1/uploads/u?path=game/secret&size={len(CONTENT)}")
+    require_reply(send_request("a1", "PATCH", "/v1/uploads/u?offset=0", CONTENT), 200)
+    with ThreadPoolExecutor(1) as pool:
+        save = pool.submit(cluster.save_file, "a2", "game/secret", None, "?upload=u")
         if IS_CONTROL:
-            save.join()
+            save.result()
         else:
             is_sealed = wait_until(
                 lambda: send_request("a1", "GET", "/v1/uploads/u")[1]["is_sealed"], 5, 0.001
             )
             require_condition(is_sealed, send_request("a1", "GET", "/v1/uploads/u"))
         cluster.stop_node("a2")
-        save.join()
-        cluster.start_node("a2")
-        cluster.require_convergence()
-        send_request("a1", "DELETE", "/v1/uploads/u")
+    cluster.start_node("a2")
+    cluster.require_convergence()
+    send_request("a1", "DELETE", "/v1/uploads/u")
+    return save.result()[0] == 0
+
+
+def find_faults():
+    with Deployment({"a": 3, "b": 1}) as cluster:
+        require_condition(
+            any(interrupt_save(cluster) or IS_CONTROL for _ in range(ATTEMPT_COUNT_MAX)),
+            "each save ended before a2 was killed",
+        )
         save_version(cluster, "game/secret", CONTENT)
         cluster.run_setup("a1", "purge", "game/secret", "--yes")
         result = cluster.run_setup("a1", "cluster", "status", "--wait", "60")
