@@ -7,7 +7,8 @@ Promise (docs/artist/workspaces.md): "`rm` needs `--force` for a version that th
 confirm."
 DELTASTORE_RELEASE_BIN names the binary of 0.3.0.
 --control: this release creates the workspace.
---status: checks that `status --remote` names the version instead.
+--status: checks that `status --remote` names the version too.
+--sync: the release syncs after its save, and so may record a number that shows the restore.
 """
 
 import os
@@ -33,7 +34,8 @@ def find_faults():
         deployment.run_setup("a1", "backup", "create", "older")
         (ann / "castle").write_text("the only copy")
         deployment.run_setup("a1", "save", "-m", "Add it", cwd=ann, wrapper=wrapper)
-        # A `sync` here could record the save's number, by which the workspace notices the restore.
+        if "--sync" in sys.argv:
+            deployment.run_setup("a1", "sync", cwd=ann, wrapper=wrapper)
         restore_backup("older")
 
         require_reply(deployment.save_file("a1", "game/other", b"other"), 201)

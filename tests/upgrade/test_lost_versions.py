@@ -12,3 +12,7 @@ def test_rm_keeps_the_only_copy_of_a_lost_version():
 
 def test_status_names_a_lost_version_after_a_partial_sync():
     run_scenario("upgraded_workspace_removes_lost_version", "--status")
+
+
+def test_lost_version_is_kept_and_named_after_the_release_has_synced():
+    run_scenario("upgraded_workspace_removes_lost_version", "--sync", "--status")
