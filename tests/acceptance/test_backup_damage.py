@@ -141,7 +141,8 @@ async def test_purge_erases_a_content_whose_record_is_lost(tmp_path, is_log_dele
                 flip_bit(log, offset)
             (tmp_path / "content.manifest").unlink()
         await run_cli(admin, "backup", "create", tmp_path, "--repair")
-        await run_cli(admin, "backup", "purge", tmp_path, "--yes")
+    # Without a cluster, the command erases the purges that it knows, and reports the missing check.
+    await run_cli(None, "backup", "purge", tmp_path, "--yes", expected_status=1)
     assert list_files_with(SECRET[100:200], tmp_path) == []
     assert (await run_cli(None, "backup", "purge", tmp_path))["purges"] == []
     report = await run_cli(None, "backup", "verify", tmp_path)

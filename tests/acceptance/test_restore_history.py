@@ -118,6 +118,8 @@ async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(t
 
         async def find_erasure_problem():
             output = await asyncio.to_thread(subprocess.check_output, command, env=environment)
+            _, heading, section = output.partition(b"site c (lost)")
+            assert heading and b"erased on every node" not in section, output.decode()
             return None if b"not yet on c1" in output else output.decode()
 
         await wait_until(find_erasure_problem)

@@ -21,7 +21,7 @@ from known_support import Deployment, require_condition, require_reply, run_repr
 
 IS_UPGRADE = "--upgrade" in sys.argv
 RECOVERY_TIMEOUT_S = 90
-ATTEMPT_COUNT_MAX = 30
+ATTEMPT_COUNT_MAX = 5
 DEPOT_COUNT = 5
 OLD_NAMES = ["a1", "a2", "a3"]
 NEW_NAMES = ["a4", "a5", "a6"]
@@ -39,8 +39,9 @@ def retry_save(cluster, target, content):
     headers = known_support.create_key_header()
     for _ in range(ATTEMPT_COUNT_MAX):
         reply = cluster.send_request("b1", "PUT", target, content, headers=headers)
-        if reply[0] not in (0, 503, 504):
+        if reply[0] not in (503, 504):
             break
+        print(f"a save at site b is repeated after status={reply[0]}: {reply[1]}")
         time.sleep(1)
     require_reply(reply, 201)
 
