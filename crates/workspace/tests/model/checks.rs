@@ -193,7 +193,12 @@ impl Model {
     }
 
     pub fn check_save(&self, user: &User, report: &SaveReport) {
-        if !report.is_refused() && report.interruption.is_none() {
+        if report.failures.is_empty()
+            && report.suspected.is_empty()
+            && report.overlapping.is_empty()
+            && !report.refused.iter().any(|refusal| refusal.message.contains("--trust-parents"))
+            && report.interruption.is_none()
+        {
             let status = user.get_status();
             assert!(
                 status.files.iter().all(|file| status.excluded.contains(&file.path)),
