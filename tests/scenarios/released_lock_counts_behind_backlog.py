@@ -20,9 +20,10 @@ def find_faults():
         require_reply(
             send_request("a1", "PUT", f"/v1/files/{PATH}?release={grant}", b"edit", ann), 201
         )
-        locks = require_reply(send_request("a1", "GET", "/v1/locks?prefix=game/"), 200)["locks"]
-        status, _ = deployment.save_file("a1", PATH, b"another user's edit")
-        if locks or status == 423:
+        reply = deployment.send_request("a1", "GET", "/v1/locks?prefix=game/")
+        locks = require_reply(reply, 200)["locks"]
+        status, _ = send_request("a1", "PUT", f"/v1/files/{PATH}", b"another user's edit")
+        if locks or status != 201:
             yield f"after the releasing save: lock_count={len(locks)}, and another save gets status={status}"
 
 

@@ -50,7 +50,10 @@ async fn check_saves_after_backlog(expected_code: Option<ErrorCode>) {
         let change_count = model.store.borrow().changes.len();
         let code = save_edit(false).await.err().map(|error| error.get_code().unwrap());
         assert_eq!(code, expected_code, "the error of the unforced save");
-        assert_eq!(model.store.borrow().changes.len(), change_count);
+        assert_eq!(model.store.borrow().changes.len(), change_count + usize::from(code.is_none()));
+        if code.is_none() {
+            return;
+        }
         model.store.borrow_mut().lacks_numbers = is_forced;
         let report = save_edit(is_forced).await.unwrap();
         assert_eq!((report.changes.len(), report.locks.warnings.len()), (1, is_forced.into()));
