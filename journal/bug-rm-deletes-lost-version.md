@@ -24,5 +24,5 @@
 - **Symptom.** After `--allow-damage`, `rm`, `restore`, `undo` and a sync to an older tree replaced the last copy of a content. `save` did not store it again, and failed for its rename.
 - **Cause.** Only the record was confirmed.
 - **Fix.** If the layout says that the last restore was partial, these commands read the first part of the content, and ask every site if that fails. The first three then refuse. `sync` and `save PATH` make the file a copy of its own parent, and a save uploads each copy whose source has no content.
-- **Cost.** One request for the layout in these commands and in a save of paths or copies. After a partial restore, one more for each file. A plain `save` does not search the workspace, which would take one for every file; only a head is protected, because an untouched older version that was saved again competed with its successor, and `resolve` then chose it. A restore by 0.3.0 left no record in the layout.
+- **Cost.** One request for the layout in these commands and in a save of paths or copies. After a partial restore, one more for each file. A plain `save` does not search the workspace, which would take one for every file; only a head is saved again, because an untouched older version competed with its successor, and `resolve` then chose it. An outdated file is refused until a `sync`, since its successor may be a rename with the same content. A restore by 0.3.0 left no record in the layout.
 - **Test.** The tests `*_without_its_content*` in `tests/acceptance/test_lost_versions.py`.

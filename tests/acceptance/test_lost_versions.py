@@ -423,3 +423,13 @@ async def test_sync_keeps_an_unsaved_restore_of_a_file_that_was_deleted_in_the_b
         await run_cli(admin, "sync", cwd=workspace, expected_status=3)
         await run_cli(admin, "save", "-m", "again", cwd=workspace)
         assert (await admin.read_file("game/a.txt")).body == b"first"
+
+
+async def test_outdated_file_without_its_content_is_replaced_only_by_a_successor(tmp_path):
+    async with open_damaged_restore(tmp_path) as (cluster, workspace):
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/a", b"newer", await admin.get_heads("game/a"))
+        for command in (["rm", "a"], ["sync", "--change", "1"]):
+            await run_cli(admin, *command, cwd=workspace, expected_status=1)
+        await run_cli(admin, "sync", cwd=workspace)
+        await run_cli(admin, "rm", "a", cwd=workspace)

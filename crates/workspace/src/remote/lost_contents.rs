@@ -36,24 +36,24 @@ impl Depot<'_> {
             && self.is_content_lost(&version.path, version.id).await?)
     }
 
-    /// Refuses to replace a working file that may be the last copy of the content of a head or a source.
+    /// Refuses to replace a working file that may be the last copy of the content of its version. A
+    /// successor of that may have the same content.
     pub(crate) async fn check_content(&self, file: &FileState) -> Result<()> {
-        let (id, is_lost) =
-            match (&file.source, self.prefix.create_reference(&file.path, file.base)?) {
-                (Some(source), _) => {
-                    (source.id, self.is_content_lost(&source.path, source.id).await?)
-                }
-                (None, Some(parent)) => (parent.id, self.is_head_content_lost(&parent).await?),
-                (None, None) => return Ok(()),
-            };
-        match is_lost {
-            false => Ok(()),
-            true => Err(Error::Workspace(format!(
-                "no site has the content of version={id}, so path={:?} may be its last copy; store \
-                 it first with `deltastore save -m TEXT {}`",
-                file.path,
-                quote_argument(&file.path)
-            ))),
+        let parent = self.prefix.create_reference(&file.path, file.base)?;
+        let Some(version) = file.source.as_ref().or(parent.as_ref()) else { return Ok(()) };
+        if !self.is_content_lost(&version.path, version.id).await? {
+            return Ok(());
         }
+        let remedy = match file.source.is_some() || self.is_head_content_lost(version).await? {
+            true => format!(
+                "store it first with `deltastore save -m TEXT {}`",
+                quote_argument(&file.path)
+            ),
+            false => "it is outdated, so run a plain `deltastore sync` first".into(),
+        };
+        Err(Error::Workspace(format!(
+            "no site has the content of version={}, so path={:?} may be its last copy; {remedy}",
+            version.id, file.path
+        )))
     }
 }

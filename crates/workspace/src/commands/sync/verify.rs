@@ -217,7 +217,23 @@ pub async fn protect_lost_contents(
             files.push((key.clone(), file));
         }
     }
-    let paths = mark_lost_contents(workspace, depot, files, true).await?;
+    files.retain(|(_, file)| file.get_base_value().is_some());
+    if files.is_empty() || !depot.may_lack_contents().await? {
+        return Ok(());
+    }
+    let paths = mark_lost_contents(workspace, depot, files.clone(), true).await?;
+    // An outdated file is not saved again, so only a successor may replace it.
+    files.retain(|(_, file)| {
+        file.source.is_none() && !file.is_removed && !paths.contains(&file.path)
+    });
+    let check_file = async |entry: &(String, FileState)| match depot
+        .is_ancestor(entry, &target.heads[&entry.0])
+        .await?
+    {
+        true => Ok(()),
+        false => depot.check_content(&entry.1).await,
+    };
+    map_concurrently(&files, check_file).await?;
     report.add_differences(DifferenceKind::Lost, paths);
     Ok(())
 }
