@@ -213,3 +213,14 @@ fn restore_and_undo_change_nothing_without_the_lock_for_a_change_of_case() {
     assert_eq!(report["locks"]["acquired"].as_array().unwrap().len(), 1);
     assert_eq!(ann.list_unsaved(), ["modified A.map", "modified b"]);
 }
+
+#[test]
+#[should_panic(expected = "the replaced file has another case")]
+fn revert_of_the_old_path_gives_a_replaced_file_its_saved_case() {
+    let (_cluster, ann, _) = start_pair(&[("a", "1"), ("c", "2")]);
+    let expected = ann.take_snapshot();
+    for command in [&["rm", "a"][..], &["mv", "c", "A"], &["revert", "c"]] {
+        ann.run_json(command, 0);
+    }
+    assert_eq!(ann.take_snapshot(), expected, "the replaced file has another case");
+}
