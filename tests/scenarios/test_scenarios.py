@@ -77,6 +77,7 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README's known issues.
 OPEN_BUGS = [
+    "abandoned_downloads_refuse_saves",
     "site_with_forked_layout_misses_restore --lost-voter",
     "mapped_edit_on_overlayfs_is_lost",
     "old_layout_file_splits_cluster --copy",
