@@ -224,3 +224,25 @@ fn revert_of_the_old_path_gives_a_replaced_file_its_saved_case() {
     }
     assert_eq!(ann.take_snapshot(), expected, "the replaced file has another case");
 }
+
+#[test]
+fn undo_of_a_move_to_another_directory_restores_the_case_of_the_name() {
+    let (_cluster, ann, _) = start_pair(&[("drafts/hero", "1"), ("wall", "2")]);
+    let expected = ann.take_snapshot();
+    for command in ["mv drafts/hero art/Hero", "mv wall art/Wall", "save -m move", "undo 2"] {
+        ann.run_json(&Vec::from_iter(command.split(' ')), 0);
+    }
+    assert_eq!(ann.take_snapshot(), expected);
+}
+
+#[test]
+#[should_panic(expected = "the directory has the case of its last deletion")]
+fn undo_of_two_moves_gives_a_directory_its_former_case() {
+    let (_cluster, ann, _) = start_pair(&[("art/a", "1")]);
+    let expected = ann.take_snapshot();
+    for command in ["mv art temporary", "mv temporary Art", "undo 3", "undo 2"] {
+        ann.run_json(&Vec::from_iter(command.split(' ')), 0);
+        ann.run_json(&["save", "-m", command], 0);
+    }
+    assert_eq!(ann.take_snapshot(), expected, "the directory has the case of its last deletion");
+}

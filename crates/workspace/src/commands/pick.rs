@@ -398,7 +398,9 @@ async fn create_subject(
 ) -> Result<Subject> {
     let mut destination =
         edit.is_rename().then(|| observe_path(workspace, &edit.new_path)).transpose()?;
-    destination.iter_mut().for_each(|new| respell_absent_file(new, &edit.new_path));
+    for working in [&mut current].into_iter().chain(&mut destination) {
+        respell_absent_file(working, &edit.new_path);
+    }
     // The file may have the new path already, saved or not.
     let mut saved = current.file.clone();
     if let Some(moved) = destination

@@ -27,7 +27,7 @@ use crate::plan::pick::get_saved_value;
 use crate::plan::renames::list_chained_renames;
 use crate::plan::restore::{
     SavedValue, create_restore_write, create_reverted_state, create_unsynced_error,
-    list_possible_copies, plan_revert,
+    list_possible_copies, plan_revert, respell_absent_file,
 };
 use crate::plan::sync::ConflictPolicy;
 use crate::plan::{Plan, WorkingFile};
@@ -426,7 +426,10 @@ async fn restore_values(
         Ok(renamed)
     };
     let renamed = map_concurrently(&files, prepare_file).await?;
-    for ((working, saved), renamed) in files.into_iter().zip(renamed) {
+    for ((mut working, saved), renamed) in files.into_iter().zip(renamed) {
+        if let Some((version, _)) = &saved {
+            respell_absent_file(&mut working, workspace.prefix.get_relative_path(&version.path));
+        }
         match (renamed, create_restore_write(working, saved)) {
             (Some(renamed), write) => {
                 let unsaved = renames.iter().find(|(_, new_key)| *new_key == renamed.key);

@@ -92,13 +92,11 @@ pub fn create_unsynced_error(path: &str, heads: &[Head]) -> Error {
     })
 }
 
-/// Gives an absent file without a saved content the case of the last name in `path`. The state has that of
-/// its last deletion. Its directories keep theirs, which other files share.
+/// Gives an absent file without a saved content the case of the last name in `path`, if `path` names that
+/// file. The state has the case of its last deletion. Its directories keep theirs, which other files share.
 pub fn respell_absent_file(working: &mut WorkingFile, path: &str) {
-    let respelled = join_path(split_path(&working.file.path).0, split_path(path).1);
-    if working.local.is_none() && !working.file.is_tracked() && fold_path(&respelled) == working.key
-    {
-        working.file.path = respelled;
+    if working.local.is_none() && !working.file.is_tracked() && fold_path(path) == working.key {
+        working.file.path = join_path(split_path(&working.file.path).0, split_path(path).1);
     }
 }
 
@@ -107,9 +105,8 @@ pub type SavedValue = (VersionReference, FileValue);
 
 /// Returns the write that gives `working` the value `saved`, or removes it. It keeps its parent, so
 /// the next save makes that value the newest.
-pub fn create_restore_write(mut working: WorkingFile, saved: Option<SavedValue>) -> Write {
+pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> Write {
     let Some((version, value)) = saved else { return working.create_removal() };
-    respell_absent_file(&mut working, version.path.as_str());
     // An unsaved change of case stays unsaved work.
     let is_respelled =
         working.file.source.is_some() && !version.path.as_str().ends_with(&working.file.path);
