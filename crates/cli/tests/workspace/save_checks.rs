@@ -475,3 +475,27 @@ fn the_undo_of_a_move_over_another_file_is_no_stale_edit() {
         assert_eq!(bob.read_text("c"), create_insertion(1));
     }
 }
+
+/// Known issue: a saved deletion counts as an editor's write, which ends the check.
+fn check_stale_edit_after_reversed_deletion(arguments: &[&str]) {
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
+    save_line(&ann, "a", 5, "ann", 0);
+    for arguments in [&["sync"][..], &["rm", "a"], &["save", "-m", "delete"], arguments] {
+        bob.run_json(arguments, 0);
+    }
+    write_stale_edit(&bob);
+    let output = bob.create_command(&["save", "-m", "edit"]).output().unwrap();
+    assert!(!output.status.success(), "the stale edit is missed");
+}
+
+#[test]
+#[should_panic(expected = "the stale edit is missed")]
+fn a_stale_edit_is_found_after_the_undo_of_an_own_deletion() {
+    check_stale_edit_after_reversed_deletion(&["undo", "3"]);
+}
+
+#[test]
+#[should_panic(expected = "the stale edit is missed")]
+fn a_stale_edit_is_found_after_the_restore_of_an_own_deletion() {
+    check_stale_edit_after_reversed_deletion(&["restore", "a", "--change", "2"]);
+}
