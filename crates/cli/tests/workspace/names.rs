@@ -246,3 +246,14 @@ fn undo_of_two_moves_gives_a_directory_its_former_case() {
     }
     assert_eq!(ann.take_snapshot(), expected, "the directory has the case of its last deletion");
 }
+
+#[test]
+#[should_panic(expected = "the directory keeps its unsaved case")]
+fn revert_of_a_removal_in_a_respelled_directory_gives_that_its_saved_case() {
+    let (_cluster, ann, _) = start_pair(&[("d/a", "1"), ("d/b", "2")]);
+    let expected = ann.take_snapshot();
+    for command in ["mv d D", "rm D/b", "revert ."] {
+        ann.run_json(&Vec::from_iter(command.split(' ')), 0);
+    }
+    assert_eq!(ann.take_snapshot(), expected, "the directory keeps its unsaved case");
+}
