@@ -10,3 +10,5 @@
 | 7032556 | an undone line is back | The file had two names, which the checker exempts. It told them by their first lines, and the user had edited one of those | It tells them by their names |
 
 Seed 6119644 [stays open](workspace-model-mutations.md).
+
+Seed 9012732, from a later sweep, is open too: one user edits a file that another renames, and undoes that edit at the old path; the line is back at the end. It is undiagnosed, was not run on earlier commits, and no fix was tried. Its expected failure is `an_undo_at_the_old_path_survives_a_concurrent_rename`.

@@ -130,6 +130,13 @@ fn an_undo_survives_an_unrecorded_move_and_a_kept_concurrent_edit() {
     check_seed(6_119_644);
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the undone line=")]
+fn an_undo_at_the_old_path_survives_a_concurrent_rename() {
+    check_seed(9_012_732);
+}
+
 fn check_seed(seed: u64) {
     if let Err(panic) = run_seed(seed, other_programs::create_model(seed)) {
         std::panic::resume_unwind(panic);
