@@ -46,7 +46,10 @@ async fn download_version(
     directory: &Path,
     base: Option<LocalBase>,
 ) -> Result<Option<LocalBase>> {
-    let file = directory.join(version.id.to_string());
+    // An earlier download of `version` may be open, and Windows cannot replace an open file.
+    let own_directory =
+        tempfile::tempdir_in(directory).map_err(|error| Error::from_io(directory, error))?;
+    let file = own_directory.keep().join(version.id.to_string());
     let downloads = vec![Download { version: version.clone(), output: file.clone(), base }];
 
     match depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await.remove(0) {
