@@ -1,4 +1,6 @@
-"""Measures Save As, copies and moves on a local cluster of three sites. See journal/save-as.md.
+"""Measures Save As, copies and moves on a local cluster of three sites.
+
+See journal/decisions/save-as.md.
 
     measure.py BINARY bytes ASSETS    bytes of one edit: in place, as Save As and with a move
     measure.py BINARY times ASSETS    the seconds of the same saves

@@ -1,7 +1,7 @@
 //! The process's memory allocator.
 //!
 //! jemalloc hands a thread the block that it freed last, which is still in the processor's cache.
-//! `journal/server-cpu.md` compares it with glibc and mimalloc.
+//! `journal/measurements/server-cpu.md` compares it with glibc and mimalloc.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_char;
@@ -13,7 +13,7 @@ use tikv_jemallocator::Jemalloc;
 const ZEROED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 
 /// jemalloc zeroes a reused block by returning its pages to the kernel, so that each of them faults
-/// again. This allocator writes the zeros instead. See `journal/cached-heads.md`.
+/// again. This allocator writes the zeros instead. See `journal/decisions/cached-heads.md`.
 struct Allocator;
 
 // SAFETY: every block comes from `Jemalloc`, which gets the caller's arguments unchanged.
@@ -56,7 +56,7 @@ unsafe impl GlobalAlloc for Allocator {
 static ALLOCATOR: Allocator = Allocator;
 
 /// Returns the free pages of all arenas to the kernel. Otherwise the exit of the process does, while
-/// the user waits. See `journal/one-stream.md`.
+/// the user waits. See `journal/decisions/one-stream.md`.
 pub fn release_free_pages() {
     // 4096 is `MALLCTL_ARENAS_ALL`.
     let name = c"arena.4096.purge".as_ptr();

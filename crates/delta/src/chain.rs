@@ -24,7 +24,7 @@ const PARALLEL_DELTA_BYTES_MIN: u64 = 192 << 10;
 /// and if every link is this small, so that the decoded links usually fit in the caches.
 const PREFETCHED_LINK_BYTES_MAX: u64 = 2 << 20;
 const PARALLEL_PART_COUNT: usize = 8;
-/// The default of [`Chain::with_switch_threshold`]; see `journal/folded-reads.md`.
+/// The default of [`Chain::with_switch_threshold`]; see `journal/decisions/folded-reads.md`.
 const DEFAULT_SWITCH_THRESHOLD_BYTES: usize = 128;
 
 /// The target of the first of a list of encodings, each of which is a delta against the next.

@@ -2,7 +2,7 @@
 //!
 //! The chunks of a download, and the parts of a rebuild, are read at once by many threads. Left to
 //! itself, the kernel then sends a rotating disk short requests in no order. See
-//! `journal/cold-disks.md`.
+//! `journal/measurements/cold-disks.md`.
 
 use std::ffi::c_void;
 use std::fs::File;

@@ -4,7 +4,7 @@
 //! user, or a client's address before it is authenticated. Fixed limits bound the memory, but they
 //! admit more work than a saturated cluster finishes within the timeouts. So `backlog` sheds requests
 //! while this node's processor is saturated, and `pending` lowers a ceiling while something else is.
-//! See `journal/overload.md` and `journal/fair-admission.md`.
+//! See `journal/decisions/overload.md` and `journal/decisions/fair-admission.md`.
 
 mod backlog;
 mod budget;

@@ -1,7 +1,8 @@
 //! Pauses a node while the disk of its `data_directory` hangs.
 //!
 //! Such a node can acknowledge nothing, but peers and clients fail over only from one that answers
-//! no probe. A pause is within the fault model, and needs no recovery. See `journal/hung-disks.md`.
+//! no probe. A pause is within the fault model, and needs no recovery. See
+//! `journal/decisions/hung-disks.md`.
 
 use std::io;
 use std::sync::Arc;

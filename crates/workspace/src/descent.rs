@@ -2,7 +2,8 @@
 //!
 //! A shingle is 8 consecutive bytes, and a run is consecutive shingles that occur in the same of the
 //! three files. An edit of the older version *restores* runs that only that version has; an edit of
-//! the newer one *keeps* runs that only it has. `journal/stale-editor-buffers.md` has the measurements.
+//! the newer one *keeps* runs that only it has. `journal/decisions/stale-editor-buffers.md` has the
+//! measurements.
 
 #[path = "descent/lines.rs"]
 mod lines;

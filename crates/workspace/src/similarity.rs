@@ -1,4 +1,4 @@
-//! The search for the files that new files were made from. See `journal/save-as.md`.
+//! The search for the files that new files were made from. See `journal/decisions/save-as.md`.
 //!
 //! Paths and sizes suggest a few candidates for each new file, and the caller compares their
 //! contents, the likeliest pairs first. Failed comparisons use up a budget, so files that resemble

@@ -1,7 +1,7 @@
 //! Measures what unpacking compressed files before delta encoding would gain and cost.
 //!
 //! The product does not do this, because stored data would depend on one compressor's output.
-//! See `journal/compressed-formats.md`.
+//! See `journal/decisions/compressed-formats.md`.
 //!
 //! `cargo run --release -- DIRECTORY`, with versions at `DIRECTORY/<source>/<file>/<version>`.
 

@@ -1,4 +1,5 @@
-//! Compares the store's index with redb on the catalog's keys; see `journal/storage-index.md`.
+//! Compares the store's index with redb on the catalog's keys; see
+//! `journal/decisions/storage-index.md`.
 //!
 //! `cargo run --release -- SCRATCH_DIRECTORY`
 

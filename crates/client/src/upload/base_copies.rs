@@ -1,8 +1,9 @@
 //! Token deltas that the client makes, from copies of the compressed files that it has saved.
 //!
 //! An edit of a compressed file shares few blocks with its base, so a signature saves little. With
-//! the base itself, the upload is as short as what the nodes store. See `journal/token-clients.md`.
-//! A copy is only a hint: if it is damaged, the node refuses the delta and the raw file is sent.
+//! the base itself, the upload is as short as what the nodes store. See
+//! `journal/decisions/token-clients.md`. A copy is only a hint: if it is damaged, the node refuses
+//! the delta and the raw file is sent.
 
 use std::fs::{self, File};
 use std::io;

@@ -1,7 +1,7 @@
 //! Finds out by content whether a version is a useful base for a file of another path.
 //!
 //! The delta that proves it is kept for the upload. Large files are first compared in a few windows,
-//! so that a wrong guess costs little. See `journal/save-as.md`.
+//! so that a wrong guess costs little. See `journal/decisions/save-as.md`.
 
 use std::io::{self, Write};
 use std::sync::Arc;

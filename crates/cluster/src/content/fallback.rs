@@ -1,6 +1,6 @@
 //! Standing in for an owner that is down, without sending whole contents over the WAN again and
 //! again. What a fallback holder fetches stays in its store until the handoff to the owner.
-//! See `journal/dead-node.md`.
+//! See `journal/measurements/dead-node.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;

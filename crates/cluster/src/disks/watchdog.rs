@@ -1,7 +1,8 @@
 //! Keeps a content disk that hangs from holding the node's threads, locks and permits.
 //!
 //! A blocked system call cannot be cancelled, but it can be abandoned. So each call runs on a helper
-//! thread, and its caller waits only until the disk is closed. See `journal/hung-disks.md`.
+//! thread, and its caller waits only until the disk is closed. See
+//! `journal/decisions/hung-disks.md`.
 
 use std::cell::RefCell;
 use std::io;

@@ -2,7 +2,8 @@
 //! budget of memory.
 //!
 //! Jobs that all share the processor under overload all time out, and each holds tens of MiB. A job
-//! that waits holds nothing, and leaves the queue with its request. See `journal/large-save-load.md`.
+//! that waits holds nothing, and leaves the queue with its request. See
+//! `journal/measurements/large-save-load.md`.
 
 use std::cell::RefCell;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 //!
 //! A thread that a request wakes may have to wait for the time slice of a thread that computes. So
 //! background work runs in steps of about a millisecond, few at a time, and pauses while requests
-//! arrive. See `journal/background-throttle.md`.
+//! arrive. See `journal/decisions/background-throttle.md`.
 
 use std::cell::Cell;
 use std::sync::Arc;

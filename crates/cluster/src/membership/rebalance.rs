@@ -1,7 +1,7 @@
 //! Measuring a site's load, and planning the overrides of the hashed placement that even it out.
 //!
 //! Hashing spreads slots and partitions evenly, but not their sizes: one lineage can be as large
-//! as a node's share, and a few depots can get all saves. See `journal/rebalancing.md`.
+//! as a node's share, and a few depots can get all saves. See `journal/decisions/rebalancing.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 //!
 //! A replica first takes what the other local replicas have, and follows one that is copying. That
 //! proves nothing: it always ends by pulling from every member of its covering set, which then has
-//! little left to send. See `journal/site-rebuild.md`.
+//! little left to send. See `journal/decisions/site-rebuild.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,5 +1,5 @@
 //! Versions of the partitions of which this node is no replica, so that a read or a save at a
-//! content's holder needs no call to the catalog. See `journal/large-sites.md`.
+//! content's holder needs no call to the catalog. See `journal/measurements/large-sites.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

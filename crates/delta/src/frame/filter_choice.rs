@@ -1,5 +1,5 @@
-//! Chooses the filter of a frame from samples of its bytes. `journal/frame-filters.md` has the
-//! measurements behind the constants.
+//! Chooses the filter of a frame from samples of its bytes. `journal/decisions/frame-filters.md`
+//! has the measurements behind the constants.
 
 use super::filter::STRIDE_MAX;
 

@@ -52,7 +52,7 @@ pub struct TransportOptions {
     /// Whether bulk and background transfers between sites slow down when the round trip grows.
     pub limits_queue_delay: bool,
     /// Delays each call from another site by this round trip. It lets one machine show WAN
-    /// latency, so it is 0 except in development clusters; see journal/transport.md.
+    /// latency, so it is 0 except in development clusters; see journal/decisions/transport.md.
     pub emulated_wan_rtt_ms: u64,
     /// Limits what this node sends to all other sites together. Like the delay, it is 0, which is no
     /// limit, except in development clusters.

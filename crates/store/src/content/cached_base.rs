@@ -17,7 +17,7 @@ use super::record::Entry;
 use crate::{Result, StoreError};
 
 /// A link that was stored this many contents before the one being read is the base of many others,
-/// so it is cached too. See `journal/server-cpu.md`.
+/// so it is cached too. See `journal/measurements/server-cpu.md`.
 const SHARED_ORDINAL_DISTANCE: u64 = 32;
 /// A larger link would add too much to the one read that rebuilds it.
 const SHARED_BYTES_MAX: u64 = 4 << 20;

@@ -1,7 +1,8 @@
 //! Keeps the heads of large contents in memory, as the bases of their next edits.
 //!
 //! A cached head stands in for its chain only if this store rebuilt it from that chain and matched
-//! its hash, and the insert reads and checksums the links again. See `journal/cached-heads.md`.
+//! its hash, and the insert reads and checksums the links again. See
+//! `journal/decisions/cached-heads.md`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

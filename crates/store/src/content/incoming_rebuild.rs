@@ -1,5 +1,5 @@
 //! Rebuilds and hashes a content window by window while its encoding arrives, so that the insert only
-//! has to store that encoding. See `journal/one-stream.md`.
+//! has to store that encoding. See `journal/decisions/one-stream.md`.
 //!
 //! Any failure ends this work silently. The insert then rebuilds the content, and reports the cause.
 

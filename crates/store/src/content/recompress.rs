@@ -24,7 +24,8 @@ const SMALL_SIZE_MAX: u64 = 4 << 20;
 /// For a shorter encoding of a small content, a sample would cost about as much as the trial.
 const UNSAMPLED_STORED_BYTES_MAX: u64 = 128 << 10;
 /// A trial must promise to save the bytes that it compresses divided by the first of these, and the
-/// size by the second. That is about 80 kB for each CPU-second; see `journal/recompression.md`.
+/// size by the second. That is about 80 kB for each CPU-second; see
+/// `journal/decisions/recompression.md`.
 const COST_DIVISORS: (u64, u64) = (32, 512);
 const SMALL_COST_DIVISORS: (u64, u64) = (128, 2048);
 /// The codec uses the thread pool for a larger content.

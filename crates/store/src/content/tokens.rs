@@ -1,4 +1,5 @@
-//! Decides when a token delta replaces a plain delta. `journal/changed-streams.md` has the reasons.
+//! Decides when a token delta replaces a plain delta. `journal/decisions/changed-streams.md` has
+//! the reasons.
 
 use std::sync::Arc;
 

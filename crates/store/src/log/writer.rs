@@ -56,7 +56,7 @@ impl Writer {
     /// offsets of the new ones.
     ///
     /// Appends then overwrite allocated blocks, so their syncs write no file system metadata. To a
-    /// recovery the zeros are a torn tail. See `journal/storage-log.md`.
+    /// recovery the zeros are a torn tail. See `journal/decisions/storage-log.md`.
     pub fn extend_padding(&mut self, padding_bytes: u64) -> Option<Range<u64>> {
         let start = self.end.max(self.padding_end);
         if start - self.end >= padding_bytes / 2 {
