@@ -444,6 +444,64 @@ def test_renames_to_different_paths_are_a_conflict(page, client, token, depot):
     expect(page.get_by_role("status")).to_have_text("No file has a conflict.")
 
 
+def test_rename_conflict_is_shown_in_each_directory_and_to_restricted_tokens(
+    page, client, url, token, depot
+):
+    old, left, right = (f"{depot}/{name}/a" for name in ("old", "left", "right"))
+    source = client.save_file(old, b"1", parents=[])
+    save_entries(client, "", create_copy_entry(source, f"{depot}/copy/a"))
+    renamed, _ = rename_file(client, source, left)
+    client.save_file(left, b"2", parents=[renamed.id])
+    rename_file(client, rename_file(client, source, f"{depot}/middle/a")[0], right)
+    conflict = [f"{old} to {left} and {right}"]
+    variables = {"DELTASTORE_URL": url, "DELTASTORE_TOKEN": token}
+    for readable_names, directory, expected in [
+        ([], "", conflict),
+        ([], "old/", conflict),
+        ([], "left/", conflict),
+        ([], "right/", conflict),
+        ([], "middle/", []),
+        ([], "copy/", []),
+        (["left", "right"], "", [f"A hidden path to {left} and {right}"]),
+        (["right"], "", [f"A hidden path to {right} and 1 hidden path"]),
+        (["old"], "", [f"{old} to 2 hidden paths"]),
+        (["copy"], "", []),
+    ]:
+        rights = [f"--read={depot}/{name}" for name in readable_names or [""]]
+        sign_in(page, run_cli("token", "create", "--user", "ada", *rights, **variables)["token"])
+        open_view(page, view="conflicts", prefix=f"{depot}/{directory}")
+        expect(page.get_by_role("heading")).to_have_text(f"{depot}/{directory}")
+        status = "1 conflict in all." if expected else "No file has a conflict."
+        expect(page.get_by_role("status")).to_have_text(status)
+        expect(page.locator("td.wide")).to_have_text(expected)
+        page.get_by_role("button", name="Sign out").click()
+    sign_in(page, token)
+    open_view(page, view="history", path=old)
+    for path in (left, f"{depot}/middle/a"):
+        expect(page.locator(".notice")).to_contain_text(f"renamed to {path}")
+
+
+def test_conflicts_of_a_renamed_directory_take_one_listing_request(page, client, token, depot):
+    entries = (ChangeEntry(f"{depot}/old/{index}", b"1", []) for index in range(1801))
+    sources = client.save_change(entries)
+    deletions = [{"path": old.path, "parents": [old.id], "source": "deletion"} for old in sources]
+    for name in ("left", "right"):
+        copies = [create_copy_entry(old, old.path.replace("/old/", f"/{name}/")) for old in sources]
+        save_entries(client, name, *copies, *deletions)
+    sign_in(page, token)
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    open_view(page, view="conflicts", prefix=f"{depot}/right/")
+    expect(page.get_by_role("status")).to_have_text("Showing 500 of 1,801 conflicts.")
+    assert sum("%2Fright" in url or "/v1/log" in url or "/v1/changes" in url for url in urls) == 1
+
+
+def test_view_of_a_lagging_site_is_marked(page, token, depot):
+    page.route("**/v1/lag?", lambda route: route.fulfill(json={"site": "a", "lag_ms": 35_000}))
+    sign_in(page, token)
+    expect(page.locator("#age")).to_contain_text("may be outdated: site a is catching up")
+
+
 def test_failed_download_shows_its_error(page, client, url, token, depot):
     leaked = client.save_file(f"{depot}/a", depot.encode(), parents=[], message="leaked")
     client.save_file(leaked.path, b"2", parents=[leaked])

@@ -15,6 +15,7 @@ pub mod past_listings;
 pub mod polls;
 pub mod purges;
 pub mod reads;
+mod rename_conflicts;
 pub mod saves;
 pub mod tag_creation;
 pub mod tags;

@@ -333,6 +333,9 @@ fn list_administration_routes() -> Vec<Route> {
         route!(GET "/v1/cluster", Monitor, administration::get_cluster_status)
             .with_summary("Describe every node")
             .with_reply(describe_json::<ClusterReply>()),
+        route!(GET "/v1/lag", Read, administration::measure_lag)
+            .with_summary("Ask the other sites how far this one is behind")
+            .with_reply(describe_json::<LagReply>()),
         route!(GET "/v1/whoami", Read, tokens::get_identity)
             .with_summary("Describe the request's token")
             .with_reply(describe_json::<Identity>()),

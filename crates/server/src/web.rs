@@ -28,7 +28,6 @@ pub fn find_asset(request: &Parts) -> Option<Response> {
         "/web/files.js" => (SCRIPT_TYPE, include_str!("web/files.js")),
         "/web/graph.js" => (SCRIPT_TYPE, include_str!("web/graph.js")),
         "/web/previews.js" => (SCRIPT_TYPE, include_str!("web/previews.js")),
-        "/web/renames.js" => (SCRIPT_TYPE, include_str!("web/renames.js")),
         "/web/requests.js" => (SCRIPT_TYPE, include_str!("web/requests.js")),
         "/web/table.js" => (SCRIPT_TYPE, include_str!("web/table.js")),
         "/web/locks.js" => (SCRIPT_TYPE, include_str!("web/locks.js")),

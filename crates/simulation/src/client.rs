@@ -143,7 +143,7 @@ pub(crate) fn check_error<T>(result: &Result<T>, expected: &[ErrorCode]) {
 
 impl Machine {
     /// Runs one request, which transfers `byte_count`. A lost connection is `OutcomeUnknown`.
-    pub(crate) async fn send_request<T>(
+    pub async fn send_request<T>(
         &self,
         (kind, byte_count): (&str, usize),
         request: impl AsyncFnOnce(Arc<Node>) -> Result<T>,

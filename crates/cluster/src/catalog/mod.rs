@@ -1,5 +1,6 @@
 //! Reading the replicated catalog.
 
+mod copies;
 mod cursor;
 mod deferred_repair;
 mod feed;
@@ -14,6 +15,7 @@ mod snapshot;
 mod state;
 mod system_records;
 
+pub(crate) use copies::ListCopies;
 pub(crate) use feed::ListChanges;
 pub(crate) use hash_search::SearchHashes;
 pub(crate) use heads::{GetHeads, GetLog};

@@ -10,8 +10,8 @@ use super::Node;
 use crate::announcement::AnnounceRecords;
 use crate::audit::RunPass;
 use crate::catalog::{
-    ExportLog, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListFiles, RepairFrom,
-    SearchHashes,
+    ExportLog, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListCopies, ListFiles,
+    RepairFrom, SearchHashes,
 };
 use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
@@ -28,7 +28,7 @@ use crate::repair::{AcceptHandoff, CompareInventory, CompareSlots};
 use crate::replica::GetGeneration;
 use crate::replication::{
     CastLogVote, Commit, CompareRanges, FetchChanges, FetchLogEntries, FetchProposal, GetLogState,
-    GetRoots, LearnLog, ScanContents,
+    GetRoots, LearnLog, ListLogHeads, MeasureLag, ScanContents,
 };
 use crate::restore::{RestoreContent, RunRestoreAction};
 use crate::rpc::{
@@ -124,6 +124,9 @@ define_request_kinds! {
     64 => RelayUpload at upload_relay,
     65 => PreloadBase at holder,
     66 => HashPart at content_reader,
+    70 => ListLogHeads at replicator,
+    71 => MeasureLag at replicator,
+    72 => ListCopies at catalog_reader,
     80 => CompareTrees at trees,
     81 => SearchChanges at trees,
     82 => ListChangeVersions at trees,

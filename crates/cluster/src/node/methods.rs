@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::api::{MembershipChange, Representation, StatusReply};
 use deltastore_model::{
-    ChangeHeader, ChangeId, ErrorCode, FileHeads, FilePath, Layout, LogDirectives, Name,
-    PathPrefix, Result, Version, VersionId,
+    ChangeHeader, ChangeId, CopySource, ErrorCode, FileHeads, FilePath, Layout, LogDirectives,
+    Name, PathPrefix, Result, Version, VersionId,
 };
 use deltastore_store::{Blob, BlobWriter, Catalog, ContentStore, DeltaKinds, Encoded, LockCheck};
 use futures::Stream;
@@ -99,6 +100,11 @@ impl Node {
         limit: usize,
     ) -> Result<LogPage> {
         self.catalog_reader.get_log(path, cursor, limit).await
+    }
+
+    /// Returns each copy in the change of `version`: the id of its source, and its own path and id.
+    pub async fn list_copies(&self, version: &Version) -> Result<Vec<(VersionId, CopySource)>> {
+        self.catalog_reader.list_copies(version).await
     }
 
     /// Returns one page of the files with `request.prefix`, in byte order of their folded paths.
@@ -258,6 +264,11 @@ impl Node {
 
     pub fn get_status(&self) -> StatusReply {
         self.reporter.get_status()
+    }
+
+    /// Returns the age of the oldest number or lock that this site lacks and an answering site has.
+    pub async fn measure_lag(&self) -> Duration {
+        self.replicator.measure_lag().await
     }
 
     /// Returns each other active site, and whether any of its nodes answers now.

@@ -66,7 +66,7 @@ pub(crate) trait Request:
     ) -> impl Future<Output = Outcome<Self::Reply>> + Send;
 }
 
-pub(super) const PROTOCOL_VERSION: u8 = 5;
+pub(super) const PROTOCOL_VERSION: u8 = 6;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header<'a> {

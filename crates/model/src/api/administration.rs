@@ -136,6 +136,15 @@ pub struct LayoutReply {
     pub layout: Layout,
 }
 
+/// The reply of `GET /v1/lag`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LagReply {
+    pub site: Name,
+    /// The age of the oldest numbered change, lock or release that `site` lacks and an answering
+    /// node of another site has, or 0.
+    pub lag_ms: u64,
+}
+
 /// The reply of `GET /v1/cluster`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ClusterReply {

@@ -213,7 +213,7 @@ pub struct ListQuery {
     /// Keeps the files whose heads differ in content or mode, and reports `collisions`.
     pub conflicts: bool,
     /// With `conflicts`, also keeps the files with several deletions among their heads, as renames to
-    /// different paths leave them.
+    /// different paths leave them, and reports `rename_conflicts` unless the listing has `at`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub concurrent_deletions: bool,
 }
@@ -227,6 +227,20 @@ pub struct ListReply {
     pub feed_cursor: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub collisions: Vec<Collision>,
+    /// Those with a path under the prefix. A listing reports each once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rename_conflicts: Vec<RenameConflict>,
+}
+
+/// A file that concurrent renames have given several paths.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct RenameConflict {
+    /// Null if the token cannot read it.
+    pub old_path: Option<FilePath>,
+    /// The present paths that the token can read.
+    pub new_paths: Vec<FilePath>,
+    /// The number of other present paths.
+    pub hidden_path_count: usize,
 }
 
 /// A path that is both a file and a directory. A workspace can hold only one of the two.

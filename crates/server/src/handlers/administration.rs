@@ -60,6 +60,13 @@ pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
     reply_json(&ClusterReply { layout: (*node.get_layout()).clone(), nodes })
 }
 
+pub async fn measure_lag(call: &mut Call) -> HandlerResult {
+    call.permit.reserve_memory(64 << 10)?;
+    let node = &call.service.node;
+    let lag_ms = node.measure_lag().await.as_millis() as u64;
+    reply_json(&LagReply { site: node.get_site_name().clone(), lag_ms })
+}
+
 pub async fn change_membership(call: &mut Call) -> HandlerResult {
     let MembershipQuery { epoch } = call.parse_query()?;
     let change: MembershipChange = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;

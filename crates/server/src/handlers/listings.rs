@@ -17,6 +17,7 @@ use super::disclosure::Viewer;
 use super::downloads::resolve_version;
 use super::listing_filters::{CollisionFinder, NameFilter};
 use super::past_listings::{DepotNumbers, find_depot_numbers, list_files_at};
+use super::rename_conflicts::{PAGE_FILE_COUNT_MAX, find_rename_conflicts};
 use crate::http::*;
 use crate::service::Call;
 
@@ -192,10 +193,12 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
     let prefix = PathPrefix::parse(&query.prefix)?;
     let prefixes = call.principal.narrow_prefix(&prefix)?;
     let mut cursor = ListCursor::open(call, query.cursor.as_deref(), prefixes.len())?;
+    let finds_renames = query.conflicts && query.concurrent_deletions && query.at.is_none();
+    let limit_max = if finds_renames { PAGE_FILE_COUNT_MAX } else { usize::MAX };
     let request = ListRequest {
         prefix: prefixes[cursor.prefix_index].clone(),
         cursor: cursor.inner.clone(),
-        limit: reserve_page(call, query.limit)?,
+        limit: reserve_page(call, query.limit.map(|limit| limit.min(limit_max)))?,
         includes_deleted: query.deleted,
     };
     if request.prefix.get_depot().is_none() {
@@ -223,7 +226,10 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
             ((page.files.into_iter().map(Into::into).collect(), page.next_cursor), page.feed_cursor)
         }
     };
-    let mut collisions = Vec::new();
+    let (mut collisions, mut rename_conflicts) = (Vec::new(), Vec::new());
+    if finds_renames {
+        rename_conflicts = find_rename_conflicts(call, &prefix, &files).await?;
+    }
     if query.conflicts {
         let readable_files = files.iter().filter(|file| call.principal.can_read(&file.path));
         collisions.extend(readable_files.filter_map(|file| cursor.collision_finder.add_file(file)));
@@ -245,6 +251,7 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
         next_cursor: cursor.seal_next(call, next_cursor, prefixes.len()),
         feed_cursor: feed_cursor.filter(|_| prefix.get_depot().is_some()),
         collisions,
+        rename_conflicts,
     };
     Ok(create_files_response(call, &envelope, files))
 }

@@ -3,7 +3,9 @@
 import { createBadge, createElement, createRow, createTable, formatBytes } from "./common.js";
 import { requestJson } from "./requests.js";
 
-const REPLICATION_LAG_MAX_MS = 10_000;
+/** A connected site learns of a change or a lock, and gives a change its number, within this time. */
+const LOG_LAG_MAX_MS = 2000;
+const CONTENT_LAG_MAX_MS = 10_000;
 
 function createNodeRow({ name, status, failure }) {
   if (status === null) {
@@ -43,14 +45,16 @@ function renderSite(site, reports) {
 
 /** Returns why the site of this node may lack acknowledged saves or locks, or null. */
 export async function findStalenessCause() {
-  const [{ site: ownName }, { layout, nodes }] = await Promise.all(["status", "cluster"].map((name) => requestJson(name, null)));
+  const [{ site: ownName, lag_ms: lagMs }, { layout, nodes }] = await Promise.all(["lag", "cluster"].map((name) => requestJson(name, null)));
   const listStatuses = (name) => nodes.map((node) => node.status).filter((status) => status?.site === name);
   const sites = layout.sites.filter((site) => site.state === "active");
   const reachableSites = sites.filter((site) => 2 * listStatuses(site.name).length > site.nodes.length);
   // Any two sites acknowledge a save, and a majority grants a lock.
   if (reachableSites.length < Math.max(sites.length - 1, (sites.length + 1) / 2)) return `site ${ownName} cannot reach other sites`;
-  const isBehind = listStatuses(ownName).some((status) => status.oldest_missing_age_ms > REPLICATION_LAG_MAX_MS);
-  return isBehind ? `site ${ownName} is catching up` : null;
+  const lacksContents = listStatuses(ownName).some((status) => status.oldest_missing_age_ms > CONTENT_LAG_MAX_MS);
+  if (lagMs > LOG_LAG_MAX_MS || lacksContents) return `site ${ownName} is catching up`;
+  // `lagMs` omits the changes without a number.
+  return nodes.some(({ status }) => status?.numbering_stall_ms > LOG_LAG_MAX_MS) ? "the sites have not numbered every change" : null;
 }
 
 export async function renderCluster() {

@@ -2,10 +2,9 @@
 
 import {
   createBadge, createDirectoryHeader, createElement, createField, createForm, createLink, createPathLinks, createRow,
-  createSize, createText, createTime, foldPath, hasConflict, openRoute,
+  createSize, createText, createTime, foldPath, formatCount, hasConflict, openRoute,
 } from "./common.js";
 import { attachLocks, createLockBadge } from "./locks.js";
-import { createRenameFinder } from "./renames.js";
 import { ignoreErrors, PAGE_LENGTH_MAX, requestAllPages, requestJson } from "./requests.js";
 import { createPagedTable } from "./table.js";
 
@@ -40,10 +39,11 @@ function createCollisionRow({ path, nested_path: nestedPath }) {
   return createRow([label, createBadge("file and directory"), null, null, null], 0);
 }
 
-function createRenameRow({ path, newPaths, error }) {
-  const links = newPaths.flatMap((newPath, index) => [index === 0 ? " to " : " and ", ...createPathLinks(newPath)]);
-  const badge = error ? Object.assign(createBadge("may be renamed to several paths"), { title: error.message }) : createBadge("renamed to several paths");
-  return createRow([[...createPathLinks(path), ...links], badge, null, null, null], 0);
+function createRenameRow({ old_path: oldPath, new_paths: newPaths, hidden_path_count: hiddenCount }) {
+  const targets = [...newPaths.map((path) => createPathLinks(path)), ...(hiddenCount > 0 ? [[formatCount(hiddenCount, "hidden path")]] : [])];
+  const links = targets.flatMap((target, index) => [index === 0 ? " to " : " and ", ...target]);
+  const label = [...(oldPath === null ? ["A hidden path"] : createPathLinks(oldPath)), ...links];
+  return createRow([label, createBadge("renamed to several paths"), null, null, null], 0);
 }
 
 export const loadHeads = async (path) => (await requestAllPages("heads", path)).flatMap((page) => page.heads);
@@ -55,10 +55,10 @@ async function findFile(path) {
 }
 
 /**
- * `firstFiles` come first, and are not repeated. `listItems` gives the items to show for a file.
+ * `firstFiles` come first, and are not repeated. `isShown` selects the other files.
  * If `query` finds no file, it is repeated with `fallbackName`.
  */
-function createSearchTable(view, query, { listItems = (file) => [file], fallbackName, ...options }, firstFiles = []) {
+function createSearchTable(view, query, { isShown = () => true, fallbackName, ...options }, firstFiles = []) {
   const isNew = ({ path }) => firstFiles.every((file) => foldPath(file.path) !== foldPath(path));
   return createPagedTable(view, {
     ...options,
@@ -67,14 +67,12 @@ function createSearchTable(view, query, { listItems = (file) => [file], fallback
     loadPage: async (position) => {
       const { cursor, overrides, needsFallback } = position ?? { cursor: null, needsFallback: Boolean(fallbackName) };
       const page = await requestJson("list", null, { ...query, ...overrides, limit: PAGE_LENGTH_MAX, cursor });
-      const files = await attachLocks(page.files.filter(isNew), query.prefix);
-      const items = [];
-      for (const file of files) items.push(...(await listItems(file)));
+      const files = await attachLocks(page.files.filter(isNew).filter(isShown), query.prefix);
       let next = { cursor: page.next_cursor, overrides, needsFallback: needsFallback && files.length === 0 };
       if (next.cursor === null) next = next.needsFallback ? { cursor: null, overrides: { name: fallbackName } } : null;
-      return [[...(position === null ? firstFiles : []), ...(page.collisions ?? []), ...items], next];
+      return [[...(position === null ? firstFiles : []), ...(page.collisions ?? []), ...files, ...(page.rename_conflicts ?? [])], next];
     },
-    createItemRow: (item) => (item.heads ? createFileRow(item) : item.newPaths ? createRenameRow(item) : createCollisionRow(item)),
+    createItemRow: (item) => (item.heads ? createFileRow(item) : item.new_paths ? createRenameRow(item) : createCollisionRow(item)),
   });
 }
 
@@ -135,14 +133,7 @@ export async function renderFiles(view) {
 
 export async function renderConflicts(view) {
   const prefix = view.route.get("prefix") ?? "";
-  const findNewPaths = createRenameFinder();
-  const listItems = async (file) => {
-    const rename = await findNewPaths(file).then((newPaths) => ({ newPaths }), (error) => ({ newPaths: [], error }));
-    if (rename.error?.name === "AbortError") throw rename.error;
-    const renames = rename.error || rename.newPaths.length > 1 ? [{ path: file.path, ...rename }] : [];
-    return hasConflict(file.heads) ? [file, ...renames] : renames;
-  };
-  const options = { noun: "conflict", emptyText: "No file has a conflict.", listItems };
+  const options = { noun: "conflict", emptyText: "No file has a conflict.", isShown: (file) => hasConflict(file.heads) };
   const table = await createSearchTable(view, { prefix, conflicts: true, deleted: true, concurrent_deletions: true }, options);
   return [...createDirectoryHeader(prefix, "conflicts"), ...table];
 }

@@ -162,7 +162,7 @@ export async function renderHistory(view) {
   const describeLock = (lock) => createElement("p", {}, createLockBadge(lock), "in ", createText(lock.workspace), " since ", createTime(lock.time));
   const header = [createElement("h1", {}, createPathLinks(path)), ...locks.map(describeLock)];
   if (heads.every((head) => head.deleted)) {
-    header.push(createElement("div", { className: "notice" }, createBadge("no longer at this path"), createOrigin(heads[0])));
+    header.push(createElement("div", { className: "notice" }, createBadge("no longer at this path"), heads.map(createOrigin)));
   }
   if (selected === null) return [...header, previews, ...table, hiddenNote];
   const ageNote = headIds.has(selectedId) ? [] : [createBadge("not the newest version"), createLink({ view: "history", path }, "Show the newest")];

@@ -1,6 +1,7 @@
 //! Scripted failures of the depot log.
 
 mod blocked_changes;
+mod lag;
 mod lagging_leaders;
 mod lock_enforcement;
 
