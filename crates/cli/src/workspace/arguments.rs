@@ -187,7 +187,7 @@ pub struct SaveArguments {
     /// Accept the stored part of an abandoned branch or save as complete; `sync` names its id
     #[arg(long, value_name = "ID")]
     pub completes: Option<String>,
-    /// Save files that someone else has locked or that have conflict markers, and wait for no change number
+    /// Save files that someone else has locked or that have conflict markers
     #[arg(long)]
     pub force: bool,
 }

@@ -10,13 +10,13 @@ use crate::faults::Fault;
 use crate::scenarios::PATH;
 
 #[tokio::test(start_paused = true)]
-async fn a_save_omits_no_unnumbered_change_unless_it_is_forced() {
+async fn a_save_omits_no_unnumbered_change_even_if_it_is_forced() {
     check_saves_after_backlog(Some(ErrorCode::Unavailable)).await;
 }
 
 /// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the error of the unforced save")]
+#[should_panic(expected = "the error of the save")]
 async fn a_save_needs_no_number_after_any_backlog() {
     check_saves_after_backlog(None).await;
 }
@@ -48,14 +48,14 @@ async fn check_saves_after_backlog(expected_code: Option<ErrorCode>) {
             save.await.unwrap()
         };
         let change_count = model.store.borrow().changes.len();
-        let code = save_edit(false).await.err().map(|error| error.get_code().unwrap());
-        assert_eq!(code, expected_code, "the error of the unforced save");
+        let code = save_edit(is_forced).await.err().map(|error| error.get_code().unwrap());
+        assert_eq!(code, expected_code, "the error of the save");
         assert_eq!(model.store.borrow().changes.len(), change_count + usize::from(code.is_none()));
         if code.is_none() {
             return;
         }
-        model.store.borrow_mut().lacks_numbers = is_forced;
+        model.store.borrow_mut().lacks_numbers = false;
         let report = save_edit(is_forced).await.unwrap();
-        assert_eq!((report.changes.len(), report.locks.warnings.len()), (1, is_forced.into()));
+        assert_eq!((report.changes.len(), report.locks.warnings.len()), (1, 0));
     }
 }

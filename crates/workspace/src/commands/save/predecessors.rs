@@ -10,7 +10,6 @@ use deltastore_model::{ChangeId, ErrorCode};
 
 use crate::remote::depot::Depot;
 use crate::remote::limit_wait;
-use crate::report::SaveReport;
 use crate::state::State;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -20,14 +19,8 @@ pub fn split_predecessors(ids: &[ChangeId]) -> (&[ChangeId], &[ChangeId]) {
     ids.split_at(ids.len().saturating_sub(CHANGE_PREDECESSOR_COUNT_MAX))
 }
 
-/// Returns the changes that the next save follows. Those that it does not name have numbers, unless
-/// it `is_forced`.
-pub async fn select_predecessors(
-    state: &State,
-    depot: &Depot<'_>,
-    is_forced: bool,
-    report: &mut SaveReport,
-) -> Result<Vec<ChangeId>> {
+/// Returns the changes that the next save follows. Those that it does not name have numbers.
+pub async fn select_predecessors(state: &State, depot: &Depot<'_>) -> Result<Vec<ChangeId>> {
     let (prefix, unnumbered) = (depot.prefix.as_str().into(), state.get_numbering()?.unnumbered);
     let (mut poll, mut ids) =
         (PollRequest { prefix, unnumbered, ..Default::default() }, Vec::new());
@@ -41,24 +34,16 @@ pub async fn select_predecessors(
         }
         Ok(())
     };
-    let result = limit_wait(wait_for_numbers).await;
-    let (excess, named) = split_predecessors(&poll.unnumbered);
-    if let Err(error) = result {
-        if !is_forced && !error.is_transient() {
-            return Err(error);
-        } else if !is_forced {
+    match limit_wait(wait_for_numbers).await {
+        Err(error) if error.is_transient() => {
             let message = format!(
                 "nothing was saved, because {} synced changes have no number yet, and a save can \
                  follow only {CHANGE_PREDECESSOR_COUNT_MAX}; repeat it once `deltastore changes` \
-                 lists them, or add --force to let it precede the earliest",
+                 lists them",
                 poll.unnumbered.len()
             );
-            return Err(ErrorCode::Unavailable.with_message(message).into());
+            Err(ErrorCode::Unavailable.with_message(message).into())
         }
-        report.locks.warnings.push(format!(
-            "the save may be numbered before {} synced changes that have no number yet",
-            excess.len()
-        ));
+        result => result.map(|()| [ids, poll.unnumbered].concat()),
     }
-    Ok([&ids, named].concat())
 }

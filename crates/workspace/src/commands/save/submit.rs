@@ -152,7 +152,7 @@ pub async fn submit_change(
     let keys = save.entries.iter().filter(|_| !locks.held.is_empty()).map(|e| fold_path(&e.path));
     let grants = keys.filter_map(|key| locks.get_last_grant(&key).map(|id| (key, id)));
     update.put_setting(setting::PENDING_GRANTS, &grants.collect());
-    let predecessors = select_predecessors(&workspace.state, depot, is_forced, report).await?;
+    let predecessors = select_predecessors(&workspace.state, depot).await?;
     update.put_setting(setting::PENDING_PREDECESSORS, &predecessors);
     workspace.state.commit_update(update)?;
     let releases = select_releases(workspace, &save)?;
