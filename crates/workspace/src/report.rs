@@ -229,6 +229,13 @@ pub struct FileChange {
     pub copied_from: Option<String>,
 }
 
+#[derive(Clone, Debug, Serialize)]
+pub struct PathPin {
+    pub path: String,
+    /// `None` if the path follows the heads.
+    pub pin: Option<Pin>,
+}
+
 #[derive(Debug, Default, Serialize)]
 pub struct StatusReport {
     pub prefix: String,
@@ -253,6 +260,8 @@ pub struct StatusReport {
     pub locks: LockNotices,
     /// The fixed tree that the whole workspace was last synced to.
     pub pin: Option<Pin>,
+    /// The files and directories that were synced to another target than their parent directories.
+    pub path_pins: Vec<PathPin>,
     /// The directories that the workspace is limited to, folded.
     pub included: Vec<String>,
     #[serde(flatten)]

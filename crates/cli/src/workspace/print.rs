@@ -40,9 +40,10 @@ fn describe_difference(kind: DifferenceKind) -> (&'static str, &'static str) {
         DifferenceKind::Ahead => {
             ("ahead", "Your version has not reached this site, so it is kept.")
         }
-        DifferenceKind::Lost => {
-            ("lost", "No site has your version any more. It is unsaved work; save it again.")
-        }
+        DifferenceKind::Lost => (
+            "lost",
+            "No site has your version any more. Save it again; if `deltastore status` does not list it, first repeat its deletion or change of case.",
+        ),
         DifferenceKind::Unreadable => {
             ("hidden", "The token may not read it, so it is not updated; delete it to forget it.")
         }
@@ -257,6 +258,17 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
                     text,
                     &format!("Pinned to {pin}; `deltastore sync` returns to the heads."),
                 );
+            }
+            for file in &report.path_pins {
+                let path = self.format_path(&file.path);
+                let line = match &file.pin {
+                    Some(pin) => format!(
+                        "{path} is pinned to {pin}; `deltastore sync {}` returns it to the heads.",
+                        quote_path(&path)
+                    ),
+                    None => format!("{path} follows the heads."),
+                };
+                write_line(text, &line);
             }
             if !report.included.is_empty() {
                 write_line(text, &format!("Included: {}", report.included.join(", ")));

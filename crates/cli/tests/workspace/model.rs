@@ -276,12 +276,16 @@ impl<'a> Model<'a> {
         let mut options = Vec::from_iter(target.iter().flatten().map(String::as_str));
         options.extend(self.random.random_bool(0.6).then_some("--on-conflict=newest"));
         let mut sync_options = Vec::from_iter(self.random.random_bool(0.15).then_some("--exact"));
+        let previous = self.actors[index].included;
         if self.random.random_bool(0.1) && target.is_none() {
             self.actors[index].included = self.choose_item(&INCLUDED_DIRECTORIES);
             sync_options
                 .extend(self.actors[index].included.iter().flat_map(|path| ["--include", path]));
         }
-        self.sync_files(index, &options, &sync_options);
+        let outcome = self.sync_files(index, &options, &sync_options);
+        if outcome.is_some_and(|outcome| outcome.report.to_string().contains("--include=")) {
+            self.actors[index].included = previous;
+        }
     }
 
     /// Resolves each conflict that `status` shows, with the working file or with one of its heads.

@@ -94,7 +94,6 @@ fn a_workspace_holds_only_its_included_directories() {
     farm.run_json(&["save", "-m", "kept"], 0);
     farm.run_json(&["sync", "--include", "art"], 0);
     assert_eq!(list_paths(), ["art/a", "art/new"]);
-    assert!(farm.run_text(&["sync", "--include", "typo"], 0).contains("\"typo\" has no files"));
     farm.run_json(&["sync", "--include", ".", "--on-conflict", "newest"], 0);
     assert_eq!((list_paths().len(), farm.read_text("maps/c")), (7, "unsaved".into()));
 }
@@ -394,4 +393,40 @@ fn a_pinned_sync_moves_the_parent_of_unsaved_work_only_forward() {
     ann.run_json(&["tag", "create", "game/1"], 0);
     bob.write_file("a", "generated");
     bob.run_json(&["sync", "--tag", "game/1"], 0);
+}
+
+#[test]
+fn an_include_that_matches_nothing_is_refused_before_any_file_changes() {
+    let (cluster, ann, bob) = start_pair(&[("art/textures/a", "1"), ("code/b", "1")]);
+    let (snapshot, farm) = (bob.take_snapshot(), User::new(&cluster, "a"));
+    let includes = ["--include", "code", "--include", "art/texture"];
+    for (user, command) in [(&bob, &["sync"][..]), (&farm, &["clone", "game", "."])] {
+        let text = user.run_text(&[command, &includes].concat(), 1);
+        assert!(text.contains("--include=\"art/texture\" matches no file"), "{text}");
+    }
+    assert_eq!(bob.take_snapshot(), snapshot);
+    assert_eq!(bob.run_json(&["status"], 0)["included"], serde_json::json!([]));
+    assert_eq!(fs::read_dir(&farm.root).unwrap().count(), 0);
+
+    // A directory may be newer than the target, or exist only in the workspace.
+    ann.save_file("maps/c", "1", 0);
+    let text = farm.run_text(&["clone", "game", ".", "--change", "1", "--include", "maps"], 0);
+    assert!(text.contains("\"maps\" has no files") && !text.contains("this prefix"), "{text}");
+    bob.write_file("sounds/d", "1");
+    bob.run_json(&["sync", "--include", "sounds"], 0);
+    assert_eq!(Vec::from_iter(bob.take_snapshot().into_keys()), ["sounds/d"]);
+    let text = bob.run_text(&["sync", "code/b"], 1);
+    assert!(text.contains("does not include path=\"code/b\""), "{text}");
+}
+
+#[test]
+fn status_names_a_pinned_file() {
+    let (_cluster, ann, _) = start_pair(&[("Hero", "1"), ("other", "1")]);
+    ann.save_file("Hero", "2", 0);
+    ann.run_json(&["sync", "Hero", "--change", "1"], 0);
+    assert!(ann.run_text(&["status"], 0).contains("Hero is pinned to --change 1"));
+    let expected = serde_json::json!([{"path": "Hero", "pin": {"change": 1}}]);
+    assert_eq!(ann.run_json(&["status"], 0)["path_pins"], expected);
+    ann.run_json(&["sync"], 0);
+    assert_eq!(ann.run_json(&["status"], 0)["path_pins"], serde_json::json!([]));
 }

@@ -12,7 +12,7 @@ use crate::commands::observe::{expand_selection, find_unmatched_paths, refresh_f
 use crate::commands::resolve::renames::report_renames;
 use crate::plan::collision::{find_collisions, report_collisions};
 use crate::remote::depot::Depot;
-use crate::report::{ChangeKind, Conflict, Failure, FileChange, StatusReport};
+use crate::report::{ChangeKind, Conflict, Failure, FileChange, PathPin, StatusReport};
 use crate::selection::Selection;
 use crate::state::file::{HeadsByKey, is_conflict};
 use crate::state::{State, Update, setting};
@@ -115,6 +115,9 @@ fn describe_last_sync(state: &State, report: &mut StatusReport) -> Result<()> {
     report.excluded =
         report.files.iter().map(|file| &file.path).filter(is_excluded).cloned().collect();
     let pins = state.get_pins()?;
+    for (key, pin) in pins.list_paths() {
+        report.path_pins.push(PathPin { path: state.find_file(key, key)?.path, pin: pin.cloned() });
+    }
     report
         .conflicts
         .iter_mut()

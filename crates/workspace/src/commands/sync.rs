@@ -1,5 +1,6 @@
 //! `sync`: bringing working files to a target, and naming every file that still differs from it.
 
+mod includes;
 pub(crate) mod leftovers;
 mod moves;
 mod obstacles;
@@ -13,11 +14,12 @@ use deltastore_client::{Error, Result};
 use crate::commands::executor::apply_plan;
 use crate::commands::held_locks::{prefetch_locks, recover_locks, settle_listed_locks};
 use crate::commands::lost_versions::retained_files::settle_retained_files;
-use crate::commands::observe::{find_unmatched_paths, find_unsaved_renames};
+use crate::commands::observe::find_unsaved_renames;
 use crate::commands::patterns::{record_pinned_ignore_files, refresh_unsynced_patterns};
 use crate::commands::resolve::conflicts::{find_moves, record_shown_files};
 use crate::commands::resolve::renames::{check_deletions, record_deletions, report_renames};
 use crate::commands::save::submit::record_stored_save;
+use crate::commands::sync::includes::{check_includes, explain_unmatched_paths};
 use crate::commands::sync::leftovers::{
     discard_changes, protect_ignored_files, report_blocked_files, report_local_changes,
 };
@@ -79,7 +81,6 @@ pub async fn sync_files(
     let (listing, report) =
         futures::join!(listing, update_files(workspace, depot, selection, options));
     let mut report = report?;
-    settle_retained_files(workspace, depot, &mut report.locks.warnings).await?;
     settle_listed_locks(workspace, depot, listing, &mut report.locks).await;
     Ok(report)
 }
@@ -109,6 +110,9 @@ pub async fn update_files(
     let request =
         TargetRequest { selection, included, target: &options.target, needs_all_files: false };
     let target = fetch_target(&workspace.state, depot, &request).await?;
+    if options.included.is_some() {
+        check_includes(workspace, depot, included, &target).await?;
+    }
     let known = workspace.state.get_or_default(setting::INHERITED_PATTERNS)?;
     let inherited = depot.fetch_inherited_files(included, &target.inherited_heads, &known).await?;
     let mut update = Update::default();
@@ -168,6 +172,7 @@ pub async fn update_files(
     }
     let shown = report.conflicts.iter().chain(&report.unsaved).chain(&report.open);
     record_shown_files(workspace, shown)?;
+    settle_retained_files(workspace, depot, &mut report.locks.warnings).await?;
     Ok(report)
 }
 
@@ -406,8 +411,9 @@ fn complete_target(
         is_tag_ambiguous: target.is_tag_ambiguous,
         is_empty: is_complete
             && scope.selection.is_all()
+            && scope.included.is_all()
             && !heads.values().any(|heads| has_content(heads)),
-        failures: find_unmatched_paths(&workspace.state, scope.selection, heads.keys()),
+        failures: explain_unmatched_paths(&workspace.state, scope, heads),
         ..SyncReport::default()
     };
     if is_complete && scope.selection.is_all() {

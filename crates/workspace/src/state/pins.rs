@@ -40,6 +40,11 @@ impl Pins {
         self.0.keys().all(String::is_empty)
     }
 
+    /// Returns the paths other than the root that were synced by themselves, each with its pin.
+    pub fn list_paths(&self) -> impl Iterator<Item = (&str, Option<&Pin>)> {
+        self.0.iter().filter(|(key, _)| !key.is_empty()).map(|(key, pin)| (&**key, pin.as_ref()))
+    }
+
     pub fn has_pin(&self, pin: &Pin) -> bool {
         self.0.values().flatten().any(|other| other == pin)
     }

@@ -132,14 +132,20 @@ impl Model<'_> {
         let actor = &self.actors[index];
         let directory = tempfile::tempdir_in(self.faults.cluster.get_directory()).unwrap();
         let arguments = ["clone", &self.depot, directory.path().to_str().unwrap()];
-        let includes = actor.included.iter().flat_map(|path| ["--include", path]);
-        let output = actor.user.create_command(&arguments).args(options).args(includes).output();
-        let output = output.unwrap();
-        print!(
-            "clone: {}{}",
-            String::from_utf8_lossy(&output.stdout),
-            String::from_utf8_lossy(&output.stderr)
-        );
-        output.status.success().then(|| read_tree(directory.path()))
+        let mut included = actor.included.to_vec();
+        while !included.is_empty() {
+            let includes = included.iter().flat_map(|path| ["--include", path]);
+            let output =
+                actor.user.create_command(&arguments).args(options).args(includes).output();
+            let (output, previous_count) = (output.unwrap(), included.len());
+            let stderr = String::from_utf8_lossy(&output.stderr);
+            print!("clone: {}{stderr}", String::from_utf8_lossy(&output.stdout));
+            // A clone refuses a directory that has no version, which a workspace may still include.
+            included.retain(|path| !stderr.contains(&format!("--include={path:?} matches no")));
+            if included.len() == previous_count {
+                return output.status.success().then(|| read_tree(directory.path()));
+            }
+        }
+        Some(read_tree(directory.path()))
     }
 }

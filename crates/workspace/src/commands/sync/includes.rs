@@ -1,0 +1,67 @@
+//! Checking the paths of a sync against the directories that the workspace includes.
+
+use deltastore_client::{Error, Result};
+
+use crate::commands::observe::find_unmatched_paths;
+use crate::commands::sync::target::{Scope, Target};
+use crate::plan::constraints::check_included;
+use crate::remote::depot::Depot;
+use crate::report::Failure;
+use crate::selection::Selection;
+use crate::state::State;
+use crate::state::file::HeadsByKey;
+use crate::working_copy::locator::Locator;
+use crate::workspace::Workspace;
+
+/// Refuses a new path of `included` that is no working directory and has never had a file. It is
+/// probably mistyped, and the sync would remove the files of the intended one.
+pub async fn check_includes(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    included: &Selection,
+    target: &Target,
+) -> Result<()> {
+    let (previous, mut locator) =
+        (workspace.state.get_included()?, Locator::new(&*workspace.files));
+    for key in included.list_unmatched(target.heads.keys()) {
+        if previous.names_path(key) || locator.is_directory(key)? {
+            continue;
+        }
+        let cause = match target.readable.intersects(key) {
+            true => {
+                // A fixed tree may lack a directory that the heads have.
+                let (heads, selection) = (depot.list_heads(key).await?.0, Selection::new(&[key]));
+                if heads.keys().any(|key| selection.contains(key)) {
+                    continue;
+                }
+                "matches no file"
+            }
+            false => "matches no file that the token may read",
+        };
+        return Err(Error::Workspace(format!(
+            "nothing was synced, because --include={key:?} {cause} under prefix={:?}; correct it, or \
+             create that directory in the workspace if it is new",
+            workspace.prefix.as_str()
+        )));
+    }
+    Ok(())
+}
+
+/// Like `find_unmatched_paths`, and names the cause for a path that the workspace does not include.
+pub fn explain_unmatched_paths(
+    state: &State,
+    scope: &Scope<'_>,
+    heads: &HeadsByKey,
+) -> Vec<Failure> {
+    let explain_failure = |failure: Failure| {
+        let Failure { path, .. } = &failure;
+        match check_included(scope.included, path, path) {
+            Err(error) if !scope.included.intersects(path) => Failure::new(path, &error),
+            _ => failure,
+        }
+    };
+    find_unmatched_paths(state, scope.selection, heads.keys())
+        .into_iter()
+        .map(explain_failure)
+        .collect()
+}
