@@ -8,6 +8,9 @@ from operations import open_dev, run_cli, save_change
 from test_backup import SECRET, flip_byte, restore_in_place
 from test_restore_history import erase_nodes
 
+# A version with this query precedes the lost ones in time, as after an import or with a slow clock.
+EARLY_ORIGIN = {"author": "carl", "time": "2020-01-01T00:00:00Z"}
+
 
 @asynccontextmanager
 async def open_backed_up_file(backup, workspace, content):
@@ -40,28 +43,39 @@ async def test_sync_keeps_a_lost_change_of_case(tmp_path, has_stored_version):
         assert sorted(await admin.list_head_ids("game/")) == ["game/Art/wall", "game/Hero"]
 
 
+@pytest.mark.parametrize("edit_count", [0, 4])
 @pytest.mark.parametrize("stored_version", ["first", "edited", "new"])
-async def test_sync_keeps_a_lost_deletion_after_several_lost_edits(tmp_path, stored_version):
+async def test_lost_deletion_applies_only_to_a_version_that_the_workspace_has_had(
+    tmp_path, stored_version, edit_count
+):
     backup, workspace = tmp_path / "backup", tmp_path / "workspace"
     async with open_dev() as cluster:
         admin = cluster.nodes[0].client
         first = await admin.save_file("game/b" if stored_version == "new" else "game/a", b"first")
         await run_cli(admin, "clone", "game", workspace)
         await run_cli(admin, "backup", "create", backup)
-        for index in range(4):
+        for index in range(edit_count + (stored_version == "new")):
             (workspace / "a").write_text(str(index))
             await run_cli(admin, "save", "-m", "edit", cwd=workspace)
         await run_cli(admin, "rm", "a", cwd=workspace)
         await run_cli(admin, "save", "-m", "deletion", cwd=workspace)
         await restore_in_place(cluster, backup)
-        if stored_version != "first":
-            await admin.save_file("game/a", b"colleague", [first] * (stored_version == "edited"))
-        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
-        # The deletion does not apply to a file that was created after the restore.
-        assert (workspace / "a").exists() == (stored_version == "new")
-        expected_status = 3 if stored_version == "edited" else 0
+        if stored_version == "edited":
+            await admin.save_file("game/a", b"colleague", [first])
+        elif stored_version == "new":
+            await admin.save_file("game/a", b"colleague", **EARLY_ORIGIN)
+        is_unsaved_work = stored_version != "new" and edit_count == 0
+        if not is_unsaved_work:
+            report = await run_cli(admin, "save", "-m", "nothing", cwd=workspace)
+            assert report["files"] == []
+        report = await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        assert report["differences"] == [{"kind": "lost", "path": "a"}]
+        assert (workspace / "a").exists() != is_unsaved_work
+        expected = [False]
+        if is_unsaved_work:
+            expected = [False, True] if stored_version == "edited" else [True]
+        expected_status = 3 if len(expected) > 1 else 0
         await run_cli(admin, "save", "-m", "again", cwd=workspace, expected_status=expected_status)
-        expected = {"first": [True], "edited": [False, True], "new": [False]}[stored_version]
         assert sorted(head["deleted"] for head in await admin.get_heads("game/a")) == expected
 
 
@@ -191,11 +205,13 @@ async def test_retained_file_keeps_its_undo_of_a_skipped_version(tmp_path, lost_
         await restore_in_place(cluster, backup)
         await run_cli(admin, "sync", cwd=workspace, expected_status=3)
         (retained_file,) = workspace.glob(".deltastore/removed/*/a.txt")
-        retained_file.rename(workspace / "a.txt")
+        assert (workspace / "a.txt").read_bytes() == b"undone\n1\n2\n3\n"
+        retained_file.replace(workspace / "a.txt")
         if needs_sync:
             await run_cli(admin, "status", cwd=workspace)
-            await run_cli(admin, "sync", cwd=workspace, expected_status=3)
-        await check_merge_needs_decision(admin, workspace, lost_text)
+            await run_cli(admin, "sync", cwd=workspace)
+        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        assert (await admin.read_file("game/a.txt")).body == lost_text
 
 
 @pytest.mark.parametrize(("is_lost_edit", "is_saved"), [(True, True), (True, False), (False, True)])
@@ -217,36 +233,27 @@ async def test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again(
         await run_cli(admin, "sync", cwd=undoer, expected_status=3)
         if is_lost_edit:
             await run_cli(admin, "save", "-m", "again", cwd=author)
-            await run_cli(admin, "sync", cwd=undoer, expected_status=3)
-            await check_merge_needs_decision(admin, undoer, lost_text)
         else:
             await admin.save_file("game/a.txt", b"later", [first])
-            await run_cli(admin, "sync", cwd=undoer)
-            assert (undoer / "a.txt").read_bytes() == b"later"
+        await run_cli(admin, "sync", cwd=undoer, expected_status=3)
+        assert (undoer / "a.txt").read_bytes() == lost_text
+        if is_lost_edit:
+            await check_merge_needs_decision(admin, undoer, lost_text)
+        else:
+            await run_cli(admin, "save", "-m", "again", cwd=undoer, expected_status=3)
+            await run_cli(admin, "resolve", "a.txt", cwd=undoer)
+            assert (await admin.read_file("game/a.txt")).body == b"later"
 
 
-@pytest.mark.parametrize(
-    "attribute",
-    [
-        "case",
-        "mode",
-        pytest.param(
-            "mode and text",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue"),
-        ),
-    ],
-)
-async def test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode(tmp_path, attribute):
+@pytest.mark.parametrize("attribute", ["mode", "mode and text"])
+async def test_sync_keeps_a_lost_undo_of_a_skipped_mode(tmp_path, attribute):
     backup, author, reader = tmp_path / "backup", tmp_path / "author", tmp_path / "reader"
     async with open_dev() as cluster:
         admin = cluster.nodes[0].client
         await admin.save_file("game/a", b"text\n")
         for workspace in (author, reader):
             await run_cli(admin, "clone", "game", workspace)
-        if attribute == "case":
-            await run_cli(admin, "mv", "a", "A", cwd=author)
-        else:
-            (author / "a").chmod(0o755)
+        (author / "a").chmod(0o755)
         if attribute == "mode and text":
             (author / "a").write_text("skipped\n")
         await run_cli(admin, "save", "-m", "skipped", cwd=author)
@@ -256,13 +263,31 @@ async def test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode(tmp_path, attrib
         await run_cli(admin, "sync", cwd=reader)
         await restore_in_place(cluster, backup)
         await run_cli(admin, "sync", cwd=reader, expected_status=3)
-        if attribute == "mode and text":
-            await run_cli(admin, "resolve", "a", cwd=reader, expected_status=3)
-            (reader / "a").write_text("text\n")
-            await run_cli(admin, "resolve", "a", cwd=reader)
+        report = await run_cli(admin, "resolve", "a", cwd=reader, expected_status=3)
+        assert "executable" in report["refused"][0]["message"]
+        (reader / "a").write_text("text\n")
+        await run_cli(admin, "resolve", "a", cwd=reader)
         await run_cli(admin, "save", "-m", "again", cwd=reader)
         await run_cli(admin, "clone", "game", tmp_path / "later")
         assert not (tmp_path / "later/a").stat().st_mode & 0o100
+
+
+@pytest.mark.parametrize("attribute", ["case", "mode"])
+async def test_lost_undo_overrides_no_later_case_or_mode(tmp_path, attribute):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_backed_up_file(backup, workspace, b"text\n") as (cluster, admin, first):
+        for text in ("edit\n", "text\n"):
+            (workspace / "a.txt").write_text(text)
+            await run_cli(admin, "save", "-m", "edit", cwd=workspace)
+        await restore_in_place(cluster, backup)
+        path, query = "game/A.txt", EARLY_ORIGIN
+        if attribute == "mode":
+            path, query = "game/a.txt", query | {"attribute": "executable=true"}
+        later = await admin.save_file(path, b"text\n", [first], **query)
+        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        expected_status = 0 if attribute == "case" else 3
+        await run_cli(admin, "save", "-m", "again", cwd=workspace, expected_status=expected_status)
+        assert later["id"] in [head["id"] for head in await admin.get_heads("game/a.txt")]
 
 
 async def test_successor_of_a_lost_merge_keeps_its_undo_of_the_other_head(tmp_path):
@@ -301,15 +326,22 @@ async def test_sync_keeps_a_lost_undo_of_a_skipped_deletion(tmp_path, is_rename)
         await run_cli(admin, "save", "-m", "undo", cwd=author)
         await run_cli(admin, "sync", cwd=reader)
         await restore_in_place(cluster, backup)
-        for expected_status in (3, 0):
-            await run_cli(admin, "sync", cwd=reader, expected_status=expected_status)
+        for _ in range(2):
+            await run_cli(admin, "sync", cwd=reader, expected_status=3)
             assert (reader / "old").exists()
-        await run_cli(admin, "save", "-m", "again", cwd=reader)
+        # The deletion may as well be a colleague's later work, so it stays a head until a decision.
+        await run_cli(admin, "save", "-m", "again", cwd=reader, expected_status=3)
+        heads = await admin.get_heads("game/old")
+        assert sorted(head["deleted"] for head in heads) == [False, True]
+        if is_rename:
+            await run_cli(admin, "rm", "new", cwd=reader)
+            await run_cli(admin, "save", "-m", "deletion", cwd=reader)
+        await run_cli(admin, "resolve", "old", cwd=reader)
         assert sorted(await admin.list_head_ids("game/")) == ["game/old", "game/other"]
         assert (await admin.read_file("game/old")).body == b"content"
 
 
-async def test_sync_keeps_a_lost_deletion_of_a_skipped_addition(tmp_path):
+async def test_lost_deletion_of_a_skipped_addition_is_only_reported(tmp_path):
     backup, workspace = tmp_path / "backup", tmp_path / "workspace"
     async with open_dev() as cluster:
         admin = cluster.nodes[0].client
@@ -326,10 +358,10 @@ async def test_sync_keeps_a_lost_deletion_of_a_skipped_addition(tmp_path):
         await delete_file(tmp_path / "colleague")
         await run_cli(admin, "sync", cwd=workspace)
         await restore_in_place(cluster, backup)
-        await run_cli(admin, "sync", cwd=workspace, expected_status=3)
-        assert not (workspace / "a").exists()
+        report = await run_cli(admin, "sync", cwd=workspace, expected_status=3)
+        assert report["differences"] == [{"kind": "lost", "path": "a"}]
         await run_cli(admin, "save", "-m", "again", cwd=workspace)
-        assert [head["deleted"] for head in await admin.get_heads("game/a")] == [True]
+        assert (await admin.read_file("game/a")).body == b"skipped"
 
 
 @asynccontextmanager
@@ -421,15 +453,47 @@ async def test_sync_keeps_an_unsaved_restore_of_a_file_that_was_deleted_in_the_b
         await run_cli(admin, "restore", "a.txt", "--change", "1", cwd=workspace)
         await restore_in_place(cluster, backup)
         await run_cli(admin, "sync", cwd=workspace, expected_status=3)
-        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        await run_cli(admin, "save", "-m", "again", cwd=workspace, expected_status=3)
+        await run_cli(admin, "resolve", "a.txt", cwd=workspace)
         assert (await admin.read_file("game/a.txt")).body == b"first"
 
 
-async def test_outdated_file_without_its_content_is_replaced_only_by_a_successor(tmp_path):
+def check_retained_content(workspace, report):
+    (retained_file,) = workspace.glob(".deltastore/removed/*/a")
+    assert retained_file.read_bytes() == SECRET
+    (warning,) = report["locks"]["warnings"]
+    assert str(retained_file) in warning
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        ["sync"],
+        ["sync", "a"],
+        ["sync", "--change", "1"],
+        ["sync", "--change", "1", "--exact"],
+        ["restore", "a", "--change", "1", "--force"],
+    ],
+    ids=" ".join,
+)
+async def test_outdated_file_without_its_content_is_retained(tmp_path, command):
     async with open_damaged_restore(tmp_path) as (cluster, workspace):
         admin = cluster.nodes[0].client
         await admin.save_file("game/a", b"newer", await admin.get_heads("game/a"))
-        for command in (["rm", "a"], ["sync", "--change", "1"]):
-            await run_cli(admin, *command, cwd=workspace, expected_status=1)
-        await run_cli(admin, "sync", cwd=workspace)
-        await run_cli(admin, "rm", "a", cwd=workspace)
+        await run_cli(admin, "rm", "a", cwd=workspace, expected_status=1)
+        check_retained_content(workspace, await run_cli(admin, *command, cwd=workspace))
+        if "--change" in command:
+            assert not (workspace / "a").exists()
+        else:
+            assert (workspace / "a").read_bytes() == b"newer"
+
+
+async def test_sync_retains_only_the_deleted_file_without_its_content(tmp_path):
+    async with open_damaged_restore(tmp_path) as (cluster, workspace):
+        admin = cluster.nodes[0].client
+        for path in ("game/a", "game/intact"):
+            (head,) = await admin.get_heads(path)
+            (await admin.send_save("DELETE", path, parent=head["id"])).get_json(201)
+        check_retained_content(workspace, await run_cli(admin, "sync", cwd=workspace))
+        assert [path.name for path in workspace.iterdir()] == [".deltastore"]
+        assert not list(workspace.glob(".deltastore/removed/*/intact"))

@@ -155,6 +155,8 @@ pub struct Plan {
     pub writes: Vec<Write>,
     /// The paths whose last names get another case afterwards. `execute_edit` takes their locks too.
     pub respelled_paths: BTreeSet<String>,
+    /// Set by `rm --force`: no copy is kept of a content that no site confirms.
+    pub may_lose_contents: bool,
 }
 
 impl Plan {

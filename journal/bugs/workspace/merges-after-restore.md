@@ -33,3 +33,5 @@
 - **Fix.** The state lists these files. Each is compared again once it has returned, or before a sync to a lost edit, and then has no parent.
 - **Cost.** One log for such a file. An undo is still not kept if its workspace has synced a plain edit before the lost one is saved again.
 - **Test.** The cases `undo` of `test_retained_file_keeps_its_undo_of_a_skipped_version`, `test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again`
+
+The last two fixes were replaced by [a rule without clocks](../../decisions/lost-versions-without-clocks.md).

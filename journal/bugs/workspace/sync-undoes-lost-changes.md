@@ -33,3 +33,5 @@
 - **Cost.** A concurrent change of only the case or mode that the workspace never saw is reversed by the next save.
 - **Test.** `test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode`
 - **Open.** If the text differs too, the file has no parent, and the text with conflict markers is executable if either side is. That is right for two new files, which a merge cannot tell from this case. The case `mode and text` is the expected failure.
+
+The comparisons of times above deleted later work, and were replaced by [a rule without clocks](../../decisions/lost-versions-without-clocks.md), which also closes the open case.

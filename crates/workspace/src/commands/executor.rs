@@ -24,6 +24,7 @@ use crate::commands::executor::permissions::update_moved_permissions;
 use crate::commands::executor::prune::prune_directories;
 use crate::commands::executor::writer::{WriteResult, get_download_directory, perform_writes};
 use crate::commands::held_locks::{lock_for_edit, release_keys};
+use crate::commands::lost_versions::retained_files::{retain_lost_contents, settle_retained_files};
 use crate::commands::observe::load_constraints;
 use crate::commands::resolve::unreported::add_unreported_keys;
 use crate::plan::constraints::LockChanges;
@@ -45,6 +46,8 @@ pub struct Applied {
     pub failures: Vec<Failure>,
     /// The files that failed because the version to write is purged.
     pub purged_keys: BTreeSet<String>,
+    /// Whether `retain_lost_contents` has kept a file.
+    pub has_retained_files: bool,
 }
 
 /// Adds the state after `result` to `update`, and the outcome to `applied`.
@@ -194,11 +197,14 @@ pub async fn apply_plan(
     mut plan: Plan,
 ) -> Result<(Applied, Update)> {
     pair_renames(&mut plan, true);
+    let mut applied = Applied::default();
+    if let Some(depot) = depot {
+        applied.has_retained_files = retain_lost_contents(workspace, depot, &plan).await?;
+    }
     let merges = list_marked_merges(&workspace.state, &plan)?;
     record_replaced_spellings(workspace, &plan)?;
     commit_intentions(workspace, &mut plan, &merges)?;
-    let (mut update, mut applied, mut absent_keys) =
-        (Update::default(), Applied::default(), HashSet::new());
+    let (mut update, mut absent_keys) = (Update::default(), HashSet::new());
     let results = perform_writes(workspace, depot, &plan.writes).await?;
     for (write, result) in plan.writes.iter().zip(&results) {
         record_result(write, result, &mut update, &mut applied);
@@ -279,7 +285,11 @@ pub async fn execute_edit(
     obsolete.extend(needed.into_keys().filter(has_failed));
     locks.acquired.retain(|path| !has_failed(&fold_path(path)));
     release_keys(workspace, depot, &obsolete, &mut locks).await?;
-    result.map(|Applied { files, failures, .. }| EditReport { files, failures, updated, locks })
+    let Applied { files, failures, has_retained_files, .. } = result?;
+    if let Some(depot) = depot.filter(|_| has_retained_files) {
+        settle_retained_files(workspace, depot, &mut locks.warnings).await?;
+    }
+    Ok(EditReport { files, failures, updated, locks })
 }
 
 /// Brings the directories and the spellings to the committed state, and adds the end of the pending

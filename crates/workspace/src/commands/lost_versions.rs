@@ -6,14 +6,14 @@
 
 pub mod contents;
 pub mod retained_files;
-pub mod undos;
+
+use std::collections::HashSet;
 
 use deltastore_client::Result;
 use deltastore_model::api::{Continuity, PollRequest};
 use futures::future::{OptionFuture, join_all};
 
-use crate::commands::lost_versions::undos::check_lost_undos;
-use crate::commands::sync::verify::forget_lost_versions;
+use crate::commands::sync::verify::{commit_losses, find_lost_files};
 use crate::plan::history::names_base;
 use crate::remote::depot::Depot;
 use crate::remote::history::SHORT_LOOKUP_TIMEOUT;
@@ -112,7 +112,12 @@ async fn check_all_files(
     files.retain(|(key, file)| {
         file.source.is_some() || !heads.get(key).is_some_and(|heads| names_base(heads, file))
     });
-    let has_lost_versions = forget_lost_versions(workspace, depot, &files).await?;
+    let mut changed = find_lost_files(depot, &files).await?;
+    // A lost deletion that is no unsaved work stays recorded, so that the next sync names it.
+    let deleted_keys = files.iter().filter(|(_, file)| !file.is_tracked()).map(|(key, _)| key);
+    let deleted_keys = HashSet::<_>::from_iter(deleted_keys);
+    changed.retain(|(key, file)| file.is_tracked() || !deleted_keys.contains(key));
+    let has_lost_versions = commit_losses(workspace, depot, changed).await?;
     if is_complete {
         workspace.state.remove_sentinels(lost_sentinels)?;
     }
@@ -122,8 +127,7 @@ async fn check_all_files(
 /// Probes the history and finds the lost versions, for a command that relies on the stored ones.
 pub async fn check_history(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
     let probe = probe_history(&workspace.state, depot)?.await;
-    search_lost_versions(workspace, depot, &probe).await?;
-    check_lost_undos(workspace, depot, |_| false).await.map(drop)
+    search_lost_versions(workspace, depot, &probe).await.map(drop)
 }
 
 /// Like `check_history`, before the selected files are removed. Fails if a node answers, but cannot

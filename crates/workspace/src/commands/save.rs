@@ -31,7 +31,6 @@ use crate::commands::held_locks::{
 };
 use crate::commands::lost_versions::contents::mark_named_contents;
 use crate::commands::lost_versions::retained_files::settle_retained_files;
-use crate::commands::lost_versions::undos::check_lost_undos;
 use crate::commands::lost_versions::{
     HistoryProbe, find_lost_versions, probe_history, search_lost_versions,
 };
@@ -212,7 +211,6 @@ async fn save_selection(
     mark_named_contents(workspace, depot, selection).await?;
     let mut rights = None;
     loop {
-        check_lost_undos(workspace, depot, |_| false).await?;
         let unsaved =
             select_unsaved_files(workspace, depot, selection, &mut rights, options, report).await?;
         if report.is_refused() {

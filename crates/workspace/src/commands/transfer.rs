@@ -141,6 +141,7 @@ pub async fn remove_paths(
         }
         plan.writes.push(working.create_removal());
     }
+    plan.may_lose_contents = is_forced;
     if !may_delete {
         plan_retention(workspace, &mut plan)?;
     }

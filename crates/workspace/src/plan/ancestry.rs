@@ -175,15 +175,15 @@ impl Ancestry {
     }
 
     /// Returns whether a restore may have lost the latest common ancestor of `ours` and `theirs`, or the
-    /// link to it. A lost version that was saved again may descend from any version that precedes that
-    /// save, and from any other lost one.
+    /// link to it. A lost version that was saved again may descend from any other lost one, and
+    /// from a version that was deleted, which only a rename or a copy continues.
     pub fn may_have_lost_base(&self, ours: &[VersionId], theirs: VersionId) -> bool {
         let (ours, theirs) = (self.collect_ancestors(ours), self.collect_ancestors(&[theirs]));
         let [ours, theirs] = [&ours - &theirs, &theirs - &ours]
             .map(|ids| Vec::from_iter(self.history.iter().filter(|v| ids.contains(&v.id))));
         let may_descend = |versions: &[&Version], others: &[&Version]| {
-            let mut edits = versions.iter().filter(|version| is_lost_edit(version));
-            edits.any(|edit| others.iter().any(|v| v.time < edit.time || is_lost_edit(v)))
+            versions.iter().any(|version| is_lost_edit(version))
+                && others.iter().any(|other| is_lost_edit(other) || other.copied_from.is_some())
         };
         may_descend(&ours, &theirs) || may_descend(&theirs, &ours)
     }

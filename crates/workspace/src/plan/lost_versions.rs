@@ -1,6 +1,6 @@
 //! The unsaved work that a version becomes when a restore has lost it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use deltastore_client::{Result, Version, list_predecessors};
 use deltastore_model::VersionId;
@@ -31,63 +31,49 @@ pub fn is_lost_edit(version: &Version) -> bool {
 }
 
 /// Returns the state of `file`, whose parent is lost. `stored` is the latest of its recorded versions
-/// that the cluster has. The versions in `log` up to `sentinel_time_us` precede the restore.
+/// that the cluster has.
+///
+/// Nothing shows whether another version in `log` precedes the lost one or is later work. So the
+/// new parent is never a head other than `stored`, and the next save conflicts with each such head.
 pub fn create_lost_state(
     prefix: &Prefix,
     file: &FileState,
     stored: Option<Base>,
     log: &[Version],
-    sentinel_time_us: Option<i64>,
 ) -> Result<FileState> {
-    let was_concurrent = |v: &Version| file.shown_heads.iter().any(|head| head.base.id == v.id);
-    let is_ancestor = |version: &&Version| {
-        Some(version.time.as_microsecond()) <= sentinel_time_us && !was_concurrent(version)
+    let is_concurrent = |base: &Base| file.shown_heads.iter().any(|head| head.base.id == base.id);
+    let stored = stored.filter(|base| !is_concurrent(base));
+    let parent_ids = HashSet::<_>::from_iter(log.iter().flat_map(|version| &version.parents));
+    let heads = Vec::from_iter(log.iter().filter(|version| !parent_ids.contains(&version.id)));
+    let stored_head = stored.filter(|base| matches!(heads[..], [head] if head.id == base.id));
+    let state = FileState { is_open: file.is_open, ..FileState::create_untracked(&file.path) };
+    let Some(lost_value) = file.get_base_value() else {
+        // Without a stored version to delete, the deletion is only reported.
+        return Ok(FileState { base: stored, is_removed: true, ..state });
     };
-    let untracked = FileState::create_untracked(&file.path);
-    let mut state = FileState { base: stored, is_open: file.is_open, ..untracked };
-    let Some(lost_value) = file.get_base_value().filter(|_| !file.is_removed) else {
-        // A deletion needs a parent. As one of the first version, it hides no edit.
-        let first = match stored {
-            None => log.last(),
-            Some(Base { id, value: None, .. }) => {
-                log.iter().rfind(|v| !v.deleted && v.parents.contains(&id))
-            }
-            Some(_) => None,
-        };
-        let base = first.filter(is_ancestor).map(Base::from_version).or(stored);
-        return Ok(FileState { base, is_removed: true, ..state });
-    };
-    let (head, stored_id) = (log.first(), stored.map(|base| base.id));
-    let head_value = head.and_then(FileValue::from_version);
-    // The lost version changed at most the mode and the case of a head that this workspace skipped.
-    let skipped = head.filter(is_ancestor).filter(|head| {
-        Some(head.id) != stored_id
-            && !file.equal_heads.contains(&head.id)
-            && head_value.is_some_and(|value| value.content == lost_value.content)
-    });
-    let is_successor = |v: &Version| stored_id.is_some_and(|id| v.parents.contains(&id));
-    // An edit of `stored` conflicts with a deletion, but `sync` would delete a file with its value.
-    let is_unmodified = stored.and_then(|base| base.value) == Some(lost_value);
-    if skipped.is_none()
-        && head_value.map_or(is_unmodified, |value| value != lost_value)
-        && log.iter().any(|version| is_successor(version) && !was_concurrent(version))
-    {
-        // The lost version may have undone the edits of versions that this workspace skipped.
-        // A merge from `stored` would repeat them, while one without a parent needs a decision.
-        return Ok(FileState { base: None, ..state });
+    if file.is_removed {
+        // The working file may return from `.deltastore/removed/`, and must then have no older parent.
+        return Ok(FileState { base: stored_head, is_removed: true, ..state });
     }
-    // A change of case is unsaved work only as a rename of the version that `sync` would adopt.
-    let has_other_case =
-        |version: &&Version| !has_same_case(prefix.get_relative_path(&version.path), &file.path);
-    let ancestor = skipped.or(log.iter().find(|version| Some(version.id) == stored_id));
-    state.base = skipped.map(Base::from_version).or(stored);
-    let renamed = head.filter(|_| head_value == Some(lost_value)).or(ancestor);
-    if let Some(version) = renamed.filter(has_other_case)
-        && ancestor.iter().all(has_other_case)
+    if let [head] = heads[..]
+        && (stored_head.is_some() || FileValue::from_version(head) == Some(lost_value))
     {
-        state.base = Some(Base::from_version(version));
-        state.source =
-            prefix.create_reference(prefix.get_relative_path(&version.path), state.base)?;
+        // A change of case is unsaved work only as a rename. Another head may have decided against it.
+        let get_path = |version: &'_ Version| prefix.get_relative_path(&version.path).to_owned();
+        let has_other_case = |version: &Version| !has_same_case(&get_path(version), &file.path);
+        if has_other_case(head) && (stored_head.is_some() || log.iter().all(has_other_case)) {
+            let base = Some(Base::from_version(head));
+            return Ok(FileState {
+                base,
+                source: prefix.create_reference(&get_path(head), base)?,
+                ..state
+            });
+        }
     }
-    Ok(state)
+    // A file without a parent succeeds the deletions at its path, instead of conflicting with them.
+    let deleted = stored
+        .filter(|base| base.value.is_some())
+        .or_else(|| log.iter().rfind(|version| !version.deleted).map(Base::from_version))
+        .filter(|_| heads.iter().all(|head| head.deleted));
+    Ok(FileState { base: stored_head.or(deleted), ..state })
 }

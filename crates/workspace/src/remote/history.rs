@@ -66,12 +66,10 @@ impl Depot<'_> {
     }
     }
 
-    /// Returns `file` with the latest of its versions that the cluster has as its parent, or `None`
-    /// if that is its parent already. `sentinel_time_us` is that of `create_lost_state`.
+    /// Returns the state that replaces `file` if no site has its parent, or else `None`.
     pub(crate) async fn find_stored_base(
         &self,
         (key, file): &(String, FileState),
-        sentinel_time_us: Option<i64>,
         timeout: Duration,
     ) -> Result<Option<FileState>> {
         let mut base = None;
@@ -85,7 +83,7 @@ impl Depot<'_> {
             return Ok(None);
         }
         let log = self.fetch_log(key, None).await?;
-        create_lost_state(&self.prefix, file, base, &log, sentinel_time_us).map(Some)
+        create_lost_state(&self.prefix, file, base, &log).map(Some)
     }
 
     /// Returns the state of a working file that has no recorded version, as far as its history

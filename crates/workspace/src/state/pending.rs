@@ -80,14 +80,6 @@ pub struct RetainedFile {
     pub id: VersionId,
 }
 
-/// A lost version, or an unsaved edit of one, that had the value of the stored version which replaces it.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct LostUndo {
-    pub parent_id: VersionId,
-    /// Whether the working file was not compared with the log, because it was removed or had unsaved work.
-    pub needs_comparison: bool,
-}
-
 /// A `mv` or `cp` that has not written all its files yet.
 #[derive(Serialize, Deserialize)]
 pub struct PendingTransfer {

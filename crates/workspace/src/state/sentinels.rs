@@ -60,11 +60,6 @@ impl State {
         })
     }
 
-    /// Returns the time of the oldest sentinel, which precedes any restore that no command has noticed.
-    pub fn get_sentinel_time_us(&self) -> Result<Option<i64>> {
-        Ok(self.get_or_default(setting::SENTINELS)?.iter().map(|sentinel| sentinel.time_us).min())
-    }
-
     pub fn remove_sentinels(&mut self, sentinels: &[Sentinel]) -> Result<()> {
         let mut update = Update::default();
         self.change_setting(&mut update, setting::SENTINELS, |known| {

@@ -14,8 +14,8 @@ use crate::state::locks::{HeldLocks, LockHolder};
 use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::operations::Operations;
 use crate::state::pending::{
-    ConcurrentDeletions, LostUndo, MarkedMerge, MergeSource, PendingChecks, PendingLock,
-    PendingRename, PendingSave, PendingTransfer, PendingWrite, RetainedFile,
+    ConcurrentDeletions, MarkedMerge, MergeSource, PendingChecks, PendingLock, PendingRename,
+    PendingSave, PendingTransfer, PendingWrite, RetainedFile,
 };
 use crate::state::pins::{Pin, Pins};
 use crate::state::sentinels::Sentinel;
@@ -65,8 +65,6 @@ pub const RETAINED_IGNORE_FILES: Setting<Vec<PatternFile>> =
 pub const SENTINELS: Setting<Vec<Sentinel>> = Setting::new("\0sentinels");
 /// Present while a restore that loses any version of the workspace shows in `SENTINELS` or in the position.
 pub const HAS_COMPLETE_SENTINELS: Setting<bool> = Setting::new("\0has_complete_sentinels");
-/// By key.
-pub const LOST_UNDOS: Setting<BTreeMap<String, LostUndo>> = Setting::new("\0lost_undos");
 pub const RETAINED_FILES: Setting<Vec<RetainedFile>> = Setting::new("\0retained_files");
 /// The stored versions that became the parents of working files when a restore lost their successors.
 pub const LOST_EDIT_PARENTS: Setting<BTreeSet<VersionId>> = Setting::new("\0lost_edit_parents");

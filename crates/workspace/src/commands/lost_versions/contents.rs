@@ -10,22 +10,18 @@ use crate::state::file::FileState;
 use crate::workspace::Workspace;
 
 /// Makes each of `files` whose parent is a head without content a copy of that parent, which the next save
-/// uploads. Returns their paths. Unless `needs_answers`, it omits a file whose check fails.
+/// uploads. Returns their paths. It omits a file whose check fails.
 pub async fn mark_lost_contents(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     mut files: Vec<(String, FileState)>,
-    needs_answers: bool,
 ) -> Result<Vec<String>> {
     files.retain(|(_, file)| file.source.is_none() && !file.is_removed);
     let mark_file = async |(key, file): (String, FileState)| {
         let Some(parent) = depot.prefix.create_reference(&file.path, file.base)? else {
             return Ok(None);
         };
-        let is_lost = match depot.is_head_content_lost(&parent).await {
-            Err(_) if !needs_answers => false,
-            is_lost => is_lost?,
-        };
+        let is_lost = depot.is_head_content_lost(&parent).await.unwrap_or(false);
         let source = Some(parent);
         Ok(is_lost.then_some((key, FileState { source, source_mode: None, ..file })))
     };
@@ -49,5 +45,5 @@ pub async fn mark_named_contents(
         return Ok(());
     }
     let files = workspace.state.list_files(selection, |summary| summary.is_tracked)?;
-    mark_lost_contents(workspace, depot, files, false).await.map(drop)
+    mark_lost_contents(workspace, depot, files).await.map(drop)
 }

@@ -1,5 +1,5 @@
-//! The files that `rm` has removed although no site confirmed their versions. A restore may have lost
-//! those, so the files stay in `.deltastore/removed/` until a later command has looked them up.
+//! The removed or replaced working files that may be the last copies of their contents. They stay in
+//! `.deltastore/removed/` until a command has found their versions, with the contents, at a site.
 
 use std::cell::RefCell;
 use std::collections::HashSet;
@@ -9,32 +9,101 @@ use deltastore_model::VersionId;
 
 use crate::names::STATE_DIRECTORY;
 use crate::paths::{join_path, list_ancestors, split_path};
-use crate::plan::{Plan, WriteSource};
+use crate::plan::{Plan, Write, WriteSource};
+use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::remote::history::SHORT_LOOKUP_TIMEOUT;
-use crate::remote::map_concurrently;
+use crate::remote::{limit_wait, map_concurrently};
+use crate::state::file::FileValue;
 use crate::state::pending::RetainedFile;
 use crate::state::{Update, setting};
+use crate::working_copy::{LocalFile, get_local_value};
 use crate::workspace::Workspace;
+
+fn create_directory_name() -> String {
+    format!("{STATE_DIRECTORY}/removed/{}", &create_idempotency_key()[..16])
+}
+
+/// Returns the working file of `write`, if that has the content of its parent or source, and the record
+/// that retains it below `directory`.
+fn describe_retention<'a>(
+    prefix: &Prefix,
+    directory: &str,
+    write: &'a Write,
+) -> Result<Option<(&'a LocalFile, RetainedFile)>> {
+    let Some(local) = write.local.as_ref().filter(|local| !local.is_directory()) else {
+        return Ok(None);
+    };
+    let parent = prefix.create_reference(&write.file.path, write.file.base)?;
+    let mut versions = parent.into_iter().chain(write.file.source.clone());
+    Ok(versions.find(|version| version.content == local.value.content).map(|version| {
+        let (location, key) =
+            (join_path(directory, &local.location), prefix.get_key(&version.path));
+        (local, RetainedFile { location, key, id: version.id })
+    }))
+}
 
 /// Makes each removal of `plan` keep its working file, below a directory for this command.
 pub fn plan_retention(workspace: &Workspace, plan: &mut Plan) -> Result<()> {
-    let directory = format!("{STATE_DIRECTORY}/removed/{}", &create_idempotency_key()[..16]);
-    let mut added = Vec::new();
+    let (directory, mut added) = (create_directory_name(), Vec::new());
     for write in &mut plan.writes {
-        let Some(local) = write.local.as_ref().filter(|local| !local.is_directory()) else {
-            continue;
-        };
-        let parent = workspace.prefix.create_reference(&write.file.path, write.file.base)?;
-        let mut versions = parent.into_iter().chain(write.file.source.clone());
-        if let Some(version) = versions.find(|version| version.content == local.value.content) {
-            let location = join_path(&directory, &local.location);
-            write.source = WriteSource::Retention(location.clone());
-            let key = workspace.prefix.get_key(&version.path);
-            added.push(RetainedFile { location, key, id: version.id });
+        if let Some((_, file)) = describe_retention(&workspace.prefix, &directory, write)? {
+            write.source = WriteSource::Retention(file.location.clone());
+            added.push(file);
         }
     }
     workspace.state.change_setting(&mut plan.update, setting::RETAINED_FILES, |f| f.extend(added))
+}
+
+/// Makes a durable copy of each working file that `plan` removes or replaces, unless a site confirms its
+/// content. Returns whether there were any.
+pub async fn retain_lost_contents(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    plan: &Plan,
+) -> Result<bool> {
+    let get_content = |value: Option<FileValue>| value.map(|value| value.content);
+    let keeps_content = |old: &Write, new: &Write| {
+        get_content(get_local_value(&old.local)) == get_content(new.value)
+    };
+    let moves = plan.list_renames().filter(|(old, new)| keeps_content(old, new));
+    let moved_keys = HashSet::<_>::from_iter(moves.map(|(old, _)| &old.key));
+    let (directory, mut candidates) = (create_directory_name(), Vec::new());
+    for write in plan.writes.iter().filter(|_| !plan.may_lose_contents) {
+        if !(matches!(write.source, WriteSource::Retention(_))
+            || keeps_content(write, write)
+            || moved_keys.contains(&write.key))
+        {
+            candidates.extend(describe_retention(&workspace.prefix, &directory, write)?);
+        }
+    }
+    if candidates.is_empty() {
+        return Ok(false);
+    }
+    // Without an answer, any of them may be the last copy.
+    let may_lack_contents = limit_wait(depot.may_lack_contents()).await.ok();
+    let is_unconfirmed = async |(_, file): &(_, RetainedFile)| {
+        let path = depot.prefix.get_key_path(&file.key)?;
+        Ok(may_lack_contents.is_none()
+            || depot.is_content_lost(&path, file.id).await.unwrap_or(true))
+    };
+    let mut verdicts = map_concurrently(&candidates, is_unconfirmed).await?.into_iter();
+    candidates.retain(|_| verdicts.next() == Some(true));
+    if candidates.is_empty() {
+        return Ok(false);
+    }
+    let (retained, mut update) = (candidates.iter().map(|(_, file)| file), Update::default());
+    workspace.state.change_setting(&mut update, setting::RETAINED_FILES, |files| {
+        files.extend(retained.clone().cloned())
+    })?;
+    workspace.state.commit_update(update)?;
+    let files = &*workspace.files;
+    for (local, RetainedFile { location, .. }) in &candidates {
+        files.create_temporary_directory(&files.get_path(split_path(location).0))?;
+        files.copy_file(local, location, None)?;
+    }
+    let directories = list_ancestors(retained.map(|file| file.location.as_str()));
+    files.sync_directories(directories.into_iter().map(String::from).collect()).map(|()| true)
 }
 
 /// Returns whether a site has the version `id` of `key` with its content.
@@ -63,8 +132,8 @@ pub async fn settle_retained_files(
                 deleted.borrow_mut().insert(location.clone());
             }
             Ok(false) => warnings.borrow_mut().push(format!(
-                "no site has version={id} of a file that `rm` has removed, so file={:?} may be its \
-                 last copy; move it into the workspace and save it, or delete it",
+                "no site has version={id} with its content, and its working file was removed or replaced, so \
+                 file={:?} may be the last copy; move it into the workspace and save it, or delete it",
                 dunce::simplified(&files.get_path(location))
             )),
             Err(error) if error.is_transient() => return Err(error),

@@ -40,17 +40,16 @@ impl<'a> Ancestors<'a> {
 
     /// Returns the base for merging `theirs` into the merge of `ours`, if they have common ancestors.
     /// Several are merged with each other first. Where they overlap, the base has a line that no side has, so
-    /// only equal decisions merge. If one is purged or not text, or a restore may have lost a later one,
-    /// the base is empty.
+    /// only equal decisions merge. If one is purged or not text, the base is empty. If a restore may have
+    /// lost a later one, there is none.
     pub async fn read_base(&self, ours: &[VersionId], theirs: VersionId) -> Result<Option<Text>> {
         let ancestors = self.ancestry.list_merge_bases(ours, theirs);
-        let Some(first) = ancestors.last() else {
+        let Some(first) =
+            ancestors.last().filter(|_| !self.ancestry.may_have_lost_base(ours, theirs))
+        else {
             return Ok(None);
         };
         let mode = FileMode::from_attributes(&first.attributes);
-        if self.ancestry.may_have_lost_base(ours, theirs) {
-            return Ok(Some((Vec::new(), mode)));
-        }
         let base = self.merge_ancestors(ancestors).await;
         let base = ignore_error(base, ErrorCode::Purged)?.flatten();
         Ok(Some((base.unwrap_or_default(), mode)))

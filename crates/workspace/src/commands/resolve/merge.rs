@@ -29,6 +29,9 @@ const INCOMPLETE_MERGE_MESSAGE: &str = "It lacks merged edits that overlap nothi
     kept the earlier text loaded. To merge them, run `deltastore save PATH -m TEXT`, or \
     `deltastore revert PATH` if it has no unsaved change, and resolve again. Or add --force to drop them.";
 
+const MODE_CONFLICT_MESSAGE: &str = "Only some of its versions are executable, and no common ancestor \
+    shows which changed. Give the working file the right mode, and run `deltastore resolve PATH`.";
+
 /// The texts of a merge whose edits overlap.
 pub struct MergeInputs<'a> {
     pub path: &'a str,
@@ -45,16 +48,20 @@ pub type MergeTool<'a> = &'a dyn Fn(MergeInputs) -> Result<Option<Vec<u8>>>;
 pub struct MergedHeads {
     pub text: MergedText,
     mode: FileMode,
+    /// Whether a text without a base has another mode than `mode`.
+    has_mode_conflict: bool,
     ours: Vec<u8>,
     /// The base and theirs of each step.
     steps: Vec<[Vec<u8>; 2]>,
 }
 
-/// Merges each of `others`, which is a base and a text, into `ours`.
-fn merge_all((ours, mode): Text, others: Vec<[Text; 2]>) -> MergedHeads {
+/// Merges each of `others`, which is a base, if there is one, and a text, into `ours`.
+fn merge_all((ours, mode): Text, others: Vec<(Option<Text>, Text)>) -> MergedHeads {
     let text = MergedText { bytes: ours.clone(), ..MergedText::default() };
-    let mut merged = MergedHeads { text, mode, ours, steps: Vec::new() };
-    for [(base, base_mode), (theirs, mode)] in others {
+    let mut merged = MergedHeads { text, mode, has_mode_conflict: false, ours, steps: Vec::new() };
+    for (base, (theirs, mode)) in others {
+        merged.has_mode_conflict |= base.is_none() && mode != merged.mode;
+        let (base, base_mode) = base.unwrap_or((Vec::new(), mode));
         let mut text = merge_texts(&base, &merged.text.bytes, &theirs);
         text.has_conflicts |= merged.text.has_conflicts;
         (merged.text, merged.mode) = (text, merge_modes(base_mode, merged.mode, mode));
@@ -104,7 +111,7 @@ pub async fn merge_heads(
     let mut others = Vec::new();
     for (head, base) in heads[1..].iter().zip(bases) {
         let Some(theirs) = read_text(depot, &head.path, head.base).await? else { return Ok(None) };
-        others.push([base.unwrap_or_default(), theirs]);
+        others.push((base, theirs));
     }
     Ok(Some(merge_all(ours, others)))
 }
@@ -141,7 +148,7 @@ async fn merge_into_edit(
         match ignore_error(read_text(depot, &head.path, head.base).await, ErrorCode::Purged)? {
             Some(Some(theirs)) => {
                 let base = ancestors.read_base(&merged_ids, head.base.id).await?;
-                others.push([base.unwrap_or_default(), theirs]);
+                others.push((base, theirs));
                 merged_ids.push(head.base.id);
             }
             Some(None) => return Ok(None),
@@ -241,7 +248,13 @@ async fn reopen_merge(
         || split_marked_text(&bytes).map(|[base, ours, theirs]| (ours, vec![[base, theirs]]));
     let inputs = merged.map(|merged| (merged.ours, merged.steps)).or_else(split_text);
     let text = MergedText { bytes, has_conflicts: true, ..MergedText::default() };
-    Ok(inputs.map(|(ours, steps)| MergedHeads { text, mode, ours, steps }))
+    Ok(inputs.map(|(ours, steps)| MergedHeads {
+        text,
+        mode,
+        has_mode_conflict: false,
+        ours,
+        steps,
+    }))
 }
 
 /// Returns whether `working` went from its parent to `sides[0]`, a head that adds nothing to that parent.
@@ -344,7 +357,8 @@ pub async fn merge_files(
         };
         let tool = options.tool.filter(|_| merged.text.has_conflicts);
         let result = tool.map(|tool| run_tool(tool, path, &merged)).transpose()?.flatten();
-        let (MergedHeads { mut text, mode, .. }, mut is_incomplete) = (merged, false);
+        let (MergedHeads { mut text, mode, has_mode_conflict, .. }, mut is_incomplete) =
+            (merged, false);
         let had_conflicts = text.has_conflicts;
         if let Some(bytes) = result {
             let outcome = classify_result(depot, &working, &bytes, &heads, sources.get(key)).await;
@@ -354,6 +368,9 @@ pub async fn merge_files(
             let has_conflicts = has_conflict_markers(&bytes);
             let has_edits = text.has_edits || bytes != text.bytes;
             text = MergedText { bytes, has_conflicts, has_edits, ..text };
+        }
+        if has_mode_conflict && !options.is_forced {
+            report.add_refusal(path, MODE_CONFLICT_MESSAGE);
         }
         if text.has_conflicts {
             report.overlapping.push(path.clone());

@@ -11,7 +11,6 @@ use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::commit_files;
 use crate::commands::lost_versions::contents::mark_lost_contents;
-use crate::commands::lost_versions::undos::check_lost_undos;
 use crate::commands::observe::{observe_each, observe_keys};
 use crate::commands::sync::target::{Scope, Target};
 use crate::paths::list_directories;
@@ -19,10 +18,9 @@ use crate::plan::WorkingFile;
 use crate::plan::history::names_base;
 use crate::remote::depot::Depot;
 use crate::remote::history::{LOOKUP_TIMEOUT, SHORT_LOOKUP_TIMEOUT};
-use crate::remote::map_concurrently;
+use crate::remote::{limit_wait, map_concurrently};
 use crate::report::{DifferenceKind, SyncReport};
 use crate::state::file::{FileState, Head, HeadsByKey};
-use crate::state::pending::LostUndo;
 use crate::state::{Update, setting};
 use crate::working_copy::{LocalFile, inspect_files};
 use crate::workspace::Workspace;
@@ -36,25 +34,24 @@ struct Verdicts {
 }
 
 /// Like `commit_files`, and records the parents that replace lost versions with content.
-fn commit_lost_files(workspace: &mut Workspace, files: Vec<(String, FileState)>) -> Result<()> {
-    let (mut ids, mut undos, mut update) = (Vec::new(), Vec::new(), Update::default());
-    for (key, file) in &files {
+fn commit_lost_files(workspace: &mut Workspace, mut files: Vec<(String, FileState)>) -> Result<()> {
+    let (mut ids, mut update) = (Vec::new(), Update::default());
+    for (key, file) in &mut files {
         let lost = workspace.state.find_file(key, key)?;
-        let Some(parent_id) = file.get_base_id().filter(|_| lost.base != file.base) else {
+        if lost.base == file.base || !lost.is_tracked() {
             continue;
-        };
-        ids.extend(lost.is_tracked().then_some(parent_id));
-        let is_working_value = |value| {
-            observe_keys(workspace, [&**key]).is_ok_and(|files| files[0].get_value() == Some(value))
-        };
-        let is_undo = |value| lost.get_base_value() == Some(value) || is_working_value(value);
-        if file.get_base_value().is_some_and(is_undo) {
-            let needs_comparison =
-                file.is_removed || lost.get_base_value() != file.get_base_value();
-            undos.push((key.clone(), LostUndo { parent_id, needs_comparison }));
+        }
+        ids.extend(file.get_base_id());
+        // A working file that equals its new parent may undo a lost edit. As a copy, it is unsaved work.
+        let working_value = observe_keys(workspace, [&**key])
+            .map_or(lost.get_base_value(), |files| files[0].get_value());
+        if file.source.is_none()
+            && working_value.is_some()
+            && working_value == file.get_base_value()
+        {
+            file.source = workspace.prefix.create_reference(&file.path, file.base)?;
         }
     }
-    workspace.state.change_setting(&mut update, setting::LOST_UNDOS, |all| all.extend(undos))?;
     workspace.state.change_setting(&mut update, setting::LOST_EDIT_PARENTS, |p| p.extend(ids))?;
     workspace.state.commit_update(update)?;
     commit_files(workspace, files)
@@ -67,10 +64,17 @@ pub async fn forget_lost_versions(
     depot: &Depot<'_>,
     files: &[(String, FileState)],
 ) -> Result<bool> {
-    let time_us = workspace.state.get_sentinel_time_us()?;
+    commit_losses(workspace, depot, find_lost_files(depot, files).await?).await
+}
+
+/// Returns the new states of those `files` whose parents or copy sources no site has.
+pub async fn find_lost_files(
+    depot: &Depot<'_>,
+    files: &[(String, FileState)],
+) -> Result<Vec<(String, FileState)>> {
     let check_file = async |entry: &(String, FileState)| {
         let (key, mut file) = entry.clone();
-        if let Some(stored) = depot.find_stored_base(entry, time_us, LOOKUP_TIMEOUT).await? {
+        if let Some(stored) = depot.find_stored_base(entry, LOOKUP_TIMEOUT).await? {
             return Ok(Some((key, stored)));
         }
         for id in std::mem::take(&mut file.equal_heads) {
@@ -83,7 +87,15 @@ pub async fn forget_lost_versions(
         }
         Ok((file != entry.1).then_some((key, file)))
     };
-    let changed = Vec::from_iter(map_concurrently(files, check_file).await?.into_iter().flatten());
+    Ok(map_concurrently(files, check_file).await?.into_iter().flatten().collect())
+}
+
+/// Commits the states `changed`, and forgets the merges of lost versions. Returns whether there were any.
+pub async fn commit_losses(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    changed: Vec<(String, FileState)>,
+) -> Result<bool> {
     let has_changed = forget_lost_merges(workspace, depot).await? || !changed.is_empty();
     commit_lost_files(workspace, changed).map(|()| has_changed)
 }
@@ -134,7 +146,6 @@ async fn verify_bases(
             files.push((key.clone(), file));
         }
     }
-    let time_us = workspace.state.get_sentinel_time_us()?;
     let lookup_error = RefCell::new(None::<Error>);
     let verify_file = async |entry: &(String, FileState)| {
         let must_advance = must_advance(&entry.0);
@@ -144,10 +155,8 @@ async fn verify_bases(
         let earlier_error = lookup_error.borrow().clone();
         let lookup = match earlier_error {
             Some(error) => Err(error),
-            None if must_advance => {
-                depot.find_stored_base(entry, time_us, SHORT_LOOKUP_TIMEOUT).await
-            }
-            None => depot.find_stored_base(entry, time_us, LOOKUP_TIMEOUT).await,
+            None if must_advance => depot.find_stored_base(entry, SHORT_LOOKUP_TIMEOUT).await,
+            None => depot.find_stored_base(entry, LOOKUP_TIMEOUT).await,
         };
         match lookup {
             Err(error) if must_advance && error.is_transient() => {
@@ -197,7 +206,7 @@ async fn identify_untracked_files(
     commit_files(workspace, identified)
 }
 
-/// Makes unsaved work of the files whose lost contents `target` would replace with no successor. It
+/// Makes unsaved work of the heads whose lost contents `target` would replace with no successor. It
 /// also replaces those that `may_lose_conflict`.
 pub async fn protect_lost_contents(
     workspace: &mut Workspace,
@@ -218,22 +227,11 @@ pub async fn protect_lost_contents(
         }
     }
     files.retain(|(_, file)| file.get_base_value().is_some());
-    if files.is_empty() || !depot.may_lack_contents().await? {
+    // After a failed request, the executor retains the files.
+    if files.is_empty() || !limit_wait(depot.may_lack_contents()).await.unwrap_or(false) {
         return Ok(());
     }
-    let paths = mark_lost_contents(workspace, depot, files.clone(), true).await?;
-    // An outdated file is not saved again, so only a successor may replace it.
-    files.retain(|(_, file)| {
-        file.source.is_none() && !file.is_removed && !paths.contains(&file.path)
-    });
-    let check_file = async |entry: &(String, FileState)| match depot
-        .is_ancestor(entry, &target.heads[&entry.0])
-        .await?
-    {
-        true => Ok(()),
-        false => depot.check_content(&entry.1).await,
-    };
-    map_concurrently(&files, check_file).await?;
+    let paths = mark_lost_contents(workspace, depot, files).await?;
     report.add_differences(DifferenceKind::Lost, paths);
     Ok(())
 }
@@ -288,12 +286,7 @@ pub async fn verify_target(
         })
     };
     let must_advance = |key: &str| must_advance(scope, target, key);
-    let mut verdicts =
-        verify_bases(workspace, depot, &target.heads, needs_check, must_advance).await?;
-    let is_advancing = |key: &str| must_advance(key) && target.heads.contains_key(key);
-    verdicts.lost_paths.extend(check_lost_undos(workspace, depot, is_advancing).await?);
-    verdicts.lost_paths.sort();
-    verdicts.lost_paths.dedup();
+    let verdicts = verify_bases(workspace, depot, &target.heads, needs_check, must_advance).await?;
     // A directory must not displace a file that this site has yet to learn of.
     let is_file_ahead = |key: &str| verdicts.ahead.get(key).is_some_and(FileState::is_tracked);
     target.heads.retain(|key, _| {
