@@ -122,6 +122,7 @@ fn a_lost_version_that_an_earlier_token_hid_is_kept() {
     let ann = User::new(&faults.cluster, "a");
     ann.run_json(&["clone", "game", "."], 0);
     let restricted = ann.use_token(&ann.create_token(&["--read=game/art"]));
+    ann.save_file("art/a", "1", 0);
     faults.take_backup();
     ann.save_file("excluded", "1", 0);
     faults.restore_backup();

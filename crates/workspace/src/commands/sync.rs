@@ -413,7 +413,7 @@ fn complete_target(
             && scope.selection.is_all()
             && scope.included.is_all()
             && !heads.values().any(|heads| has_content(heads)),
-        failures: explain_unmatched_paths(&workspace.state, scope, heads),
+        failures: explain_unmatched_paths(&workspace.state, scope, heads)?,
         ..SyncReport::default()
     };
     if is_complete && scope.selection.is_all() {

@@ -52,16 +52,20 @@ pub fn explain_unmatched_paths(
     state: &State,
     scope: &Scope<'_>,
     heads: &HeadsByKey,
-) -> Vec<Failure> {
-    let explain_failure = |failure: Failure| {
-        let Failure { path, .. } = &failure;
-        match check_included(scope.included, path, path) {
-            Err(error) if !scope.included.intersects(path) => Failure::new(path, &error),
-            _ => failure,
+) -> Result<Vec<Failure>> {
+    let mut failures = find_unmatched_paths(state, scope.selection, heads.keys());
+    for key in scope.selection.list_roots().filter(|key| !scope.included.intersects(key)) {
+        // The sync removes an excluded file that an earlier one had to keep.
+        if !key.is_empty()
+            && state.list_files(&Selection::new(&[key]), |file| file.is_tracked)?.is_empty()
+        {
+            failures.retain(|failure| failure.path != key);
+            failures.extend(
+                check_included(scope.included, key, key)
+                    .err()
+                    .map(|error| Failure::new(key, &error)),
+            );
         }
-    };
-    find_unmatched_paths(state, scope.selection, heads.keys())
-        .into_iter()
-        .map(explain_failure)
-        .collect()
+    }
+    Ok(failures)
 }
