@@ -67,7 +67,8 @@ async def test_lost_deletion_applies_only_to_a_version_that_the_workspace_has_ha
         is_unsaved_work = stored_version != "new" and edit_count == 0
         if not is_unsaved_work:
             report = await run_cli(admin, "save", "-m", "nothing", cwd=workspace)
-            assert report["files"] == []
+            (warning,) = report["locks"]["warnings"]
+            assert report["files"] == [] and 'deletion of path="a"' in warning
         report = await run_cli(admin, "sync", cwd=workspace, expected_status=3)
         assert report["differences"] == [{"kind": "lost", "path": "a"}]
         assert (workspace / "a").exists() != is_unsaved_work

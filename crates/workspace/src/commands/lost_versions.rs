@@ -19,6 +19,7 @@ use crate::remote::depot::Depot;
 use crate::remote::history::SHORT_LOOKUP_TIMEOUT;
 use crate::remote::{limit_wait, map_concurrently};
 use crate::selection::Selection;
+use crate::state::file::{FileState, has_content};
 use crate::state::sentinels::Sentinel;
 use crate::state::{State, setting};
 use crate::workspace::Workspace;
@@ -72,17 +73,18 @@ pub fn probe_history<'a>(
 }
 
 /// If `probe` shows a restore, makes unsaved work of the files whose versions are gone. Returns
-/// whether there were any.
+/// whether there were any. A lost deletion that cannot become unsaved work goes into `warnings`.
 pub async fn find_lost_versions(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     probe: &HistoryProbe,
+    warnings: &mut Vec<String>,
 ) -> Result<bool> {
     if !probe.shows_restore() {
         return Ok(false);
     }
     workspace.state.commit_broken_log()?;
-    check_all_files(workspace, depot, &probe.lost_sentinels).await
+    check_all_files(workspace, depot, &probe.lost_sentinels, warnings).await
 }
 
 /// Like `find_lost_versions`, and also checks a workspace whose sentinels cannot show every restore, such
@@ -91,18 +93,20 @@ pub async fn search_lost_versions(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     probe: &HistoryProbe,
+    warnings: &mut Vec<String>,
 ) -> Result<bool> {
     if probe.shows_restore() || workspace.state.has_setting(setting::HAS_COMPLETE_SENTINELS) {
-        return find_lost_versions(workspace, depot, probe).await;
+        return find_lost_versions(workspace, depot, probe, warnings).await;
     }
     // As for a sentinel, a request that failed shows nothing.
-    Ok(check_all_files(workspace, depot, &[]).await.unwrap_or(false))
+    Ok(check_all_files(workspace, depot, &[], warnings).await.unwrap_or(false))
 }
 
 async fn check_all_files(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     lost_sentinels: &[Sentinel],
+    warnings: &mut Vec<String>,
 ) -> Result<bool> {
     let (included, readable) =
         (workspace.state.get_included()?, depot.fetch_rights().await?.readable);
@@ -116,7 +120,17 @@ async fn check_all_files(
     // A lost deletion that is no unsaved work stays recorded, so that the next sync names it.
     let deleted_keys = files.iter().filter(|(_, file)| !file.is_tracked()).map(|(key, _)| key);
     let deleted_keys = HashSet::<_>::from_iter(deleted_keys);
-    changed.retain(|(key, file)| file.is_tracked() || !deleted_keys.contains(key));
+    let is_dropped =
+        |(key, file): &mut (_, FileState)| !file.is_tracked() && deleted_keys.contains(key);
+    for (key, file) in changed.extract_if(.., is_dropped) {
+        let warning = format!(
+            "no site has the deletion of path={:?}; run `deltastore sync`, and repeat it",
+            file.path
+        );
+        if heads.get(&key).is_some_and(|heads| has_content(heads)) && !warnings.contains(&warning) {
+            warnings.push(warning);
+        }
+    }
     let has_lost_versions = commit_losses(workspace, depot, changed).await?;
     if is_complete {
         workspace.state.remove_sentinels(lost_sentinels)?;
@@ -125,9 +139,11 @@ async fn check_all_files(
 }
 
 /// Probes the history and finds the lost versions, for a command that relies on the stored ones.
-pub async fn check_history(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
+/// Returns the warnings.
+pub async fn check_history(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<Vec<String>> {
     let probe = probe_history(&workspace.state, depot)?.await;
-    search_lost_versions(workspace, depot, &probe).await.map(drop)
+    let mut warnings = Vec::new();
+    search_lost_versions(workspace, depot, &probe, &mut warnings).await.map(|_| warnings)
 }
 
 /// Like `check_history`, before the selected files are removed. Fails if a node answers, but cannot
@@ -139,7 +155,7 @@ pub async fn confirm_versions(
 ) -> Result<bool> {
     let probe = probe_history(&workspace.state, depot)?;
     let (probe, rights) = futures::join!(probe, limit_wait(depot.fetch_rights()));
-    find_lost_versions(workspace, depot, &probe).await?;
+    find_lost_versions(workspace, depot, &probe, &mut Vec::new()).await?;
     let readable = match rights {
         Err(error) if error.is_transient() => return Ok(false),
         rights => rights?.readable,

@@ -247,9 +247,10 @@ async fn save_selection(
             if !options.keeps_open && !report.is_refused() {
                 close_saved_files(workspace, selection, report)?;
             }
+            let warnings = &mut report.locks.warnings;
             let has_lost_versions = match is_unmodified {
-                true => search_lost_versions(workspace, depot, &probe.history).await?,
-                false => find_lost_versions(workspace, depot, &probe.history).await?,
+                true => search_lost_versions(workspace, depot, &probe.history, warnings).await?,
+                false => find_lost_versions(workspace, depot, &probe.history, warnings).await?,
             };
             if has_lost_versions {
                 continue;

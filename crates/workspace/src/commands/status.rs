@@ -12,7 +12,9 @@ use crate::commands::observe::{expand_selection, find_unmatched_paths, refresh_f
 use crate::commands::resolve::renames::report_renames;
 use crate::plan::collision::{find_collisions, report_collisions};
 use crate::remote::depot::Depot;
-use crate::report::{ChangeKind, Conflict, Failure, FileChange, PathPin, StatusReport};
+use crate::report::{
+    ChangeKind, Conflict, Failure, FileChange, LockNotices, PathPin, StatusReport,
+};
 use crate::selection::Selection;
 use crate::state::file::{HeadsByKey, is_conflict};
 use crate::state::{State, Update, setting};
@@ -136,10 +138,10 @@ pub async fn fetch_status(
     depot: &Depot<'_>,
     selection: &Selection,
 ) -> Result<StatusReport> {
-    let mut notices = Default::default();
     let (rights, listed) =
         futures::try_join!(depot.fetch_rights(), depot.list_selected_locks(selection))?;
-    check_history(workspace, depot).await?;
+    let warnings = check_history(workspace, depot).await?;
+    let mut notices = LockNotices { warnings, ..LockNotices::default() };
     recover_locks(workspace, depot).await?;
     let (_, others) = partition_locks(workspace, listed.into_values(), &rights.user)?;
     settle_locks(workspace, depot, &mut notices).await;
