@@ -7,13 +7,11 @@ With `--control` it leaves its trigger out.
 import os
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 DIRECTORY = Path(__file__).resolve().parent
-CONCURRENT_SCRIPT_COUNT = 6
 TIMEOUT_S = 600
 # Some open bugs depend on a race, so one counts as gone only if it shows in none of these runs.
 OPEN_BUG_RUN_COUNT = 5
@@ -112,20 +110,11 @@ def run_script(scenario):
     return result
 
 
-@pytest.fixture(scope="module")
-def runs(request):
-    """Start the scripts of all selected tests, which mostly wait for timeouts."""
-    items = [item for item in request.session.items if item.module is request.module]
-    scenarios = [item.callspec.params["scenario"] for item in items]
-    with ThreadPoolExecutor(CONCURRENT_SCRIPT_COUNT) as pool:
-        yield {scenario: pool.submit(run_script, scenario) for scenario in scenarios}
-
-
 @pytest.mark.parametrize(
     "scenario", [*FIXED_BUGS, *(pytest.param(name, marks=EXPECTED_FAILURE) for name in OPEN_BUGS)]
 )
-def test_promise_holds(runs, scenario):
-    result = runs[scenario].result()
+def test_promise_holds(scenario):
+    result = run_script(scenario)
     output = result.stdout + result.stderr
     if result.returncode not in (0, 1):
         raise RuntimeError(f"the set-up failed with status={result.returncode}:\n{output}")

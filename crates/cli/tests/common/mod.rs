@@ -123,7 +123,7 @@ impl DevCluster {
     }
 }
 
-/// Returns the Windows build that `scripts/test-platforms` tests in place of `BINARY`.
+/// Returns the Windows build that `scripts/test-windows` tests in place of `BINARY`.
 pub fn find_windows_client() -> Option<std::ffi::OsString> {
     std::env::var_os("DELTASTORE_WINDOWS_CLIENT")
 }

@@ -1,4 +1,4 @@
-//! What only the Windows client has. `scripts/test-platforms` runs these tests under Wine.
+//! What only the Windows client has. `scripts/test-windows` runs these tests under Wine.
 #![cfg(unix)]
 
 #[path = "../common/mod.rs"]
