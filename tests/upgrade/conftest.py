@@ -130,6 +130,16 @@ def send_request(program, method, target, body, **headers):
         return response.status, response.read()
 
 
+def select_fields(document, expected):
+    """Return document without the fields that expected lacks, which a later release may add."""
+    if isinstance(document, dict) and isinstance(expected, dict):
+        names = document.keys() & expected.keys()
+        return {name: select_fields(document[name], expected[name]) for name in names}
+    if isinstance(document, list) and isinstance(expected, list) and len(document) == len(expected):
+        return list(map(select_fields, document, expected))
+    return document
+
+
 def run_scenario(name, *options):
     """Run a script of tests/scenarios in namespaces of its own."""
     script = Path(__file__).parents[1] / f"scenarios/{name}.py"

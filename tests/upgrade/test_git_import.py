@@ -23,7 +23,7 @@ def commit_file(repository, path):
     run_git(repository, "commit", "-m", path)
 
 
-@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="earlier releases accept no URL")
+@pytest.mark.skipif(RELEASE_VERSION < "0.3", reason="earlier releases accept no URL")
 def test_import_from_a_url_tells_a_dropped_commit_from_a_nested_import(release, current, tmp_path):
     outer, nested = tmp_path / "outer", tmp_path / "nested"
     arguments = ("import", "git", outer.as_uri())

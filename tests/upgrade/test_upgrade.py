@@ -15,7 +15,10 @@ from conftest import RELEASE_VERSION
 from deltastore import Client
 
 # The newest format of both log segments and workspace states that the release reads.
-RELEASE_FORMAT = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 3}[RELEASE_VERSION]
+RELEASE_FORMAT = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 3, "0.3.1": 4}[RELEASE_VERSION]
+# The formats that this checkout writes.
+SEGMENT_FORMAT = 4
+WORKSPACE_FORMAT = 4
 requires_depot_log = pytest.mark.skipif(
     RELEASE_VERSION == "0.1.0", reason="0.1.0 has no change numbers, locks or pins"
 )
@@ -139,8 +142,11 @@ def test_released_workspace_keeps_its_unsaved_work(release, current, tmp_path):
     assert moved["copied_from"]["path"] == "game/art/wall.raw"
     assert len(current.run_command("log", "game/art/scène.gz")["versions"]) == 3
 
-    refusal = release.run_command("status", status=1, cwd="work")
-    assert f"has format=4, and this program reads format={RELEASE_FORMAT}" in refusal["message"]
+    if WORKSPACE_FORMAT == RELEASE_FORMAT:
+        release.run_command("status", cwd="work")
+    else:
+        expected = f"has format={WORKSPACE_FORMAT}, and this program reads format={RELEASE_FORMAT}"
+        assert expected in release.run_command("status", status=1, cwd="work")["message"]
     current.run_command("status", cwd="work")
 
 
@@ -259,6 +265,7 @@ def test_renewed_certificates_work_with_the_released_authority_file(release, cur
         release.run_command("cluster", "status", **release.read_connection() | {"ca_file": ca_file})
 
 
+@pytest.mark.skipif(SEGMENT_FORMAT == RELEASE_FORMAT, reason="the release reads this format")
 def test_release_refuses_upgraded_data_and_leaves_it_whole(release, current):
     times = save_history(release)
     upgrade_nodes(release, current)
@@ -268,7 +275,9 @@ def test_release_refuses_upgraded_data_and_leaves_it_whole(release, current):
     for name in ("a1", "b1", "c1"):
         refusal = release.run_process("node", "--config", f"cluster/{name}/node.toml")
         assert refusal.returncode == 1
-        pattern = f"has format_version=4, and this release reads (up to )?{RELEASE_FORMAT}"
+        pattern = (
+            f"format_version={SEGMENT_FORMAT}, and this release reads (up to )?{RELEASE_FORMAT}"
+        )
         assert re.search(pattern, refusal.stderr), refusal.stderr
     current.start_nodes()
     current.run_command("verify")

@@ -1,11 +1,11 @@
-"""Workspaces with conflict markers, locks or copies of release 0.3.0."""
+"""Workspaces with conflict markers, locks or copies of a release since 0.3.0."""
 
 import shutil
 
 import pytest
 from conftest import RELEASE_VERSION
 
-pytestmark = pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="it is about that state")
+pytestmark = pytest.mark.skipif(RELEASE_VERSION < "0.3", reason="it is about that state")
 
 
 def test_overwritten_markers_of_the_release_keep_the_other_head(release, current, tmp_path):
@@ -72,6 +72,10 @@ def test_revert_keeps_an_edited_copy_of_the_release(release, current, tmp_path):
     current.start_nodes()
     current.run_command("revert", "art", cwd="ann")
     assert (tmp_path / "ann/art/hero").read_text() == "unsaved"
+    # Only 0.3.0 stores a copy of a deleted file as a rename.
+    if RELEASE_VERSION != "0.3.0":
+        assert not (tmp_path / "ann/template").exists()
+        current.run_command("revert", "template", cwd="ann")
     assert (tmp_path / "ann/template").read_text() == "saved"
     current.run_command("mv", "template", "renamed", cwd="ann")
     (tmp_path / "ann/renamed").write_text("discarded")
