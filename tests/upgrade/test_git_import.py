@@ -250,23 +250,3 @@ def test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release(
     if "game/library" in paths:
         pytest.fail("the import stored the purged content")
     assert (result.returncode, paths) == (1, {"game/first", "game/caller"}), result
-
-
-@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
-@create_known_issue("the main line shows no import of a release")
-def test_import_omits_a_content_that_was_purged_in_a_later_branch_of_a_release(
-    release, current, tmp_path
-):
-    repository = tmp_path / "repository"
-    arguments = ("import", "git", repository, "game")
-    commit_file(repository, "first")
-    merge_library(repository, "Use the library")
-    release.kill_nodes()
-    current.start_nodes()
-    current.run_command(*arguments, "--revision", "HEAD~")
-    release.run_command(*arguments, "--revision", "HEAD~", "--branch", "side")
-    current.run_command("purge", "game-side/library", "--yes")
-    result = current.run_process(*arguments)
-    if any(file["path"] == "game/library" for file in current.run_command("ls", "game/")["files"]):
-        pytest.fail("the import stored the purged content")
-    assert result.returncode == 1 and "was purged" in result.stderr, result

@@ -11,7 +11,7 @@ from functools import cache
 from random import Random
 
 import pytest
-from conftest import RELEASE_VERSION
+from conftest import RELEASE_VERSION, select_fields
 from deltastore import Client
 
 # The newest format of both log segments and workspace states that the release reads.
@@ -21,6 +21,10 @@ SEGMENT_FORMAT = 4
 WORKSPACE_FORMAT = 4
 requires_depot_log = pytest.mark.skipif(
     RELEASE_VERSION == "0.1.0", reason="0.1.0 has no change numbers, locks or pins"
+)
+HAS_SUPPORTED_CLIENTS = RELEASE_VERSION == "0.3.1"
+requires_supported_clients = pytest.mark.skipif(
+    not HAS_SUPPORTED_CLIENTS, reason="new nodes serve only the clients of the latest release"
 )
 
 
@@ -78,6 +82,10 @@ def create_client(program):
     return Client(connection["url"], connection["token"], ca_file=connection["ca_file"])
 
 
+def list_clients(release, current):
+    return [release, current] if HAS_SUPPORTED_CLIENTS else [current]
+
+
 def upgrade_nodes(release, current):
     release.kill_nodes()
     current.start_nodes()
@@ -116,7 +124,9 @@ def test_released_cluster_opens_whole_after_kills_during_its_first_start(release
     assert [change["number"] for change in changes] == list(range(len(ids), 0, -1))
     for site_index in range(3):
         site = current.read_connection(site_index)
-        assert [release.run_command(*query, **site) for query in queries] == expected_replies
+        for program in list_clients(release, current):
+            replies = [program.run_command(*query, **site) for query in queries]
+            assert select_fields(replies, expected_replies) == expected_replies
         assert current.run_command("changes", "logs", "-n", "1000", **site)["changes"] == changes
         files = current.run_command("ls", "logs", **site)["files"]
         assert {head["id"] for file in files for head in file["heads"]} == ids
@@ -174,9 +184,9 @@ def test_released_numbers_locks_and_pins_survive_kills(release, current, tmp_pat
 
     for site_index in range(3):
         site = current.read_connection(site_index)
-        assert [release.run_command(*query, **site)[query[0]] for query in queries] == (
-            expected_tables
-        )
+        for program in list_clients(release, current):
+            tables = [program.run_command(*query, **site)[query[0]] for query in queries]
+            assert select_fields(tables, expected_tables) == expected_tables
     current.run_command("clone", "game", "other", **other_user)
     current.run_command("edit", "art/wall.raw", cwd="other", status=3, **other_user)
     [lock] = current.run_command("status", cwd="work")["locked"]
@@ -198,7 +208,7 @@ def test_released_numbers_locks_and_pins_survive_kills(release, current, tmp_pat
     assert not (tmp_path / "pinned/notes.txt").exists()
 
 
-@requires_depot_log
+@requires_supported_clients
 def test_released_clients_lock_files_at_new_nodes(release, current, tmp_path):
     upgrade_nodes(release, current)
     save_history(release)
@@ -206,9 +216,8 @@ def test_released_clients_lock_files_at_new_nodes(release, current, tmp_path):
     release.run_command("clone", "game", "other", **other_user)
     release.run_command("edit", "art/wall.raw", cwd="other", status=3, **other_user)
     save_files(release, 3)
-    # Since 0.3.0, `edit` exits with 3 when it has replaced the file with a newer version.
-    status = 0 if RELEASE_VERSION == "0.2.0" else 3
-    release.run_command("edit", "art/wall.raw", cwd="other", status=status, **other_user)
+    # `edit` exits with 3 when it has replaced the file with a newer version.
+    release.run_command("edit", "art/wall.raw", cwd="other", status=3, **other_user)
     assert (tmp_path / "other/art/wall.raw").read_bytes() == create_files(3)["art/wall.raw"]
     release.run_command("unlock", "art/wall.raw", cwd="other", **other_user)
     release.run_command("branch", "create", "game", "branch")
@@ -218,6 +227,7 @@ def test_released_clients_lock_files_at_new_nodes(release, current, tmp_path):
     check_files(tmp_path / "other", 0)
 
 
+@requires_supported_clients
 def test_released_clients_work_with_new_nodes(release, current, tmp_path):
     upgrade_nodes(release, current)
     times = save_history(release)
@@ -248,9 +258,8 @@ def test_released_clients_work_with_new_nodes(release, current, tmp_path):
         issued = release.run_command("token", "create", "--user", "ada", "--read", "game", *options)
         connection = release.read_connection() | {"token": issued["token"]}
         assert len(release.run_command("ls", "game", **connection)["files"]) == 3
-        # A token of `--dir` has no record, which 0.2.0 reports with status 1 after it revokes it.
-        expected_status = int(bool(options) and RELEASE_VERSION != "0.1.0")
-        release.run_command("token", "revoke", issued["id"], status=expected_status)
+        # A token of `--dir` has no record, which `revoke` reports with status 1 after it revokes it.
+        release.run_command("token", "revoke", issued["id"], status=int(bool(options)))
         assert (
             release.run_command("ls", "game", status=1, **connection)["error"] == "unauthenticated"
         )
@@ -262,7 +271,9 @@ def test_renewed_certificates_work_with_the_released_authority_file(release, cur
     current.run_command("cluster", "renew")
     upgrade_nodes(release, current)
     for ca_file in ("released.pem", "cluster/ca.pem"):
-        release.run_command("cluster", "status", **release.read_connection() | {"ca_file": ca_file})
+        connection = release.read_connection() | {"ca_file": ca_file}
+        for program in list_clients(release, current):
+            program.run_command("cluster", "status", **connection)
 
 
 @pytest.mark.skipif(SEGMENT_FORMAT == RELEASE_FORMAT, reason="the release reads this format")
