@@ -486,11 +486,7 @@ impl Cluster for MemoryCluster<'_> {
         options: &CommitOptions,
         _upload_bytes: u64,
     ) -> Result<Vec<SavedVersion>> {
-        let needs_force = self.store.borrow().lacks_numbers;
-        assert!(
-            !options.is_forced || needs_force,
-            "no user forces a save, and no outcome is unknown"
-        );
+        assert!(!options.is_forced, "no user forces a save, and no outcome is unknown");
         let (user, releases) = (self.user.to_owned(), options.releases.clone());
         let describe_entry = |entry: &SaveEntry| {
             let hash = match &entry.source {

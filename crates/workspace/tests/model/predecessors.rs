@@ -55,7 +55,7 @@ async fn check_saves_after_backlog(expected_code: Option<ErrorCode>) {
             return;
         }
         model.store.borrow_mut().lacks_numbers = false;
-        let report = save_edit(is_forced).await.unwrap();
+        let report = save_edit(false).await.unwrap();
         assert_eq!((report.changes.len(), report.locks.warnings.len()), (1, 0));
     }
 }
