@@ -5,13 +5,14 @@ editor outside it maps two files shared, and closes their descriptors.
 1. It writes a page, `save` stores that, and it writes the page again. `save` then exits with 0 and stores nothing.
 2. `sync` replaces the other mapped file with a colleague's version and exits with 0, so what the editor writes
    next reaches no file.
-Promise: writes through memory mappings are detected, also on overlayfs, and a file that a program has
-open for writing is kept.
+Promise: writes through memory mappings are detected, also on overlayfs, and what a program writes to
+a file that it has open is in the working file, or is kept and reported by `sync` and `save`.
 --control: the client runs in the editor's PID namespace.
 Needs root, unshare, nft and overlayfs, with TMPDIR on a disk.
 """
 
 import ctypes
+import json
 import mmap
 import os
 import subprocess
@@ -86,8 +87,16 @@ def find_faults():
             cluster.run_setup("a1", "save", "-m", "Edit", cwd=ann)
             status = run_client("sync", "level.bin")
             level[:6] = b"edit 3"
-            if (bob / "level.bin").read_bytes()[:6] != b"edit 3":
-                yield f"sync exits with {status} and replaces a mapped file, so the editor's next write is lost"
+            if (bob / "level.bin").read_bytes()[:6] == b"edit 3":
+                return
+            for arguments in (["sync"], ["save", "-m", "Third edit"]):
+                result = cluster.run_logged("a1", "--json", *arguments, cwd=bob, wrapper=WRAPPER)
+                reported = [
+                    (write["path"], (bob / write["file"]).read_bytes())
+                    for write in json.loads(result.stdout).get("late_writes", [])
+                ]
+                if (result.returncode, reported) != (3, [("level.bin", bytes(level))]):
+                    yield f"sync exits with {status} and replaces a mapped file, and {arguments[0]} does not report the editor's next write"
         finally:
             for mapping in (scene, level):
                 LIBC.munmap(mapping, ctypes.c_size_t(FILE_BYTES))

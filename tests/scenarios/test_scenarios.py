@@ -18,6 +18,7 @@ OPEN_BUG_RUN_COUNT = 5
 
 FIXED_BUGS = [
     "full_site_is_relieved",
+    "mapped_edit_on_overlayfs_is_lost",
     "status_hides_site_with_one_way_cut",
     "raw_upload_misses_compressed_member",
     "release_of_two_files_omits_first_save",
@@ -77,7 +78,6 @@ FIXED_BUGS = [
 OPEN_BUGS = [
     "abandoned_downloads_refuse_saves",
     "site_with_forked_layout_misses_restore --lost-voter",
-    "mapped_edit_on_overlayfs_is_lost",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",
     "cut_off_site_misses_purge_or_revocation",

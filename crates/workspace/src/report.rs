@@ -33,6 +33,15 @@ impl Failure {
     }
 }
 
+/// Unsaved work that a program wrote to a file after a command had replaced or removed it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct LateWrite {
+    /// The path that the file had.
+    pub path: String,
+    /// Where it is now.
+    pub file: String,
+}
+
 /// Who saved a head, where and when.
 #[derive(Clone, Debug, Serialize)]
 pub struct HeadSummary {
@@ -246,6 +255,7 @@ pub struct StatusReport {
     /// The ignored files and outermost ignored directories, if they were asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ignored: Option<Vec<String>>,
+    pub late_writes: Vec<LateWrite>,
     /// The files marked by `edit`.
     pub open: Vec<String>,
     pub conflicts: Vec<Conflict>,
@@ -285,6 +295,7 @@ pub struct SaveReport {
     /// The locked files that seem to be edits of an earlier version, each with the version that it
     /// seems to lack. If there are any, nothing new was saved.
     pub suspected: Vec<Conflict>,
+    pub late_writes: Vec<LateWrite>,
     /// The text files whose heads were merged line by line.
     pub merged: Vec<String>,
     /// The files with conflict markers. If there are any, nothing new was saved.
@@ -335,6 +346,7 @@ pub struct SyncReport {
     pub unsaved: Vec<Conflict>,
     /// The files that were left alone because of `edit`, with the versions they miss.
     pub open: Vec<Conflict>,
+    pub late_writes: Vec<LateWrite>,
     /// The other files that differ from the target.
     pub differences: Vec<Difference>,
     pub failures: Vec<Failure>,
@@ -369,6 +381,7 @@ impl SyncReport {
             || !(self.unsaved.is_empty() && self.differences.is_empty())
             || self.incomplete_change.is_some()
             || self.is_tag_partial
+            || !self.late_writes.is_empty()
             || (self.pin.is_some() && (self.is_partial || !self.open.is_empty()))
     }
 

@@ -22,6 +22,7 @@ use rayon::prelude::*;
 
 use crate::names::is_marker;
 use crate::paths::{list_ancestors, split_path};
+use crate::report::LateWrite;
 use crate::state::file::{FileMode, FileState, FileValue};
 use crate::working_copy::locator::Locator;
 
@@ -39,7 +40,9 @@ pub struct Entry {
     pub name: OsString,
     pub kind: Kind,
     pub is_link: bool,
-    /// Lets the disk read the metadata without resolving the path again.
+    /// If false, a program can write the file and restore all of its metadata.
+    pub has_change_time: bool,
+    /// Lets the disk read the cached metadata without resolving the path again.
     pub handle: Option<DirEntry>,
 }
 
@@ -180,6 +183,11 @@ pub trait WorkingCopy: Send + Sync {
     /// Makes durable what other programs have done to the files `locations`: writes, renames and
     /// removals. It skips those that fail.
     fn flush_files(&self, locations: Vec<&str>);
+
+    /// Returns the files that a program wrote after a command had replaced or removed them.
+    fn find_late_writes(&self) -> Vec<LateWrite> {
+        Vec::new()
+    }
 
     /// Forgets which files were installed, moved and removed.
     fn clear_write_log(&self);

@@ -4,7 +4,8 @@ use std::io::Write;
 
 use deltastore_workspace::{
     ChangeKind, Conflict, ConflictPolicy, DIRECTORY_MARKER, Difference, DifferenceKind, EditReport,
-    Failure, FileChange, SaveReport, StatusReport, SyncReport, WorkspaceNumber, quote_argument,
+    Failure, FileChange, LateWrite, SaveReport, StatusReport, SyncReport, WorkspaceNumber,
+    quote_argument,
 };
 
 use crate::context::Context;
@@ -187,6 +188,17 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
         self.write_paths(text, "reload", paths, explanation);
     }
 
+    fn write_late_writes(&self, text: &mut String, late_writes: &[LateWrite]) {
+        for LateWrite { path, file } in late_writes {
+            let explanation = format!(
+                "A program wrote to it after a command had replaced or removed it. That work is not \
+                 saved, and is in {}. Close the program, copy what you need, and delete that file.",
+                quote_path(&self.format_path(file))
+            );
+            self.write_paths(text, "detached", [path], &explanation);
+        }
+    }
+
     fn write_excluded(&self, text: &mut String, paths: &[String]) {
         let explanation = "The workspace does not include it, so it is not saved; see `deltastore sync --include`.";
         self.write_paths(text, "excluded", paths, explanation);
@@ -235,6 +247,7 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
             for path in &report.open {
                 write_line(text, &format!("open      {}", self.format_path(path)));
             }
+            self.write_late_writes(text, &report.late_writes);
             self.write_excluded(text, &report.excluded);
             self.write_conflicts(text, &report.conflicts);
             for file in &report.outdated {
@@ -311,6 +324,7 @@ format!("Saved {files} as change {change:.SHORT_ID_DIGITS$}{}.", number.unwrap_o
             let explanation = "Another program is writing it or denies reading it, so it was not saved. Close that, ignore the file, or add --allow-busy.";
             self.write_paths(text, "skipped", &report.skipped, explanation);
 self.write_excluded(text, &report.excluded);
+self.write_late_writes(text, &report.late_writes);
 self.write_labeled(text, "merged", &report.merged);
 let explanation = "Edits overlap. Edit the lines between the conflict markers, or use `resolve --tool`, and \
  run the command again.";
@@ -331,6 +345,7 @@ report.suspected.iter().for_each(|file| self.write_heads(text, file, "stale", re
         let needs_decision = is_refused
             || !(report.conflicts.is_empty()
                 && report.excluded.is_empty()
+                && report.late_writes.is_empty()
                 && report.outdated.is_empty()
                 && report.stale.is_empty()
                 && report.skipped.is_empty());
@@ -364,6 +379,7 @@ report.suspected.iter().for_each(|file| self.write_heads(text, file, "stale", re
     /// Writes the files that a sync has left alone.
     pub(super) fn write_kept_files(&self, text: &mut String, report: &SyncReport) {
         self.write_differences(text, &report.differences);
+        self.write_late_writes(text, &report.late_writes);
         self.write_conflicts(text, &report.conflicts);
         let remedy = "Your unsaved work is kept. Run `deltastore save PATH -m TEXT` to save it, \
                           or `deltastore revert PATH` to drop it.";

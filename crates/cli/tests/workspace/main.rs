@@ -39,3 +39,5 @@ mod targets;
 mod unix;
 mod unmerged_edits;
 mod user;
+#[cfg(target_os = "linux")]
+mod volumes;

@@ -2,9 +2,13 @@
 
 use std::fs::{DirEntry, File};
 use std::io;
+#[cfg(target_os = "linux")]
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+#[cfg(target_os = "linux")]
+use rustix::fs::{AtFlags, CWD, StatxFlags, StatxTimestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -26,10 +30,18 @@ pub struct FileStat {
     pub is_unread: bool,
 }
 
+#[cfg(unix)]
+const UNREAD_TIME_NS: i64 = 1;
+
 /// Returns the access time that marks a file as unread.
 #[cfg(unix)]
 pub fn get_unread_time() -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_nanos(1)
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(UNREAD_TIME_NS as u64)
+}
+
+#[cfg(unix)]
+fn combine_time(seconds: i64, ns: i64) -> i64 {
+    seconds.wrapping_mul(1_000_000_000).wrapping_add(ns)
 }
 
 impl FileStat {
@@ -72,25 +84,56 @@ impl FileStat {
 impl FileStat {
     fn from_metadata(metadata: std::fs::Metadata) -> Self {
         use std::os::unix::fs::MetadataExt;
-        let combine = |seconds: i64, ns: i64| seconds.wrapping_mul(1_000_000_000).wrapping_add(ns);
         Self {
             size: metadata.len(),
-            modified_ns: combine(metadata.mtime(), metadata.mtime_nsec()),
-            changed_ns: combine(metadata.ctime(), metadata.ctime_nsec()),
+            modified_ns: combine_time(metadata.mtime(), metadata.mtime_nsec()),
+            changed_ns: combine_time(metadata.ctime(), metadata.ctime_nsec()),
             inode: metadata.ino(),
-            is_unread: metadata.accessed().is_ok_and(|time| time == get_unread_time()),
+            is_unread: combine_time(metadata.atime(), metadata.atime_nsec()) == UNREAD_TIME_NS,
+        }
+    }
+
+    /// Bypasses the attribute cache of FUSE and network volumes, whose refresh would look like a write.
+    /// Returns `None` before Linux 4.11.
+    #[cfg(target_os = "linux")]
+    fn read_uncached(
+        descriptor: BorrowedFd,
+        path: &Path,
+        flags: AtFlags,
+    ) -> Option<io::Result<Self>> {
+        let flags = flags | AtFlags::STATX_FORCE_SYNC;
+        let convert_time = |time: StatxTimestamp| combine_time(time.tv_sec, time.tv_nsec.into());
+        match rustix::fs::statx(descriptor, path, flags, StatxFlags::BASIC_STATS) {
+            Err(rustix::io::Errno::NOSYS) => None,
+            Err(error) => Some(Err(error.into())),
+            Ok(stat) => Some(Ok(Self {
+                size: stat.stx_size,
+                modified_ns: convert_time(stat.stx_mtime),
+                changed_ns: convert_time(stat.stx_ctime),
+                inode: stat.stx_ino,
+                is_unread: convert_time(stat.stx_atime) == UNREAD_TIME_NS,
+            })),
         }
     }
 
     pub fn from_file(file: &File) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        if let Some(stat) = Self::read_uncached(file.as_fd(), Path::new(""), AtFlags::EMPTY_PATH) {
+            return stat;
+        }
         file.metadata().map(Self::from_metadata)
     }
 
     /// Does not follow a symbolic link.
     pub fn from_path(path: &Path) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        if let Some(stat) = Self::read_uncached(CWD, path, AtFlags::SYMLINK_NOFOLLOW) {
+            return stat;
+        }
         path.symlink_metadata().map(Self::from_metadata)
     }
 
+    /// On FUSE and network volumes, the result may come from a cache.
     pub fn from_entry(entry: &DirEntry) -> io::Result<Self> {
         entry.metadata().map(Self::from_metadata)
     }

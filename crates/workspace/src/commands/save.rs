@@ -160,6 +160,7 @@ pub async fn save_files(
     if result.is_ok() && report.changes.is_empty() && !report.is_refused() {
         repeat_final_steps(workspace, &selection, &options.message, &mut report)?;
     }
+    report.late_writes = workspace.files.find_late_writes();
     let report = finish_save(workspace, depot, listing, report, result).await?;
     if report.interruption.is_none() {
         // After a failure, the next save repeats the checks.

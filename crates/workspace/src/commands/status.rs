@@ -47,6 +47,7 @@ pub fn get_status(workspace: &mut Workspace, selection: &Selection) -> Result<St
         paths.map(|path| fold_path(path)).chain(workspace.state.get_locks()?.held.into_keys()),
     );
     report.failures.extend(find_unmatched_paths(&workspace.state, selection, keys.iter()));
+    report.late_writes = workspace.files.find_late_writes();
     Ok(report)
 }
 

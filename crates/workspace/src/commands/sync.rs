@@ -21,7 +21,8 @@ use crate::commands::resolve::renames::{check_deletions, record_deletions, repor
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::includes::{check_includes, explain_unmatched_paths};
 use crate::commands::sync::leftovers::{
-    discard_changes, protect_ignored_files, report_blocked_files, report_local_changes,
+    discard_changes, discard_late_writes, protect_ignored_files, report_blocked_files,
+    report_local_changes,
 };
 use crate::commands::sync::moves::{find_unrecorded_moves, may_be_moved};
 use crate::commands::sync::obstacles::grant_access;
@@ -81,6 +82,10 @@ pub async fn sync_files(
     let (listing, report) =
         futures::join!(listing, update_files(workspace, depot, selection, options));
     let mut report = report?;
+    report.late_writes = workspace.files.find_late_writes();
+    if options.is_exact {
+        discard_late_writes(workspace, selection, &mut report);
+    }
     settle_listed_locks(workspace, depot, listing, &mut report.locks).await;
     Ok(report)
 }

@@ -4,7 +4,9 @@ mod durability;
 pub(crate) mod inspect;
 pub(crate) mod platform;
 pub(crate) mod replace;
+mod replaced_files;
 mod respell;
+mod volume;
 pub(crate) mod write_log;
 
 use std::collections::{HashMap, HashSet};
@@ -18,11 +20,14 @@ use deltastore_model::fold_path;
 use parking_lot::Mutex;
 
 use self::platform::{Capabilities, Directory};
-use crate::names::{STATE_DIRECTORY, create_temporary_name, is_marker};
+use crate::names::{STATE_DIRECTORY, is_marker};
 use crate::paths::{join_path, list_ancestors, split_path};
+use crate::report::LateWrite;
 use crate::state::file::{FileMode, FileState};
 use crate::working_copy::disk::inspect::Clock;
 use crate::working_copy::disk::replace::StagedFile;
+use crate::working_copy::disk::replaced_files::Usage;
+use crate::working_copy::disk::volume::Volume;
 use crate::working_copy::disk::write_log::WriteLog;
 use crate::working_copy::{
     Entry, Hasher, Installation, Kind, LocalFile, WorkingCopy, map_in_parallel, sync_ancestors,
@@ -32,6 +37,9 @@ pub struct Disk {
     root: PathBuf,
     directory: Directory,
     capabilities_by_volume: Mutex<HashMap<u64, Capabilities>>,
+    volumes: Mutex<HashMap<u64, Volume>>,
+    /// What `reserve_replaced_path` has granted.
+    replaced_usage: Mutex<Usage>,
     clock: Clock,
     write_log: WriteLog,
 }
@@ -41,7 +49,7 @@ pub fn is_write_denied(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem)
 }
 
-fn convert_entry(entry: io::Result<DirEntry>) -> io::Result<Entry> {
+fn convert_entry(entry: io::Result<DirEntry>, volume: Volume) -> io::Result<Entry> {
     let entry = entry?;
     let file_type = entry.file_type()?;
     let kind = match (file_type.is_file() || file_type.is_symlink(), file_type.is_dir()) {
@@ -53,7 +61,8 @@ fn convert_entry(entry: io::Result<DirEntry>) -> io::Result<Entry> {
         name: entry.file_name(),
         kind,
         is_link: file_type.is_symlink(),
-        handle: Some(entry),
+        has_change_time: volume.has_change_time,
+        handle: volume.is_local.then_some(entry),
     })
 }
 
@@ -63,6 +72,8 @@ impl Disk {
             root: root.into(),
             directory: Directory::open(root).map_err(|error| Error::from_io(root, error))?,
             capabilities_by_volume: Mutex::default(),
+            volumes: Mutex::default(),
+            replaced_usage: Mutex::default(),
             clock: Clock::new(root.join(STATE_DIRECTORY).join("clock")),
             write_log: WriteLog::new(root),
         })
@@ -74,12 +85,7 @@ impl Disk {
         if let Some(&capabilities) = known.get(&volume_id) {
             return Ok(capabilities);
         }
-        let state_directory = self.root.join(STATE_DIRECTORY);
-        let is_state_volume = platform::get_volume_id(&state_directory)? == volume_id;
-        let directory = if is_state_volume { &state_directory } else { directory };
-        // A command that only reads may run at the same time.
-        let name = create_temporary_name(&format!("/{}", std::process::id()));
-        let capabilities = platform::probe_volume(&directory.join(name))?;
+        let capabilities = platform::probe_volume(&self.get_probe_path(directory, volume_id)?)?;
         Ok(*known.entry(volume_id).or_insert(capabilities))
     }
 
@@ -126,8 +132,9 @@ impl WorkingCopy for Disk {
     }
 
     fn list_directory(&self, location: &str) -> Result<Vec<Entry>> {
-        fs::read_dir(self.get_path(location))
-            .and_then(|entries| entries.map(convert_entry).collect())
+        let path = self.get_path(location);
+        self.get_volume(&path)
+            .and_then(|volume| fs::read_dir(path)?.map(|e| convert_entry(e, volume)).collect())
             .map_err(|error| self.describe_error(location, error))
     }
 
@@ -349,6 +356,10 @@ impl WorkingCopy for Disk {
         };
         durability::map_syncs(locations, flush_file);
         let _ = self.sync_directories(directories.into_iter().map(String::from).collect());
+    }
+
+    fn find_late_writes(&self) -> Vec<LateWrite> {
+        self.check_replaced_files()
     }
 
     fn clear_write_log(&self) {

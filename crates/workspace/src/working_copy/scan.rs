@@ -316,6 +316,7 @@ impl Scanner<'_> {
             !summary.is_marked
                 && summary.stat == Some(stat)
                 && split_path(summary.path) == (scope.location, &text)
+                && entry.is_none_or(|entry| entry.has_change_time)
                 && !self.workspace.files.may_hide_write(scope.location, &text)
         };
         if scope.is_selected && summary.is_some_and(is_unchanged) {

@@ -178,6 +178,7 @@ impl WorkingCopy for MemoryFiles {
             name: path.rsplit('/').next().unwrap().into(),
             kind,
             is_link: false,
+            has_change_time: true,
             handle: None,
         };
         Ok(entries.filter(|(path, _)| get_directory(path) == location).map(create_entry).collect())

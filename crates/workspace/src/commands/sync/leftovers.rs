@@ -15,7 +15,7 @@ use crate::plan::restore::create_reverted_state;
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::report::{
-    ChangeKind, Difference, DifferenceKind, Failure, FileChange, SaveReport, SyncReport,
+    ChangeKind, Difference, DifferenceKind, Failure, FileChange, LateWrite, SaveReport, SyncReport,
 };
 use crate::selection::Selection;
 use crate::state::{Update, setting};
@@ -191,4 +191,13 @@ pub async fn discard_changes(
     report.add_differences(DifferenceKind::Ignored, kept_paths);
     report.files.extend(discarded.files);
     Ok(has_progress)
+}
+
+/// Deletes the files of the late writes in `report` whose former paths are in `selection`.
+pub fn discard_late_writes(workspace: &Workspace, selection: &Selection, report: &mut SyncReport) {
+    report.late_writes.retain(|LateWrite { path, file }| {
+        let (directory, name) = split_path(file);
+        !selection.contains(&fold_path(path))
+            || workspace.files.remove_entry(directory, name.as_ref()).is_err()
+    });
 }

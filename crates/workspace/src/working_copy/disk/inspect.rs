@@ -101,8 +101,12 @@ impl Disk {
             result => result.map_err(|error| Error::from_io(&path, error))?,
         };
         let (directory, name) = split_path(&location);
-        let is_unchanged =
-            file.stat == Some(stat) && !file.is_open && !self.may_hide_write(directory, name);
+        let is_unchanged = file.stat == Some(stat)
+            && !file.is_open
+            && !self.may_hide_write(directory, name)
+            && self
+                .get_volume(&self.get_path(directory))
+                .is_ok_and(|volume| volume.has_change_time);
         match file.get_base_value().filter(|_| is_unchanged) {
             Some(value) => Ok(LocalFile { location, value, stat, is_stat_reliable: true }),
             None if path.is_symlink() => {
@@ -161,32 +165,5 @@ impl Disk {
         } else {
             recorded
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use deltastore_model::{StorageKey, VersionId};
-
-    use super::*;
-    use crate::names::STATE_DIRECTORY;
-    use crate::state::file::Base;
-
-    /// The recorded `stat` is that after the edit, as on a volume that changed no timestamp.
-    #[test]
-    #[should_panic(expected = "the metadata hides the edit")]
-    fn an_edit_that_keeps_all_metadata_is_found() {
-        let directory = tempfile::tempdir().unwrap();
-        std::fs::create_dir(directory.path().join(STATE_DIRECTORY)).unwrap();
-        let (disk, path) = (Disk::open(directory.path()).unwrap(), directory.path().join("a"));
-        std::fs::write(&path, "2").unwrap();
-        let value = Some(FileValue::from_bytes(b"1", FileMode::Regular));
-        let file = FileState {
-            base: Some(Base { id: VersionId([1; 16]), storage_key: StorageKey([1; 8]), value }),
-            stat: Some(FileStat::from_path(&path).unwrap()),
-            ..FileState::create_untracked("a")
-        };
-        let local = disk.inspect_file("a".into(), &file, None).unwrap();
-        assert_ne!(Some(local.value), value, "the metadata hides the edit");
     }
 }

@@ -45,6 +45,18 @@ pub fn reuses_blocks_early(_path: &std::path::Path) -> bool {
     false
 }
 
+/// Elsewhere FAT shows by its timestamps, like any other volume without a change time.
+#[cfg(not(target_os = "linux"))]
+pub fn is_fat_volume(_directory: &std::path::Path) -> bool {
+    false
+}
+
+/// Elsewhere no call bypasses the cached metadata, so the difference does not matter.
+#[cfg(not(target_os = "linux"))]
+pub fn is_local_volume(_directory: &std::path::Path) -> bool {
+    true
+}
+
 #[cfg(not(target_os = "linux"))]
 pub fn get_boot_id() -> Option<String> {
     None

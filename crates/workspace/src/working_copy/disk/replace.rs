@@ -2,7 +2,7 @@
 //!
 //! The old file is hashed first, whatever its metadata says, and must have no writer. Where the
 //! file system can, it is then moved out of the tree atomically, checked again, and moved back if a
-//! program opened or wrote it in between.
+//! program opened or wrote it in between. If a writer cannot be ruled out, it is kept in `replaced_files`.
 
 use std::fs::File;
 use std::io::Read;
@@ -105,30 +105,35 @@ fn create_change_error() -> io::Error {
     io::Error::other("it changed while the command ran, or without a new timestamp; it is kept")
 }
 
-/// Opens the regular file `path`, and fails if a program has it open for writing.
-fn open_without_writer(path: &Path) -> io::Result<File> {
+/// Opens the regular file `path`, and fails if a program has it open for writing. Also returns whether
+/// it may have a writer that cannot be seen.
+fn open_without_writer(path: &Path) -> io::Result<(File, bool)> {
     let file = File::open(path)?;
-    if platform::has_writer(path, &file) == Some(true) {
+    let has_writer = platform::has_writer(path, &file);
+    if has_writer == Some(true) {
         let message = "another program has it open for writing; close it there and try again";
         return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
     }
-    Ok(file)
+    Ok((file, has_writer.is_none()))
 }
 
-/// Fails unless `path` has the content and the metadata of `expected`, and no writer.
-fn verify_file(path: &Path, expected: &LocalFile) -> io::Result<()> {
+/// Fails unless `path` has the content and the metadata of `expected`, and no known writer. Returns
+/// whether it may have another.
+fn verify_file(path: &Path, expected: &LocalFile) -> io::Result<bool> {
+    let mut may_have_writer = false;
     let has_stat = || FileStat::from_path(path).map(|stat| stat.has_no_write_since(&expected.stat));
     // The target of a symbolic link is immutable.
     let is_unchanged = has_stat()?
         && (path.is_symlink() || {
-            let hash = hash_file(&open_without_writer(path)?, expected.stat.size)?;
-            hash == expected.value.content.hash && open_without_writer(path).and(has_stat())?
+            let hash = hash_file(&open_without_writer(path)?.0, expected.stat.size)?;
+            may_have_writer = open_without_writer(path)?.1;
+            hash == expected.value.content.hash && has_stat()?
         });
     // Windows neither replaces nor removes a read-only file.
     if cfg!(windows) && is_unchanged {
         platform::set_read_only(path, false, 0)?;
     }
-    is_unchanged.then_some(()).ok_or_else(create_change_error)
+    is_unchanged.then_some(may_have_writer).ok_or_else(create_change_error)
 }
 
 /// Fails if `expected`, which was moved to `path`, was written or opened since `verify_file`.
@@ -149,18 +154,24 @@ fn prepare_unlink(directory: &Directory, moved_path: &Path) {
     }
 }
 
+/// Replaces `expected`, which is at `path`, and keeps it at `replaced_path` if the volume can.
 fn replace_entry(
     (directory, name): (&Directory, &str),
     staged: &mut StagedFile,
-    expected: &LocalFile,
+    (path, expected): (&Path, &LocalFile),
+    replaced_path: Option<PathBuf>,
 ) -> io::Result<()> {
     if !directory.try_exchange_file(name, &staged.path)? {
-        return directory.replace_file(name, &staged.path);
+        let link = replaced_path.filter(|link| fs::hard_link(path, link).is_ok());
+        let result = directory.replace_file(name, &staged.path);
+        return result.inspect_err(|_| _ = link.map(fs::remove_file));
     }
     prepare_unlink(directory, &staged.path);
     verify_moved_file(&staged.path, expected).or_else(|error| {
         directory.replace_file(name, &std::mem::take(&mut staged.path)).and(Err(error))
-    })
+    })?;
+    let _ = replaced_path.map(|replaced_path| fs::rename(&staged.path, replaced_path));
+    Ok(())
 }
 
 fn crosses_volumes(result: &io::Result<()>) -> bool {
@@ -168,6 +179,15 @@ fn crosses_volumes(result: &io::Result<()>) -> bool {
 }
 
 impl Disk {
+    /// Like `verify_file`. Returns where to keep the file if it may have a writer.
+    fn prepare_replacement(
+        &self,
+        path: &Path,
+        expected: &LocalFile,
+    ) -> io::Result<Option<PathBuf>> {
+        Ok(verify_file(path, expected)?.then(|| self.reserve_replaced_path(expected)).flatten())
+    }
+
     fn install_entry(
         &self,
         (directory, name): (&Directory, &str),
@@ -185,10 +205,10 @@ impl Disk {
         if cfg!(unix) {
             staged.rename_aside()?;
         }
-        verify_file(&path, expected)?;
+        let replaced_path = self.prepare_replacement(&path, expected)?;
         let link = staged.retained_path.take().filter(|link| fs::hard_link(&path, link).is_ok());
         log.record_move(location, &staged.path.clone(), inode, || {
-            replace_entry((directory, name), staged, expected)
+            replace_entry((directory, name), staged, (&path, expected), replaced_path)
         })
         .inspect_err(|_| _ = link.map(fs::remove_file))
     }
@@ -249,7 +269,7 @@ impl Disk {
             (&expected.location, &self.get_temporary_path(&expected.location));
         let (path, moved_path) = (self.get_path(location), retained_path.unwrap_or(temporary_path));
         self.change_entry(location, |directory, name| {
-            verify_file(&path, expected)?;
+            let replaced_path = self.prepare_replacement(&path, expected)?;
             let result =
                 self.write_log.record_removal(location, moved_path, expected.stat.inode, || {
                     directory.move_file_out(name, moved_path)?;
@@ -266,8 +286,14 @@ impl Disk {
                 }
                 return directory.remove_file(name);
             }
+            result?;
             // The file has left the tree. After an error, the state would take it for deleted by the user.
-            result.inspect(|()| _ = fs::remove_file(temporary_path))
+            let _ = replaced_path.map(|replaced_path| match retained_path {
+                Some(retained_path) => fs::hard_link(retained_path, replaced_path),
+                None => fs::rename(temporary_path, replaced_path),
+            });
+            let _ = fs::remove_file(temporary_path);
+            Ok(())
         })
     }
 }

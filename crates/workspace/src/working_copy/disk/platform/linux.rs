@@ -24,6 +24,34 @@ const PROC_PID_INIT_INO: u64 = 0xefff_fffc;
 const MAPPINGS_AGE_MAX: Duration = Duration::from_secs(1);
 /// NFS, CIFS and SMB2, which also refuse a lease that their server has not delegated.
 const NETWORK_MAGICS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+/// FAT and exFAT. A change time that they show lasts only while the inode is cached.
+const FAT_MAGICS: [u32; 2] = [0x4d44, 0x2011_bab0];
+/// ext2 to ext4, XFS, Btrfs, ZFS, F2FS, bcachefs and NTFS3, with tmpfs, overlayfs and `FAT_MAGICS`.
+const LOCAL_MAGICS: [u32; 11] = [
+    0xef53,
+    0x5846_5342,
+    0x9123_683e,
+    0x2fc1_2fc1,
+    0xf2f5_2010,
+    0xca45_1a4e,
+    0x7366_746e,
+    TMPFS_MAGIC,
+    OVERLAYFS_MAGIC,
+    FAT_MAGICS[0],
+    FAT_MAGICS[1],
+];
+
+fn has_magic(directory: &Path, magics: &[u32]) -> bool {
+    rustix::fs::statfs(directory).is_ok_and(|volume| magics.contains(&(volume.f_type as u32)))
+}
+
+pub fn is_fat_volume(directory: &Path) -> bool {
+    has_magic(directory, &FAT_MAGICS)
+}
+
+pub fn is_local_volume(directory: &Path) -> bool {
+    has_magic(directory, &LOCAL_MAGICS)
+}
 
 fn get_file_system_magic(file: &File) -> Option<u32> {
     Some(rustix::fs::fstatfs(file).ok()?.f_type as u32)
@@ -124,9 +152,13 @@ pub fn has_mapping(path: &Path, file: &File) -> Option<bool> {
 /// is unknown. On overlayfs a mapping holds only the file of the upper layer, which a lease does not see.
 pub fn has_writer(path: &Path, file: &File) -> Option<bool> {
     match refuses_lease(file) {
-        Some(false) if get_file_system_magic(file) == Some(OVERLAYFS_MAGIC) => {
-            has_mapping(path, file)
-        }
+        Some(false) => match get_file_system_magic(file)? {
+            OVERLAYFS_MAGIC => has_mapping(path, file),
+            // FUSE and 9p grant a lease without asking whoever else writes their files.
+            magic => {
+                (LOCAL_MAGICS.contains(&magic) || NETWORK_MAGICS.contains(&magic)).then_some(false)
+            }
+        },
         // There is no lease on a network file system, or on another user's file.
         None => (has_write_descriptor(path, file) || has_mapping(path, file)?).then_some(true),
         result => result,
