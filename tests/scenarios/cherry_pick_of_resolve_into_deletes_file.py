@@ -22,7 +22,7 @@ def has_bug(cluster):
     eve = User(cluster, "eve", "game/release")
     eve.run_command("cherry-pick", "game/main", get_change_id(rename), expected=0)
     eve.run_command("save", "-m", "rename", expected=0)
-    result = eve.run_command("cherry-pick", "game/main", get_change_id(resolution))
+    result = eve.run_command("cherry-pick", "game/main", get_change_id(resolution), "--force")
     print(f"exit_status={result.returncode} {result.stdout!r}")
     assert result.returncode in (0, 3), result.stderr
     return not (eve.root / "new").exists()

@@ -165,7 +165,7 @@ def merge_library(repository, message):
     [
         (False, "Use the library"),
         (True, "Merge branch 'side'"),
-        pytest.param(True, "Use the library", marks=create_known_issue("nothing marks this merge")),
+        (True, "Use the library"),
     ],
 )
 def test_cherry_pick_refuses_a_merge_that_a_release_imported(
@@ -186,15 +186,15 @@ def test_cherry_pick_refuses_a_merge_that_a_release_imported(
     result = current.run_process("cherry-pick", "game", "3", cwd="workspace")
     if result.returncode == 0 and not (tmp_path / "workspace/library").exists():
         pytest.fail("cherry-pick applied the merge without the file `library`")
-    assert result.returncode == 1 and "is a merge" in result.stderr, result
-    current.run_command("cherry-pick", "game", "2", cwd="workspace")
+    assert result.returncode == 3 and "may be a merge" in result.stderr, result
+    current.run_command("cherry-pick", "game", "2", "--force", cwd="workspace")
     assert read_tree(tmp_path / "workspace").keys() == {"first", "library"}
     current.run_command("cherry-pick", "game", "3", "--force", cwd="workspace")
     assert (tmp_path / "workspace/caller").exists()
 
 
 @pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
-def test_cherry_pick_applies_a_later_commit_with_the_message_of_a_merge(release, current, tmp_path):
+def test_cherry_pick_needs_force_for_an_ordinary_commit_of_a_release(release, current, tmp_path):
     repository = tmp_path / "repository"
     commit_file(repository, "first")
     merge_library(repository, "Use the library")
@@ -207,7 +207,8 @@ def test_cherry_pick_applies_a_later_commit_with_the_message_of_a_merge(release,
     release.kill_nodes()
     current.start_nodes()
     current.run_command("clone", "release", "workspace")
-    current.run_command("cherry-pick", "game", "3", cwd="workspace")
+    assert current.run_process("cherry-pick", "game", "3", cwd="workspace").returncode == 3
+    current.run_command("cherry-pick", "game", "3", "--force", cwd="workspace")
     assert read_tree(tmp_path / "workspace") == read_tree(repository)
 
 

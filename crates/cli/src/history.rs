@@ -31,7 +31,7 @@ pub enum Command {
         source: String,
         #[command(flatten)]
         arguments: pick::PickArguments,
-        /// Apply a commit that an earlier release imported, although it resembles a merge
+        /// Apply a merge, as the difference from each file's first parent
         #[arg(long)]
         force: bool,
     },

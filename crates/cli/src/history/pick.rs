@@ -45,7 +45,7 @@ fn summarize_report(report: &PickReport) -> &'static str {
 }
 
 /// Applies a change of `source`, or without one reverses a change of the workspace's own prefix.
-/// `source` has the prefix, and whether to pass a commit that only resembles a merge.
+/// `source` has the prefix, and whether to apply a merge.
 pub fn run_pick(
     source: Option<(&str, bool)>,
     arguments: PickArguments,

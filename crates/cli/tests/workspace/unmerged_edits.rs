@@ -302,6 +302,28 @@ fn cherry_pick_of_a_merge_omits_the_merged_change() {
 }
 
 #[test]
+fn cherry_pick_of_a_merge_that_was_saved_with_another_file_needs_force() {
+    let (cluster, ann, bob) = start_pair(&[("a", &number_lines())]);
+    let release = User::new(&cluster, "a");
+    release.run_json(&["clone", "release", "."], 0);
+    release.save_file("a", number_lines(), 0);
+    let feature = number_lines().replace("line 20\n", "feature\n");
+    ann.save_file("a", feature.replace("line 5\n", "ann\n"), 0);
+    save_line(&bob, "a", 5, "fix", 3);
+    bob.run_json(&["resolve", "a"], 3);
+    bob.write_file("a", feature.replace("line 5\n", "fix\n"));
+    bob.write_file("b", "second part of the fix");
+    bob.run_json(&["save", "-m", "merge"], 0);
+    release.run_json(&["cherry-pick", "game", "3"], 0);
+    release.run_json(&["save", "-m", "fix"], 0);
+    let refusal = release.run_json(&["cherry-pick", "game", "4"], 3);
+    assert!(refusal["message"].as_str().unwrap().contains("is a merge"), "{refusal}");
+    assert!(release.list_unsaved().is_empty());
+    release.run_json(&["cherry-pick", "game", "4", "--force"], 0);
+    assert_eq!(release.take_snapshot(), bob.take_snapshot());
+}
+
+#[test]
 fn an_undo_that_is_then_edited_or_renamed_survives_a_merge() {
     for is_renamed_first in [true, false] {
         let (_cluster, ann, bob) = start_pair(&[("a", &number_lines())]);

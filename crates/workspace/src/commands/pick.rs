@@ -2,14 +2,14 @@
 //!
 //! All files are planned before any is written, so a refusal leaves the workspace as it was.
 
-mod git_merges;
-
 use std::collections::BTreeSet;
 
 use deltastore_client::{ChangeDocument, ChangeSelector, Error, FileDifference, Result, Version};
-use deltastore_model::{ContentHash, VersionId, fold_path};
+use deltastore_model::{
+    ContentHash, GIT_COMMIT_ATTRIBUTE, GIT_MERGE_ATTRIBUTE, GIT_PREFIX_ATTRIBUTE, VersionId,
+    fold_path,
+};
 
-use self::git_merges::{MergeVerdict, classify_change};
 use crate::commands::executor::execute_edit;
 use crate::commands::lost_versions::check_history;
 use crate::commands::observe::{load_constraints, observe_keys, observe_path};
@@ -85,40 +85,33 @@ async fn fetch_parents(depot: &Depot<'_>, version: &Version) -> Result<Vec<Versi
     map_concurrently(&version.parents, get_parent).await
 }
 
-/// Fails for a merge of git, whose change lacks the files that only one side edited, and for a change
-/// that only merges differing heads, of which any could be meant. `is_forced` passes a commit
-/// that only resembles a merge.
-async fn refuse_merge(
-    source: &Depot<'_>,
-    number: u64,
-    edits: &[Edit],
-    is_forced: bool,
-) -> Result<()> {
-    let mut merges = Vec::from_iter(edits.iter().flat_map(|edit| &edit.after));
-    let verdict = classify_change(source, number, &merges).await?;
-    if verdict != MergeVerdict::Marked {
-        merges.retain(|version| version.parents.len() > 1);
-    }
-    for merge in &merges {
-        if merge.attributes.contains_key(deltastore_model::GIT_COMMIT_ATTRIBUTE)
-            || (merges.len() == edits.len()
-                && is_conflict(
-                    &source.prefix.convert_versions(&fetch_parents(source, merge).await?),
-                ))
+/// Fails if the change `number` is or may be a merge. That has versions only of the files whose histories it
+/// joins, and any of their parents could be meant.
+async fn refuse_merge(source: &Depot<'_>, number: u64, edits: &[Edit]) -> Result<()> {
+    let create_refusal = |cause: &str| {
+        Error::NeedsDecision(format!(
+            "change={number} {cause}, so nothing was applied; cherry-pick the merged changes, \
+             which `deltastore changes` lists before it, or add --force to apply its difference \
+             from each file's first parent"
+        ))
+    };
+    let versions = Vec::from_iter(edits.iter().flat_map(|edit| &edit.after));
+    if let Some(commit_id) = versions.first().and_then(|v| v.attributes.get(GIT_COMMIT_ATTRIBUTE)) {
+        // The copies in a branch keep the attributes of their sources, which may be of several commits.
+        let has_commit_id =
+            |name| versions.iter().all(|version| version.attributes.get(name) == Some(commit_id));
+        if has_commit_id(GIT_MERGE_ATTRIBUTE) {
+            return Err(create_refusal("is a merge in git"));
+        } else if has_commit_id(GIT_COMMIT_ATTRIBUTE)
+            && !versions[0].attributes.contains_key(GIT_PREFIX_ATTRIBUTE)
         {
-            return Err(Error::Workspace(format!(
-                "change={number} is a merge of path={:?}, so nothing was applied; cherry-pick the \
-                 changes that it merges, which `deltastore changes` lists before it",
-                merge.path
-            )));
+            return Err(create_refusal("may be a merge in git, which its import did not record"));
         }
     }
-    if verdict == MergeVerdict::Suspected && !is_forced {
-        return Err(Error::Workspace(format!(
-            "change={number} has the time or the message of a merge, and the release that imported \
-             it marked none, so nothing was applied; if it is a merge in git, cherry-pick the \
-             changes that it merges, and otherwise add --force"
-        )));
+    for merge in versions.into_iter().filter(|version| version.parents.len() > 1) {
+        if is_conflict(&source.prefix.convert_versions(&fetch_parents(source, merge).await?)) {
+            return Err(create_refusal(&format!("is a merge of path={:?}", merge.path)));
+        }
     }
     Ok(())
 }
@@ -319,7 +312,8 @@ async fn locate_file(
     Ok((named, named_id.is_some()))
 }
 
-/// Applies the part of `change` under `source`, another branch, to the working files.
+/// Applies the part of `change` under `source`, another branch, to the working files. A merge needs
+/// `is_forced`.
 pub async fn pick_change(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -333,7 +327,9 @@ pub async fn pick_change(
     let (source, constraints) =
         (Depot::new(depot.cluster, Prefix::parse(source)?), load_constraints(workspace)?);
     let (change, edits) = list_edits(&source, change).await?;
-    refuse_merge(&source, change.number, &edits, is_forced).await?;
+    if !is_forced {
+        refuse_merge(&source, change.number, &edits).await?;
+    }
     let prepare_edit = async |edit: Edit| {
         let current = locate_file(workspace, depot, &source, &edit).await?;
         create_subject(workspace, depot, &constraints, edit, current).await

@@ -514,7 +514,7 @@ fn cherry_pick_refuses_a_merge_of_git_or_of_resolve() {
     let release = User::new(&cluster, "a");
     release.run_json(&["clone", "game-release", "."], 0);
     for number in ["4", "7"] {
-        let refusal = release.run_json(&["cherry-pick", "game", number], 1);
+        let refusal = release.run_json(&["cherry-pick", "game", number], 3);
         assert!(refusal["message"].as_str().unwrap().contains("is a merge"), "{refusal}");
     }
     assert!(release.list_unsaved().is_empty());
@@ -537,7 +537,7 @@ fn cherry_pick_refuses_a_merge_of_git_whose_sides_edit_different_files() {
     git.files.run_json(&[git.get_arguments(), vec!["--branch", "release"]].concat(), 0);
     let release = User::new(&cluster, "a");
     release.run_json(&["clone", "game-release", "."], 0);
-    let refusal = release.run_json(&["cherry-pick", "game", "4"], 1);
+    let refusal = release.run_json(&["cherry-pick", "game", "4"], 3);
     assert!(refusal["message"].as_str().unwrap().contains("is a merge"), "{refusal}");
     assert!(release.list_unsaved().is_empty());
     let main = User::create_clone(&cluster, "a");
