@@ -4,6 +4,7 @@ mod ancestors;
 mod checks;
 pub(crate) mod conflicts;
 pub(crate) mod merge;
+mod rename_over;
 pub(crate) mod renames;
 mod replaced_head;
 pub(crate) mod unreported;
@@ -11,7 +12,7 @@ pub(crate) mod unreported;
 use std::collections::BTreeSet;
 
 use deltastore_client::{Error, Result, Version};
-use deltastore_model::fold_path;
+use deltastore_model::{VersionId, fold_path};
 
 pub use self::merge::{MergeInputs, MergeTool};
 use crate::commands::executor::execute_plan;
@@ -25,6 +26,7 @@ use crate::commands::resolve::checks::{
 };
 use crate::commands::resolve::conflicts::show_conflicts;
 use crate::commands::resolve::merge::{find_unsaved_merge, merge_files};
+use crate::commands::resolve::rename_over::rename_over;
 use crate::commands::resolve::renames::plan_kept_renames;
 use crate::commands::resolve::replaced_head::{record_replaced_head, restore_replaced_head};
 use crate::commands::resolve::unreported::check_reported;
@@ -248,7 +250,11 @@ fn plan_resolved_files(
     let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     for WorkingFile { key, file, .. } in &mut files {
         if let Some(heads) = find_decided_heads(&marked, key) {
-            file.shown_heads = heads.into();
+            let is_merged = |id: &VersionId| heads.iter().any(|head| head.base.id == *id);
+            // A deletion whose last content took part in the merge ends with it.
+            file.shown_heads
+                .retain(|head| head.base.value.is_none() && head.parents.iter().any(is_merged));
+            file.shown_heads.splice(0..0, heads.iter().cloned());
         }
         if options.destination.is_some() {
             // Only one edit went to the new path, so any other stays a head.
@@ -488,10 +494,11 @@ async fn move_edit(
     is_forced: bool,
 ) -> Result<PendingEntry> {
     let (key, new) = (&*old.key.clone(), observe_path(workspace, destination)?);
-    let refuse = |cause: String| Err(Error::Workspace(cause));
-    let Some(local) = old.local.clone() else {
-        return refuse(format!("path={key:?} has no working file; choose one with --take ID"));
-    };
+    if old.local.is_none() {
+        return Err(Error::Workspace(format!(
+            "path={key:?} has no working file; choose one with --take ID"
+        )));
+    }
     let (heads, history, new_log) = futures::try_join!(
         depot.fetch_heads(&new.key),
         depot.fetch_history([key.into(), new.key.clone()].into()),
@@ -516,16 +523,7 @@ async fn move_edit(
         ..FileState::create_untracked(path)
     };
     let target = target.succeed_state(&new.file.clone().forget_written_value(), false);
-    let (mut plan, new_key, value) = (Plan::default(), new.key.clone(), old.get_value());
-    workspace.state.record_moved_keys(&mut plan.update, [new_key.clone()])?;
-    plan.add_rename(
-        old.create_removal(),
-        new.create_write_from(target, value, WriteSource::Copy(local.into())),
-    );
-    if let Some(Failure { path, message }) =
-        execute_plan(workspace, Some(depot), plan).await?.failures.pop()
-    {
-        return refuse(format!("path={path:?}: {message}"));
-    }
+    let new_key = new.key.clone();
+    rename_over(workspace, depot, old, new, target).await?;
     plan_entry(&workspace.prefix, observe_keys(workspace, [&*new_key])?.remove(0))
 }

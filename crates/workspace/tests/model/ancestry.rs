@@ -58,19 +58,83 @@ async fn an_undo_survives_resolve_into_of_an_unsaved_merge() {
     }
 }
 
+/// Saves a line at `PATH` concurrently with an edited rename, and returns the number of that change.
+async fn save_edit_of_renamed_file(model: &mut Model, ann: &User, bob: &User) -> u64 {
+    move_file(ann, PATH, NEW_PATH).await;
+    replace_text(ann, NEW_PATH, "1", "ann");
+    save_all(model, ann).await;
+    replace_text(bob, PATH, "5", "undone");
+    save_all(model, bob).await;
+    model.sync_files(bob, SyncOptions::default()).await;
+    model.store.borrow().get_last_number()
+}
+
 #[tokio::test]
-async fn resolve_into_is_repeatable_after_it_failed_to_remove_the_old_path() {
-    let (mut model, ann, bob) = start_project().await;
-    move_file(&ann, PATH, NEW_PATH).await;
-    save_all(&mut model, &ann).await;
-    replace_text(&bob, PATH, "3", "edit");
-    model.sync_files(&bob, SyncOptions::default()).await;
-    resolve_into_new_path(&bob, Fault::ErrorAfter(1)).await;
-    let contents = bob.files.read_contents();
-    assert_eq!(contents[PATH], contents[NEW_PATH]);
-    resolve_into_new_path(&bob, Fault::None).await;
-    assert!(!bob.files.read_contents().contains_key(PATH) && bob.get_status().files.is_empty());
-    assert!(model.is_stored(&contents[PATH]));
+async fn a_failed_resolve_into_changes_no_file_and_is_repeatable() {
+    for write_count in 0..2 {
+        let (mut model, ann, bob) = start_project().await;
+        move_file(&ann, PATH, NEW_PATH).await;
+        save_all(&mut model, &ann).await;
+        replace_text(&bob, PATH, "3", "edit");
+        model.sync_files(&bob, SyncOptions::default()).await;
+        let contents = bob.files.read_contents();
+        resolve_into_new_path(&bob, Fault::ErrorAfter(write_count)).await;
+        assert_eq!(bob.files.read_contents(), contents);
+        resolve_into_new_path(&bob, Fault::None).await;
+        assert!(!bob.files.read_contents().contains_key(PATH) && bob.get_status().files.is_empty());
+        assert_eq!(bob.files.read_contents()[NEW_PATH], contents[PATH]);
+        assert!(model.is_stored(&contents[PATH]));
+    }
+}
+
+#[tokio::test]
+async fn an_undo_survives_an_interrupted_resolve_into() {
+    for fault in (0..3).map(Fault::ErrorAfter).chain((0..32).map(Fault::KillAfter)) {
+        let (mut model, ann, bob) = start_project().await;
+        let number = save_edit_of_renamed_file(&mut model, &ann, &bob).await;
+        resolve_into_new_path(&bob, fault).await;
+        if !bob.files.read_contents().contains_key(PATH) {
+            continue;
+        }
+        let undo = bob.run_command(Fault::None, async |workspace, depot| {
+            commands::undo_change(workspace, depot, number.into(), PickPolicy::Report).await
+        });
+        undo.await.unwrap().unwrap();
+        model.sync_files(&bob, SyncOptions::default()).await;
+        bob.run_command(Fault::None, async |workspace, depot| {
+            commands::resolve_file(workspace, depot, NEW_PATH, &Default::default()).await
+        })
+        .await;
+        model.check_convergence().await;
+        let text = &bob.files.read_contents()[NEW_PATH];
+        assert_eq!(text, "a.txt\nann\n2\n3\n4\n5\n6\n", "fault={fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn keeping_a_deleted_file_keeps_the_edits_before_its_deletion() {
+    for is_saved in [false, true] {
+        let (mut model, ann, bob) = start_project().await;
+        replace_text(&ann, PATH, "3", "undone");
+        save_all(&mut model, &ann).await;
+        model.sync_files(&bob, SyncOptions::default()).await;
+        for (old, new) in [("undone", "3"), ("1", "ann")] {
+            replace_text(&ann, PATH, old, new);
+            save_all(&mut model, &ann).await;
+        }
+        let removal = ann.run_command(Fault::None, async |workspace, depot| {
+            commands::remove_paths(workspace, Some(depot), &[PATH.into()], false).await
+        });
+        removal.await.unwrap().unwrap();
+        save_all(&mut model, &ann).await;
+        replace_text(&bob, PATH, "6", "bob");
+        if is_saved {
+            save_all(&mut model, &bob).await;
+        }
+        model.sync_files(&bob, SyncOptions::default()).await;
+        assert_eq!(resolve_file(&bob, None).await.merged, [PATH]);
+        assert_eq!(read_head_texts(&model), ["a.txt\nann\n2\n3\n4\n5\nbob\n"]);
+    }
 }
 
 #[tokio::test]
@@ -121,6 +185,9 @@ async fn an_edit_that_a_killed_resolve_has_moved_is_saved_before_a_rename() {
         }
         model.sync_files(&bob, SyncOptions::default()).await;
         resolve_into_new_path(&bob, Fault::KillAfter(action_count)).await;
+        if !bob.files.read_contents().contains_key(NEW_PATH) {
+            model.sync_files(&bob, SyncOptions::default()).await;
+        }
         let rename = bob.run_command(Fault::None, async |workspace, depot| {
             commands::move_path(workspace, Some(depot), NEW_PATH, "art/a.txt").await
         });

@@ -120,21 +120,8 @@ fn other_programs_and_reused_paths_lose_no_edit() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    [7_002_221, 7_007_171, 7_032_556, 7_101_834].into_iter().for_each(check_seed);
-}
-
-/// Known issue: a move with an edit that no save recorded has no link to an earlier undo.
-#[test]
-#[should_panic(expected = "the undone line=")]
-fn an_undo_survives_an_unrecorded_move_and_a_kept_concurrent_edit() {
-    check_seed(6_119_644);
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the undone line=")]
-fn an_undo_at_the_old_path_survives_a_concurrent_rename() {
-    check_seed(9_012_732);
+    let seeds = [6_119_644, 7_002_221, 7_007_171, 7_032_556, 7_101_834, 9_012_732];
+    seeds.into_iter().for_each(check_seed);
 }
 
 fn check_seed(seed: u64) {

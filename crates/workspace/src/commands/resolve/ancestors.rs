@@ -5,10 +5,13 @@ use std::collections::HashMap;
 use deltastore_client::{Result, TEXT_BYTES_MAX, Version, ignore_error};
 use deltastore_model::{ContentHash, ErrorCode, VersionId, fold_path};
 
+use crate::plan::WorkingFile;
 use crate::plan::ancestry::Ancestry;
+use crate::plan::history::list_last_contents;
+use crate::plan::resolve::find_origin;
 use crate::plan::text::{merge_texts, replace_markers};
 use crate::remote::depot::Depot;
-use crate::state::file::{Base, FileMode, Head};
+use crate::state::file::{Base, FileMode, Head, has_content};
 
 /// A base is empty if the merges of ancestors that it needs exceed this total size.
 const ANCESTOR_BYTES_MAX: u64 = 64 * TEXT_BYTES_MAX;
@@ -25,6 +28,43 @@ pub async fn read_text(depot: &Depot<'_>, path: &str, base: Base) -> Result<Opti
     }
 }
 
+/// Returns the last texts of the deletions among the shown heads of `working`, if they have edits that it
+/// and the other heads lack. Keeping the file is a decision against its deletion, not against those edits.
+pub async fn list_deleted_edits(depot: &Depot<'_>, working: &WorkingFile) -> Result<Vec<Head>> {
+    let heads = &working.file.shown_heads;
+    let (deletions, mut sides): (Vec<_>, Vec<_>) =
+        heads.iter().cloned().partition(|head| head.base.value.is_none());
+    let is_kept = working.local.is_some() && (has_content(heads) || working.has_unsaved_work());
+    if !is_kept || deletions.is_empty() {
+        return Ok(Vec::new());
+    }
+    sides.extend(find_origin(&depot.prefix, &working.file));
+    let versions = Vec::from_iter(sides.iter().chain(&deletions));
+    let history = fetch_ancestors(depot, &working.key, &versions).await?;
+    let last_contents = list_last_contents(&history, deletions.iter().map(|head| head.base.id));
+    let (ancestry, mut edits) = (Ancestry::new(history), Vec::new());
+    let side_ids = Vec::from_iter(sides.iter().map(|side| side.base.id));
+    let ancestor_ids = ancestry.collect_ancestors(&side_ids);
+    for head in depot.prefix.convert_versions(&last_contents) {
+        if !ancestor_ids.contains(&head.base.id)
+            && !ancestry.list_merge_bases(&side_ids, head.base.id).is_empty()
+            && ignore_error(read_text(depot, &head.path, head.base).await, ErrorCode::Purged)?
+                .is_some_and(|text| text.is_some())
+        {
+            edits.push(head);
+        }
+    }
+    Ok(edits)
+}
+
+/// Returns the history of `key`, with `heads` and their ancestors.
+async fn fetch_ancestors(depot: &Depot<'_>, key: &str, heads: &[&Head]) -> Result<Vec<Version>> {
+    let keys = [key.into()].into_iter().chain(heads.iter().map(|head| fold_path(&head.path)));
+    let mut history = depot.fetch_history(keys.collect()).await?;
+    depot.add_missing_ancestors(&mut history, heads).await?;
+    Ok(history)
+}
+
 pub struct Ancestors<'a> {
     depot: &'a Depot<'a>,
     pub ancestry: Ancestry,
@@ -32,10 +72,7 @@ pub struct Ancestors<'a> {
 
 impl<'a> Ancestors<'a> {
     pub async fn fetch(depot: &'a Depot<'a>, key: &str, heads: &[&Head]) -> Result<Self> {
-        let keys = [key.into()].into_iter().chain(heads.iter().map(|head| fold_path(&head.path)));
-        let mut history = depot.fetch_history(keys.collect()).await?;
-        depot.add_missing_ancestors(&mut history, heads).await?;
-        Ok(Self { depot, ancestry: Ancestry::new(history) })
+        Ok(Self { depot, ancestry: Ancestry::new(fetch_ancestors(depot, key, heads).await?) })
     }
 
     /// Returns the base for merging `theirs` into the merge of `ours`, if they have common ancestors.

@@ -104,10 +104,7 @@ pub async fn check_destination(
     if new.key == old.key || !has_content(heads) {
         return Err(Error::Workspace(format!("--into={path:?} must name another saved file")));
     }
-    // An earlier run has written the copy, and failed to remove `old`.
-    let is_repeated = new.get_value() == old.get_value()
-        && new.file.source.as_ref().is_some_and(|source| Some(source.id) == old.file.get_base_id());
-    if is_forced || is_repeated {
+    if is_forced {
         return Ok(());
     }
     new.check_replaceable(&workspace.state.get_locks()?)?;

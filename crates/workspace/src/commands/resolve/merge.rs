@@ -8,7 +8,7 @@ use deltastore_model::{ContentHash, ErrorCode};
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::{list_undecided_paths, load_constraints, read_local_text};
 use crate::commands::resolve::ResolveOptions;
-use crate::commands::resolve::ancestors::{Ancestors, Text, read_text};
+use crate::commands::resolve::ancestors::{Ancestors, Text, list_deleted_edits, read_text};
 use crate::plan::merge_outcome::{MergeOutcome, classify_text};
 use crate::plan::resolve::{
     create_merge_write, find_decided_heads, find_moved_heads, find_origin, has_changed_value,
@@ -346,9 +346,11 @@ pub async fn merge_files(
             }
             continue;
         } else {
-            let mut heads = working.file.shown_heads.clone();
-            heads.retain(|head| head.base.value.is_some());
-            let Some((merged, source)) = start_merge(workspace, depot, &working, &heads).await?
+            let mut sides = working.clone();
+            sides.file.shown_heads.retain(|head| head.base.value.is_some());
+            sides.file.shown_heads.extend(list_deleted_edits(depot, &working).await?);
+            let heads = sides.file.shown_heads.clone();
+            let Some((merged, source)) = start_merge(workspace, depot, &sides, &heads).await?
             else {
                 continue;
             };
