@@ -215,7 +215,6 @@ fn restore_and_undo_change_nothing_without_the_lock_for_a_change_of_case() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced file has another case")]
 fn revert_of_the_old_path_gives_a_replaced_file_its_saved_case() {
     let (_cluster, ann, _) = start_pair(&[("a", "1"), ("c", "2")]);
     let expected = ann.take_snapshot();
@@ -236,7 +235,6 @@ fn undo_of_a_move_to_another_directory_restores_the_case_of_the_name() {
 }
 
 #[test]
-#[should_panic(expected = "the directory has the case of its last deletion")]
 fn undo_of_two_moves_gives_a_directory_its_former_case() {
     let (_cluster, ann, _) = start_pair(&[("art/a", "1")]);
     let expected = ann.take_snapshot();
@@ -248,7 +246,6 @@ fn undo_of_two_moves_gives_a_directory_its_former_case() {
 }
 
 #[test]
-#[should_panic(expected = "the directory keeps its unsaved case")]
 fn revert_of_a_removal_in_a_respelled_directory_gives_that_its_saved_case() {
     let (_cluster, ann, _) = start_pair(&[("d/a", "1"), ("d/b", "2")]);
     let expected = ann.take_snapshot();

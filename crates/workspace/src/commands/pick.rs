@@ -14,6 +14,7 @@ use crate::commands::executor::execute_edit;
 use crate::commands::lost_versions::check_history;
 use crate::commands::observe::{load_constraints, observe_keys, observe_path};
 use crate::commands::resolve::merge::merge_heads;
+use crate::commands::restore::spellings::list_added_spellings;
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::transfer::respell_paths;
 use crate::plan::ancestry::Ancestry;
@@ -21,7 +22,7 @@ use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::history::collect_ancestors;
 use crate::plan::pick::chains::{convert_sourceless_renames, plan_picks, remove_applied_renames};
 use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value};
-use crate::plan::restore::{create_unsynced_error, respell_absent_file};
+use crate::plan::restore::{create_unsynced_error, keep_directory_spellings, respell_absent_file};
 use crate::plan::text::{MergedText, merge_modes, merge_texts};
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
@@ -438,7 +439,7 @@ async fn apply_subjects(
     let mut respelled_paths = BTreeSet::new();
     let mut report =
         PickReport { change, conflicts: Vec::new(), unmergeable, edit: EditReport::default() };
-    for subject in subjects {
+    for subject in &subjects {
         let file = Some(&subject.current.file).filter(|file| file.is_tracked());
         respelled_paths.extend(
             file.into_iter().flat_map(|file| subject.edit.list_respelled_paths(&file.path)),
@@ -456,8 +457,18 @@ async fn apply_subjects(
         |write: &&Write| matches!(&write.source, WriteSource::Text(text) if text.has_conflicts);
     report.conflicts =
         plan.writes.iter().filter(has_conflicts).map(|write| write.target.path.clone()).collect();
+    let written_keys: BTreeSet<_> =
+        plan.writes.iter().filter(|write| write.value.is_some()).map(|w| &w.key).collect();
+    let edits = subjects.into_iter().map(|subject| subject.edit);
+    let additions = edits.filter(|edit| edit.is_rename() || edit.get_values()[0].is_none());
+    let mut added_paths = Vec::from_iter(additions.map(|edit| edit.new_path));
+    added_paths.retain(|path| written_keys.contains(&fold_path(path)));
     plan.respelled_paths = respelled_paths.clone();
+    keep_directory_spellings(&workspace.state, &mut plan)?;
     report.edit = execute_edit(workspace, Some(depot), plan).await?;
+    let failed_keys = BTreeSet::from_iter(report.edit.failures.iter().map(|f| fold_path(&f.path)));
+    added_paths.retain(|path| !failed_keys.contains(&fold_path(path)));
+    respelled_paths.extend(list_added_spellings(&workspace.state, &added_paths)?);
     respell_paths(workspace, depot, respelled_paths, &mut report.edit).await;
     Ok(report)
 }

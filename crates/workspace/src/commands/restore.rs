@@ -1,6 +1,6 @@
 //! `revert` and `restore`: giving working files the value of a saved version again.
 
-mod spellings;
+pub(crate) mod spellings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +15,7 @@ use crate::commands::observe::{
     find_unsaved_renames, observe_each, observe_files, observe_keys, observe_path,
     select_related_paths,
 };
-use crate::commands::restore::spellings::{list_former_spellings, recover_parent_spellings};
+use crate::commands::restore::spellings::{fetch_parent_paths, list_former_spellings};
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::update_files;
@@ -27,7 +27,7 @@ use crate::plan::pick::get_saved_value;
 use crate::plan::renames::list_chained_renames;
 use crate::plan::restore::{
     SavedValue, create_restore_write, create_reverted_state, create_unsynced_error,
-    list_possible_copies, plan_revert, respell_absent_file,
+    keep_directory_spellings, list_possible_copies, plan_revert, respell_absent_file,
 };
 use crate::plan::sync::ConflictPolicy;
 use crate::plan::{Plan, WorkingFile};
@@ -76,8 +76,9 @@ pub async fn revert_files(
     }
     let has_unrecorded_copies = workspace.state.has_setting(setting::HAS_UNRECORDED_COPIES);
     let copy_keys = list_possible_copies(&observed, &renames, has_unrecorded_copies);
-    recover_parent_spellings(depot, named, &mut observed).await;
-    let plan = plan_revert(&workspace.prefix, observed, &renames, &copy_keys, named)?;
+    let parent_paths = fetch_parent_paths(depot, &observed).await?;
+    let plan =
+        plan_revert(&workspace.prefix, observed, &renames, &copy_keys, &parent_paths, named)?;
     renames.retain(|(_, new_key)| !copy_keys.contains(new_key));
     let mut applied = execute_plan(workspace, Some(depot), plan).await?;
     let mut report = SyncReport::default();
@@ -444,6 +445,7 @@ async fn restore_values(
             (None, write) => plan.writes.push(write),
         }
     }
+    keep_directory_spellings(&workspace.state, &mut plan)?;
     let mut report = execute_edit(workspace, Some(depot), plan).await?;
     report.failures.extend(failures);
     Ok(report)

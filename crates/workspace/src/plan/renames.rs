@@ -98,7 +98,7 @@ pub fn create_renamed_state(
 ) -> Result<FileState> {
     // A file at a path that `rm` or `mv` has vacated is a new one.
     let untracked = &FileState { is_open: old.is_open, ..FileState::create_untracked(&old.path) };
-    let old = if old.is_removed && old.source.is_none() { untracked } else { old };
+    let old = if old.is_vacated() { untracked } else { old };
     // A restored or picked content is an edit of the parent, which the rename must continue.
     let is_restored = old.get_base_value().is_some()
         && old.source.as_ref().is_some_and(|source| Some(source.id) != old.get_base_id())

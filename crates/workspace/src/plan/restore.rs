@@ -5,10 +5,12 @@ use std::collections::{BTreeSet, HashMap};
 use deltastore_client::{Error, Result, VersionReference};
 use deltastore_model::fold_path;
 
-use crate::paths::{join_path, split_path};
+use crate::paths::join_path;
+use crate::plan::spelling::{find_recorded_name, get_name, list_prefixes};
 use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::selection::Selection;
+use crate::state::State;
 use crate::state::file::{FileState, FileValue, Head, is_conflict};
 
 /// Returns `file` without its marks, and with the spelling of its parent.
@@ -35,20 +37,21 @@ pub fn list_possible_copies(
     edited.map(|working| &working.key).filter(|key| new_keys.contains(key)).cloned().collect()
 }
 
-/// Gives `files` the values of their parents. A file that was never saved is kept, unless it is an
+/// Gives `files` the values and the paths of their parents. A file that was never saved is kept, unless it is an
 /// unchanged result of `cp`, or a new path of one of `renames` that is not in `copy_keys`.
 pub fn plan_revert(
     prefix: &Prefix,
     files: Vec<WorkingFile>,
     renames: &[(String, String)],
     copy_keys: &BTreeSet<String>,
+    parent_paths: &HashMap<String, String>,
     named: &Selection,
 ) -> Result<Plan> {
     let old_keys: HashMap<_, _> = renames.iter().map(|(old, new)| (new, old)).collect();
     let new_keys: HashMap<_, _> = renames.iter().map(|(old, new)| (old, new)).collect();
     let mut plan = Plan::default();
     for working in files {
-        let target = create_reverted_state(prefix, &working.file);
+        let mut target = create_reverted_state(prefix, &working.file);
         let old_key = old_keys.get(&working.key).filter(|_| !copy_keys.contains(&working.key));
         let former_path = Some(&target.path).filter(|path| **path != working.file.path);
         if let Some(old_key) = old_key
@@ -72,6 +75,9 @@ pub fn plan_revert(
                 working.file.path
             )));
         }
+        if let Some(path) = parent_paths.get(&working.key) {
+            target.path = path.clone();
+        }
         let is_only_copy = working.is_new() && working.has_unsaved_content() && old_key.is_none();
         if working.has_unsaved_work() && !is_only_copy {
             plan.writes.push(working.create_write(target));
@@ -92,12 +98,32 @@ pub fn create_unsynced_error(path: &str, heads: &[Head]) -> Error {
     })
 }
 
-/// Gives an absent file without a saved content the case of the last name in `path`, if `path` names that
-/// file. The state has the case of its last deletion. Its directories keep theirs, which other files share.
+/// Gives an absent file without a saved content the spelling `path`, if that names it. The state has the
+/// spelling of its last deletion.
 pub fn respell_absent_file(working: &mut WorkingFile, path: &str) {
     if working.local.is_none() && !working.file.is_tracked() && fold_path(path) == working.key {
-        working.file.path = join_path(split_path(&working.file.path).0, split_path(path).1);
+        working.file.path = path.into();
     }
+}
+
+/// Gives the files that `plan` adds the present names of those of their directories that have other files.
+pub fn keep_directory_spellings(state: &State, plan: &mut Plan) -> Result<()> {
+    let mut recorded_names = HashMap::new();
+    let is_addition = |write: &&mut Write| write.value.is_some() && !write.file.is_tracked();
+    for Write { target, .. } in plan.writes.iter_mut().filter(is_addition) {
+        let mut path = String::new();
+        for prefix in list_prefixes(&target.path) {
+            let key = fold_path(prefix);
+            let recorded = match recorded_names.get(&key) {
+                Some(recorded) => *recorded,
+                None => find_recorded_name(state, &key)?,
+            };
+            path = join_path(&path, recorded.map_or(get_name(prefix), |(name, _)| name));
+            recorded_names.insert(key, recorded);
+        }
+        target.path = path;
+    }
+    Ok(())
 }
 
 /// A saved version with its value.

@@ -32,6 +32,7 @@ pub fn get_name(prefix: &str) -> &str {
 }
 
 /// Returns the most frequent name of a key of `Aliases` in the state, and whether it is the only.
+/// The files that `rm` or `mv` has taken out of a directory do not count.
 pub fn find_recorded_name<'a>(state: &'a State, key: &str) -> Result<Option<(&'a str, bool)>> {
     if !key.ends_with('/') {
         return Ok(state.find_tracked_path(key)?.map(|path| (get_name(path), true)));
@@ -39,7 +40,9 @@ pub fn find_recorded_name<'a>(state: &'a State, key: &str) -> Result<Option<(&'a
     let (depth, mut counts) = (key.matches('/').count() - 1, BTreeMap::<_, usize>::new());
     for index in state.find_range(key) {
         let summary = state.get_summary(index)?;
-        if let Some(name) = summary.path.split('/').nth(depth).filter(|_| summary.is_tracked) {
+        if let Some(name) = summary.path.split('/').nth(depth).filter(|_| summary.is_tracked)
+            && !state.get_file(index)?.is_vacated()
+        {
             *counts.entry(name).or_default() += 1;
         }
     }

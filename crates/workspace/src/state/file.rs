@@ -134,6 +134,11 @@ impl FileState {
         self.get_base_value().is_some() || self.source.is_some()
     }
 
+    /// Returns whether `rm` or `mv` has taken the working file away, and no command has put another there.
+    pub fn is_vacated(&self) -> bool {
+        self.is_removed && self.source.is_none()
+    }
+
     /// Returns the mode of the version that the working file was written from.
     pub fn get_recorded_mode(&self) -> FileMode {
         let base_mode = self.get_base_value().map(|value| value.mode);

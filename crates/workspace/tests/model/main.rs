@@ -15,6 +15,7 @@ mod other_programs;
 mod predecessors;
 mod replacements;
 mod scenarios;
+mod spellings;
 mod steps;
 mod trace;
 mod user;

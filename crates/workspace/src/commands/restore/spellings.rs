@@ -1,16 +1,16 @@
 //! The former case of the names of restored and reverted files.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use deltastore_client::{Result, VersionReference};
-use deltastore_model::fold_path;
+use deltastore_client::Result;
+use deltastore_model::{VersionId, fold_path};
 
 use crate::paths::{join_path, split_path};
 use crate::plan::WorkingFile;
 use crate::plan::spelling::{get_name, has_same_case, list_prefixes};
 use crate::remote::depot::Depot;
-use crate::remote::{limit_wait, map_concurrently};
+use crate::remote::{CONCURRENT_REQUEST_COUNT, map_concurrently};
 use crate::selection::Selection;
 use crate::state::State;
 
@@ -42,26 +42,55 @@ pub fn list_former_spellings(
     Ok(changed_keys.iter().filter_map(spell_key).collect())
 }
 
-/// Makes the parent of each `named` one of `files` its source, if another source has displaced a spelling
-/// that differs from the working file's. After a failed lookup, the next sync corrects the name.
-pub async fn recover_parent_spellings(
-    depot: &Depot<'_>,
-    named: &Selection,
-    files: &mut [WorkingFile],
-) {
-    let recover_spelling = async |WorkingFile { key, file, .. }: &mut WorkingFile| {
-        let source_id = file.source.as_ref().map(|source| source.id);
-        let parent = file.base.filter(|base| base.value.is_some() && named.contains(key));
-        let Some(parent) = parent.filter(|parent| source_id.is_some_and(|id| id != parent.id))
-        else {
-            return Ok(());
-        };
-        let path = depot.prefix.get_key_path(key)?;
-        let version = limit_wait(depot.cluster.get_version(&path, parent.id)).await?;
-        if !has_same_case(depot.prefix.get_relative_path(&version.path), &file.path) {
-            file.source = VersionReference::from_version(&version);
+/// Like `list_former_spellings` for the `paths` of files that a command has added, without the directories that
+/// have other files.
+pub fn list_added_spellings(state: &State, paths: &[String]) -> Result<BTreeSet<String>> {
+    let (keys, mut spellings) = (Selection::new(paths), BTreeSet::new());
+    for path in list_former_spellings(state, &Selection::select_all(), paths)? {
+        let files = state.list_files(&Selection::new(&[&path]), |summary| summary.is_tracked)?;
+        if files.iter().all(|(key, file)| keys.names_path(key) || file.is_vacated()) {
+            spellings.insert(path);
         }
-        Ok(())
+    }
+    Ok(spellings)
+}
+
+/// Returns the paths that the parents of `files` have, by key, where the state may have another spelling:
+/// it keeps that of a parent only while that is the source of the file.
+pub async fn fetch_parent_paths(
+    depot: &Depot<'_>,
+    files: &[WorkingFile],
+) -> Result<HashMap<String, String>> {
+    let sources = files.iter().filter_map(|working| working.file.source.as_ref());
+    let mut known_paths: HashMap<_, _> = sources
+        .map(|source| (source.id, depot.prefix.get_relative_path(&source.path).to_owned()))
+        .collect();
+    let is_displaced = |working: &&WorkingFile| {
+        !working.is_new()
+            && working.has_unsaved_work()
+            && (working.file.source.is_some() || working.file.is_removed)
     };
-    let _ = map_concurrently(files, recover_spelling).await;
+    let displaced = files.iter().filter(is_displaced);
+    let parents = Vec::from_iter(displaced.filter_map(|w| Some((&w.key, w.file.get_base_id()?))));
+    let unknown = parents.iter().filter(|(_, id)| !known_paths.contains_key(id));
+    let unknown_keys = Vec::from_iter(unknown.map(|(key, _)| (*key).clone()));
+    if unknown_keys.len() > CONCURRENT_REQUEST_COUNT {
+        let selection = Selection::from_iter(unknown_keys);
+        let heads = depot.list_heads(selection.get_common_prefix()).await?.0.into_values();
+        known_paths.extend(heads.flatten().map(|head| (head.base.id, head.path)));
+    }
+    let fetch_path = async |(key, id): (&String, VersionId)| {
+        if let Some(path) = known_paths.get(&id) {
+            return Ok(Some((key.clone(), path.clone())));
+        }
+        match depot.cluster.get_version(&depot.prefix.get_key_path(key)?, id).await {
+            Ok(version) => {
+                Ok(Some((key.clone(), depot.prefix.get_relative_path(&version.path).into())))
+            }
+            Err(error) if error.is_transient() => Err(error),
+            // The download of that version fails too, and reports the cause for its file alone.
+            Err(_) => Ok(None),
+        }
+    };
+    Ok(map_concurrently(parents, fetch_path).await?.into_iter().flatten().collect())
 }
