@@ -16,5 +16,4 @@ The fifth rule rests mostly on the scripted histories.
 Fresh seeds of that test still found a loss after each round of fixes: 2 in 70,000, and then 1 in 50,000. All three are fixed. The goal of 200,000 seeds on the final code is not reached.
 
 Of about 70,000 further seeds, one [lost a line](../bugs/workspace/new-file-inherits-vacated-path.md), and two ended with an undone one. Seed 6123570 is [fixed](../bugs/workspace/edit-over-deletion-loses-parent.md).
-Seed 6119644 is the expected failure `an_undo_survives_an_unrecorded_move_and_a_kept_concurrent_edit`. The file with the undo was moved and edited by other programs, which was saved as a deletion and an unrelated file. A colleague kept an edit with the line against that deletion, and the two files were merged later.
-The stored history has no link from the new file to the undo, and shows a decision against it. The model exempts such a fork only while both files exist.
+So is [seed 6119644](../bugs/workspace/kept-file-drops-edits-before-deletion.md).

@@ -3,9 +3,9 @@
 - **Found by** a model tester.
 - **Symptom.** `restore . --change N` kept a later case of a name, and a picked or restored file got the case of a deleted one.
 - **Cause.** Only values were compared, and the state has the spelling of a path's last deletion.
-- **Fix.** An absent file takes the last name of its new version, unless that has another path, as the source of a move does; taking its directories too renamed one above the given path for everyone. After a tree is restored, the names at or below that path get their former case. Their locks are taken before the first write, also in `undo` and `cherry-pick`.
-- **Cost.** One scan of the workspace for each name that changes. `revert` of a restored file looks up the spelling of its parent.
+- **Fix.** An absent file takes the whole path of its new version, except for the directories that keep other files; taking those too renamed one above the given path for everyone. After a tree is restored, the names at or below that path get their former case. After `undo` and `cherry-pick`, so do the added files and the directories that have no others. Locks are taken before the first write.
+- **`revert`** kept the case of an unsaved rename after `rm` or a second `mv`, because the state has a parent's spelling only while that is the source. It now takes the path from the parent version.
+- **`mv`** into `Art/` wrote `art/` if unsaved removals had emptied that, because removed files voted on their directory's name. Random chains of renames showed this, in seeds 17, 223 and 1310.
+- **Cost.** One scan of the workspace for each name that changes. `revert` looks up each removed or replaced file, or lists their directory if they are many.
 - **Test.** `restore_of_a_tree_gives_files_and_directories_their_former_case`, `cherry_pick_of_a_new_file_ignores_the_case_of_a_deleted_one`, `restore_of_deleted_files_keeps_the_case_of_a_directory_above_them`, `restore_and_undo_change_nothing_without_the_lock_for_a_change_of_case`.
-- **Open.** After `rm a; mv c A`, `revert c` brings `a` back as `A` until the next sync, because only named files are looked up. The expected failure is `revert_of_the_old_path_gives_a_replaced_file_its_saved_case`.
-- **Open.** A directory that `undo` or `cherry-pick` brings back has the case of its last deletion. The expected failure is `undo_of_two_moves_gives_a_directory_its_former_case`.
-- **Open.** After `mv d D; rm D/b`, `revert .` leaves `D/`. The expected failure is `revert_of_a_removal_in_a_respelled_directory_gives_that_its_saved_case`.
+- **Further tests.** The three in `tests/model/spellings.rs`, which passed 3,000 seeds each, and those of `revert` and `undo` in `names.rs`.

@@ -4,11 +4,9 @@
 
 | seed | check | cause | fix |
 |---|---|---|---|
-| 7101834 | an undone line is back | `resolve --into` wrote the new path and failed to remove the old one. Its repetition was refused, so the user saved the edit at both paths, and undid only one | The repetition accepts its own copy (`resolve_into_is_repeatable_after_it_failed_to_remove_the_old_path`). It has no cost |
+| 7101834 | an undone line is back | `resolve --into` wrote the new path and failed to remove the old one. Its repetition was refused, so the user saved the edit at both paths, and undid only one | [An atomic rename](failed-resolve-into-duplicates-edit.md) |
 | 7002221 | a line is lost | The model's user, who must never choose a deletion, named an absent file with two equal heads. By the manual, that deletes it | The user counts contents instead of heads, and takes that edit |
 | 7007171 | a file lost its content | The only missing line was the one that `resolve` writes for an overlap of common ancestors | The checker counts it as a marker |
 | 7032556 | an undone line is back | The file had two names, which the checker exempts. It told them by their first lines, and the user had edited one of those | It tells them by their names |
-
-Seed 6119644 [stays open](../../measurements/workspace-model-mutations.md).
-
-Seed 9012732, from a later sweep, is open too: one user edits a file that another renames, and undoes that edit at the old path; the line is back at the end. It is undiagnosed, was not run on earlier commits, and no fix was tried. Its expected failure is `an_undo_at_the_old_path_survives_a_concurrent_rename`.
+| 6119644 | an undone line is back | Keeping a file against its deletion dropped the undo before that | [A merge with the last content](kept-file-drops-edits-before-deletion.md) |
+| 9012732 | an undone line is back | As for 7101834, and `resolve` stored the copy without its source | [An atomic rename](failed-resolve-into-duplicates-edit.md) |
