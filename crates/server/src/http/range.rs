@@ -37,6 +37,8 @@ fn parse_position(text: &str) -> Option<u64> {
 fn parse_range(text: &str, size: u64) -> Option<Selection> {
     let (first, last) = text.strip_prefix("bytes=")?.trim().split_once('-')?;
     let range = match (first, last) {
+        // It is satisfiable, but `Content-Range` cannot name an empty part.
+        ("", suffix) if size == 0 && parse_position(suffix)? > 0 => return Some(Selection::Whole),
         ("", suffix) => size.saturating_sub(parse_position(suffix)?)..size,
         (first, "") => parse_position(first)?..size,
         (first, last) => {
@@ -90,6 +92,14 @@ mod tests {
             ("lines=1-2", None),
         ] {
             assert_eq!(parse_range(text, 10), expected, "{text}");
+        }
+    }
+
+    #[test]
+    fn only_a_suffix_range_of_an_empty_content_is_satisfiable() {
+        assert_eq!(parse_range("bytes=-5", 0), Some(Selection::Whole));
+        for text in ["bytes=-0", "bytes=0-", "bytes=0-5"] {
+            assert_eq!(parse_range(text, 0), Some(Selection::Unsatisfiable), "{text}");
         }
     }
 
