@@ -130,7 +130,7 @@ async def test_cut_upload_resumes(cluster: Cluster, admin: Client, depot: str) -
     offset = cut_offset - 1000  # The overlap is skipped.
     reply = await admin.send_request("PATCH", f"{upload}?offset={offset}", content[offset:])
     assert reply.get_json()["offset"] == len(content)
-    saves = [await admin.send_save("PUT", path, key=depot, upload=depot) for _ in range(2)]
+    saves = [await admin.save_upload(path, depot, content, key=depot) for _ in range(2)]
     version, retry = (save.get_json(201) for save in saves)
     assert (version["hash"], version["id"]) == (compute_hash(content), retry["id"])
     await cluster.sites[2][0].client.check_version(version)
@@ -398,7 +398,7 @@ async def test_upload_crosses_the_wan_before_its_save(
 
     await wait_until(find_problem)
     await admin.send_request("PATCH", f"{upload}?offset={12 * MIB}", content[12 * MIB :])
-    version = (await admin.send_save("PUT", path, upload=depot)).get_json(201)
+    version = (await admin.save_upload(path, depot, content)).get_json(201)
     assert version["hash"] == compute_hash(content)
     await cluster.sites[2][0].client.check_version(version)
 

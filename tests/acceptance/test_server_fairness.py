@@ -45,5 +45,5 @@ async def test_idle_uploads_make_room_for_another_user() -> None:
                 assert (await user.send_once("PUT", f"/v1/uploads/{index}?path=a/b")).status == 200
         assert (await admin.send_once("PUT", "/v1/uploads/0?path=a/b")).status == 200
         assert (await admin.send_once("PATCH", "/v1/uploads/0?offset=0", b"content")).status == 200
-        assert (await admin.send_once("PUT", "/v1/files/a/b?upload=0")).get_json(201)["size"] == 7
+        assert (await admin.save_upload("a/b", "0", b"content")).get_json(201)["size"] == 7
         assert await read_metric(admin, "uploads") == 8

@@ -33,15 +33,16 @@ async def test_each_request_of_an_upload_may_go_to_another_node(size: int) -> No
         ]:
             reply = await next(clients).send_once(method, target, body)
             assert reply.get_json()["offset"] == expected_offset
-        version = (await next(clients).send_once("PUT", "/v1/files/a/b?upload=u")).get_json(201)
+        version = (await next(clients).save_upload("a/b", "u", content)).get_json(201)
         assert (await cluster.sites[1][0].client.read_file("a/b", version["id"])).body == content
         wan_bytes = await cluster.sum_status_field("wan_bytes_sent") - initial_wan_bytes
         assert wan_bytes < size + 4 * MIB
 
         other = cluster.sites[0][1].client
-        assert (
-            "receipt" in (await stage_contents(other, [({"path": "a/c", "upload": "u"}, b"")]))[0]
-        )
+        header = {"path": "a/c", "upload": "u"}
+        frames = [(header, b""), (header | {"hash": version["hash"]}, b"")]
+        refused, staged = await stage_contents(other, frames)
+        assert refused["failure"]["error"] == "invalid_request" and "receipt" in staged
         other_user = await create_user(other, write=["a/"])
         (await other_user.send_once("GET", "/v1/uploads/u")).check_error(404, "not_found")
         assert (await other.send_once("DELETE", "/v1/uploads/u")).status == 204
@@ -65,7 +66,7 @@ async def test_stalled_append_does_not_reach_a_later_upload_with_its_id() -> Non
             (await client.send_once("PATCH", "/v1/uploads/u?offset=0", b"n" * MIB)).get_json()
             await stalled.send_bytes(b"old")
             assert b" 404 " in await stalled.reader.readline()
-        version = (await client.send_save("PUT", "a/b", upload="u")).get_json(201)
+        version = (await client.save_upload("a/b", "u", b"n" * MIB)).get_json(201)
         assert version["hash"] == compute_hash(b"n" * MIB)
 
 
@@ -81,13 +82,11 @@ async def create_duplicate_upload(cluster: Cluster, content: bytes) -> None:
     (await second.send_once("PATCH", "/v1/uploads/u?offset=0", content)).get_json()
 
 
-async def test_save_of_an_upload_needs_the_hash_while_a_node_is_silent() -> None:
+async def test_upload_is_saved_while_a_node_is_silent() -> None:
     async with open_dev(nodes=3) as cluster:
-        client, target, content = cluster.sites[0][1].client, "/v1/files/a/b?upload=u", b"complete"
+        client, content = cluster.sites[0][1].client, b"complete"
         await create_duplicate_upload(cluster, content)
-        (await client.send_once("PUT", target)).check_error(503, "unavailable")
-        headers = {"Deltastore-Hash": compute_hash(content), "Idempotency-Key": "key"}
-        version = (await client.send_request("PUT", target, None, headers)).get_json(201)
+        version = (await client.save_upload("a/b", "u", content)).get_json(201)
         assert version["size"] == len(content)
 
 
@@ -102,17 +101,18 @@ async def test_superseded_upload_is_never_saved(loses_duplicate: bool) -> None:
         cluster.resume_nodes([first])
         await cluster.wait_until_ready()
         client = first.client
-        (await client.send_save("PUT", "a/b", upload="u")).check_error(404, "not_found")
-        assert (await client.send_once("PUT", "/v1/uploads/u?path=a/b")).get_json()["offset"] == 0
-        (await client.send_once("PATCH", "/v1/uploads/u?offset=0", content)).get_json()
-        version = (await client.send_save("PUT", "a/b", upload="u")).get_json(201)
+        if loses_duplicate:
+            (await client.save_upload("a/b", "u", content)).check_error(400, "hash_mismatch")
+            assert (await client.send_request("DELETE", "/v1/uploads/u")).status == 204
+            assert (await client.send_once("PUT", "/v1/uploads/u?path=a/b")).get_json()[
+                "offset"
+            ] == 0
+            (await client.send_once("PATCH", "/v1/uploads/u?offset=0", content)).get_json()
+        version = (await client.save_upload("a/b", "u", content)).get_json(201)
         assert version["hash"] == compute_hash(content)
 
 
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-
-
-@pytest.mark.parametrize("query", ["&size=8", pytest.param("", marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("query", ["&size=8", ""])
 async def test_delayed_save_does_not_seal_an_unfinished_upload(
     cluster: Cluster, query: str
 ) -> None:
@@ -123,8 +123,11 @@ async def test_delayed_save_does_not_seal_an_unfinished_upload(
     (await client.send_request("PATCH", f"{target}?offset=0", b"comp")).get_json()
     # This is the save of an earlier upload with that id, as a node gets it after a pause.
     (await relay.send_save("PUT", path, upload=name)).check_error(400, "invalid_request")
+    headers = {"Deltastore-Upload-Offset": "4"}
+    reply = await relay.send_request("PUT", f"/v1/files/{path}?upload={name}", b"uter", headers)
+    reply.check_error(400, "invalid_request")
     (await client.send_request("PATCH", f"{target}?offset=4", b"lete")).get_json()
-    version = (await relay.send_save("PUT", path, upload=name)).get_json(201)
+    version = (await relay.save_upload(path, name, b"complete")).get_json(201)
     assert version["hash"] == compute_hash(b"complete")
 
 
@@ -153,9 +156,8 @@ async def test_concurrent_creations_give_one_upload() -> None:
             target = f"/v1/uploads/{index}"
             await gather_results(c.send_once("PUT", f"{target}?path=a/{index}") for c in clients)
             (await clients[1].send_request("PATCH", f"{target}?offset=0", b"content")).get_json()
-            reply = await clients[0].send_save("PUT", f"a/{index}", upload=index)
-            # An append does not remove the duplicate of a node that it suspects.
-            assert reply.status == 404 or reply.get_json(201)["hash"] == compute_hash(b"content")
+            reply = await clients[0].save_upload(f"a/{index}", str(index), b"content")
+            assert reply.get_json(201)["hash"] == compute_hash(b"content")
 
 
 async def test_cancelled_append_keeps_the_upload() -> None:
@@ -180,7 +182,8 @@ async def test_cancelled_append_keeps_the_upload() -> None:
             cluster.resume_nodes([node])
             await client.get_status()
             (await client.send_request("PATCH", f"{target}?offset={offset}", b"x")).get_json()
-        assert (await client.send_save("PUT", "a/b", upload="u")).get_json(201)["size"] == size
+        reply = await client.save_upload("a/b", "u", bytes(8 * MIB) + b"x" * 10)
+        assert reply.get_json(201)["size"] == size
 
 
 async def test_no_page_grows_with_message_length_times_file_count() -> None:

@@ -60,13 +60,6 @@ def check_availability(history: History) -> Violations:
                 yield f"site {site} acknowledged no save during {interval}"
         for event in filter(partial(has_failed, history), events):
             yield f"unavailable during {interval['name']}: {describe_event(event)}"
-        for event in history.get_events("hash_request"):
-            if (
-                interval["start"] < event["start"] < event["end"] < interval["end"]
-                and event["site"] in interval["sites"]
-                and {event["node"], event["silent_node"]}.isdisjoint(interval["failed_nodes"])
-            ):
-                yield f"silent_node={event['silent_node']} had no fault: {describe_event(event)}"
         for event in history.commands + history.get_events("query"):
             duration_s = min(event["end"], interval["end"]) - max(event["start"], interval["start"])
             is_promised = event["site"] in interval["sites"] and event["depot"] != LARGE_DEPOT

@@ -1,7 +1,6 @@
 """Saves above the 4 MiB from which a node replicates an upload while it arrives."""
 
 import random
-import re
 import uuid
 from functools import partial
 
@@ -12,8 +11,6 @@ from recorder import Json, Node, Reply, Transfer, build_target, encode_frame, ha
 FILE_COUNT = 5
 SIZE_MIN, SIZE_MAX = 4_200_000, 7_000_000
 CUT_OFFSET_MIN = 1 << 20
-# While a node of the site is silent, only a request with the hash may seal an upload.
-HASH_REQUEST_PATTERN = re.compile(rb"node=(\S+) did not reply, .* state the hash of the content")
 
 
 def choose_transfer(length: int, awaits_reply: bool = True, is_chunked: bool = False) -> Transfer:
@@ -76,13 +73,21 @@ class LargeSaves:
         return self.send_body(node, key, entry) if random.random() < 0.6 else None
 
     def send_upload(self, node: Node, key: str, entry: Entry) -> Reply | None:
+        """Saves an upload with its hash, sometimes after a save without, which must be refused."""
         if upload_id := self.upload_content(node, entry):
+            if random.random() < 0.5:
+                refused_key = uuid.uuid4().hex
+                target = build_save_target(refused_key, entry, upload_id)
+                headers = {"Idempotency-Key": refused_key}
+                reply = self.recorder.send_request(node, "PUT", target, b"", headers)
+                self.recorder.record_reply(
+                    reply, "wrong_hash", key=refused_key, expected_status=400
+                )
             target = build_save_target(key, entry, upload_id)
-            headers = {"Idempotency-Key": key}
-            reply = self.recorder.send_request(node, "PUT", target, b"", headers)
-            if not self.record_hash_request(reply):
-                return reply
-            headers["Deltastore-Hash"] = hash_content(entry.content or b"")
+            headers = {
+                "Idempotency-Key": key,
+                "Deltastore-Hash": hash_content(entry.content or b""),
+            }
             return self.recorder.send_request(node, "PUT", target, b"", headers)
         return None
 
@@ -90,19 +95,10 @@ class LargeSaves:
         if upload_id := self.upload_content(node, entry):
             parent = next(iter(entry.parents), None)
             header = {"path": entry.path, "parent": parent, "upload": upload_id}
-            for fields in ({}, {"hash": hash_content(entry.content or b"")}):
-                frame = encode_frame(header | fields, b"")
-                reply = self.recorder.send_request(node, "POST", "/v1/stage", frame, FRAMES_TYPE)
-                if not self.record_hash_request(reply):
-                    break
+            frame = encode_frame(header | {"hash": hash_content(entry.content or b"")}, b"")
+            reply = self.recorder.send_request(node, "POST", "/v1/stage", frame, FRAMES_TYPE)
             return self.load.commit_staged(node, key, [entry], reply)
         return None
-
-    def record_hash_request(self, reply: Reply) -> bool:
-        """Returns whether `reply` asks for the hash, and records the node that it calls silent."""
-        if match := HASH_REQUEST_PATTERN.search(reply.body):
-            self.recorder.record_reply(reply, "hash_request", silent_node=match[1].decode())
-        return match is not None
 
     def upload_content(self, node: Node, entry: Entry) -> str | None:
         """Creates an upload, sometimes with a wrong size or no parent, cuts it and resumes it."""

@@ -427,14 +427,6 @@ def test_command_that_waits_for_the_end_of_a_fault_fails() -> None:
     assert list(check_availability(History(list(record.values()))))
 
 
-def test_hash_request_needs_a_failed_node() -> None:
-    record = create_record()
-    record["hash request"] = create_reply("hash_request", "a", 3, 503, silent_node="a3")
-    assert list(check_availability(History(list(record.values()))))
-    record["available"]["failed_nodes"] = [*record["available"]["failed_nodes"], "a3"]
-    assert not list(check_availability(History(list(record.values()))))
-
-
 def test_second_head_of_locked_file_fails() -> None:
     record = create_record()
     versions = [record[name] | {"path": "locked/x"} for name in ("x1", "x2", "x3")]

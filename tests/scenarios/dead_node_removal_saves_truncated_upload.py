@@ -1,8 +1,8 @@
 """A resumable upload gets 201 for truncated content, after the node with its complete bytes was removed as dead.
 
 Fault: a1 has the first 1,000 bytes and pauses, so the client creates the upload again at a2, and sends all 5,000. a2 is killed.
-The save, without a hash, gets 503 until the operator runs `node remove a2 --dead`. Its next retry stores a1's 1,000 bytes.
---control: a2 restarts instead, so the save gets 404.
+The save must not store a1's 1,000 bytes, before or after `node remove a2 --dead`.
+--control: a2 restarts instead.
 """
 
 from harness import Cluster

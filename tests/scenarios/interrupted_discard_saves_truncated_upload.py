@@ -1,9 +1,8 @@
-"""A resumable upload gets 201 for truncated content, after an interrupted discard of its duplicates.
+"""A resumable upload gets 201 for truncated content, after an interrupted save of one of its duplicates.
 
 Fault: only pauses of nodes. a1 has the first 1,000 bytes and pauses, so the client creates the upload again at a2, as the manual
-permits, and sends all 5,000. Its save at a1, without a hash, finds both uploads and deletes the longer one first. a2 pauses before it
-answers that deletion, so the save gets 503 and keeps the shorter upload. The client's retry stores those 1,000 bytes.
---control: a2 does not pause, so the save gets 404.
+permits, and sends all 5,000. Its save at a1 finds both uploads, and then a2 pauses. No retry may store those 1,000 bytes.
+--control: a2 does not pause.
 """
 
 import signal
@@ -19,7 +18,7 @@ def find_violations():
     with Cluster(site_count=2, nodes_per_site=3) as cluster, ThreadPoolExecutor(1) as executor:
         create_duplicate_uploads(cluster)
         try:
-            # The pause of a3 only delays the end of the search, so that a2 can pause between the search and the deletion.
+            # The pause of a3 only delays the end of the search, so that a2 can pause between the search and the save.
             cluster.send_signal("a3", signal.SIGSTOP)
             first_attempt = executor.submit(save_upload, cluster)
             time.sleep(0.5)

@@ -10,7 +10,8 @@ Needs: nothing.
 import time
 
 from harness import Cluster
-from history_support import create_key_header, require_status, run_reproduction
+from history_support import require_status, run_reproduction
+from upload_support import create_save_headers
 
 
 def has_violation(is_control):
@@ -27,7 +28,7 @@ def has_violation(is_control):
             b"",
             "a1",
             None,
-            create_key_header(),
+            create_save_headers(b"a scene"),
         )
         saved = require_status(cluster.send_request(*save), 201)
         if not is_control:

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster
 from history_support import SetupError, create_key_header, require_status, run_reproduction
+from upload_support import create_save_headers
 
 CONTENT_BYTES = 8 << 20
 SLOW_PART_COUNT = 16
@@ -49,7 +50,11 @@ def save_resumable_upload(cluster, node, path, content):
             200,
         )
     return cluster.send_request(
-        "PUT", f"/v1/files/{path}?upload={upload_id}", b"", node, headers=create_key_header()
+        "PUT",
+        f"/v1/files/{path}?upload={upload_id}",
+        b"",
+        node,
+        headers=create_save_headers(content),
     )
 
 

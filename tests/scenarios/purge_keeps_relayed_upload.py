@@ -14,6 +14,7 @@ from pathlib import Path
 from harness import wait_until
 from known_support import IS_CONTROL, Deployment, require_condition, require_reply, run_reproduction
 from restore_support import save_version
+from upload_support import create_save_headers
 
 ATTEMPT_COUNT_MAX = 5
 CONTENT = os.urandom(100 << 20)
@@ -35,7 +36,8 @@ def interrupt_save(cluster):
     send_request("a1", "PUT", f"/v1/uploads/u?path=game/secret&size={len(CONTENT)}")
     require_reply(send_request("a1", "PATCH", "/v1/uploads/u?offset=0", CONTENT), 200)
     with ThreadPoolExecutor(1) as pool:
-        save = pool.submit(cluster.save_file, "a2", "game/secret", None, "?upload=u")
+        target, headers = "/v1/files/game/secret?upload=u", create_save_headers(CONTENT)
+        save = pool.submit(send_request, "a2", "PUT", target, headers=headers)
         if IS_CONTROL:
             save.result()
         else:

@@ -11,8 +11,14 @@ import time
 
 from harness import wait_until
 from known_support import IS_CONTROL, Deployment, require_condition, require_reply, run_reproduction
+from upload_support import create_save_headers
 
 PATH, CONTENT = "game/config.ini", os.urandom(5000)
+
+
+def save_upload(deployment, path):
+    target, headers = f"/v1/files/{path}?upload=u1", create_save_headers(CONTENT)
+    return deployment.send_request("a1", "PUT", target, headers=headers)
 
 
 def find_faults():
@@ -28,7 +34,7 @@ def find_faults():
             for process in processes:
                 process.send_signal(signal.SIGSTOP)
                 os.waitpid(process.pid, os.WUNTRACED)
-            status, _ = deployment.save_file("a1", PATH, None, "?upload=u1")
+            status, _ = save_upload(deployment, PATH)
             for process in processes:
                 process.send_signal(signal.SIGCONT)
             require_condition(status in (503, 201 if IS_CONTROL else 504), f"status={status}")
@@ -41,7 +47,7 @@ def find_faults():
         deployment.run_setup("a1", "purge", PATH, "--yes")
         deployment.run_setup("a1", "cluster", "status", "--wait", 60)
         time.sleep(3)
-        status, _ = deployment.save_file("a1", "game/copy", None, "?upload=u1")
+        status, _ = save_upload(deployment, "game/copy")
         if status == 201 and send_request("a1", "GET", "/v1/files/game/copy")[1] == CONTENT:
             yield "every node has reported the erasure, but a save with upload=u1 returns the purged bytes"
 

@@ -1,12 +1,21 @@
-"""Steps of the scripts in which two nodes of a site hold an upload of one id."""
+"""Steps of the scripts that save resumable uploads."""
 
 import os
 import signal
 import time
 
+from blake3 import blake3
+
 from support import require_reply
 
 CONTENT = os.urandom(5000)
+
+
+def create_save_headers(content):
+    return {"Idempotency-Key": os.urandom(8).hex(), "Deltastore-Hash": blake3(content).hexdigest()}
+
+
+SAVE_HEADERS = create_save_headers(CONTENT)
 
 
 def upload_bytes(cluster, node, content):
@@ -31,7 +40,7 @@ def create_duplicate_uploads(cluster):
 
 def save_upload(cluster):
     status, reply = cluster.send_request(
-        "PUT", "/v1/files/game/level?upload=u", headers={"Idempotency-Key": "save"}
+        "PUT", "/v1/files/game/level?upload=u", headers=SAVE_HEADERS
     )
     print("save:", status, str(reply)[:200])
     return status, reply

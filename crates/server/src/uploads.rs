@@ -4,7 +4,7 @@ mod receive;
 mod search;
 mod site;
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use deltastore_cluster::{Node, SealedUpload, UploadKey, UploadLeases, UploadStatus, UploadStream};
 use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UPLOAD_OFFSET_MESSAGE, UploadReply};
-use deltastore_model::{ContentHash, Error, ErrorCode, Name, NodeState, Result};
+use deltastore_model::{ContentHash, Error, ErrorCode, Result};
 use deltastore_store::{Blob, BlobWriter};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -30,7 +30,6 @@ const STORED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
 /// An upload that has been idle for this long may be evicted for any other.
 const ABANDONED_IDLE_DURATION: Duration = Duration::from_secs(10);
-const LOSS_COUNT_MAX: usize = 4096;
 
 enum State {
     Open(BlobWriter),
@@ -54,9 +53,6 @@ pub struct Upload {
     submitted_hash: Mutex<Option<ContentHash>>,
     is_lost: AtomicBool,
     last_use_time: Mutex<Instant>,
-    stated_size: Option<u64>,
-    /// What `UploadStatus::age` counts from.
-    start_time: Mutex<Instant>,
 }
 
 fn create_missing_error() -> Error {
@@ -81,7 +77,7 @@ async fn run_to_completion<T: Send + 'static>(
 }
 
 impl Upload {
-    fn new(writer: BlobWriter, stream: Option<UploadStream>, stated_size: Option<u64>) -> Self {
+    fn new(writer: BlobWriter, stream: Option<UploadStream>) -> Self {
         Self {
             instance: rand::random(),
             stream,
@@ -94,8 +90,6 @@ impl Upload {
             submitted_hash: None.into(),
             is_lost: false.into(),
             last_use_time: Instant::now().into(),
-            stated_size,
-            start_time: Instant::now().into(),
         }
     }
 
@@ -104,12 +98,7 @@ impl Upload {
     }
 
     fn get_status(&self) -> UploadStatus {
-        UploadStatus {
-            state: Some(self.describe()),
-            age: self.start_time.lock().elapsed(),
-            instance: Some(self.instance),
-            stated_size: self.stated_size,
-        }
+        UploadStatus { state: Some(self.describe()), instance: Some(self.instance) }
     }
 
     fn is_finished(&self) -> bool {
@@ -128,17 +117,6 @@ impl Upload {
     pub fn mark_stored(&self, hash: ContentHash) {
         self.record_use();
         *self.stored_hash.lock() = Some(hash);
-    }
-
-    async fn mark_submitted(self: &Arc<Self>, stated_hash: Option<ContentHash>) -> Result<()> {
-        let (blob, upload) = (self.seal().await?.blob, self.clone());
-        let record_hash = move || {
-            let hash =
-                stated_hash.or_else(|| deltastore_delta::compute_hash(&blob).ok().map(Into::into));
-            *upload.submitted_hash.lock() = hash;
-        };
-        run_blocking(record_hash).await;
-        Ok(())
     }
 
     /// Appends `body`, which starts at `offset`.
@@ -187,9 +165,6 @@ impl Upload {
         };
         let spooled = body.spool_into(writer, interruption, report_write).await;
         let (writer, result) = spooled.inspect_err(|error| self.record_loss(error))?;
-        if writer.get_length() > length && Some(writer.get_length()) == self.stated_size {
-            *self.start_time.lock() = Instant::now();
-        }
         *state = State::Open(writer);
         self.record_use();
         result
@@ -215,33 +190,8 @@ impl Upload {
     }
 }
 
-/// The latest uploads that expired or were evicted.
-struct LossLog {
-    /// Any upload may have been lost until then.
-    start_time: Instant,
-    /// The oldest first.
-    losses: VecDeque<(UploadKey, Instant)>,
-    /// The live nodes of the site when `find_removal_time` last ran, and its result.
-    node_names: HashSet<Name>,
-    removal_time: Option<Instant>,
-}
-
-impl LossLog {
-    fn record_loss(&mut self, key: UploadKey) {
-        if self.losses.len() == LOSS_COUNT_MAX {
-            self.start_time = self.losses.pop_front().expect("the log is full").1;
-        }
-        self.losses.push_back((key, Instant::now()));
-    }
-
-    fn get_loss_time(&self, key: &UploadKey) -> Instant {
-        self.losses.iter().rfind(|loss| loss.0 == *key).map_or(self.start_time, |loss| loss.1)
-    }
-}
-
 pub struct Uploads {
     entries: Mutex<HashMap<UploadKey, Arc<Upload>>>,
-    loss_log: Mutex<LossLog>,
     count_max: usize,
     idle_timeout: Duration,
 }
@@ -273,19 +223,7 @@ fn discard_uploads(uploads: Vec<Arc<Upload>>) {
 impl Uploads {
     pub fn new(limits: &Limits) -> Self {
         let idle_timeout = Duration::from_secs(limits.upload_idle_timeout_s);
-        let loss_log = LossLog {
-            start_time: Instant::now(),
-            node_names: HashSet::new(),
-            removal_time: None,
-            losses: VecDeque::new(),
-        }
-        .into();
-        Self {
-            entries: Mutex::default(),
-            loss_log,
-            count_max: limits.upload_count_max,
-            idle_timeout,
-        }
+        Self { entries: Mutex::default(), count_max: limits.upload_count_max, idle_timeout }
     }
 
     pub fn get_count(&self) -> usize {
@@ -299,17 +237,7 @@ impl Uploads {
     }
 
     fn get_status(&self, key: &UploadKey) -> UploadStatus {
-        match self.entries.lock().get(key) {
-            Some(upload) if upload.is_lost.load(Relaxed) => UploadStatus::default(),
-            Some(upload) => {
-                upload.record_use();
-                upload.get_status()
-            }
-            None => UploadStatus {
-                age: self.loss_log.lock().get_loss_time(key).elapsed(),
-                ..UploadStatus::default()
-            },
-        }
+        self.get_upload(key).map(|upload| upload.get_status()).unwrap_or_default()
     }
 
     /// Returns the existing upload, or else adds `new_upload`.
@@ -326,7 +254,6 @@ impl Uploads {
             let evicted_key = evicted_key
                 .ok_or_else(|| create_overload_error("upload_count_max", self.count_max))?;
             discard_uploads(entries.remove(&evicted_key).into_iter().collect());
-            self.loss_log.lock().record_loss(evicted_key);
         }
         Ok(entries.entry(key).insert_entry(Arc::new(new_upload)).get().clone())
     }
@@ -365,25 +292,10 @@ impl Uploads {
         get_idle_duration(upload) > timeout
     }
 
-    /// Returns when a node, with any upload, was last seen to have left the site or to be dead.
-    fn find_removal_time(&self, node: &Node) -> Option<Instant> {
-        let layout = node.get_layout();
-        let nodes = layout.find_site(node.get_site_name()).into_iter().flat_map(|site| &site.nodes);
-        let live_nodes = nodes.filter(|entry| entry.state != NodeState::Dead);
-        let names = HashSet::from_iter(live_nodes.map(|entry| entry.name.clone()));
-        let mut loss_log = self.loss_log.lock();
-        if !loss_log.node_names.is_subset(&names) {
-            loss_log.removal_time = Some(Instant::now());
-        }
-        loss_log.node_names = names;
-        loss_log.removal_time
-    }
-
     /// Also discards the uploads of the contents that `node` learns to be purged.
     pub async fn expire_forever(&self, node: &Node) {
         let mut purged_count = 0;
         loop {
-            self.find_removal_time(node);
             tokio::time::sleep(EXPIRY_INTERVAL.min(self.idle_timeout / 4)).await;
             let purged_hashes = node.list_purged_hashes(purged_count);
             purged_count += purged_hashes.len();
@@ -393,7 +305,6 @@ impl Uploads {
                 let hash = upload.stored_hash.lock().or(*upload.submitted_hash.lock());
                 self.is_expired(upload) || hash.is_some_and(|hash| purged_hashes.contains(&hash))
             });
-            let expired = expired.inspect(|(key, _)| self.loss_log.lock().record_loss(key.clone()));
             discard_uploads(expired.map(|(_, upload)| upload).collect());
         }
     }

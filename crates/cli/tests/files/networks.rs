@@ -200,9 +200,12 @@ fn save_continues_if_another_attempt_has_sealed_its_upload() {
     fs::write(fixture.directory.join("level"), &content).unwrap();
     let (url, token) = (cluster.get_urls("a"), cluster.get_token().to_owned());
     let address = url.replace("http://", "");
+    let hash = deltastore_model::ContentHash::compute(&content);
     let send_request = move |request: &str, body: &[u8]| {
         let (mut stream, mut reply) = (TcpStream::connect(&address).unwrap(), String::new());
-        let headers = format!("host: a\r\nauthorization: Bearer {token}\r\nconnection: close");
+        let headers = format!(
+            "host: a\r\nauthorization: Bearer {token}\r\nconnection: close\r\ndeltastore-hash: {hash}"
+        );
         write!(stream, "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n", body.len())
             .unwrap();
         stream.write_all(body).and_then(|()| stream.read_to_string(&mut reply)).unwrap();

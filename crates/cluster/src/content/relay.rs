@@ -2,7 +2,6 @@
 //! spreads the requests of one upload over the site.
 
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UploadReply};
@@ -31,8 +30,8 @@ pub enum UploadOperation {
     },
     Seal,
     MarkStored(ContentHash),
-    /// A save with this stated hash, if any, has an unknown outcome.
-    MarkSubmitted(Option<ContentHash>),
+    /// A save with this hash has an unknown outcome.
+    MarkSubmitted(ContentHash),
     Delete,
 }
 
@@ -53,13 +52,8 @@ pub struct SealedUpload {
 pub struct UploadStatus {
     /// `None` if the node has no such upload, which is an error except for `Describe`.
     pub state: Option<UploadReply>,
-    /// The time since the upload was created or, if that is later, reached its stated size. Without
-    /// an upload, the time since the node may last have lost one with this id.
-    pub age: Duration,
     /// A random number that tells the upload from earlier and later ones with its id.
     pub instance: Option<u64>,
-    /// The size that the request which created the upload has stated.
-    pub stated_size: Option<u64>,
 }
 
 /// The state of an upload after an operation, and after `Seal` its bytes.

@@ -110,7 +110,7 @@ pub struct SaveQuery {
     pub copy_version: Option<VersionId>,
     /// The format of the body; `raw` by default. The base of a delta is the first parent's content.
     pub format: Option<BodyFormat>,
-    /// The id of a resumable upload at this node, whose bytes replace the body.
+    /// The id of a resumable upload at this site, whose bytes replace the body. Needs `Deltastore-Hash`.
     pub upload: Option<String>,
     /// Needs the import right.
     pub author: Option<String>,

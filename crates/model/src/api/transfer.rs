@@ -88,7 +88,7 @@ pub struct StageHeader {
     pub hash: Option<ContentHash>,
     #[serde(default)]
     pub format: BodyFormat,
-    /// The id of a resumable upload at this node, whose bytes replace the empty payload.
+    /// The id of a resumable upload at this site, whose bytes replace the empty payload. Needs `hash`.
     pub upload: Option<String>,
 }
 
@@ -185,7 +185,7 @@ pub struct CreateUploadQuery {
     pub path: String,
     /// The size of a raw content. With it, the node encodes the bytes and sends them to the other
     /// sites while they arrive. That work is discarded if the save has another size, first parent
-    /// or copy source, or names a base. A save of another size must state its hash.
+    /// or copy source, or names a base.
     pub size: Option<u64>,
     /// The first parent of the save.
     pub parent: Option<VersionId>,

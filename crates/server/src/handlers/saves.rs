@@ -251,8 +251,8 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
     // The response to a save that a lock refused has no hash.
     let hash = result.as_ref().map(|response| response.extensions().get::<ContentHash>().copied());
     if let Some((upload, outcome)) = upload.zip(hash.map_err(|reply| reply.error).transpose()) {
-        match outcome {
-            Err(ErrorCode::OutcomeUnknown) => upload.mark_submitted(expected_hash),
+        match (outcome, expected_hash) {
+            (Err(ErrorCode::OutcomeUnknown), Some(hash)) => upload.mark_submitted(hash),
             _ => upload.release_after_save(outcome),
         }
     }

@@ -37,8 +37,8 @@ pub fn prepare_spooling(call: &mut Call, offset: u64) -> Result<()> {
 }
 
 pub(super) async fn begin_upload(call: &Call, plan: UploadPlan) -> Upload {
-    let (node, stated_size) = (&call.service.node, plan.length);
-    Upload::new(node.create_blob_writer(stated_size), node.begin_upload(plan).await, stated_size)
+    let node = &call.service.node;
+    Upload::new(node.create_blob_writer(plan.length), node.begin_upload(plan).await)
 }
 
 /// Returns the content of a request that names the upload `id`, and that upload.
@@ -76,15 +76,20 @@ async fn receive_upload(
             return Ok((upload.seal().await?, None));
         }
         (None, Some(_)) => Err(create_request_error("Deltastore-Upload-Offset needs an `upload`"))?,
+        // A delayed request may find a later upload with its id, and a site may have two of one id.
+        (Some(id), _) if plan.expected_hash.is_none() => Err(create_request_error(format!(
+            "upload={id:.128} needs the BLAKE3 hash of the content; send the header \
+             Deltastore-Hash, or `hash` in a frame"
+        )))?,
         (Some(id), None) => {
-            let upload = SiteUpload::get_for_save(call, id, &plan, false).await?;
+            let upload = SiteUpload::get(call, id).await?;
             call.body.check_empty("a save with `upload`").await.map(|()| upload)?
         }
         (Some(id), Some(offset)) => {
             prepare_spooling(call, offset)?;
             let mut upload = match offset {
                 0 => SiteUpload::open(call, id, plan).await?,
-                _ => SiteUpload::get_for_save(call, id, &plan, true).await?,
+                _ => SiteUpload::get(call, id).await?,
             };
             // The client does not know of these bytes, and would send them all again.
             if offset == 0 && upload.state.offset > 0 {

@@ -41,7 +41,7 @@ impl UploadHandler for Service {
                 }
                 UploadOperation::Seal => sealed = Some(upload.seal().await?),
                 UploadOperation::MarkStored(hash) => upload.mark_stored(hash),
-                UploadOperation::MarkSubmitted(hash) => upload.mark_submitted(hash).await?,
+                UploadOperation::MarkSubmitted(hash) => *upload.submitted_hash.lock() = Some(hash),
                 UploadOperation::Delete => self.uploads.delete_upload(&key),
             }
             Ok((upload.get_status(), sealed))
@@ -104,37 +104,6 @@ impl SiteUpload {
         Self::from_found(call, &key, &uploads[0])
     }
 
-    /// Like `get`. Unless `plan` has a hash, it returns only an upload that no other with this `id`
-    /// can have superseded, and discards those for which that is unknown. It must then also have its
-    /// stated size, unless the save `appends`: a delayed save may find a later upload with its `id`.
-    pub async fn get_for_save(
-        call: &Call,
-        id: &str,
-        plan: &UploadPlan,
-        appends: bool,
-    ) -> Result<Self> {
-        if plan.expected_hash.is_some() {
-            return Self::get(call, id).await;
-        }
-        let key = create_key(call.principal.get_user(), id)?;
-        let search = UploadSearch::query_site(&call.service, &key, true).await;
-        search.check_complete("retry, or state the hash of the content")?;
-        if search.is_unambiguous() {
-            if !appends {
-                search.uploads[0].check_size()?;
-            }
-            return Self::from_found(call, &key, &search.uploads[0]);
-        }
-        Self::delete_found(call, &key, &search.uploads).await?;
-        Err(match search.uploads[..] {
-            [] => create_missing_error(),
-            _ => ErrorCode::NotFound.with_message(format!(
-                "upload id={id:?} was discarded, because another node has, or may have lost, other \
-                 bytes under that id; create it again, and state the hash of the content"
-            )),
-        })
-    }
-
     async fn apply_operation(&self, operation: UploadOperation) -> UploadResult {
         let (key, relay) = (self.key.clone(), self.service.node.get_upload_relay());
         match &self.location {
@@ -187,7 +156,7 @@ impl SiteUpload {
     }
 
     /// Lets a purge end the upload, whose save with `stated_hash` may yet become a version.
-    pub fn mark_submitted(self, stated_hash: Option<ContentHash>) {
+    pub fn mark_submitted(self, stated_hash: ContentHash) {
         self.apply_in_background(UploadOperation::MarkSubmitted(stated_hash));
     }
 
