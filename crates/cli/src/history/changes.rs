@@ -4,7 +4,9 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use clap::Args;
-use deltastore_client::{ChangeDocument, ChangeSelector, ChangesQuery, Client, Error};
+use deltastore_client::{
+    ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery, Client, Error,
+};
 use deltastore_model::ErrorCode;
 use deltastore_model::api::{PAGE_ENTRY_COUNT_DEFAULT, TreeVersion};
 use jiff::Timestamp;
@@ -14,7 +16,7 @@ use super::select_prefix;
 use crate::context::Context;
 use crate::output::{SHORT_ID_DIGITS, TIME_FORMAT, print_warning, write_line};
 use crate::workspace::parse_time;
-use crate::workspace::store_paths::{check_matched, locate_path};
+use crate::workspace::store_paths::{PathScope, check_path, locate_path};
 
 const FOLLOW_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -47,7 +49,7 @@ pub struct ShowArguments {
     /// A change number, or at least 12 digits of a change id
     #[arg(value_name = "N")]
     change: ChangeSelector,
-    /// Show the files under this prefix [default: the workspace's whole depot]
+    /// Show this file or directory [default: the workspace's whole depot]
     #[arg(long)]
     prefix: Option<String>,
 }
@@ -202,7 +204,7 @@ pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Re
             return follow_changes(context, &client, query).await;
         }
         if is_named {
-            check_matched(&client, &query.prefix).await?;
+            check_path(&client, &query.prefix).await?;
         }
         print_pages(context, &client, query).await
     })
@@ -221,13 +223,24 @@ fn write_version(text: &mut String, version: &TreeVersion) {
     write_line(text, &format!("{kind:<9} {id:.SHORT_ID_DIGITS$}  {path}{source}{mark}"));
 }
 
-pub fn run_show(arguments: ShowArguments, context: &Context) -> anyhow::Result<()> {
-    let mut prefix = select_prefix(arguments.prefix.as_deref())?;
-    if let Some(depot_length) = prefix.find('/').filter(|_| arguments.prefix.is_none()) {
-        prefix.truncate(depot_length + 1);
+async fn fetch_change(client: &Client, arguments: ShowArguments) -> anyhow::Result<ChangeDetails> {
+    let Some(text) = &arguments.prefix else {
+        let prefix = select_prefix(None)?;
+        let depot = prefix.split_inclusive('/').next().unwrap_or_default();
+        return Ok(client.get_change(depot, arguments.change).await?);
+    };
+    let scope = PathScope::locate(text, client).await?;
+    let mut details = client.get_change(&scope.prefix, arguments.change).await?;
+    details.versions.retain(|version| scope.contains(&version.path));
+    if details.versions.is_empty() {
+        check_path(client, &scope.prefix).await?;
     }
-    let details =
-        context.block_on(context.create_client()?.get_change(&prefix, arguments.change))?;
+    Ok(details)
+}
+
+pub fn run_show(arguments: ShowArguments, context: &Context) -> anyhow::Result<()> {
+    let client = context.create_client()?;
+    let details = context.block_on(fetch_change(&client, arguments))?;
     context.print(&details, |text| {
         write_change(text, &details.change);
         for line in details.change.message.lines().skip(1) {

@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::output::{write_line, write_lines};
 use crate::workspace::Session;
+use crate::workspace::store_paths::{PathScope, check_path};
 
 /// Marks a tag whose name looks like a change number or id.
 const TAG_MARKER: &str = "tag:";
@@ -30,7 +31,7 @@ pub struct DiffArguments {
     /// Show the unsaved work of these files or directories [default: the whole workspace]
     #[arg(last = true, conflicts_with = "revisions")]
     paths: Vec<PathBuf>,
-    /// Compare the files under this prefix [default: that of the workspace, or else of a tag]
+    /// Compare this file or directory [default: the prefix of the workspace, or else of a tag]
     #[arg(long)]
     prefix: Option<String>,
     /// Also show the changed lines of text files
@@ -67,15 +68,17 @@ fn get_tag_name(text: &str) -> &str {
     text.strip_prefix(TAG_MARKER).unwrap_or(text)
 }
 
-async fn find_prefix(client: &Client, arguments: &DiffArguments) -> anyhow::Result<String> {
+async fn find_scope(client: &Client, arguments: &DiffArguments) -> anyhow::Result<PathScope> {
+    if let Some(text) = &arguments.prefix {
+        return PathScope::locate(text, client).await;
+    }
     let mut revisions = arguments.revisions.iter().rev();
     let tag = revisions.find(|text| text.parse::<ChangeSelector>().is_err());
-    match (select_prefix(arguments.prefix.as_deref()), tag) {
-        (Err(_), Some(tag)) if arguments.prefix.is_none() => {
-            Ok(client.get_tag(get_tag_name(tag)).await?.tag.prefix)
-        }
-        (prefix, _) => prefix,
-    }
+    let prefix = match (select_prefix(None), tag) {
+        (Err(_), Some(tag)) => client.get_tag(get_tag_name(tag)).await?.tag.prefix,
+        (prefix, _) => prefix?,
+    };
+    Ok(PathScope { prefix })
 }
 
 /// Returns what a workspace can get from `heads`; nothing if they are all deletions.
@@ -139,10 +142,16 @@ async fn list_changed_files(
     client: &Client,
     arguments: &DiffArguments,
 ) -> anyhow::Result<Vec<ChangedFile>> {
-    let prefix = find_prefix(client, arguments).await?;
-    let from = resolve_revision(client, &prefix, &arguments.revisions[0]).await?;
-    let to = resolve_revision(client, &prefix, &arguments.revisions[1]).await?;
-    let files = client.compare_trees(&prefix, &from, &to).await?;
+    let scope = find_scope(client, arguments).await?;
+    let from = resolve_revision(client, &scope.prefix, &arguments.revisions[0]).await?;
+    let to = resolve_revision(client, &scope.prefix, &arguments.revisions[1]).await?;
+    let mut files = client.compare_trees(&scope.prefix, &from, &to).await?;
+    if arguments.prefix.is_some() {
+        files.retain(|file| scope.contains(&file.path));
+        if files.is_empty() {
+            check_path(client, &scope.prefix).await?;
+        }
+    }
     let describe_file = async |(kind, file): (_, FileDifference<Version>)| {
         let patch = if arguments.patch { create_patch(client, &file).await? } else { None };
         let describe_head = |Version { id, hash, size, .. }| Head { id, hash, size };

@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use deltastore_client::{Client, encode_url_text, ignore_error};
+use deltastore_client::{Client, encode_url_text, ignore_error, normalize_prefix};
 use deltastore_model::api::ListReply;
-use deltastore_model::{ErrorCode, FilePath, fold_path};
+use deltastore_model::{ErrorCode, FilePath, PathRange, PathSet, fold_path};
 use deltastore_workspace::{Workspace, find_root};
 
 /// Returns a path or prefix of the store with the platform's separators replaced by `/`.
@@ -80,6 +80,37 @@ pub async fn locate_path(text: &str, client: &Client) -> anyhow::Result<String> 
         None => check_matched(client, &convert_separators(text))
             .await
             .map(|()| convert_separators(text)),
+    }
+}
+
+/// A file or a directory of the store that an argument names.
+pub struct PathScope {
+    /// The start of its paths. It ends with `/` unless the store has or had a file of that name.
+    pub prefix: String,
+}
+
+impl PathScope {
+    /// Like `locate_path`, for whole segments.
+    pub async fn locate(text: &str, client: &Client) -> anyhow::Result<Self> {
+        let directory = normalize_prefix(&locate_path(text, client).await?)?;
+        let path = directory.trim_end_matches('/');
+        let is_file = path.contains('/') && has_file(client, &FilePath::parse(path)?).await?;
+        Ok(Self { prefix: if is_file { path.into() } else { directory } })
+    }
+
+    pub fn contains(&self, path: &FilePath) -> bool {
+        let ranges = PathRange::for_segments(&fold_path(&self.prefix));
+        PathSet::from_iter(ranges).contains(path.get_folded())
+    }
+}
+
+/// Fails unless the store has or had the file or the directory `path`.
+pub async fn check_path(client: &Client, path: &str) -> anyhow::Result<()> {
+    match path.ends_with('/') {
+        true => check_matched(client, path).await,
+        false => {
+            has_path(client, path).await?.then_some(()).ok_or_else(|| create_unmatched_error(path))
+        }
     }
 }
 
