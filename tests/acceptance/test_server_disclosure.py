@@ -64,6 +64,25 @@ async def test_hidden_locks_and_tags_add_no_page(cluster, resource):
     assert names == [[paths[0]], [paths[3]]]
 
 
+async def test_only_the_contents_of_the_governing_pattern_files_are_readable(cluster):
+    admin = cluster.nodes[0].client
+    ignore, lockable = "rules/.deltastoreignore", "rules/art/.deltastorelockable"
+    others = ["rules/secret/.deltastoreignore", "rules/art/a", "rules/art/ui/.deltastoreignore"]
+    versions = await save_change(admin, dict.fromkeys([ignore, lockable, *others], b"old"))
+    (await send_json(admin, "PUT", "/v1/tags/rules/1", prefix="rules/")).get_json(201)
+    await admin.save_file(ignore, b"new", [v for v in versions if v["path"] == ignore])
+    assert await get_last_number(admin, "rules/") == 2
+    user = await create_user(admin, read=["rules/art/ui"])
+    for query, content in [({}, b"new"), ({"number": 1}, b"old"), ({"tag": "rules/1"}, b"old")]:
+        reply = await user.send_request("GET", build_target("patterns", prefix="rules/", **query))
+        files = [(ignore, content), (lockable, b"old")]
+        assert reply.get_json() == {"files": [{"path": p, "content": c.hex()} for p, c in files]}
+    for target in ("/v1/patterns?prefix=rules/secret/", f"/v1/heads/{ignore}", f"/v1/log/{ignore}"):
+        (await user.send_request("GET", target)).check_error(403, "forbidden")
+    changes = (await user.send_request("GET", "/v1/changes?prefix=rules/")).get_json()["changes"]
+    assert [change["number"] for change in changes] == [1]
+
+
 async def save_guesses(admin, depot):
     """Returns a user, and its right and wrong guess at a hidden file with the same storage key."""
     template = Random(1).randbytes(300_000)

@@ -12,6 +12,7 @@ mod listing_filters;
 pub mod listings;
 pub mod locks;
 pub mod past_listings;
+pub mod patterns;
 pub mod polls;
 pub mod purges;
 pub mod reads;

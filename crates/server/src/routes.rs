@@ -11,8 +11,8 @@ use hyper::{Method, StatusCode};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 use crate::handlers::{
-    administration, backups, batches, changes, claims, downloads, listings, locks, polls, purges,
-    reads, saves, tag_creation, tags, tickets, tokens, trees, uploads,
+    administration, backups, batches, changes, claims, downloads, listings, locks, patterns, polls,
+    purges, reads, saves, tag_creation, tags, tickets, tokens, trees, uploads,
 };
 use crate::http::*;
 use crate::service::{Call, Service};
@@ -190,6 +190,10 @@ fn list_file_routes() -> Vec<Route> {
             .with_summary("List the readable files that changed after a cursor")
             .with_query::<FeedQuery>()
             .with_reply(describe_json::<FeedReply>()),
+        route!(GET "/v1/patterns", Read, patterns::get_patterns)
+            .with_summary("Read the ignore and lockable files above the readable paths")
+            .with_query::<PatternsQuery>()
+            .with_reply(describe_json::<PatternsReply>()),
         route!(POST "/v1/poll", Read, polls::poll_depot)
             .with_summary("Get the token's rights, a depot's last number and its feeds at once")
             .with_request(describe_json::<PollRequest>())
@@ -366,7 +370,7 @@ fn list_administration_routes() -> Vec<Route> {
             .with_summary("Get a time that covers every token that a user has now")
             .with_reply(describe_json::<RevocationTimeReply>()),
         route!(GET "/v1/issue-time", Monitor, tokens::get_issue_time)
-            .with_summary("Get the bounds of the issue time of a new token for this token's user")
+            .with_summary("Get the time and the generation of a new token for this token's user")
             .with_reply(describe_json::<IssueTimeReply>()),
         route!(POST "/v1/membership", Recovery, administration::change_membership)
             .with_summary("Add or remove a node, or add, mark lost or rejoin a site")

@@ -1,13 +1,12 @@
 //! The names that a workspace reserves, and those that a platform cannot create.
 
 use deltastore_client::{Error, Result};
+pub use deltastore_model::api::{IGNORE_FILE, LOCKABLE_FILE};
 use deltastore_model::fold_path;
 
 use crate::paths::split_path;
 
 pub const STATE_DIRECTORY: &str = ".deltastore";
-pub const IGNORE_FILE: &str = ".deltastoreignore";
-pub const LOCKABLE_FILE: &str = ".deltastorelockable";
 /// The directory that `mkfs` creates in the root of a volume.
 pub const LOST_AND_FOUND: &str = "lost+found";
 /// An empty version with this name stands for its directory. A workspace creates no such file.

@@ -21,8 +21,8 @@ use deltastore_client::{
     SavedVersion, Tag, Version, VersionReference,
 };
 use deltastore_model::api::{
-    AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PollRequest,
-    ReleaseRequest,
+    AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PatternsQuery,
+    PatternsReply, PollRequest, ReleaseRequest,
 };
 use deltastore_model::{ContentHash, ErrorCode, FilePath, VersionId};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -45,6 +45,7 @@ pub type UploadHasher = Arc<
 pub trait Cluster {
     async fn poll_depot(&self, request: &PollRequest) -> Result<DepotState>;
     async fn get_identity(&self) -> Result<Identity>;
+    async fn get_patterns(&self, query: &PatternsQuery) -> Result<PatternsReply>;
 
     async fn get_heads(&self, path: &FilePath) -> Result<Vec<Version>>;
     async fn get_version(&self, path: &FilePath, id: VersionId) -> Result<Version>;

@@ -183,6 +183,47 @@ fn only_an_admin_breaks_a_lock_and_its_holder_is_told() {
 }
 
 #[test]
+fn pattern_files_above_the_rights_of_a_token_apply() {
+    let (cluster, ann, _) = start_artists();
+    ann.save_file(".deltastoreignore", "*.tmp\n", 0);
+    let token = ann.create_token(&["--write=game/art"]);
+    for (command, prefix, directory) in
+        [("clone", "game/art", ""), ("clone", "game", "art/"), ("init", "game/art/new", "")]
+    {
+        let vendor = User::new(&cluster, "a").use_token(&token);
+        let locate = |name: &str| format!("{directory}{name}");
+        if command == "clone" {
+            vendor.run_json(&["clone", prefix, "."], 0);
+        } else {
+            vendor.run_json(&["init", prefix], 0);
+            vendor.save_file("a.map", "1", 0);
+        }
+        vendor.write_file(&locate("cache.tmp"), "1");
+        assert!(vendor.list_unsaved().is_empty(), "{prefix}");
+        vendor.run_json(&["edit", &locate("a.map")], 0);
+        ann.run_json(&["sync"], 0);
+        let path = format!("{prefix}/{}", locate("a.map"));
+        ann.run_json(&["edit", path.strip_prefix("game/").unwrap()], 3);
+        vendor.run_json(&["revert", &locate("a.map")], 0);
+    }
+}
+
+#[test]
+fn exact_sync_of_a_restricted_token_keeps_what_the_tree_of_its_target_ignores() {
+    let (cluster, ann, _) = start_pair(&[(".deltastoreignore", "*.tmp\n"), ("art/a", "1")]);
+    ann.run_json(&["tag", "create", "game/1"], 0);
+    ann.save_file(".deltastoreignore", "*.log\n", 0);
+    let token = ann.create_token(&["--read=game/art"]);
+    for target in [["--change", "1"], ["--tag", "game/1"]] {
+        let vendor = User::new(&cluster, "a").use_token(&token);
+        vendor.run_json(&["clone", "game/art", "."], 0);
+        vendor.write_file("cache.tmp", "1");
+        vendor.run_json(&[&["sync", "--exact"], &target[..]].concat(), 0);
+        assert_eq!(vendor.read_text("cache.tmp"), "1");
+    }
+}
+
+#[test]
 fn others_see_an_open_file_that_is_not_lockable() {
     let (_cluster, ann, bob) = start_artists();
     ann.run_json(&["edit", "notes", "art/a.map"], 0);

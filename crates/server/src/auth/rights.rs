@@ -3,7 +3,7 @@
 //! A right ends at a segment boundary: `art` covers the file `art` and everything under `art/`,
 //! but not `artwork/`. The right to write includes the right to read.
 
-use deltastore_model::api::Identity;
+use deltastore_model::api::{IGNORE_FILE, Identity, LOCKABLE_FILE};
 use deltastore_model::limits::AUTHOR_BYTES_MAX;
 use deltastore_model::{Error, ErrorCode, FilePath, PathPrefix, PathRange, PathSet, Result};
 
@@ -104,6 +104,24 @@ impl Principal {
     /// afterwards would show the number of hidden files, and its cursor the length of a hidden path.
     pub fn select_readable(&self, prefix: &PathPrefix) -> PathSet {
         PathSet::from_iter(self.narrow_ranges(&[PathRange::for_prefix(prefix.as_str())]))
+    }
+
+    /// Returns the unreadable ignore and lockable files that govern a readable path under `prefix`,
+    /// in order of their folded paths. The user may read their contents, and nothing else of them.
+    pub fn list_hidden_pattern_files(&self, prefix: &PathPrefix) -> Vec<FilePath> {
+        let texts = self.identity.grant.read.iter().chain(&self.identity.grant.write);
+        let rights = texts.zip(self.list_read_rights());
+        let mut paths = Vec::new();
+        for (text, _) in rights.filter(|(_, right)| right.intersect(prefix).is_some()) {
+            for (index, _) in text.match_indices('/') {
+                let parse_path = |name| FilePath::parse(&[&text[..=index], name].concat()).ok();
+                paths.extend([IGNORE_FILE, LOCKABLE_FILE].into_iter().filter_map(parse_path));
+            }
+        }
+        paths.retain(|path| !self.can_read(path) && Some(path.get_depot()) == prefix.get_depot());
+        paths.sort_by(|left, right| left.get_folded().cmp(right.get_folded()));
+        paths.dedup_by(|left, right| left.get_folded() == right.get_folded());
+        paths
     }
 
     /// Parses a path that the user wants to read.
@@ -217,6 +235,19 @@ mod tests {
         }
         assert!(principal.parse_writable("game/maps/a").is_ok());
         assert!(principal.parse_writable("art/a").is_err());
+    }
+
+    #[test]
+    fn pattern_files_above_a_right_govern_it() {
+        let principal = create_principal(&["Game/Art/ui/", "other/a"], &["game/maps/a.map"]);
+        let list_ignore_files = |prefix| {
+            let paths = principal.list_hidden_pattern_files(&PathPrefix::parse(prefix).unwrap());
+            let directories = paths.iter().map(|path| path.get_folded().strip_suffix(IGNORE_FILE));
+            Vec::from_iter(directories.flatten().map(String::from))
+        };
+        assert_eq!(list_ignore_files("game/"), ["game/", "game/art/", "game/maps/"]);
+        assert_eq!(list_ignore_files("game/art/ui/icons/"), ["game/", "game/art/"]);
+        assert!(list_ignore_files("game/secret/").is_empty());
     }
 
     #[test]

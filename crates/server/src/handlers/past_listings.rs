@@ -61,7 +61,7 @@ pub async fn find_depot_numbers(
 }
 
 /// Returns those of `paths`, which are in one depot, that have a version at `number`.
-async fn read_files(
+pub async fn read_files(
     service: &Arc<Service>,
     mut paths: &[FilePath],
     number: ChangeNumber,

@@ -71,9 +71,20 @@ pub async fn fetch_initial_patterns(workspace: &mut Workspace, depot: &Depot<'_>
         return Ok(());
     }
     let (included, known) = (state.get_included()?, InheritedFiles::default());
-    let (inherited, listing) =
-        futures::join!(depot.fetch_inherited_files(&included, &[], &known), depot.list_heads(""));
-    update.put_setting(setting::INHERITED_PATTERNS, &inherited?);
+    let fetch_hidden_files = async {
+        match depot.fetch_rights().await?.reads_depot {
+            true => Ok(InheritedFiles::default()),
+            false => depot.fetch_hidden_files(None).await,
+        }
+    };
+    let (inherited, hidden, listing) = futures::join!(
+        depot.fetch_inherited_files(&included, &[], &known),
+        fetch_hidden_files,
+        depot.list_heads("")
+    );
+    let mut inherited = inherited?;
+    inherited.add_files(hidden?);
+    update.put_setting(setting::INHERITED_PATTERNS, &inherited);
     let (heads, _) = ignore_error(listing, ErrorCode::Forbidden)?.unwrap_or_default();
     record_unsynced_patterns(workspace, depot, heads.into_keys().collect(), update).await
 }
@@ -120,6 +131,7 @@ pub async fn record_pinned_ignore_files(
     workspace: &Workspace,
     depot: &Depot<'_>,
     (pin, selection): (&Pin, &Selection),
+    has_hidden_files: bool,
     update: &mut Update,
 ) -> Result<()> {
     let mut paths = depot.list_inherited_paths(selection);
@@ -133,6 +145,10 @@ pub async fn record_pinned_ignore_files(
     };
     let (mut files, pins) =
         (map_concurrently(paths, fetch_file).await?, workspace.state.get_pins()?);
+    if has_hidden_files {
+        // Of two files of a directory, the first is kept.
+        files.splice(..0, depot.fetch_hidden_files(Some(pin)).await?.ignore_files);
+    }
     workspace.state.change_setting(update, setting::PINNED_IGNORE_FILES, |known| {
         known.retain(|(other, _)| pins.has_pin(other));
         files.extend(known.extract_if(.., |(other, _)| other == pin).flat_map(|(_, files)| files));

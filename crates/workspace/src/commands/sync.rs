@@ -114,12 +114,15 @@ pub async fn update_files(
     let included = &options.included.clone().map_or_else(|| workspace.state.get_included(), Ok)?;
     let request =
         TargetRequest { selection, included, target: &options.target, needs_all_files: false };
-    let target = fetch_target(&workspace.state, depot, &request).await?;
+    let mut target = fetch_target(&workspace.state, depot, &request).await?;
     if options.included.is_some() {
         check_includes(workspace, depot, included, &target).await?;
     }
     let known = workspace.state.get_or_default(setting::INHERITED_PATTERNS)?;
-    let inherited = depot.fetch_inherited_files(included, &target.inherited_heads, &known).await?;
+    let mut inherited =
+        depot.fetch_inherited_files(included, &target.inherited_heads, &known).await?;
+    let has_hidden_files = target.hidden_files.is_some();
+    inherited.add_files(target.hidden_files.take().unwrap_or_default());
     let mut update = Update::default();
     if inherited != known {
         update.put_setting(setting::INHERITED_PATTERNS, &inherited);
@@ -128,7 +131,7 @@ pub async fn update_files(
     let covered = &target.select_covered(selection);
     if let Some(pin) = target.pin.as_ref().filter(|_| target.numbering.number.number.is_none()) {
         let pinned = (pin, &covered.intersect(included));
-        record_pinned_ignore_files(workspace, depot, pinned, &mut update).await?;
+        record_pinned_ignore_files(workspace, depot, pinned, has_hidden_files, &mut update).await?;
     }
     if options.is_exact && !options.is_forced {
         protect_ignored_files(workspace, covered)?;

@@ -13,8 +13,8 @@ use deltastore_client::{
 };
 use deltastore_delta::FileSource;
 use deltastore_model::api::{
-    AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PollRequest,
-    ReleaseRequest, TreeQuery, TreeReply,
+    AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PatternsQuery,
+    PatternsReply, PollRequest, ReleaseRequest, TreeQuery, TreeReply,
 };
 use deltastore_model::{FilePath, VersionId};
 use jiff::Timestamp;
@@ -110,6 +110,10 @@ impl Cluster for Connection<'_> {
     }
 
     /// A file is the first of those that have its path as a prefix.
+    async fn get_patterns(&self, query: &PatternsQuery) -> Result<PatternsReply> {
+        self.client.query_depot("/v1/patterns", &query.prefix, query).await
+    }
+
     async fn get_heads_at(&self, path: &FilePath, number: u64) -> Result<Vec<Version>> {
         let prefix = path.to_string();
         let mut query = TreeQuery { prefix, number, deleted: true, limit: Some(1), cursor: None };

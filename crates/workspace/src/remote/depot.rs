@@ -5,7 +5,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use deltastore_client::{Result, TEXT_BYTES_MAX, Version, VersionReference, ignore_error, is_text};
+use deltastore_client::{
+    Error, Result, TEXT_BYTES_MAX, Version, VersionReference, ignore_error, is_text,
+};
+use deltastore_model::api::PatternsQuery;
 use deltastore_model::{ChangeId, ContentHash, ErrorCode, FilePath, VersionId, fold_path};
 use tokio::sync::OnceCell;
 
@@ -16,11 +19,29 @@ use crate::remote::rights::Rights;
 use crate::remote::{Cluster, map_concurrently};
 use crate::selection::Selection;
 use crate::state::file::{Head, HeadsByKey};
+use crate::state::pins::Pin;
 use crate::state::setting::{InheritedFiles, PatternFile};
 use crate::working_copy::ignore::PATTERN_FILE_BYTES_MAX;
 
 /// The versions of one change that have a copy source, by the id of that source.
 pub type Copies = HashMap<VersionId, Vec<(FilePath, VersionId)>>;
+
+impl InheritedFiles {
+    fn add_file(&mut self, path: &str, content: Vec<u8>) {
+        let (directory, name) = split_path(path);
+        let files =
+            if name == LOCKABLE_FILE { &mut self.lockable_files } else { &mut self.ignore_files };
+        files.push(PatternFile { prefix: format!("{}/", fold_path(directory)), content });
+    }
+
+    /// Adds files of other directories.
+    pub(crate) fn add_files(&mut self, other: Self) {
+        self.lockable_files.extend(other.lockable_files);
+        self.ignore_files.extend(other.ignore_files);
+        self.lockable_files.sort();
+        self.ignore_files.sort();
+    }
+}
 
 /// What one command asks the cluster.
 pub struct Depot<'a> {
@@ -114,6 +135,26 @@ impl<'a> Depot<'a> {
         self.fetch_pattern_files(&self.list_inherited_paths(included), polled_heads, known).await
     }
 
+    /// Returns the pattern files that govern a readable path but are outside the token's rights: those
+    /// of the tree of `pin`, or else the newest.
+    pub(crate) async fn fetch_hidden_files(&self, pin: Option<&Pin>) -> Result<InheritedFiles> {
+        let mut query = PatternsQuery { prefix: self.prefix.as_str().into(), ..Default::default() };
+        match pin {
+            Some(Pin::Change(number)) => query.number = Some(*number),
+            Some(Pin::Tag(name)) => query.tag = Some(name.clone()),
+            None => {}
+        }
+        let reply = ignore_error(self.cluster.get_patterns(&query).await, ErrorCode::Forbidden)?;
+        let mut hidden = InheritedFiles::default();
+        for file in reply.unwrap_or_default().files {
+            let content = file.decode_content().ok_or_else(|| {
+                Error::InvalidReply(format!("the content of path={:?} is not hex", file.path))
+            })?;
+            hidden.add_file(file.path.as_str(), content);
+        }
+        Ok(hidden)
+    }
+
     /// Like `fetch_inherited_files`, for any server `paths`.
     pub(crate) async fn fetch_pattern_files(
         &self,
@@ -143,17 +184,12 @@ impl<'a> Depot<'a> {
                 Some(file) => file.content.clone(),
                 None => self.cluster.read_bytes(&version).await?.into(),
             };
-            let (directory, name) = split_path(path);
-            let file = PatternFile { prefix: format!("{}/", fold_path(directory)), content };
-            Ok(Some((name == LOCKABLE_FILE, file)))
+            Ok(Some((index, content)))
         };
         let mut inherited = InheritedFiles::default();
         let files = map_concurrently(paths.iter().enumerate(), fetch_file).await?;
-        for (is_lockable, file) in files.into_iter().flatten() {
-            match is_lockable {
-                true => inherited.lockable_files.push(file),
-                false => inherited.ignore_files.push(file),
-            }
+        for (index, content) in files.into_iter().flatten() {
+            inherited.add_file(&paths[index], content);
         }
         Ok(inherited)
     }

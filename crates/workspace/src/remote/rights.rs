@@ -11,6 +11,8 @@ pub struct Rights {
     pub user: String,
     pub readable: Selection,
     pub writable: Selection,
+    /// Whether the token may read the whole depot, and so every pattern file above the workspace.
+    pub reads_depot: bool,
 }
 
 /// Returns what the granted prefixes `rights` cover below the folded `prefix`.
@@ -28,8 +30,11 @@ fn select_granted<'a>(prefix: &str, rights: impl Iterator<Item = &'a String>) ->
 impl Rights {
     pub fn new(prefix: &Prefix, Identity { grant, .. }: Identity) -> Self {
         let prefix = fold_path(prefix.as_str());
+        let (depot, read_rights) =
+            (prefix.split_inclusive('/').next(), grant.read.iter().chain(&grant.write));
         Self {
-            readable: select_granted(&prefix, grant.read.iter().chain(&grant.write)),
+            reads_depot: select_granted(depot.unwrap_or_default(), read_rights.clone()).is_all(),
+            readable: select_granted(&prefix, read_rights),
             writable: select_granted(&prefix, grant.write.iter()),
             user: grant.user,
         }
@@ -41,6 +46,7 @@ impl Rights {
             user: String::new(),
             readable: Selection::select_all(),
             writable: Selection::select_all(),
+            reads_depot: true,
         }
     }
 

@@ -2,13 +2,12 @@
 
 use std::io;
 
+pub use deltastore_model::api::PATTERN_FILE_BYTES_MAX;
 use deltastore_model::fold_path;
 use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::{Pattern, wildmatch};
 
 use crate::paths::list_directories;
-
-pub const PATTERN_FILE_BYTES_MAX: u64 = 1 << 20;
 
 /// The ignore file of one directory, linked to those above it.
 pub struct IgnoreRules<'a> {

@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::*;
 use deltastore_model::api::{
-    self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, ReleaseRequest,
-    TagRequest, TreeVersion,
+    self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PatternsQuery,
+    PatternsReply, ReleaseRequest, TagRequest, TreeVersion,
 };
 use deltastore_model::{
     ChangeId, ContentHash, ErrorCode, FilePath, LockRequestId, VersionId, fold_path,
@@ -290,6 +290,10 @@ impl Cluster for MemoryCluster<'_> {
     async fn get_identity(&self) -> Result<Identity> {
         let grant = serde_json::json!({"id": "", "grant": {"user": self.user, "write": [""]}});
         Ok(serde_json::from_value(grant).unwrap())
+    }
+
+    async fn get_patterns(&self, _: &PatternsQuery) -> Result<PatternsReply> {
+        unreachable!("every user may read the whole depot")
     }
 
     async fn get_heads(&self, path: &FilePath) -> Result<Vec<Version>> {

@@ -25,6 +25,7 @@ use crate::state::State;
 use crate::state::file::{Base, FileValue, Head, HeadsByKey};
 use crate::state::numbering::{Checkpoint, Numbering, collect_changes};
 use crate::state::pins::Pin;
+use crate::state::setting::InheritedFiles;
 
 /// Separate directories are read again until none changes, at most this often.
 const FEED_ROUND_COUNT_MAX: usize = 8;
@@ -92,6 +93,9 @@ pub struct Target {
     pub is_restored: bool,
     /// The heads of `Depot::list_inherited_paths`: at the number of a pinned tree, or else the latest.
     pub inherited_heads: Vec<Option<Vec<Version>>>,
+    /// The result of `Depot::fetch_hidden_files` for the same tree; `None` if the token may read the
+    /// whole depot.
+    pub hidden_files: Option<InheritedFiles>,
 }
 
 impl Target {
@@ -175,10 +179,8 @@ pub async fn fetch_target(
     let (mut polled, resolved) =
         futures::try_join!(depot.cluster.poll_depot(&poll), resolve_target(depot, request))?;
     let mut inherited_heads = std::mem::take(&mut polled.heads);
-    let (readable, is_restored) = (
-        Rights::new(&depot.prefix, polled.identity.clone()).readable,
-        polled.continuity == Continuity::Broken,
-    );
+    let Rights { readable, reads_depot, .. } = Rights::new(&depot.prefix, polled.identity.clone());
+    let is_restored = polled.continuity == Continuity::Broken;
     let scope = &Scope { selection, included, readable: &readable };
     let checkpoint =
         checkpoint.filter(|checkpoint| !is_restored && checkpoint.scope == scope.get_visible());
@@ -201,13 +203,18 @@ pub async fn fetch_target(
             Target { incomplete_change: incomplete, ..tree }
         }
     };
-    if let Some(number) = fetched.numbering.number.number.filter(|_| fetched.pin.is_some()) {
+    let number = fetched.numbering.number.number.filter(|_| fetched.pin.is_some());
+    if let Some(number) = number {
         inherited_heads = fetch_inherited_heads(depot, &poll.paths, number).await?;
     }
+    let hidden_files = match reads_depot {
+        true => None,
+        false => Some(depot.fetch_hidden_files(number.map(Pin::Change).as_ref()).await?),
+    };
     let selected = selection.intersect(included);
     let is_partial = selected.intersect(&readable) != selected
         && (fetched.is_partial || !matches!(target, SyncTarget::Tag(_)));
-    Ok(Target { is_partial, readable, is_restored, inherited_heads, ..fetched })
+    Ok(Target { is_partial, readable, is_restored, inherited_heads, hidden_files, ..fetched })
 }
 
 /// Returns the heads of the server `paths` in the tree at `number`. An unreadable path has none.
