@@ -75,7 +75,6 @@ async def test_repeated_purge_keeps_a_version_that_was_saved_after_a_restore(tmp
     assert clean["id"] not in [version["id"] for version in preview["versions"]]
 
 
-@expect_failure("it equals a token that a correct clock signs after the restore")
 async def test_restore_revokes_a_token_that_a_fast_clock_signed_without_any_node(tmp_path):
     async with open_setup() as cluster:
         await run_cli(cluster.nodes[0].client, "backup", "create", tmp_path)
@@ -86,7 +85,6 @@ async def test_restore_revokes_a_token_that_a_fast_clock_signed_without_any_node
     assert statuses == {401}
 
 
-@expect_failure("an abandoned site reads only the records of its own history")
 async def test_abandoned_site_refuses_a_token_that_was_revoked_after_the_restore(tmp_path):
     async with open_setup(sites=3) as cluster:
         admin, abandoned = cluster.nodes[0].client, cluster.nodes[2]

@@ -251,11 +251,16 @@ async def test_repeated_edit_of_a_copy_is_the_same_version_after_the_secret_is_r
         assert repetition["id"] == edit["id"]
 
 
-@pytest.mark.xfail(strict=True, reason="a cut-off node with an empty disk knows no revocation")
-async def test_node_with_an_empty_disk_shows_its_status_to_no_revoked_token():
+ADMIN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an admin must be able to diagnose such a node"
+)
+
+
+@pytest.mark.parametrize("is_admin", [False, pytest.param(True, marks=ADMIN_ISSUE)])
+async def test_node_with_an_empty_disk_shows_its_status_to_no_revoked_token(is_admin):
     async with open_dev() as cluster:
         wiped = cluster.nodes[0]
-        user = await create_user(wiped.client)
+        user = await (sign_token(cluster) if is_admin else create_user(wiped.client))
         await run_cli(wiped.client, "token", "revoke", user.token)
         cluster.kill_nodes(cluster.nodes)
         cluster.wipe_nodes([wiped])
@@ -300,9 +305,6 @@ async def test_unrecorded_token_is_valid_exactly_between_two_revocations_with_an
             assert await get_statuses(cluster, user) == {401}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it equals a token that a correct clock signs later"
-)
 async def test_revocation_covers_a_token_that_a_fast_clock_signed_without_any_node():
     async with open_dev() as cluster:
         cluster.kill_nodes(cluster.nodes)
@@ -310,6 +312,61 @@ async def test_revocation_covers_a_token_that_a_fast_clock_signed_without_any_no
         cluster.restart_nodes(cluster.nodes)
         await cluster.wait_until_converged()
         await cluster.nodes[0].client.send_request("DELETE", "/v1/user-tokens/ada")
+        assert await get_statuses(cluster, user) == {401}
+
+
+async def sign_token(cluster, user="ada"):
+    arguments = ("--dir", cluster.directory / "cluster", "--user", user, "--admin", "--read", "")
+    token = await run_cli(None, "token", "create", *arguments)
+    return Client(cluster.session, cluster.nodes[0].client.url, token["token"])
+
+
+async def test_token_that_was_signed_without_any_node_is_of_the_first_generation():
+    async with open_dev() as cluster:
+        await cluster.nodes[0].client.send_request("DELETE", "/v1/user-tokens/ada")
+        await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.nodes)
+        users = [await sign_token(cluster, name) for name in ("ada", "bob")]
+        cluster.restart_nodes(cluster.nodes)
+        await cluster.wait_until_converged()
+        users.append(await sign_token(cluster))
+        assert [await get_statuses(cluster, user) for user in users] == [{401}, {200}, {200}]
+
+
+async def test_revocation_of_the_admin_spares_the_first_token_of_a_new_secret():
+    async with open_dev() as cluster:
+        operator = await sign_token(cluster, "operator")
+        await operator.send_request("DELETE", "/v1/user-tokens/admin")
+        for node in cluster.nodes:
+            node.client = connect_user(operator, node)
+        await replace_secret(cluster)
+        assert await get_statuses(cluster, cluster.nodes[0].client) == {200}
+
+
+async def test_token_of_a_formerly_revoked_user_restores_and_can_be_revoked_again(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.send_request("DELETE", "/v1/user-tokens/ada")
+        await run_cli(admin, "backup", "create", tmp_path)
+        await wipe_cluster(cluster)
+        user = await sign_token(cluster)
+        await run_cli(user, "backup", "restore", tmp_path)
+        other = await sign_token(cluster, "bob")
+        assert [await get_statuses(cluster, client) for client in (user, other)] == [{200}, {200}]
+        await other.send_request("DELETE", "/v1/user-tokens/ada")
+        assert await get_statuses(cluster, user) == {401}
+
+
+async def test_restore_revokes_a_generation_that_a_fast_clock_began_after_the_backup(tmp_path):
+    async with open_dev() as cluster:
+        admin, fast = cluster.nodes[0].client, cluster.nodes[1]
+        await run_cli(admin, "backup", "create", tmp_path)
+        await restart_with_clock_offset(cluster, fast, 3600)
+        await fast.client.send_request("DELETE", "/v1/user-tokens/ada")
+        user = await sign_token(cluster)
+        assert await get_statuses(cluster, user) == {200}
+        await wipe_cluster(cluster)
+        await run_cli(admin, "backup", "restore", tmp_path)
         assert await get_statuses(cluster, user) == {401}
 
 

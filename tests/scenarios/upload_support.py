@@ -5,7 +5,6 @@ import signal
 import time
 
 from blake3 import blake3
-
 from support import require_reply
 
 CONTENT = os.urandom(5000)

@@ -5,7 +5,6 @@ use deltastore_model::api::{
     REPRESENTATION_PREFERENCE, RevocationReply, RevocationTimeReply, UnconfirmedNodes, header,
 };
 use hyper::Method;
-use jiff::Timestamp;
 
 use crate::catalog::restart_on_expiry;
 use crate::failover::Policy;
@@ -56,9 +55,9 @@ impl Client {
         let mut target = format!("/v1/{resource}/{}", crate::encode_url_text(name));
         let mut unconfirmed_nodes = UnconfirmedNodes::new();
         if resource == "user-tokens" {
-            // A fixed time makes a late attempt harmless. This clock may have signed a token too.
+            // A fixed time makes a late attempt harmless.
             let reply: RevocationTimeReply = self.get_json(&target).await?;
-            target += &format!("?until={}", reply.until.max(Timestamp::now()));
+            target += &format!("?until={}", reply.until);
             unconfirmed_nodes = reply.unconfirmed_nodes;
         }
         let request = Request::new(Method::DELETE, &target)

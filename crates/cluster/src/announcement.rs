@@ -7,16 +7,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use deltastore_model::api::{UnconfirmedNodes, parse_purge_path};
-use deltastore_model::{FilePath, NodeState, VersionId};
+use deltastore_model::{FilePath, NodeState, PathPrefix, VersionId};
 use derive_new::new;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::catalog::CatalogReader;
-use crate::executor::Executor;
 use crate::purged_contents::PurgedContents;
-use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, Rpc, View};
+use crate::rpc::{Failure, Health, Outcome, REQUEST_TIMEOUT, Request, Rpc, View};
 
 /// How long a node waits for a record to reach its site.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,16 +33,14 @@ pub(crate) struct AnnounceRecords(Vec<FilePath>, Option<VersionId>);
 
 impl Request for AnnounceRecords {
     type Handler = Announcer;
-    /// The node's clock, in microseconds.
-    type Reply = u64;
+    type Reply = ();
 
-    async fn serve(self, announcer: &Arc<Announcer>, _: &Arc<View>) -> Outcome<u64> {
-        let time_us = announcer.executor.get_time_us();
+    async fn serve(self, announcer: &Arc<Announcer>, _: &Arc<View>) -> Outcome<()> {
         announcer.purged.add_durable(self.0.iter().filter_map(parse_purge_path));
         if let Some(observer) = announcer.observer.get() {
             self.0.iter().filter(|path| parse_purge_path(path).is_none()).for_each(observer);
         }
-        let Some(path) = self.0.last() else { return Ok(time_us) };
+        let Some(path) = self.0.last() else { return Ok(()) };
         let find_record = async {
             let reader = &announcer.catalog_reader;
             let is_expected = |id: &VersionId| self.1.is_none_or(|expected| expected == *id);
@@ -52,13 +49,29 @@ impl Request for AnnounceRecords {
             }
         };
         timeout(RECORD_TIMEOUT, find_record).await.map_err(|_| Failure::Absent)?;
-        announcer.catalog_reader.catalog.sync_store().await.map(|()| time_us)
+        announcer.catalog_reader.catalog.sync_store().await
+    }
+}
+
+/// Asks for the paths of the system files with a prefix. The sender's history is abandoned, so no
+/// announcement reaches it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListRecordPaths(PathPrefix);
+
+impl Request for ListRecordPaths {
+    const IS_HISTORY_NEUTRAL: bool = true;
+    type Handler = Announcer;
+    type Reply = Vec<FilePath>;
+
+    async fn serve(self, announcer: &Arc<Announcer>, _: &Arc<View>) -> Outcome<Vec<FilePath>> {
+        announcer.rpc.history.check_current()?;
+        let (files, _) = announcer.catalog_reader.list_confirmed_records(&self.0).await?;
+        Ok(files.iter().map(|file| file.get_path().clone()).collect())
     }
 }
 
 #[derive(new)]
 pub(crate) struct Announcer {
-    executor: Arc<Executor>,
     rpc: Arc<Rpc>,
     purged: Arc<PurgedContents>,
     catalog_reader: Arc<CatalogReader>,
@@ -67,17 +80,18 @@ pub(crate) struct Announcer {
 }
 
 impl Announcer {
-    /// Returns the latest time that half of the answering nodes have reached, in microseconds, so
-    /// that a minority of wrong clocks has no effect.
-    pub async fn read_latest_time_us(&self) -> u64 {
-        let (view, mut calls) = (&self.rpc.get_view(), Vec::new());
-        for peer in view.get_source_sites().flat_map(|site| view.get_site_peers(site)) {
-            let call = self.rpc.call_peer(view, &peer, AnnounceRecords(Vec::new(), None));
-            calls.push(timeout(RECORD_TIMEOUT, call));
+    /// Returns the paths of the restored cluster's system files with `prefix`, or none if no node of
+    /// it answers.
+    pub async fn list_restored_paths(&self, prefix: &PathPrefix) -> Vec<FilePath> {
+        let view = self.rpc.get_view();
+        let peers = view.get_source_sites().flat_map(|site| view.get_site_peers(site));
+        for peer in Vec::from_iter(peers.filter(|peer| peer.get_health() != Health::Down)) {
+            let call = self.rpc.call_peer(&view, &peer, ListRecordPaths(prefix.clone()));
+            if let Ok(Ok(paths)) = timeout(RECORD_TIMEOUT, call).await {
+                return paths;
+            }
         }
-        let mut times_us = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
-        times_us.sort_unstable();
-        times_us.get(times_us.len() / 2).copied().unwrap_or(0)
+        Vec::new()
     }
 
     /// Announces `paths` for a request that began at `start_time`. The result omits dead nodes and

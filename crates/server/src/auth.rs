@@ -8,4 +8,4 @@ mod secret;
 pub use records::{TokenRecord, list_issued_tokens, record_token, save_record};
 pub use revocations::{Revocations, has_revocation};
 pub use rights::Principal;
-pub use secret::{ClusterSecret, ReceiptScope, TokenId, read_token_id};
+pub use secret::{ClusterSecret, ReceiptScope, TokenId, create_identity, read_token_id};

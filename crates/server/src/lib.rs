@@ -19,7 +19,7 @@ mod tags;
 mod uploads;
 mod web;
 
-pub use auth::{ClusterSecret, has_revocation, read_token_id};
+pub use auth::{ClusterSecret, create_identity, has_revocation, read_token_id};
 pub use certificates::watch_reload_signal;
 pub use config::{Limits, NodeConfig, read_text_file};
 pub use startup::{raise_open_file_limit, run_node, watch_stop_signals};

@@ -199,7 +199,7 @@ impl Service {
         }
         match access {
             Access::Monitor | Access::Recovery => {
-                self.revocations.load_without_quorum(&self.node).await?;
+                self.revocations.load_without_quorum(&self.node, principal).await?;
                 // After a start, the replies to that read are the first sign of a replacement.
                 self.node.check_identity()?;
             }
@@ -210,6 +210,10 @@ impl Service {
                 self.revocations.wait_until_loaded(&self.node).await?;
                 self.node.wait_until_purges_loaded().await?;
             }
+        }
+        if self.node.is_abandoned() {
+            // The box keeps the future of every other request small.
+            Box::pin(self.revocations.load_restored_list(&self.node)).await;
         }
         self.revocations.check_token(&self.node, principal)?;
         if matches!(access, Access::Read | Access::Save) {

@@ -10,3 +10,13 @@
 Equal encodings would not end the disclosure. A right guess adds nothing to the holder's `content_bytes`, which any token may read, and the same counters show which node
 holds the source of a Save As. Both follow from storing related files under one key, which is what makes a copy free and a Save As a delta, so no fix keeps those promises.
 The second read after `may_disclose` needs no check: it allows one encoding, which has no ancestors.
+
+Three ways to close it were considered again, by reasoning only:
+
+| option | why not |
+|---|---|
+| one fresh encoding for every restricted token | that is nearly every artist's token, and loses the stored downloads; a right guess still adds no stored bytes, and its rebuild applies fewer deltas |
+| no counters for restricted tokens | released tokens may read status and metrics, and a monitoring token has no file right at all; the holder still shows in latency, and in which saves fail while a node is down |
+| a storage key of its own for a hidden copy | rights are in tokens that may be created after the save, so no save knows which files will be hidden from whom; every branch and Save As would have to store its content again |
+
+So each channel could be narrowed, at a cost to every user, but the disclosure ends only with the sharing. It needs an exact guess at a whole file.

@@ -20,5 +20,16 @@ The next revocation covers that time too. It stores nothing, because a recorded 
 A tester found that a restore missed such a token too, which this also fixes (`test_restore_revokes_the_tokens_of_a_node_with_a_fast_clock`).
 The tests are `test_revocation_covers_an_unrecorded_token_that_is_ahead_of_every_other_clock` and `test_unrecorded_token_is_valid_exactly_between_two_revocations_with_any_clocks`.
 
-**No fix** exists if no node answers the signer, or only nodes that are as far ahead: the token is byte for byte one that a correct clock signs after the revocation, which must be valid without any node.
-Refusing it while its time is in the future would only delay it. `test_revocation_covers_a_token_that_a_fast_clock_signed_without_any_node` is expected to fail, as is `test_restore_revokes_a_token_that_a_fast_clock_signed_without_any_node`.
+A token that no node had dated still passed, and we called that inherent: it equals one that a correct clock signs after the revocation, "which must be valid without any node". That requirement was the mistake; such a token can be refused.
+
+A token of `--dir` now names a *generation*: the first time after the revocations and restores that the nodes told its signer of. A revocation reads the user's earlier ones at all sites but one, and chooses a later time, so it ends that generation with any clocks. The median of the clocks is deleted. A token without a generation, such as one signed without any node or by an earlier release, precedes every new revocation. A node's own tokens keep their time, which their records make exact.
+
+| case | rule |
+|---|---|
+| a counter as the generation | rejected: it repeats after a restore or a lost record, whereas a time usually advances, and `until` stays valid |
+| a record of an earlier release | covers issue times only, so an upgrade revokes nothing |
+| `admin.token` of a new secret, after `admin` was revoked | a record ends only the generations of its own secret |
+| a token signed at the empty cluster of a restore | it is spared during the restore and starts the next generation; with `--keep-tokens`, sign another afterwards |
+| a generation that a fast clock began after the backup | the token also names the nodes' history, which the restore ends |
+
+The cost is that a token signed without any node is invalid for a user who was ever revoked, and after any restore. The command says so. The tests are `test_revocation_covers_a_token_that_a_fast_clock_signed_without_any_node`, the four after it, and `test_restore_revokes_a_token_that_a_fast_clock_signed_without_any_node`.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::ensure;
 use deltastore_client::{Client, ClientOptions, Method};
 use deltastore_model::api::{
-    Grant, IssueTimeReply, TokenDocument, TokenListReply, TokenReply, UnconfirmedNodes,
+    Grant, Identity, IssueTimeReply, TokenDocument, TokenListReply, TokenReply, UnconfirmedNodes,
 };
 use deltastore_server::provision::ClusterDirectory;
-use deltastore_server::{read_text_file, read_token_id};
+use deltastore_server::{create_identity, read_text_file, read_token_id};
 use futures::future::join_all;
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
@@ -18,9 +18,9 @@ use serde_json::{Value, json};
 use super::purge::report_unconfirmed;
 use crate::context::Context;
 use crate::exit_status::{ExitStatus, UsageError};
-use crate::output::{escape_text, write_line};
+use crate::output::{escape_text, print_warning, write_line};
 
-/// How long `token create --dir` waits for the nodes' clocks.
+/// How long `token create --dir` waits for the user's generation.
 const ISSUE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
 const UNKNOWN_TOKEN_REMEDY: &str = "see `deltastore token list`. The revocation is stored, and \
                                     covers a token that was signed without a record";
@@ -65,7 +65,7 @@ pub struct CreateArguments {
     /// Allow token and membership changes
     #[arg(long)]
     admin: bool,
-    /// Sign with the secret in the directory that `cluster init` wrote; needs no token and no running node
+    /// Sign with the secret in the directory that `cluster init` wrote; needs no token
     #[arg(long = "dir", value_name = "DIR")]
     directory: Option<PathBuf>,
 }
@@ -83,12 +83,14 @@ fn parse_expiry(text: &str) -> Result<Option<Timestamp>, UsageError> {
     }
 }
 
-/// Returns an issue time for `grant` that is after every earlier revocation of its user, and that
-/// every later one covers. If no node of `cluster` answers, that is left to this machine's clock.
-async fn choose_issue_time(cluster: &ClusterDirectory, grant: &Grant) -> anyhow::Result<Timestamp> {
-    // This token has no rights, and its issue time is after that of any revocation.
-    let grant = Grant { user: grant.user.clone(), expires: grant.expires, ..Grant::default() };
-    let token = cluster.secret.create_token_at(grant, Timestamp::MAX, None)?.token;
+/// Returns an identity for `grant` in the latest generation that a node of `cluster` knows, or in
+/// the first one if none answers.
+async fn fetch_identity(cluster: &ClusterDirectory, grant: Grant) -> anyhow::Result<Identity> {
+    // This token has no rights, and no revocation covers it.
+    let probe = Grant { user: grant.user.clone(), expires: grant.expires, ..Grant::default() };
+    let probe =
+        Identity { generation: Some(Timestamp::MAX), ..create_identity(probe, Timestamp::MAX) };
+    let token = cluster.secret.sign_identity(probe)?.token;
     let authority_pem = read_text_file(&cluster.get_authority_path())?;
     let fetch_reply = async |url| {
         let options = ClientOptions {
@@ -105,7 +107,21 @@ async fn choose_issue_time(cluster: &ClusterDirectory, grant: &Grant) -> anyhow:
     let replies = join_all(urls.map(&fetch_reply)).await;
     let replies = replies.iter().flatten();
     let time = replies.clone().map(|reply| reply.now).fold(Timestamp::now(), Timestamp::min);
-    Ok(replies.map(|reply| reply.earliest).fold(time, Timestamp::max))
+    let history = replies.clone().map(|reply| reply.history);
+    // An abandoned site has another history.
+    let history = history.reduce(|left, right| left.filter(|_| left == right)).flatten();
+    let generation = replies.map(|reply| reply.earliest).max();
+    if generation.is_none() {
+        print_warning(
+            "no node answered, so the token is invalid if its user was ever revoked or the cluster \
+             was restored; in that case, run this command again where a node answers",
+        );
+    }
+    Ok(Identity {
+        generation,
+        history,
+        ..create_identity(grant, time.max(generation.unwrap_or(time)))
+    })
 }
 
 fn create_token(arguments: CreateArguments, context: &Context) -> anyhow::Result<()> {
@@ -114,8 +130,7 @@ fn create_token(arguments: CreateArguments, context: &Context) -> anyhow::Result
     let reply: TokenReply = match directory {
         Some(directory) => {
             let cluster = ClusterDirectory::open(&directory)?;
-            let time = context.block_on(choose_issue_time(&cluster, &grant))?;
-            cluster.secret.create_token_at(grant, time, None)?
+            cluster.secret.sign_identity(context.block_on(fetch_identity(&cluster, grant))?)?
         }
         None => {
             let client = context.create_client()?;

@@ -43,6 +43,42 @@ fn changes_are_selected_by_path_author_and_time() {
 }
 
 #[test]
+fn a_prefix_names_a_file_or_a_directory_that_exists() {
+    let (_cluster, ann, _) = start_pair(&[("art/a", "1\n"), ("art/ab", "1\n"), ("notes", "1\n")]);
+    ann.write_file("art/ab", "2\n");
+    ann.save_file("art/a", "2\n", 0);
+    ann.run_json(&["save", "-m", "rest"], 0);
+    let last = list_numbers(&ann, &[])[0].to_string();
+    for (prefix, expected) in [
+        ("game/art/a", &["game/art/a"][..]),
+        ("art/A", &["game/art/a"]),
+        ("art", &["game/art/a", "game/art/ab"]),
+        ("game", &["game/art/a", "game/art/ab"]),
+        ("game/notes", &[]),
+    ] {
+        let output = ann.run_json(&["diff", "1", &last, "--prefix", prefix], 0);
+        assert_eq!(list_fields(&output["files"], "path"), expected, "{prefix}");
+    }
+    let shown = ann.run_json(&["show", "1", "--prefix", "art/a"], 0);
+    assert_eq!(list_fields(&shown["versions"], "path"), ["game/art/a"]);
+    for path in ["game/ar", "game/art/*", "game/missing", "missing"] {
+        for command in
+            [&["diff", "1", "2", "--prefix"][..], &["show", "1", "--prefix"], &["changes"]]
+        {
+            assert_eq!(
+                ann.run_json(&[command, &[path]].concat(), 1)["error"],
+                "not_found",
+                "{path}"
+            );
+        }
+    }
+    for right in ["--read=-game/secret", "--write=game/*"] {
+        let refusal = ann.run_json(&["token", "create", "--user=ada", right], 1);
+        assert_eq!(refusal["error"], "invalid_request");
+    }
+}
+
+#[test]
 fn the_id_that_save_prints_serves_as_a_number() {
     let (_cluster, ann, bob) = start_pair(&[("a", "one\n")]);
     ann.write_file("a", "two\n");

@@ -146,7 +146,7 @@ define_components! {
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];
         catalog_checker: CatalogChecker = [rpc, catalog, replica];
-        announcer: Announcer = [executor, rpc, purged, catalog_reader];
+        announcer: Announcer = [rpc, purged, catalog_reader];
         purges: Purges = [executor, history, purged, catalog_reader, depot_log, coordinator, announcer];
         eraser: Eraser = [executor, store, purged, holder, history],
             ExpiryWorker::new(executor.clone(), payloads.clone(), push_receiver.clone());

@@ -7,7 +7,7 @@ use deltastore_runtime::RequestHandler;
 use futures::future::BoxFuture;
 
 use super::Node;
-use crate::announcement::AnnounceRecords;
+use crate::announcement::{AnnounceRecords, ListRecordPaths};
 use crate::audit::RunPass;
 use crate::catalog::{
     ExportLog, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListCopies, ListFiles,
@@ -138,6 +138,7 @@ define_request_kinds! {
     102 => ExportLog at catalog_reader,
     103 => RunRestoreAction at restorer,
     104 => RestoreContent at restorer,
+    109 => ListRecordPaths at announcer,
 }
 
 fn serve_request<R: Request>(

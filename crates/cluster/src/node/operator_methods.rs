@@ -113,11 +113,6 @@ impl Node {
         self.announcer.announce_records(paths, None, start_time).await
     }
 
-    /// Returns the latest clock of the nodes that answer, in microseconds.
-    pub async fn read_latest_time_us(&self) -> u64 {
-        self.announcer.read_latest_time_us().await
-    }
-
     pub async fn list_purges(&self) -> Result<Vec<PurgeDocument>> {
         self.purges.list_purges().await
     }

@@ -1,6 +1,6 @@
 //! The public methods of a node on which the check of a token depends.
 
-use deltastore_model::{ErrorCode, FileHeads, HistoryId, PathPrefix, Result, SiteState};
+use deltastore_model::{ErrorCode, FileHeads, FilePath, HistoryId, PathPrefix, Result, SiteState};
 
 use super::Node;
 use crate::catalog::{MergedRecords, RecordCoverage};
@@ -29,6 +29,20 @@ impl Node {
         coverage: RecordCoverage,
     ) -> MergedRecords {
         self.catalog_reader.merge_records(prefix, coverage).await
+    }
+
+    /// At an abandoned node, lists `prefix` at a node of the restored cluster, if one answers.
+    pub async fn list_restored_paths(&self, prefix: &PathPrefix) -> Vec<FilePath> {
+        self.announcer.list_restored_paths(prefix).await
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.history.is_abandoned()
+    }
+
+    /// Returns whether this node has yet to serve from its data directory.
+    pub fn is_new_directory(&self) -> bool {
+        self.history.is_new_directory()
     }
 
     /// Returns the history of this node's data, and whether its restore is unfinished.

@@ -253,10 +253,14 @@ pub struct Identity {
     pub grant: Grant,
     /// Null if the token does not say.
     pub issued: Option<Timestamp>,
-    /// The history in which a node issued the token. Each restore of a backup begins another.
+    /// The history in which the token was issued. Each restore of a backup begins another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub history: Option<crate::HistoryId>,
+    /// In a token of `token create --dir`: the first time after the revocations and restores that
+    /// its signer was told of. Any later one covers the token, whatever `issued` says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation: Option<Timestamp>,
 }
 
 /// By site, the nodes that have not confirmed that they enforce a purge or a revocation. They do so
@@ -275,7 +279,7 @@ pub struct RevocationReply {
 /// The reply of `GET /v1/user-tokens/{user}`, which needs the admin right and changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RevocationTimeReply {
-    /// The latest of the nodes' clocks and of the issue times of the user's listed tokens.
+    /// The latest of the node's clock, the user's generation and the issue times of its listed tokens.
     pub until: Timestamp,
     /// The nodes that did not answer, and may know a later token.
     pub unconfirmed_nodes: UnconfirmedNodes,
@@ -284,17 +288,21 @@ pub struct RevocationTimeReply {
 /// The reply of `GET /v1/issue-time`, for whoever signs a token for the user of the request's token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct IssueTimeReply {
-    /// The node's clock. A later revocation may miss a token whose issue time is after it.
+    /// The node's clock.
     pub now: Timestamp,
-    /// The earliest issue time that no revocation or restore known to the node covers.
+    /// The user's generation: the first time after the revocations and restores that the node knows.
     pub earliest: Timestamp,
+    /// The node's history.
+    #[serde(default)]
+    #[schemars(with = "Option<String>")]
+    pub history: Option<crate::HistoryId>,
 }
 
 /// The query of `DELETE /v1/user-tokens/{user}`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UserRevocationQuery {
-    /// The last issue time to revoke; by default, that of `GET /v1/user-tokens/{user}`.
+    /// The last issue time or generation to revoke; by default, that of `GET /v1/user-tokens/{user}`.
     pub until: Option<Timestamp>,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_cluster::{EntryRequest, EntrySource, Node, RecordCoverage, Upload};
-use deltastore_model::api::{Identity, RevocationTimeReply, convert_time};
+use deltastore_model::api::{Identity, RevocationTimeReply};
 use deltastore_model::{ChangeHeader, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result};
 use deltastore_store::ContentInput;
 use jiff::Timestamp;
@@ -65,18 +65,14 @@ pub async fn list_issued_tokens(node: &Arc<Node>) -> Result<Vec<(TokenRecord, St
     Ok(parse_tokens(&files))
 }
 
-/// Returns a time that covers the tokens of `user` at any site. A token of `--dir` has no record, and
-/// its clock may be ahead of this node's, so the clocks of the other nodes count too.
+/// Returns a time that covers the recorded tokens of `user` at any site.
 pub async fn find_revocation_time(node: &Node, user: &str) -> RevocationTimeReply {
     let prefix = PathPrefix::create_system_prefix(ISSUED_DIRECTORY).expect("the prefix is valid");
-    let (merged, time_us) = tokio::join!(
-        node.merge_records(&prefix, RecordCoverage::Acknowledged),
-        node.read_latest_time_us()
-    );
+    let merged = node.merge_records(&prefix, RecordCoverage::Acknowledged).await;
     let tokens = parse_tokens(&merged.files).into_iter().map(|(record, _)| record.identity);
     let times = tokens.filter(|token| token.grant.user == user).filter_map(|token| token.issued);
     RevocationTimeReply {
-        until: times.fold(convert_time(time_us as i64), Timestamp::max).max(Timestamp::now()),
+        until: times.fold(Timestamp::now(), Timestamp::max),
         unconfirmed_nodes: merged.missing_nodes.unwrap_or_default(),
     }
 }

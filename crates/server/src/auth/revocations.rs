@@ -3,10 +3,15 @@
 //! | name | revokes |
 //! |---|---|
 //! | `TOKEN_ID` | that token |
-//! | `USER_HASH/TIME_NS` | all tokens of a user until that time |
-//! | `restore-SECRET_ID/TIME_NS/TOKEN_ID/HISTORY` | all tokens of one secret until that time or of another history, but that one |
+//! | `USER_HASH/TIME_NS/SECRET_ID` | all tokens of a user until that time, and that secret's generations until it |
+//! | `restore-SECRET_ID/TIME_NS/TOKEN_ID/HISTORY/generations` | all tokens of one secret whose time or generation is until that time, or of another history, but that one |
 //!
-//! Only the latest restore counts. The name of one by version 0.3.0 has no `HISTORY`.
+//! Only the latest restore counts. Versions up to 0.3.1 wrote no last segment, so their records cover
+//! no generation, and 0.3.0 wrote no `HISTORY`.
+//!
+//! A token that a node issued has a record, and each revocation of its user chooses a time after
+//! that. Any other token has only its signer's clock, so it is revoked by its *generation*: the first
+//! time after the revocations that its signer knew. Each revocation chooses a time after those too.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -42,6 +47,20 @@ const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
 const CLOCK_OFFSET_MAX: SignedDuration = SignedDuration::from_hours(3653 * 24);
 /// The paths in one announcement.
 const ANNOUNCED_PATH_COUNT_MAX: usize = 4096;
+const GENERATIONS_SEGMENT: &str = "generations";
+
+/// Returns a time that no signer's clock has chosen. `None` precedes every revocation.
+fn get_generation(identity: &Identity) -> Option<Timestamp> {
+    identity.generation.or(identity.history.and(identity.issued))
+}
+
+/// The latest times of the revocations of one user.
+#[derive(Clone, Copy, Default)]
+struct UserRevocation {
+    issue_time: Option<Timestamp>,
+    /// Of this secret only: the signer of another's first token knows of no revocation.
+    generation: Option<Timestamp>,
+}
 
 /// The revocation of all earlier tokens by a restore. Its `time` is after those of earlier ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +68,7 @@ struct RestoreRevocation {
     time: Timestamp,
     valid_id: TokenId,
     history: Option<HistoryId>,
+    covers_generations: bool,
 }
 
 impl RestoreRevocation {
@@ -58,6 +78,7 @@ impl RestoreRevocation {
             time: parse_time(segments.next()?)?,
             valid_id: parse_token_id(segments.next()?).ok()?,
             history: segments.next().and_then(|text| text.parse().ok()),
+            covers_generations: segments.next() == Some(GENERATIONS_SEGMENT),
         })
     }
 
@@ -69,18 +90,21 @@ impl RestoreRevocation {
         if principal.token_id == self.valid_id || is_restoring && !is_current {
             return false;
         }
-        *issued <= Some(self.time) || is_current && history.is_some_and(|id| id != node_history)
+        *issued <= Some(self.time)
+            || self.covers_generations && get_generation(&principal.identity) <= Some(self.time)
+            || is_current && history.is_some_and(|id| id != node_history)
     }
 }
 
 #[derive(Default)]
 pub struct Revocations {
+    secret_id: String,
     /// The start of the names of the restores that concern this cluster's secret.
     restore_directory: String,
     latest_restore: RwLock<Option<RestoreRevocation>>,
     ids: RwLock<HashSet<TokenId>>,
-    /// The issue time through which tokens are revoked, by the hash of their user.
-    user_times: RwLock<HashMap<blake3::Hash, Timestamp>>,
+    /// By the hash of the user.
+    users: RwLock<HashMap<blake3::Hash, UserRevocation>>,
     /// The node's admission epoch when the last complete read of the list began.
     loaded_epoch: watch::Sender<Option<u64>>,
     load_request: Notify,
@@ -99,8 +123,9 @@ fn create_load_error() -> Error {
     )
 }
 
-fn format_user_revocation(user: &str, until: Timestamp) -> String {
-    format!("{}/{}", blake3::hash(user.as_bytes()), until.as_nanosecond())
+fn create_user_prefix(user: &str) -> PathPrefix {
+    let directory = format!("{DIRECTORY}{}/", blake3::hash(user.as_bytes()));
+    PathPrefix::create_system_prefix(&directory).expect("a hash is a valid segment")
 }
 
 fn parse_time(time_ns: &str) -> Option<Timestamp> {
@@ -117,8 +142,12 @@ pub fn has_revocation(paths: &[FilePath], token: &str) -> bool {
 
 impl Revocations {
     pub fn new(secret: &ClusterSecret) -> Self {
-        let restore_directory = format!("restore-{}/", secret.compute_id());
-        Self { restore_directory, ..Self::default() }
+        let secret_id = secret.compute_id();
+        Self { restore_directory: format!("restore-{secret_id}/"), secret_id, ..Self::default() }
+    }
+
+    fn format_user_revocation(&self, user: &str, until: Timestamp) -> String {
+        format!("{}/{}/{}", blake3::hash(user.as_bytes()), until.as_nanosecond(), self.secret_id)
     }
 
     pub fn is_loaded(&self) -> bool {
@@ -147,7 +176,11 @@ impl Revocations {
 
     /// Like `wait_until_loaded`, for the requests that must work without a ready quorum: it takes the
     /// union of the lists of all replicas that answer, ready or not, and fails only without any list.
-    pub async fn load_without_quorum(&self, node: &Arc<Node>) -> Result<()> {
+    /// A new data directory has an empty list, which serves only the admin who must repair the node.
+    pub async fn load_without_quorum(&self, node: &Arc<Node>, principal: &Principal) -> Result<()> {
+        if node.is_new_directory() && !principal.identity.grant.admin {
+            return self.wait_until_loaded(node).await;
+        }
         tokio::select! {
             biased;
             () = self.wait_until_current(node) => Ok(()),
@@ -170,6 +203,12 @@ impl Revocations {
             .ok_or_else(create_load_error)
     }
 
+    /// Adds the revocations of the restored cluster, which announces none to an abandoned node.
+    pub async fn load_restored_list(&self, node: &Node) {
+        let paths = node.list_restored_paths(&create_prefix()).await;
+        paths.iter().for_each(|path| _ = self.insert_path(path));
+    }
+
     /// Returns whether any replica answered. Revocations are never undone, so a stale list has no
     /// false entry.
     async fn read_replicas(&self, node: &Arc<Node>) -> bool {
@@ -189,8 +228,8 @@ impl Revocations {
         has_reply
     }
 
-    fn get_user_time(&self, user: &str) -> Option<Timestamp> {
-        self.user_times.read().get(&blake3::hash(user.as_bytes())).copied()
+    fn get_user_revocation(&self, user: &str) -> UserRevocation {
+        self.users.read().get(&blake3::hash(user.as_bytes())).copied().unwrap_or_default()
     }
 
     /// Returns an issue time that no known revocation of `user` covers, even if this clock is slow.
@@ -199,13 +238,19 @@ impl Revocations {
     }
 
     pub fn get_earliest_issue_time(&self, user: &str) -> Timestamp {
-        self.get_first_time_after(self.get_user_time(user))
+        self.get_first_time_after(self.get_user_revocation(user).issue_time)
     }
 
-    /// Like `find_revocation_time`. It also covers the unrecorded tokens that were signed after a
-    /// revocation whose time is still ahead of the clocks.
+    /// Like `find_revocation_time`. It also covers the generation that a signer can have learned at
+    /// any site.
     pub async fn choose_revocation_time(&self, node: &Node, user: &str) -> RevocationTimeReply {
-        let reply = find_revocation_time(node, user).await;
+        let prefix = create_user_prefix(user);
+        let (mut reply, earlier) = tokio::join!(
+            find_revocation_time(node, user),
+            node.merge_records(&prefix, RecordCoverage::Acknowledged)
+        );
+        self.insert_files(&earlier.files);
+        reply.unconfirmed_nodes.extend(earlier.missing_nodes.unwrap_or_default());
         RevocationTimeReply { until: reply.until.max(self.get_earliest_issue_time(user)), ..reply }
     }
 
@@ -218,12 +263,28 @@ impl Revocations {
     /// Returns whether a revocation names the token of `principal` or its user.
     fn is_revoked_by_name(&self, principal: &Principal) -> bool {
         let Identity { grant, issued, .. } = &principal.identity;
-        self.ids.read().contains(&principal.token_id)
-            || self.get_user_time(&grant.user).is_some_and(|time| *issued <= Some(time))
+        let time = self.get_user_revocation(&grant.user).issue_time;
+        self.ids.read().contains(&principal.token_id) || time.is_some() && *issued <= time
+    }
+
+    /// The empty cluster of a restore cannot tell a signer the generations of the backup, so the
+    /// token that restores it is of the generation that the restore begins.
+    fn is_revoked_by_generation(&self, node: &Node, principal: &Principal) -> bool {
+        let identity = &principal.identity;
+        let Some(time) = self.get_user_revocation(&identity.grant.user).generation else {
+            return false;
+        };
+        let is_renewed = |restore: RestoreRevocation| {
+            restore.valid_id == principal.token_id && restore.time >= time
+        };
+        get_generation(identity) <= Some(time)
+            && !node.get_history_state().1
+            && !self.latest_restore.read().is_some_and(is_renewed)
     }
 
     pub fn is_revoked(&self, node: &Node, principal: &Principal) -> bool {
         self.is_revoked_by_name(principal)
+            || self.is_revoked_by_generation(node, principal)
             || self
                 .latest_restore
                 .read()
@@ -272,13 +333,12 @@ impl Revocations {
         user: &str,
         request_id: Option<&str>,
     ) -> Result<UnconfirmedNodes> {
-        let (start_time, user_hash) = (Instant::now(), blake3::hash(user.as_bytes()));
-        let prefix = PathPrefix::create_system_prefix(&format!("{DIRECTORY}{user_hash}/"))?;
+        let (start_time, prefix) = (Instant::now(), create_user_prefix(user));
         let (earlier, RevocationTimeReply { until, unconfirmed_nodes: mut unconfirmed }) = tokio::join!(
             node.merge_records(&prefix, RecordCoverage::Acknowledged),
             self.choose_revocation_time(node, user)
         );
-        let new_name = format_user_revocation(user, until);
+        let new_name = self.format_user_revocation(user, until);
         let mut records = earlier.files.iter().flat_map(|file| &file.0);
         let name = (records.find(|record| Some(&*record.message) == request_id))
             .and_then(|record| record.entry.path.get_system_name()?.strip_prefix(DIRECTORY));
@@ -308,7 +368,7 @@ impl Revocations {
             let message = format!("until={until} is over ten years ahead of this node's clock");
             return Err(ErrorCode::InvalidRequest.with_message(message));
         }
-        let name = format_user_revocation(user, until);
+        let name = self.format_user_revocation(user, until);
         self.save_revocation(node, author, (&name, ""), Instant::now()).await
     }
 
@@ -323,7 +383,10 @@ impl Revocations {
         let (time, history) =
             (Timestamp::now().max(self.get_first_time_after(None)), node.get_history_state().0);
         let (directory, id) = (&self.restore_directory, &principal.identity.id);
-        let mut names = vec![format!("{directory}{}/{id}/{history}", time.as_nanosecond())];
+        let mut names = vec![format!(
+            "{directory}{}/{id}/{history}/{GENERATIONS_SEGMENT}",
+            time.as_nanosecond()
+        )];
         // A token of an earlier version has no history, and the clock of its node may have been ahead.
         let tokens = list_issued_tokens(node).await?.into_iter().map(|(record, _)| record.identity);
         let later_tokens = tokens.filter(|token| token.issued > Some(time) && token.id != *id);
@@ -374,10 +437,12 @@ impl Revocations {
         if let Some(name) = name.strip_prefix(&self.restore_directory) {
             let mut latest = self.latest_restore.write();
             *latest = RestoreRevocation::parse(name).max(*latest);
-        } else if let Some((user_hash, time_ns)) = name.split_once('/') {
-            let (time, mut user_times) = (parse_time(time_ns)?, self.user_times.write());
-            let latest = user_times.entry(user_hash.parse().ok()?).or_insert(time);
-            *latest = time.max(*latest);
+        } else if let Some((user_hash, rest)) = name.split_once('/') {
+            let (time_ns, secret_id) = rest.split_once('/').unwrap_or((rest, ""));
+            let (time, mut users) = (Some(parse_time(time_ns)?), self.users.write());
+            let latest = users.entry(user_hash.parse().ok()?).or_default();
+            latest.issue_time = latest.issue_time.max(time);
+            latest.generation = latest.generation.max(time.filter(|_| secret_id == self.secret_id));
         } else {
             self.ids.write().insert(parse_token_id(name).ok()?);
         }

@@ -36,6 +36,19 @@ fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {
     &left[..pairs.map(|(character, _)| character.len_utf8()).sum()]
 }
 
+/// Refuses a right of a new token that is an exclusion or a wildcard of another tool. As a literal
+/// prefix it would match nothing.
+pub fn check_right(right: &str) -> Result<()> {
+    let cause = if right.starts_with(['-', '!', '^']) {
+        "is an exclusion; grant each allowed directory instead"
+    } else if right.contains(['*', '?']) || right.ends_with("...") || right.contains("/.../") {
+        "has a wildcard; name the directory, which covers everything in it, or '' for all"
+    } else {
+        return Ok(());
+    };
+    Err(ErrorCode::InvalidRequest.with_message(format!("right={right:?} {cause}")))
+}
+
 pub fn parse_token_id(text: &str) -> Result<TokenId> {
     hex::FromHex::from_hex(text).map_err(|_| {
         ErrorCode::InvalidRequest.with_message(format!("token id={text:?} is not 32 hex digits"))
@@ -216,7 +229,7 @@ mod tests {
         let convert = |texts: &[&str]| texts.iter().map(|text| text.to_string()).collect();
         let (read, write) = (convert(read), convert(write));
         let grant = Grant { user: "ada".into(), read, write, ..Grant::default() };
-        Principal::new(Identity { id: "0".repeat(32), grant, issued: None, history: None }).unwrap()
+        Principal::new(crate::auth::create_identity(grant, jiff::Timestamp::UNIX_EPOCH)).unwrap()
     }
 
     fn narrow_prefix(read: &[&str], prefix: &str) -> Result<Vec<String>> {
@@ -235,6 +248,17 @@ mod tests {
         }
         assert!(principal.parse_writable("game/maps/a").is_ok());
         assert!(principal.parse_writable("art/a").is_err());
+    }
+
+    #[test]
+    fn exclusions_and_wildcards_are_no_new_rights_but_stay_valid_in_a_token() {
+        for right in ["-game/secret", "!game/secret", "game/*", "*", "game/...", "game/.../a"] {
+            assert_eq!(check_right(right).unwrap_err().code, ErrorCode::InvalidRequest, "{right}");
+        }
+        for right in ["", "game/-old", "game/a-b/", "game/[ui]"] {
+            assert!(check_right(right).is_ok(), "{right}");
+        }
+        assert!(create_principal(&["-old", "game/*"], &[]).parse_readable("-old/a").is_ok());
     }
 
     #[test]

@@ -17,12 +17,12 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use deltastore_cluster::StagedContent;
 use deltastore_model::api::{Grant, Identity, TokenReply};
-use deltastore_model::{ErrorCode, FilePath, HistoryId, Result, VersionId};
+use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
 use quick_cache::sync::Cache;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
 use super::Principal;
-use super::rights::parse_token_id;
+use super::rights::{check_right, parse_token_id};
 use crate::config::read_text_file;
 
 pub type TokenId = [u8; 16];
@@ -77,6 +77,12 @@ impl Signer {
         bytes.truncate(payload.len());
         is_authentic.then_some(bytes)
     }
+}
+
+/// Returns an identity with a new id, and neither a history nor a generation.
+pub fn create_identity(grant: Grant, issued: jiff::Timestamp) -> Identity {
+    let id = hex::encode(rand::random::<TokenId>());
+    Identity { id, grant, issued: Some(issued), history: None, generation: None }
 }
 
 /// Returns the id of a token without checking its MAC, or `text` if that is an id.
@@ -148,19 +154,13 @@ impl ClusterSecret {
         blake3::derive_key("deltastore 1 node", &self.bytes)
     }
 
-    /// Returns a token that every node accepts. Nothing is stored.
+    /// Returns a token of the first generation, as a new secret needs it. Nothing is stored.
     pub fn create_token(&self, grant: Grant) -> Result<TokenReply> {
-        self.create_token_at(grant, jiff::Timestamp::now(), None)
+        self.sign_identity(create_identity(grant, jiff::Timestamp::now()))
     }
 
-    pub fn create_token_at(
-        &self,
-        grant: Grant,
-        time: jiff::Timestamp,
-        history: Option<HistoryId>,
-    ) -> Result<TokenReply> {
-        let id = hex::encode(rand::random::<TokenId>());
-        let identity = Identity { id, grant, issued: Some(time), history };
+    pub fn sign_identity(&self, identity: Identity) -> Result<TokenReply> {
+        identity.grant.read.iter().chain(&identity.grant.write).try_for_each(|r| check_right(r))?;
         let payload = serde_json::to_vec(&identity).expect("an identity is serializable");
         let token = self.tokens.sign_payload(&[], payload);
         if token.len() > TOKEN_BYTES_MAX {

@@ -9,7 +9,7 @@ use hyper::StatusCode;
 
 use super::administration::ADMINISTRATION_BODY_BYTES_MAX;
 use super::tag_creation::compute_request_id;
-use crate::auth::{Principal, TokenRecord, list_issued_tokens, record_token};
+use crate::auth::{Principal, TokenRecord, create_identity, list_issued_tokens, record_token};
 use crate::http::*;
 use crate::service::Call;
 
@@ -19,7 +19,8 @@ pub async fn get_identity(call: &mut Call) -> HandlerResult {
 
 pub async fn get_issue_time(call: &mut Call) -> HandlerResult {
     let earliest = call.service.revocations.get_earliest_issue_time(call.principal.get_user());
-    reply_json(&IssueTimeReply { now: jiff::Timestamp::now(), earliest })
+    let history = Some(call.service.node.get_history_state().0);
+    reply_json(&IssueTimeReply { now: jiff::Timestamp::now(), earliest, history })
 }
 
 pub async fn create_token(call: &mut Call) -> HandlerResult {
@@ -27,8 +28,8 @@ pub async fn create_token(call: &mut Call) -> HandlerResult {
     let (service, user) = (&call.service, call.principal.get_user());
     let time = service.revocations.choose_issue_time(&grant.user);
     let history = Some(service.node.get_history_state().0);
-    let reply = service.secret.create_token_at(grant.clone(), time, history)?;
-    let identity = Identity { id: reply.id.clone(), grant, issued: Some(time), history };
+    let identity = Identity { history, ..create_identity(grant, time) };
+    let reply = service.secret.sign_identity(identity.clone())?;
     let record = TokenRecord { identity, secret_id: Some(service.secret.compute_id()) };
     record_token(&service.node, user, &record).await?;
     tracing::info!(?user, token_id = reply.id, grant = ?reply.grant, "created a token");
