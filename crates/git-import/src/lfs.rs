@@ -13,9 +13,12 @@ pub(super) const POINTER_BYTES_MAX: u64 = 1024;
 /// first extension, or else of the object.
 fn find_expected_hash(blob: &[u8]) -> Option<String> {
     let text = String::from_utf8_lossy(blob);
-    let lines = text.trim().lines().filter_map(|line| line.trim().split_once(" sha256:"));
+    let lines = text.trim_start_matches('\u{feff}').trim().lines().map(str::trim);
+    // Git LFS also accepts the lines of extensions before the version.
+    let first_line = lines.clone().find(|line| !line.is_empty() && !line.starts_with("ext-"))?;
+    let lines = lines.filter_map(|line| line.split_once(" sha256:"));
     let hashes = lines.filter(|(key, _)| *key == "oid" || key.starts_with("ext-"));
-    let (_, hash) = hashes.min().filter(|_| text.contains("version http"))?;
+    let (_, hash) = hashes.min().filter(|_| first_line.starts_with("version http"))?;
     Some(hash.into())
 }
 

@@ -223,6 +223,16 @@ fn an_incomplete_repository_is_refused_before_the_first_save() {
 }
 
 #[test]
+fn a_text_that_quotes_a_pointer_is_an_ordinary_file() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    let text = format!("A pointer looks like this:\n\n{}", format_pointer());
+    let (_, expected) = git.commit_files(&[("README.md", &text)]);
+    git.files.run_json(&git.get_arguments(), 0);
+    assert_eq!(User::create_clone(&cluster, "b").take_snapshot(), expected);
+}
+
+#[test]
 fn submodules_pointers_and_invalid_paths_are_reported() {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);
