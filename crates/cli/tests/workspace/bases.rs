@@ -267,13 +267,10 @@ fn a_purge_covers_equal_files_and_spares_those_built_on_it() {
         inspect_file(&ann, "hero_v2.psd").iter().all(|contents| contents.len() == 1)
     });
     // The workspace still takes the purged files for bases.
-    ann.write_file("again.psd", &first);
-    let refusal = ann.run_json(&["save", "-m", "copy"], 1);
-    assert!(refusal["error"] == "purged" && refusal.to_string().contains("again.psd"), "{refusal}");
-    fs::remove_file(ann.root.join("again.psd")).unwrap();
+    ann.save_file("again.psd", &first, 0);
     ann.save_file("hero_v1b.psd", edit_content(&first, 30), 0);
     let reader = User::new(&cluster, "b");
-    for path in ["hero_v2.psd", "hero_v1b.psd"] {
+    for path in ["again.psd", "hero_v2.psd", "hero_v1b.psd"] {
         reader.run_text(&["get", &format!("game/{path}"), "-o", path], 0);
         assert!(
             fs::read(reader.root.join(path)).unwrap() == fs::read(ann.root.join(path)).unwrap()

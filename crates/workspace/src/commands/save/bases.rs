@@ -294,7 +294,7 @@ async fn choose_bases(
 }
 
 /// Submits `entries` with bases. A guess never fails a save: its base may be purged, lost, no longer
-/// readable, or under a full storage key. But a copy of a purged version is refused like that version.
+/// readable, or under a full storage key.
 pub async fn submit_with_bases(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -316,7 +316,7 @@ pub async fn submit_with_bases(
         result = submit(workspace, with_bases).await;
     }
     match get_code(&result) {
-        Some(NotFound | Forbidden) => submit(workspace, entries).await,
+        Some(NotFound | Forbidden | Purged) => submit(workspace, entries).await,
         _ => result,
     }
 }
