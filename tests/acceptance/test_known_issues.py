@@ -62,19 +62,6 @@ async def test_restore_does_not_serve_a_content_that_was_purged_after_the_backup
     assert reply.body != b"secret"
 
 
-@expect_failure("the restored cluster has no record of the first run")
-async def test_repeated_purge_keeps_a_version_that_was_saved_after_a_restore(tmp_path):
-    async with open_setup() as cluster:
-        admin, arguments = cluster.nodes[0].client, ("purge", "game/key", "--yes")
-        leaked = await admin.save_file("game/key", b"secret")
-        await run_cli(admin, "backup", "create", tmp_path)
-        await run_cli(admin, *arguments)
-        await restore_in_place(cluster, tmp_path)
-        clean = await admin.save_file("game/key", b"clean", [leaked])
-        preview = await run_cli(admin, *arguments[:-1])
-    assert clean["id"] not in [version["id"] for version in preview["versions"]]
-
-
 async def test_restore_revokes_a_token_that_a_fast_clock_signed_without_any_node(tmp_path):
     async with open_setup() as cluster:
         await run_cli(cluster.nodes[0].client, "backup", "create", tmp_path)

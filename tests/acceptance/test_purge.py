@@ -18,7 +18,6 @@ from operations import (
     open_dev,
     read_batch,
     run_cli,
-    send_json,
     stage_contents,
 )
 
@@ -226,14 +225,46 @@ async def test_repeated_purge_of_a_path_keeps_a_version_that_was_saved_since():
         admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
         leaked = await admin.save_file("game/config", SECRET)
         purge = (await run_cli(admin, *arguments))["purge"]
-        assert (await run_cli(admin, *arguments))["kept"] == []
+        first_run = await run_cli(admin, *arguments)
+        assert first_run["kept"] == []
         clean = await admin.save_file("game/config", b"clean", [leaked])
-        repetition = await run_cli(admin, *arguments, expected_status=3)
+        refusal = await run_cli(admin, *arguments, expected_status=3)
+        assert refusal["purge"] is None
+        digest = ("--digest", first_run["digest"])
+        repetition = await run_cli(admin, *arguments, *digest, expected_status=3)
         assert repetition["purge"]["id"] == purge["id"]
         assert [version["id"] for version in repetition["kept"]] == [clean["id"]]
         await admin.check_version(clean)
-        await run_cli(admin, *arguments, "--version", clean["id"])
+        await run_cli(admin, *arguments, "--digest", refusal["digest"])
         (await admin.read_file(clean["path"], clean["id"])).check_error(410, "purged")
+
+
+async def test_digest_names_only_the_previewed_versions_of_its_file():
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/config")
+        other = await admin.save_file("game/other", b"other")
+        first = await admin.save_file("game/config", b"first")
+        leaked = await admin.save_file("game/config", SECRET, [first])
+        options = ("--digest", (await run_cli(admin, *arguments))["digest"], "--yes")
+        clean = await admin.save_file("game/config", b"clean", [leaked])
+        refusal = await run_cli(admin, "purge", "game/other", *options, expected_status=3)
+        assert "does not match" in refusal["message"]
+        await run_cli(admin, *arguments, *options, expected_status=3)
+        for version in (first, leaked):
+            (await admin.read_file(version["path"], version["id"])).check_error(410, "purged")
+        for version in (other, clean):
+            await admin.check_version(version)
+
+
+async def test_purge_of_a_directory_names_the_cause():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("builds/001/engine.dll", SECRET)
+        for path in ("builds", "builds/001", "builds/001/"):
+            refusal = await run_cli(admin, "purge", path, "--yes", expected_status=1)
+            assert "is a directory" in refusal["message"]
+        refusal = await run_cli(admin, "purge", "builds/00", "--yes", expected_status=1)
+        assert refusal["error"] == "not_found"
 
 
 async def test_purge_of_a_copy_that_is_already_purged_keeps_its_later_version():
@@ -265,6 +296,7 @@ async def test_repeated_purge_keeps_a_later_copy_of_another_file_with_equal_byte
         template = await admin.save_file("game/template", b"defaults")
         first = await admin.save_file("game/config", b"defaults")
         leaked = await admin.save_file("game/config", SECRET, [first])
+        arguments += ("--digest", (await run_cli(admin, *arguments[:-1]))["digest"])
         await run_cli(admin, *arguments)
         query = {"copy_path": template["path"], "copy_version": template["id"]}
         (await admin.send_save("PUT", "game/config", parent=leaked["id"], **query)).get_json(201)
@@ -281,7 +313,7 @@ async def test_purge_of_a_path_after_one_of_a_hash_keeps_a_copy_of_another_file(
         query = {"copy_path": template["path"], "copy_version": template["id"]}
         copy = (await admin.send_save("PUT", "game/config", **query)).get_json(201)
         refusal = await run_cli(admin, *arguments, expected_status=3)
-        assert refusal["message"].endswith(f"add --version {copy['id']}")
+        assert refusal["purge"] is None and copy["id"] in str(refusal["versions"])
         await admin.check_version(template)
 
 
@@ -303,76 +335,30 @@ async def open_intercepting_proxy(client, intercept_request):
         yield Client(client.session, f"http://127.0.0.1:{server.port}", client.token)
 
 
-NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a first purge")
-
-
-@pytest.mark.parametrize(
-    ("failed_path", "first_status", "second_machine"),
-    [
-        ("/v1/purges", 4, "first"),
-        ("/v1/purges", 4, "second"),
-        ("/v1/claims", 1, "first"),
-        pytest.param("/v1/claims", 1, "second", marks=NO_RECORD),
-    ],
-)
+@pytest.mark.parametrize("names_digest", [False, True])
 async def test_repeated_purge_keeps_a_later_version_although_no_site_has_the_first_run(
-    tmp_path, failed_path, first_status, second_machine
+    names_digest,
 ):
     async with open_dev() as cluster:
         admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
-        reply = await send_json(admin, "POST", "/v1/tokens", user="ada", admin=True, read=[""])
-        operator = Client(admin.session, admin.url, reply.get_json(201)["token"])
-        variables = {
-            "DELTASTORE_CONFIG_DIR": str(tmp_path / "first"),
-            "DELTASTORE_DISCOVER_NODES": "false",
-        }
         # The second failure ends the retries.
         failures = iter([(504, "outcome_unknown"), (400, "invalid_request")])
 
         async def fail_purge(request):
-            if (request.method, request.path) != ("POST", failed_path):
-                return None
-            if failed_path == "/v1/claims" and (await request.json()).get("value") is None:
-                return None
-            status, code = next(failures)
-            return web.json_response({"error": code, "message": "injected"}, status=status)
+            if (request.method, request.path) == ("POST", "/v1/purges"):
+                status, code = next(failures)
+                return web.json_response({"error": code, "message": "injected"}, status=status)
 
         leaked = await admin.save_file("game/config", SECRET)
-        async with open_intercepting_proxy(operator, fail_purge) as proxy:
-            await run_cli(proxy, *arguments, expected_status=first_status, **variables)
-        variables["DELTASTORE_CONFIG_DIR"] = str(tmp_path / second_machine)
+        if names_digest:
+            arguments += ("--digest", (await run_cli(admin, *arguments[:-1]))["digest"])
+        async with open_intercepting_proxy(admin, fail_purge) as proxy:
+            await run_cli(proxy, *arguments, expected_status=4, DELTASTORE_DISCOVER_NODES="false")
         clean = await admin.save_file("game/config", b"clean", [leaked])
-        repetition = await run_cli(operator, *arguments, expected_status=3, **variables)
-        assert [version["id"] for version in repetition["kept"]] == [clean["id"]]
+        await run_cli(admin, *arguments, expected_status=3)
         await admin.check_version(clean)
-        (await admin.read_file(leaked["path"], leaked["id"])).check_error(410, "purged")
-        assert list((tmp_path / second_machine / "pending").glob("*")) == []
-
-
-async def test_repeated_purge_of_a_version_ignores_an_earlier_run_that_purged_nothing(tmp_path):
-    async with open_dev() as cluster:
-        admin, arguments = cluster.nodes[0].client, ("purge", "game/config", "--yes")
-        variables = {"DELTASTORE_CONFIG_DIR": str(tmp_path), "DELTASTORE_DISCOVER_NODES": "false"}
-
-        async def fail_claim(request):
-            if request.path == "/v1/claims" and (await request.json()).get("value") is not None:
-                error = {"error": "invalid_request", "message": "injected"}
-                return web.json_response(error, status=400)
-
-        first = await admin.save_file("game/config", b"first")
-        leaked = await admin.save_file("game/config", SECRET, [first])
-        async with open_intercepting_proxy(admin, fail_claim) as proxy:
-            await run_cli(proxy, *arguments, expected_status=1, **variables)
-        await run_cli(admin, *arguments, "--version", leaked["id"], **variables)
-        await run_cli(admin, *arguments, expected_status=3, **variables)
-        await admin.check_version(first)
-
-
-async def test_claim_of_a_purge_needs_the_admin_right():
-    async with open_dev() as cluster:
-        writer = await create_user(cluster.nodes[0].client, write=[""])
-        reply = await send_json(writer, "POST", "/v1/claims", prefix="", name="purge-a", value="")
-        reply.check_error(403, "forbidden")
+        reply = await admin.read_file(leaked["path"], leaked["id"])
+        assert reply.status == (410 if names_digest else 200)
 
 
 async def test_purge_selects_a_version_that_arrives_with_its_preview():
@@ -384,8 +370,12 @@ async def test_purge_selects_a_version_that_arrives_with_its_preview():
             if request.path == "/v1/purges/preview" and len(versions) == 1:
                 versions.append(await admin.save_file("game/config", SECRET * 2, versions))
 
+        arguments = ("purge", "game/config", "--yes")
         async with open_intercepting_proxy(admin, save_before_preview) as proxy:
-            await run_cli(proxy, "purge", "game/config", "--yes", DELTASTORE_DISCOVER_NODES="false")
+            preview = await run_cli(
+                proxy, *arguments, expected_status=3, DELTASTORE_DISCOVER_NODES="false"
+            )
+        await run_cli(admin, *arguments, "--digest", preview["digest"])
         for version in versions:
             (await admin.read_file(version["path"], version["id"])).check_error(410, "purged")
 

@@ -57,18 +57,35 @@ async def test_repeated_purge_does_not_repeat_an_undone_purge(tmp_path):
         first = await admin.save_file("game/config", b"first")
         leaked = await admin.save_file("game/config", b"leaked key", [first])
         await run_cli(admin, "backup", "create", tmp_path)
-        purge = (await run_cli(admin, *arguments))["purge"]
+        digest = (await run_cli(admin, *arguments[:-1]))["digest"]
+        purge = (await run_cli(admin, *arguments, "--digest", digest))["purge"]
         clean = await admin.save_file("game/config", b"clean", [leaked])
         await run_cli(admin, "backup", "create", tmp_path)
         await erase_nodes(cluster, cluster.nodes)
         await run_cli(admin, "backup", "restore", tmp_path, "--undo-purge", purge["id"])
         refusal = await run_cli(admin, *arguments, expected_status=3)
-        assert f"--version {leaked['id']}" in refusal["message"]
+        assert refusal["purge"] is None
         await admin.check_version(leaked)
         await run_cli(admin, *arguments, "--version", leaked["id"])
         await run_cli(admin, *arguments, expected_status=3)
         for version in (first, clean):
             await admin.check_version(version)
+
+
+@pytest.mark.parametrize("has_file", [False, True])
+async def test_repeated_purge_keeps_a_version_that_was_saved_after_a_restore(tmp_path, has_file):
+    async with open_dev() as cluster:
+        admin, arguments = cluster.nodes[0].client, ("purge", "game/key", "--yes")
+        parents = [await admin.save_file("game/key", b"secret")] if has_file else []
+        await run_cli(admin, "backup", "create", tmp_path)
+        if not has_file:
+            await admin.save_file("game/key", b"secret")
+        await run_cli(admin, *arguments)
+        await erase_nodes(cluster, cluster.nodes)
+        await run_cli(admin, "backup", "restore", tmp_path)
+        clean = await admin.save_file("game/key", b"clean", parents)
+        await run_cli(admin, *arguments, expected_status=3)
+        await admin.check_version(clean)
 
 
 async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(tmp_path):

@@ -1,5 +1,4 @@
 //! The idempotency key of a `put`, kept on disk from before the save is sent until it has an outcome.
-//! A `purge` keeps the ids of its versions in the same way.
 //!
 //! A running command holds a lock on its file. So a later identical command takes over the key of
 //! one that was killed or gave up, and two identical commands that run at once stay two saves.

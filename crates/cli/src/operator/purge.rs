@@ -1,35 +1,32 @@
 //! `deltastore purge`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use deltastore_client::{Client, Purge, PurgePreview, Version};
-use deltastore_model::api::{PurgeRequest, UnconfirmedNodes};
-use deltastore_model::{
-    ContentHash, ErrorCode, FilePath, HistoryId, Layout, SiteState, VersionId, fold_path,
-};
+use deltastore_model::api::{ListQuery, ListReply, PurgeRequest, UnconfirmedNodes};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, SiteState, VersionId, fold_path};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::files::parse_path;
-use crate::files::pending_key::{PendingKey, get_pending_directory};
 use crate::output::{describe_version, format_count, print_warning, write_line};
-
-/// The ids of this many heads fit in a claim. A repetition keeps the versions of further heads.
-const CLAIMED_HEAD_COUNT_MAX: usize = 256;
 
 #[derive(clap::Args)]
 pub struct PurgeArguments {
     /// The full path of the file, also inside a workspace
     #[arg(required_unless_present = "list")]
     path: Option<String>,
-    /// A version to purge; by default, every version of PATH, or after a purge of PATH the same ones
+    /// A version to purge; by default, every version of PATH
     #[arg(long = "version", value_name = "ID")]
     versions: Vec<String>,
     /// In place of versions, the BLAKE3 hash of a content that is stored for PATH, such as that of a
     /// failed save
     #[arg(long = "hash", value_name = "HASH", conflicts_with = "versions")]
     hashes: Vec<ContentHash>,
+    /// In place of versions, the digest that a preview of PATH printed; it names those versions
+    #[arg(long, conflicts_with_all = ["versions", "hashes"])]
+    digest: Option<String>,
     /// Why, for the record
     #[arg(short = 'm', long, visible_alias = "message", default_value = "")]
     reason: String,
@@ -37,7 +34,7 @@ pub struct PurgeArguments {
     #[arg(long)]
     yes: bool,
     /// List the earlier purges, with their authors and reasons
-    #[arg(long, conflicts_with_all = ["path", "versions", "hashes", "reason", "yes"])]
+    #[arg(long, conflicts_with_all = ["path", "versions", "hashes", "digest", "reason", "yes"])]
     list: bool,
 }
 
@@ -76,7 +73,8 @@ fn write_versions(versions: &[Version], text: &mut String) {
     }
 }
 
-fn describe_outcome(preview: &PurgePreview, purge: Option<&Purge>, text: &mut String) {
+/// `options` are those that erase what `preview` lists.
+fn describe_outcome(preview: &PurgePreview, purge: Option<&Purge>, options: &str, text: &mut String) {
     let verb = match purge {
         None => "This would purge",
         Some(purge) if purge.unconfirmed_nodes.is_empty() => "Purged",
@@ -95,7 +93,7 @@ fn describe_outcome(preview: &PurgePreview, purge: Option<&Purge>, text: &mut St
         write_versions(&other_copies, text);
     }
     *text += &match purge {
-        None => "Nothing was erased. Add --yes to erase them at every site, for good.\n".into(),
+        None => format!("Nothing was erased. To erase them at every site, for good, use {options}\n"),
         Some(Purge { id, .. }) => format!(
             "Purge {id} is recorded; `deltastore cluster status` shows its erasure at each site.\n\
              Workspaces and backups keep their copies. Run `deltastore backup create` now, since a \
@@ -121,146 +119,77 @@ async fn select_versions(
     Ok(ids)
 }
 
-/// What a purge of a whole log names.
-#[derive(Default)]
-struct Selection {
-    ids: Vec<VersionId>,
-    /// The versions with a content that it keeps.
-    kept: Vec<Version>,
-    /// The name of the local record of `claim`. Only a first purge stores one.
-    command_id: Option<String>,
-    /// The local record of an unconfirmed run.
-    record: Option<PendingKey>,
-    /// The result of `claim_selection` that `ids` assume.
-    claim: String,
+fn create_directory_error(path: &str) -> deltastore_model::Error {
+    ErrorCode::InvalidPath.with_message(format!(
+        "path={path:?} is a directory; purge each file that `deltastore ls --deleted` lists there"
+    ))
 }
 
-impl Selection {
-    /// Records `claim` on this machine, since this run may fail before any site has it.
-    fn store_record(&mut self) {
-        if let (None, Some(id), Some(directory)) =
-            (&self.record, &self.command_id, get_pending_directory())
-        {
-            // An operator without a writable configuration directory can still purge.
-            self.record = PendingKey::create(&directory, id, &self.claim).ok();
-        }
+/// Returns the log of `path`, oldest first.
+async fn fetch_log(client: &Client, path: &FilePath) -> anyhow::Result<Vec<Version>> {
+    let log = client.get_log(path, None).await;
+    if log.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::NotFound)) {
+        let prefix = format!("{path}/");
+        let query =
+            ListQuery { prefix: prefix.clone(), deleted: true, limit: Some(1), ..Default::default() };
+        let page: ListReply = client.query_depot("/v1/list", &prefix, &query).await?;
+        anyhow::ensure!(page.files.is_empty(), create_directory_error(&prefix));
     }
+    Ok(log?.into_iter().rev().collect())
 }
 
-/// `root_id` is the oldest version of a log, which identifies the cluster too.
-fn format_command_id(root_id: VersionId) -> String {
-    format!("purge-{root_id}")
-}
-
-/// Proposes `claim`, from `format_claim` or empty, for a purge of the whole log of `path`, and returns
-/// the first proposal of any run, also of one before a restore. Without `claim` it only reads.
-async fn claim_selection(
-    client: &Client,
-    path: &FilePath,
-    claim: Option<&str>,
-) -> anyhow::Result<Option<String>> {
-    let name = format!("purge-{}", path.get_folded());
-    match client.claim_value("", &name, claim).await {
-        Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {
-            Err(anyhow::Error::from(ErrorCode::Unavailable.with_message(format!(
-                "nothing was purged, because no majority of sites confirmed the selection for \
-                 path={path:?} ({error}); preview the purge again, since the file may change"
-            ))))
-        }
-        result => Ok(result?),
-    }
-}
-
-/// Returns `history_id` and the ids of the heads of `log`, one on each line.
-fn format_claim(history_id: HistoryId, log: &[Version]) -> String {
-    let parent_ids = HashSet::<_>::from_iter(log.iter().flat_map(|version| &version.parents));
-    let heads = log.iter().filter(|version| !parent_ids.contains(&version.id));
-    let lines = heads.take(CLAIMED_HEAD_COUNT_MAX).map(|head| format!("{}\n", head.id));
-    format!("{history_id}\n{}", String::from_iter(lines))
-}
-
-/// Returns the versions of `log` that `head_ids` names, and their ancestors.
-fn list_ancestors<'a>(log: &'a [Version], head_ids: &str) -> Vec<&'a Version> {
-    let mut unvisited = HashMap::<_, _>::from_iter(log.iter().map(|version| (version.id, version)));
-    let mut pending_ids = Vec::from_iter(head_ids.lines().flat_map(str::parse::<VersionId>));
-    let mut ancestors = Vec::new();
-    while let Some(id) = pending_ids.pop() {
-        if let Some(version) = unvisited.remove(&id) {
-            ancestors.push(version);
-            pending_ids.extend(&version.parents);
-        }
-    }
-    ancestors
-}
-
-/// Selects the log of `path`. After an earlier purge of `path` the command may be a repetition, which
-/// must not erase a later save. `claim` comes from `claim_selection`.
-async fn select_log(
-    client: &Client,
-    path: &FilePath,
-    history_id: HistoryId,
-    claim: Option<&str>,
-) -> anyhow::Result<Selection> {
-    let (log, mut purges) = (client.get_log(path, None).await?, client.list_purges().await?);
-    let recorded_path = fold_path(&format!("{path:.250}"));
-    purges.retain(|purge| fold_path(&purge.path) == recorded_path);
-    // A node lists a purge before it marks the versions. The list has no storage keys, so it selects
-    // nothing: equal bytes may be a copy of another file.
-    let hashes = HashSet::<_>::from_iter(purges.into_iter().flat_map(|purge| purge.hashes));
-    let is_listed = |version: &Version| version.hash.is_some_and(|hash| hashes.contains(&hash));
-    // The purge may have named a copy.
-    let has_purge = log.iter().any(|version| version.purged || is_listed(version));
-    let record = get_pending_directory().and_then(|directory| {
-        let mut roots = log.iter().filter(|version| version.parents.is_empty());
-        roots.find_map(|root| PendingKey::find_abandoned(&directory, &format_command_id(root.id)))
-    });
-    let is_first = claim.is_none() && !has_purge && record.is_none();
-    let claim = match (claim, &record) {
-        (Some(claim), _) => claim.into(),
-        // That purge may have kept the ancestors of its versions, so those are no claimed heads.
-        _ if has_purge => String::new(),
-        (_, Some(record)) => record.key.clone(),
-        _ => format_claim(history_id, &log),
-    };
-    // The heads of another history select nothing, because a restore may have undone their purge.
-    let head_ids = claim.strip_prefix(&format!("{history_id}\n")).unwrap_or_default();
-    // Equal bytes under another storage key are another content, which other files may share.
-    let get_content_id = |version: &Version| (version.storage_key, version.hash);
-    let claimed_ids =
-        HashSet::<_>::from_iter(list_ancestors(&log, head_ids).into_iter().map(get_content_id));
-    let was_purged = |version: &Version| {
-        version.purged || version.size > 0 && claimed_ids.contains(&get_content_id(version))
-    };
-    let command_id = log.last().filter(|_| is_first).map(|root| format_command_id(root.id));
-    let (selected, mut kept): (Vec<_>, Vec<_>) =
-        log.into_iter().partition(|version| is_first || was_purged(version));
-    kept.retain(|version| version.size > 0 && !version.purged);
-    if !is_first && selected.is_empty() {
-        anyhow::bail!(deltastore_client::Error::NeedsDecision(format!(
-            "nothing was purged: path={path:?} had a purge before, which this command only repeats, \
-             but none of its versions is known to belong to that purge, as after a restore. Choose \
-             from `deltastore log`, or to purge every version, add{}",
-            format_version_options(&kept)
-        )));
-    }
-    Ok(Selection {
-        claim,
-        ids: selected.iter().map(|version| version.id).collect(),
-        kept,
-        command_id,
-        record,
+/// Returns the digest of `log[..=index]` for each index.
+fn compute_digests(log: &[Version]) -> impl Iterator<Item = String> {
+    log.iter().scan(String::new(), |digest, version| {
+        *digest = ContentHash::compute(format!("{digest}{}", version.id).as_bytes()).to_string();
+        Some(digest[..16].into())
     })
 }
 
-fn format_version_options(versions: &[Version]) -> String {
-    versions.iter().map(|version| format!(" --version {}", version.id)).collect()
+/// Returns the versions of `log` that `digest` names; without one, all.
+fn select_by_digest<'a>(log: &'a [Version], digest: Option<&str>) -> anyhow::Result<&'a [Version]> {
+    let Some(digest) = digest else { return Ok(log) };
+    match compute_digests(log).position(|candidate| candidate == digest) {
+        Some(index) => Ok(&log[..=index]),
+        None => anyhow::bail!(deltastore_client::Error::NeedsDecision(format!(
+            "nothing was purged: digest={digest:?} does not match the file's versions; preview \
+             them again without --digest and --yes"
+        ))),
+    }
+}
+
+/// Returns why an earlier run of `purge PATH --yes` may have selected other contents than those of
+/// `log`. Such a command may be a repetition, which must not erase a later save.
+async fn find_ambiguity(
+    client: &Client,
+    path: &FilePath,
+    log: &[Version],
+    layout: &Layout,
+    preview: &PurgePreview,
+) -> anyhow::Result<Option<&'static str>> {
+    let contents = log.iter().filter(|version| version.size > 0);
+    let ids = HashSet::<_>::from_iter(contents.map(|version| (version.storage_key, version.hash)));
+    let recorded_path = fold_path(&format!("{path:.250}"));
+    let names_path = |purge: &Purge| fold_path(&purge.path) == recorded_path;
+    Ok(if ids.len() > 1 {
+        Some("the file has several contents")
+    } else if log.iter().any(|version| version.purged) {
+        None
+    } else if !layout.restores.is_empty() || !layout.recovery_ids.is_empty() {
+        Some("a restore or recovery may have removed earlier versions of the file")
+    } else if !preview.missing_sites.is_empty() {
+        Some("other sites may have earlier versions of the file")
+    } else if client.list_purges().await?.iter().any(names_path) {
+        Some("an earlier purge of the file named other contents")
+    } else {
+        None
+    })
 }
 
 fn describe_kept_versions(versions: &[Version], text: &mut String) {
     if !versions.is_empty() {
-        *text += "The file had a purge before, which this command only repeats. It keeps:\n";
+        *text += "These versions are later than that preview, and are kept:\n";
         write_versions(versions, text);
-        *text += &format!("To purge those, add{}\n", format_version_options(versions));
     }
 }
 
@@ -269,54 +198,51 @@ async fn purge_path(
     arguments: &PurgeArguments,
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
+    anyhow::ensure!(!path.ends_with('/'), create_directory_error(path));
     let (client, path) = (context.create_client()?, parse_path(path)?);
     let is_whole_log = arguments.hashes.is_empty() && arguments.versions.is_empty();
     let layout = client.get_layout().await?.layout;
-    let history_id = layout.get_history_id();
+    let list_ids = |versions: &[Version]| Vec::from_iter(versions.iter().map(|version| version.id));
     let versions = match is_whole_log {
-        true => client.get_log(&path, None).await?.iter().map(|version| version.id).collect(),
+        true => list_ids(&fetch_log(&client, &path).await?),
         false => select_versions(&client, &path, &arguments.versions).await?,
     };
     let (hashes, reason) = (arguments.hashes.clone(), arguments.reason.clone());
     let mut request = PurgeRequest { path: path.to_string(), versions, hashes, reason };
     let mut preview = client.preview_purge(&request).await?;
-    let mut selection = Selection::default();
+    let (mut digest, mut ambiguity, mut kept) = (None, None, Vec::new());
     if is_whole_log {
         // The preview has made the site pull the versions and the purges of the other sites.
-        let claim = claim_selection(&client, &path, None).await?;
-        selection = select_log(&client, &path, history_id, claim.as_deref()).await?;
-        if arguments.yes {
-            // No purge is sent before a repetition on any machine would find its selection.
-            selection.store_record();
-            let claim = claim_selection(&client, &path, Some(&selection.claim)).await?;
-            if claim.as_ref() != Some(&selection.claim) {
-                selection.record.take().into_iter().for_each(PendingKey::remove);
-                selection = select_log(&client, &path, history_id, claim.as_deref()).await?;
-            }
-        }
-        if selection.ids != request.versions {
-            request.versions = selection.ids.clone();
+        let log = fetch_log(&client, &path).await?;
+        let selected = select_by_digest(&log, arguments.digest.as_deref())?;
+        if list_ids(selected) != request.versions {
+            request.versions = list_ids(selected);
             let missing_sites = preview.missing_sites;
             preview = PurgePreview { missing_sites, ..client.preview_purge(&request).await? };
         }
+        digest = compute_digests(selected).last();
+        kept = log[selected.len()..].to_vec();
+        kept.retain(|later| later.size > 0 && preview.versions.iter().all(|v| v.id != later.id));
+        if arguments.yes && arguments.digest.is_none() {
+            ambiguity = find_ambiguity(&client, &path, &log, &layout, &preview).await?;
+        }
     }
+    let options = digest.as_ref().map_or("--yes".into(), |digest| format!("--digest {digest} --yes"));
     let mut purge = None;
-    if arguments.yes {
+    if arguments.yes && ambiguity.is_none() {
         purge = Some(client.purge_contents(&request).await?);
     }
-    let (
-        PurgePreview { versions, other_copies, missing_sites, .. },
-        Selection { kept, record, .. },
-    ) = (&preview, selection);
+    let PurgePreview { versions, other_copies, missing_sites, .. } = &preview;
     let document = json!({
         "versions": versions,
         "other_copies": other_copies,
         "missing_sites": missing_sites,
+        "digest": digest,
         "kept": kept,
         "purge": purge,
     });
     context.print(&document, |text| {
-        describe_outcome(&preview, purge.as_ref(), text);
+        describe_outcome(&preview, purge.as_ref(), &options, text);
         describe_kept_versions(&kept, text);
     })?;
     if !missing_sites.is_empty() {
@@ -326,14 +252,20 @@ async fn purge_path(
             missing_sites.join(", ")
         ));
     }
-    let Some(purge) = purge else { return Ok(ExitStatus::Done) };
-    match report_unconfirmed(&purge.unconfirmed_nodes, &layout, "serve the contents") {
-        ExitStatus::Done if !is_whole_log || missing_sites.is_empty() => {
-            record.into_iter().for_each(PendingKey::remove);
-            Ok(if kept.is_empty() { ExitStatus::Done } else { ExitStatus::UnmergedHeads })
-        }
-        _ => Ok(ExitStatus::OutcomeUnknown),
+    if let Some(ambiguity) = ambiguity {
+        print_warning(&format!(
+            "nothing was purged, because {ambiguity}; check the list, and name versions with \
+             --version ID, or all of them with {options}"
+        ));
+        return Ok(ExitStatus::UnmergedHeads);
     }
+    let Some(purge) = purge else { return Ok(ExitStatus::Done) };
+    Ok(match report_unconfirmed(&purge.unconfirmed_nodes, &layout, "serve the contents") {
+        ExitStatus::Done if !is_whole_log || missing_sites.is_empty() => {
+            if kept.is_empty() { ExitStatus::Done } else { ExitStatus::UnmergedHeads }
+        }
+        _ => ExitStatus::OutcomeUnknown,
+    })
 }
 
 pub fn run_purge(arguments: PurgeArguments, context: &Context) -> anyhow::Result<ExitStatus> {
